@@ -77,6 +77,14 @@ func (b *Budget) SetRate(now time.Duration, perSecond float64) {
 // Totals returns the counts since NewBudget.
 func (b *Budget) Totals() Totals { return b.totals }
 
+// Spare reports whether the searches' purse can afford the longest shots. They
+// get only what is left once it has saved for a storm, so they cannot starve
+// likelier candidates. It is as of the last call that gave a time.
+func (b *Budget) Spare() bool {
+	p := &b.tagged[searchPurse]
+	return p.level > p.plan
+}
+
 // Clean finds the sender of a copy that arrived intact: Window guesses on every
 // meter at its address, and then Far ones. If the clean copies' purse is short,
 // the searches' pays, since a refused reading is worse than a missed repair.

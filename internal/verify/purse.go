@@ -25,13 +25,16 @@ type purse struct {
 	rate    float64 // income a second
 	level   float64
 	at      time.Duration // when level was last brought up to date
+	// plan is the level of a purse that has saved half of its income, until it
+	// was three quarters full.
+	plan float64
 
 	debts      map[Station]float64
 	unforgiven float64 // income since debts were last reduced
 }
 
 func newPurse(now time.Duration, opening float64) purse {
-	return purse{opening: opening, level: opening, at: now, debts: map[Station]float64{}}
+	return purse{opening: opening, level: opening, plan: opening, at: now, debts: map[Station]float64{}}
 }
 
 func (p *purse) capacity() float64 { return p.opening + p.rate*savingTime.Seconds() }
@@ -47,6 +50,7 @@ func (p *purse) advance(now time.Duration) {
 	}
 	income, capacity := p.rate*(now-p.at).Seconds(), p.capacity()
 	p.at, p.level = now, min(p.level+income, capacity)
+	p.plan = min(p.plan+income/2, capacity-(capacity-p.opening)/4)
 	// Forgiving visits every debtor, so it waits until there is enough to forgive.
 	if p.unforgiven += income; p.unforgiven > capacity/64 {
 		p.forgive(math.Exp(-p.unforgiven/capacity/2), 0x1p-64)
