@@ -96,8 +96,12 @@ type Beacon struct {
 	Unreachable uint32 `protobuf:"varint,6,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	Stations    uint32 `protobuf:"varint,7,opt,name=stations,proto3" json:"stations,omitempty"`
 	// It takes station connections.
-	Open          bool   `protobuf:"varint,8,opt,name=open,proto3" json:"open,omitempty"`
-	FsyncUs       uint32 `protobuf:"varint,9,opt,name=fsync_us,json=fsyncUs,proto3" json:"fsync_us,omitempty"`
+	Open    bool   `protobuf:"varint,8,opt,name=open,proto3" json:"open,omitempty"`
+	FsyncUs uint32 `protobuf:"varint,9,opt,name=fsync_us,json=fsyncUs,proto3" json:"fsync_us,omitempty"`
+	// It has just heard from every group's leader, and passes requests on to them.
+	GoBetween bool `protobuf:"varint,10,opt,name=go_between,json=goBetween,proto3" json:"go_between,omitempty"`
+	// Its recent worst round trip to the nearer half of its peers; 0 if it does not know.
+	RoundTripUs   uint32 `protobuf:"varint,11,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +188,20 @@ func (x *Beacon) GetOpen() bool {
 func (x *Beacon) GetFsyncUs() uint32 {
 	if x != nil {
 		return x.FsyncUs
+	}
+	return 0
+}
+
+func (x *Beacon) GetGoBetween() bool {
+	if x != nil {
+		return x.GoBetween
+	}
+	return false
+}
+
+func (x *Beacon) GetRoundTripUs() uint32 {
+	if x != nil {
+		return x.RoundTripUs
 	}
 	return 0
 }
@@ -480,7 +498,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fTraceRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x121\n" +
 	"\asession\x18\x02 \x01(\v2\x17.reweave.v1.SessionInfoR\asession\x12\x12\n" +
-	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"\x81\x02\n" +
+	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"\xc4\x02\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -489,7 +507,11 @@ const file_peer_proto_rawDesc = "" +
 	"\vunreachable\x18\x06 \x01(\rR\vunreachable\x12\x1a\n" +
 	"\bstations\x18\a \x01(\rR\bstations\x12\x12\n" +
 	"\x04open\x18\b \x01(\bR\x04open\x12\x19\n" +
-	"\bfsync_us\x18\t \x01(\rR\afsyncUs\"J\n" +
+	"\bfsync_us\x18\t \x01(\rR\afsyncUs\x12\x1d\n" +
+	"\n" +
+	"go_between\x18\n" +
+	" \x01(\bR\tgoBetween\x12\"\n" +
+	"\rround_trip_us\x18\v \x01(\rR\vroundTripUs\"J\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +

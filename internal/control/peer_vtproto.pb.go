@@ -104,6 +104,21 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.GoBetween {
+		i--
+		if m.GoBetween {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FsyncUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FsyncUs))
 		i--
@@ -486,6 +501,12 @@ func (m *Beacon) SizeVT() (n int) {
 	}
 	if m.FsyncUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FsyncUs))
+	}
+	if m.GoBetween {
+		n += 2
+	}
+	if m.RoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -899,6 +920,45 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FsyncUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GoBetween", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GoBetween = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
+			}
+			m.RoundTripUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
