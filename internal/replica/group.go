@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -96,6 +97,10 @@ func (g *Group) call(f func()) error {
 // must be called on the group's goroutine. It returns false unless the machine
 // leads, while leadership is being handed over, and when too much is uncommitted.
 func (g *Group) Propose(data []byte) bool { return g.core != nil && g.core.Propose(data) }
+
+// Quiet returns a lower bound on the time since the last entry reached this
+// replica. It must be called on the group's goroutine, while the machine leads.
+func (g *Group) Quiet() time.Duration { return g.core.Quiet() }
 
 // Status is at most a tick old, and always current as to who leads.
 func (g *Group) Status() Status { return *g.status.Load() }

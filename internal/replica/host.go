@@ -51,6 +51,7 @@ type Host struct {
 	cfg  Config
 	lock *os.File
 	log  *wal.Log
+	gate *disk.Gate
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -139,6 +140,7 @@ func open(cfg Config) (*Host, error) {
 	if h.log, err = wal.Open(h.path(logDir), opts, h.replay); err != nil {
 		return nil, errors.Join(err, h.lock.Close())
 	}
+	h.gate = disk.NewGate(h.log.Slow)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	if err := h.findCheckpoints(); err != nil {
 		return nil, errors.Join(err, h.Close())
@@ -283,6 +285,9 @@ func (h *Host) Health() Health {
 		SnapshotsSent: h.snapshotsSent.Load(), SnapshotsReceived: h.snapshotsReceived.Load(),
 	}
 }
+
+// Gate is for the machines' own writes to the disk that holds the log.
+func (h *Host) Gate() *disk.Gate { return h.gate }
 
 // Failed delivers the reason why a group cannot run at all. The node should then stop.
 func (h *Host) Failed() <-chan error { return h.failed }

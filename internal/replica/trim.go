@@ -80,6 +80,9 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 		return false
 	}
 	overdue := oldest.needs.Load()+target <= head
+	if t.log.Slow() && head < oldest.needs.Load()+2*target {
+		return false // its several syncs would hold up the log's
+	}
 	if !overdue && head-t.turn < target/uint64(len(groups)) || !oldest.busy.try() {
 		return false
 	}

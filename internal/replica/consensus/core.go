@@ -134,11 +134,11 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	}
 	c.Dropped = false
 	c.boot = c.rand.Uint64() | 1
-	c.startedAt, c.campaignAt = c.now, c.now+1
+	c.startedAt, c.grewAt, c.campaignAt = c.now, c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.rebase(p)
 	c.restartRaft()
-	c.write(c.log.last(), nil)
+	c.promisedAt = c.write(c.log.last(), nil)
 	c.Flush()
 	return c
 }
@@ -231,6 +231,9 @@ func (c *Core) stamp(m *Message) {
 	if c.stalled() {
 		m.Flags |= flagStalled
 	}
+	if c.lagging() {
+		m.Flags |= flagLagging
+	}
 }
 
 // Tick advances the core's time by TickInterval.
@@ -239,7 +242,9 @@ func (c *Core) Tick() {
 		return
 	}
 	c.Flush()
-	c.now++
+	if c.now++; c.lagging() {
+		c.laggedAt = c.now
+	}
 	if c.role == raft.StateLeader {
 		c.tickLeader()
 	} else {
@@ -276,6 +281,10 @@ func (c *Core) Shed(on bool) {
 	c.review = c.review || on != c.shedding
 	c.shedding = on
 }
+
+// Quiet returns a lower bound on the time since the last proposal reached this
+// replica. That may be long before it is applied, when an election lies between.
+func (c *Core) Quiet() time.Duration { return time.Duration(max(0, c.now-c.grewAt-1)) * TickInterval }
 
 // Halt makes the core ignore everything from now on.
 func (c *Core) Halt() {

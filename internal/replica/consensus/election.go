@@ -13,8 +13,9 @@ type election struct {
 	campaignAt  ticks // before the delay for its rank
 	leaderHeard ticks
 	lastLeader  NodeID
-	quietUntil  ticks // no Hello before this, while a chosen successor is elected
-	failures    int   // campaigns since there was a leader
+	ledTerm     uint64 // the last in which a leader was known
+	quietUntil  ticks  // no Hello before this, while a chosen successor is elected
+	failures    int    // campaigns since there was a leader
 	elections   uint64
 	// grants holds the votes of the present round, which Raft sees only once they suffice.
 	grants map[NodeID]Standing
@@ -26,6 +27,9 @@ func (c *Core) tickElection() {
 	}
 	if c.leader == 0 && c.now >= c.quietUntil && (c.now-c.startedAt)%helloEvery == 1 {
 		c.helloAll()
+	}
+	if c.leader == 0 && c.ballotAwaitsDisk() {
+		c.campaignAt = max(c.campaignAt, c.now+helloEvery) // time to hear from the winner
 	}
 	c.maybeCampaign()
 }
@@ -44,7 +48,7 @@ func (c *Core) leaderLost() {
 
 func (c *Core) maybeCampaign() {
 	// A vote may be waiting for the disk, and a new round would only undo it.
-	busy := c.receiving || len(c.unsynced) > 0
+	busy := c.receiving || c.promising() || c.stalled()
 	if c.leader != 0 || busy || !c.members.votes(c.opts.ID) || c.now < c.campaignAt+c.rankDelay() || c.stranded() {
 		return
 	}
@@ -58,8 +62,9 @@ func (c *Core) jitter(least ticks) ticks { return least + ticks(c.rand.IntN(3)) 
 // rankDelay lets the voters campaign in turn, so that they seldom split the vote.
 func (c *Core) rankDelay() ticks {
 	const turn, reluctance = 2, 8
-	if c.shedding {
-		return reluctance
+	var delay ticks
+	if c.shedding || c.lagging() {
+		delay = reluctance
 	}
 	rivals := slices.DeleteFunc(slices.Clone(c.members.voters), func(id NodeID) bool {
 		return id == c.lastLeader && id != c.opts.ID
@@ -69,7 +74,7 @@ func (c *Core) rankDelay() ticks {
 		first = int(c.opts.Spread % MaxVoters)
 	}
 	n := max(1, len(rivals))
-	return turn * ticks((slices.Index(rivals, c.opts.ID)+n*MaxVoters-first)%n)
+	return delay + turn*ticks((slices.Index(rivals, c.opts.ID)+n*MaxVoters-first)%n)
 }
 
 // stranded says whether this is the restarted sole voter of a group that should
@@ -140,13 +145,4 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 			c.step(id, m)
 		}
 	}
-}
-
-// present gives the standing of each replica that could vote just now.
-func (c *Core) present(id NodeID) (Standing, bool) {
-	if id == c.opts.ID {
-		return c.standing, !c.stalled()
-	}
-	p := c.peer(id)
-	return p.standing, !p.gone && c.now-p.heard < electionAfter && p.flags&flagStalled == 0
 }

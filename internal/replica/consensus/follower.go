@@ -8,6 +8,7 @@ type peer struct {
 	standing Standing
 	flags    Flags
 	heard    ticks
+	lagged   ticks // when it last said that its disk lags
 	gone     bool
 
 	// last and led come from its latest Hello, at greeted.
@@ -33,9 +34,12 @@ func (c *Core) peer(id NodeID) *peer {
 
 func (p *peer) hear(m *Message, now ticks) {
 	if p.boot != m.Boot {
-		p.boot, p.standing, p.answered = m.Boot, Suspect, 0
+		p.boot, p.standing, p.answered, p.lagged = m.Boot, Suspect, 0, 0
 	}
 	p.standing, p.flags, p.heard, p.gone = max(p.standing, m.Standing), m.Flags, now, false
+	if m.has(flagLagging) {
+		p.lagged = now
+	}
 }
 
 // fence records that term's leader was elected after this replica started.
@@ -157,7 +161,7 @@ func (c *Core) Installed(p Point) {
 	}
 	c.drain()
 	leader := c.leader
-	c.receiving, c.applied, c.members = false, p.Applied, p.members
+	c.receiving, c.applied, c.members, c.grewAt = false, p.Applied, p.members, c.now
 	c.rebase(p)
 	c.restartRaft()
 	c.write(c.log.last(), nil)

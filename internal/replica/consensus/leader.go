@@ -17,8 +17,9 @@ const (
 // reign is the state of one term as leader.
 type reign struct {
 	ledSince ticks
-	review   bool // something has changed that govern should see
-	changing bool // a membership change is proposed and not yet applied
+	briskAt  ticks // when an election could last have been won without a slow disk
+	review   bool  // something has changed that govern should see
+	changing bool  // a membership change is proposed and not yet applied
 	// commits holds the commit index at each recent tick.
 	commits [second + 1]uint64
 
@@ -35,6 +36,9 @@ func (c *Core) tickLeader() {
 		c.restartRaft()
 		c.helloAll() // followers that can still hear this need not wait
 		return
+	}
+	if c.members.elects(c.brisk) {
+		c.briskAt = c.now
 	}
 	if c.now%heartbeatEvery == 0 {
 		c.raft.Tick()
@@ -135,13 +139,14 @@ func (c *Core) govern() {
 }
 
 // mustFence says whether a member has started since this leader's campaign, and
-// a new election could be won now.
+// a new election could be won now. If nothing commits anyway, it is enough that
+// it could be won by one more sync of a stalled disk.
 func (c *Core) mustFence() bool {
 	restarted := first(c.members.all, func(id NodeID) bool {
 		standing, here := c.present(id)
 		return id != c.opts.ID && here && standing == Suspect && c.peer(id).boot != c.peer(id).fence
 	})
-	return restarted != 0 && c.members.elects(c.present)
+	return restarted != 0 && (c.members.elects(c.present) || !c.members.majority(c.working) && c.members.elects(c.reachable))
 }
 
 // usable says whether another voter could take over at once.
@@ -154,7 +159,7 @@ func (c *Core) betterLeader() NodeID {
 	wanted := c.wantedVoters()
 	leave := c.shedding || c.stalled() || !slices.Contains(wanted, c.opts.ID)
 	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || c.now-c.ledSince < settleFor) ||
-		c.now < c.nextHandover || !c.members.elects(c.present) {
+		c.now < c.nextHandover || !c.members.elects(c.present) || c.forbearing() {
 		return 0
 	}
 	if c.usable(c.preferred) && slices.Contains(wanted, c.preferred) {

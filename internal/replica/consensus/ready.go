@@ -9,11 +9,16 @@ import (
 
 // writes tracks the records on their way to the disk.
 type writes struct {
-	unsynced      []unsyncedWrite // oldest first
-	unsyncedBytes int
-	held          []reply  // oldest first
-	durable       Position // every record before it is on disk
-	changeAt      uint64   // the index of the last membership change written since the start, if it stands
+	unsynced           []unsyncedWrite // oldest first
+	unsyncedBytes      int
+	held               []reply  // oldest first
+	durable            Position // every record before it is on disk
+	changeAt           uint64   // the index of the last membership change written since the start, if it stands
+	grewAt             ticks    // when the log last took a proposal, or a snapshot
+	syncedAt, laggedAt ticks
+	// promised is what the last record promises, and promisedAt the first record that does.
+	promised   Promises
+	promisedAt Position
 	// mute drops appends that carry only a new commit index. Raft sends one per
 	// commit, which would double the traffic; the next entry or heartbeat tells the same.
 	mute bool
@@ -31,10 +36,6 @@ type reply struct {
 	to NodeID
 	Message
 	after Position
-}
-
-func (c *Core) stalled() bool {
-	return len(c.unsynced) > 0 && c.now-c.unsynced[0].since > stalledAfter
 }
 
 func (c *Core) backlogged() bool {
@@ -73,7 +74,7 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	was := c.role
 	c.role, c.leader = role, leader
 	if leader != 0 {
-		c.lastLeader, c.failures, c.forceAt = leader, 0, 0
+		c.lastLeader, c.ledTerm, c.failures, c.forceAt = leader, c.Term, 0, 0
 	}
 	switch {
 	case role == raft.StateLeader && was != role:
@@ -127,12 +128,17 @@ func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 	r := &Record{Promises: c.Promises, Commit: c.commit, Prev: prev, Entries: entries}
 	c.Newest = c.env.Write(r)
 	c.log.append(r, c.Newest)
+	if c.promised != c.Promises {
+		c.promised, c.promisedAt = c.Promises, c.Newest
+	}
 	if c.changeAt > prev.Index {
 		c.changeAt = 0
 	}
 	for _, e := range entries {
 		if e.GetType() == pb.EntryConfChangeV2 {
 			c.changeAt = e.GetIndex()
+		} else if len(e.Data) > 0 {
+			c.grewAt = c.now
 		}
 	}
 	w := unsyncedWrite{at: c.Newest, since: c.now, bytes: payloadBytes(entries), lastTerm: c.log.last().Term}
@@ -141,13 +147,17 @@ func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 	return c.Newest
 }
 
-// hold keeps a reply back until everything written so far is durable.
+// promising says whether a term or a vote is still on its way to the disk.
+func (c *Core) promising() bool { return len(c.unsynced) > 0 && c.unsynced[0].at <= c.promisedAt }
+
+// hold keeps a reply back until everything written so far is durable. The answer
+// to a pre-vote vouches only for the term, and so does not wait for entries.
 func (c *Core) hold(to NodeID, m Message) {
 	m.Standing, m.Echo = c.standing, c.boot
 	if to != c.opts.ID {
 		m.Echo = c.peer(to).boot
 	}
-	if len(c.unsynced) == 0 {
+	if len(c.unsynced) == 0 || m.Kind == PreVoteReply && !c.promising() {
 		c.release(&reply{to, m, 0})
 	} else {
 		c.held = append(c.held, reply{to, m, c.Newest})
@@ -175,7 +185,7 @@ func (c *Core) Durable(end Position) {
 		return
 	}
 	c.Flush()
-	c.durable = end
+	c.durable, c.syncedAt = end, c.now
 	n := 0
 	for ; n < len(c.unsynced) && c.unsynced[n].at < end; n++ {
 		c.unsyncedBytes -= c.unsynced[n].bytes

@@ -19,8 +19,9 @@ type Status struct {
 	// Voters includes both halves of a joint change.
 	Voters, Learners []NodeID
 	Trusted          bool
-	// Ready means trusted, in touch with a leader, nearly caught up, and voting
-	// if it is placed to. Another member may then be stopped.
+	// Current means trusted, in touch with a leader, and nearly caught up.
+	Current bool
+	// Ready means Current, and voting if it is placed to. Another member may then be stopped.
 	Ready bool
 	// Removed means that the group has dropped this replica, and the placement lacks it too.
 	Removed bool
@@ -47,17 +48,15 @@ func (c *Core) Status() Status {
 	}
 	if s.Removed {
 		s.Waiting = "removed from the group"
-	} else {
-		s.Waiting = c.waiting()
+	} else if s.Waiting = c.waitingForLog(); s.Waiting == "" {
+		s.Current, s.Waiting = true, c.waitingForVote()
 	}
 	s.Ready = s.Waiting == ""
 	return s
 }
 
-func (c *Core) waiting() string {
+func (c *Core) waitingForLog() string {
 	const nearly = 256 // entries, about a second's worth under load
-	m, self := &c.members, c.opts.ID
-	rank := slices.Index(c.placement(), self)
 	switch {
 	case c.halted:
 		return "discarding this replica's data, to rebuild it from the others"
@@ -73,6 +72,14 @@ func (c *Core) waiting() string {
 		return "waiting for a majority to confirm this leader"
 	case c.standing != Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.applied.Index+nearly < c.leaderCommit:
 		return fmt.Sprintf("catching up from node %d", c.leader)
+	}
+	return ""
+}
+
+func (c *Core) waitingForVote() string {
+	m, self := &c.members, c.opts.ID
+	rank := slices.Index(c.placement(), self)
+	switch {
 	case !m.has(self) || rank >= 0 && rank < MaxVoters && !slices.Contains(m.voters, self):
 		return fmt.Sprintf("waiting for node %d to make this replica a voter", c.leader)
 	case m.joint() || c.changeAt > c.applied.Index:

@@ -13,7 +13,8 @@ type reading uint32
 // machine is a replicated service that delivers each reading offered to it once.
 type machine interface {
 	apply(entry []byte)
-	lead()
+	// lead is told how long ago the last entry arrived.
+	lead(quiet time.Duration)
 	follow()
 	// offer calls ack once the reading is stored.
 	offer(r reading, ack func())
@@ -37,10 +38,16 @@ type clients struct {
 	lastAck  time.Duration
 	consumed []reading
 	seen     map[reading]bool
+	// owed holds when each report that has no verdict yet was acknowledged.
+	owed map[uint64]time.Duration
+	// judged is the reports that some replica has given a verdict.
+	judged         map[uint64]bool
+	slowestVerdict time.Duration
 }
 
 func (w *world) startClients() {
 	w.offering, w.seen = true, map[reading]bool{}
+	w.owed, w.judged = map[uint64]time.Duration{}, map[uint64]bool{}
 	var pulse func()
 	pulse = func() {
 		w.after(pulseEvery/2+w.upTo(pulseEvery), pulse)
@@ -172,7 +179,7 @@ func (t *toy) apply(entry []byte) {
 	}
 }
 
-func (t *toy) lead()                { t.proposedOnce = map[reading]bool{} }
+func (t *toy) lead(time.Duration)   { t.proposedOnce = map[reading]bool{} }
 func (t *toy) follow()              { t.entry, t.waiting, t.inFlight = nil, nil, nil }
 func (t *toy) delivered() []reading { return t.feed }
 func (t *toy) resolved() bool       { return true }

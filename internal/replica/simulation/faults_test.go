@@ -81,6 +81,10 @@ func (w *world) faults() []func(n *node) {
 			w.note("stall the disk of node %d", n.id)
 			n.stalledUntil, n.fsync = w.now+w.spell(12*time.Second), ms+w.spell(200*ms)
 		},
+		func(n *node) {
+			n.slowDown(100*ms + w.upTo(3*time.Second>>w.IntN(3)))
+			w.after(w.spell(60*time.Second), func() { n.slowDown(0) })
+		},
 		func(*node) {
 			var members []id
 			for _, i := range w.Perm(len(w.nodes))[:min(len(w.nodes), []int{2, 3, 3, 3, 3, 4}[w.IntN(6)])] {

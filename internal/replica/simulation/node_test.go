@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/replica/wal"
 )
 
 // disk is a node's durable state. Its slices are never changed in place, so a copy is a backup.
@@ -40,8 +41,10 @@ type node struct {
 
 	fsync        time.Duration
 	stalledUntil time.Duration
-	shedding     bool
-	life         *life
+	// crawl, if not 0, replaces fsync. The node's other groups then keep the disk busy too.
+	crawl    time.Duration
+	shedding bool
+	life     *life
 }
 
 // life is one run of a node's process. It does for its core what replica.Group does.
@@ -231,11 +234,15 @@ func (l *life) Write(r *consensus.Record) consensus.Position {
 }
 
 func (l *life) sync() {
-	if l.syncing || len(l.unsynced) == 0 {
+	if l.syncing || len(l.unsynced) == 0 && l.crawl == 0 {
 		return
 	}
 	l.syncing = true
 	n, end := len(l.unsynced), l.head
+	took := l.fsync/2 + l.upTo(l.fsync)
+	if l.crawl > 0 {
+		took = l.crawl - l.upTo(l.crawl/8)
+	}
 	var finish func()
 	finish = func() {
 		if l.now < l.stalledUntil {
@@ -243,11 +250,13 @@ func (l *life) sync() {
 			return
 		}
 		l.persist(n)
-		l.syncing = false
 		l.core.Durable(end)
-		l.sync()
+		l.later(wal.Linger(took), func() {
+			l.syncing = false
+			l.sync()
+		})
 	}
-	l.later(l.fsync/2+l.upTo(l.fsync), finish)
+	l.later(took, finish)
 }
 
 func (l *life) persist(n int) {
@@ -372,7 +381,7 @@ func (l *life) Lead() {
 	}
 	l.counts.terms++
 	l.leading, l.proposed = true, nil
-	l.machine.lead()
+	l.machine.lead(l.core.Quiet())
 	l.checkHoldsAcknowledged(l.machine, term)
 }
 

@@ -79,7 +79,12 @@ func realShards() func(*world) machine {
 func (s *realShard) reset() {
 	s.state = shard.New(format, feedFunc(s.onReading), feedFunc(func(record []byte) {
 		report, _, err := shard.ParseVerdict(record)
-		s.Verdicts = append(s.Verdicts, must(report, err).ID())
+		id := must(report, err).ID()
+		s.Verdicts, s.judged[id] = append(s.Verdicts, id), true
+		if since, ok := s.owed[id]; ok {
+			s.slowestVerdict = max(s.slowestVerdict, s.now-since)
+			delete(s.owed, id)
+		}
 	}))
 }
 
@@ -99,8 +104,8 @@ func (s *realShard) apply(entry []byte) {
 	}
 }
 
-func (s *realShard) lead() {
-	s.leader = shard.NewLeader(s.state, s.appliedAt, s.now, shard.Settings{
+func (s *realShard) lead(quiet time.Duration) {
+	s.leader = shard.NewLeader(s.state, min(s.appliedAt, s.now-quiet), s.now, shard.Settings{
 		Budget: verify.NewBudget(s.now, 1000), MaxHeld: 1 << 20, Search: func(*shard.Suspect) {},
 		Noise: func(shard.Report, *frame.Layout) bool { return false }, Released: func(time.Duration) {},
 	})
@@ -117,10 +122,14 @@ func (s *realShard) offer(r reading, ack func()) {
 	if !s.registered {
 		return
 	}
+	damaged := s.chance(0.2)
+	if damaged && s.chance(0.3) {
+		r += 1 << 14 * meters // no clean copy of this will come
+	}
 	meter := session(r % meters)
 	clean, _, err := format.Encode(nil, meter, frame.Uplink{FCnt: uint32(r / meters), Header: meter.Usual, Payload: payload(r)})
 	data := must(clean, err)
-	if s.chance(0.2) {
+	if damaged {
 		data[s.IntN(len(data))] ^= 1 << s.IntN(8)
 		ack = func() {}
 	}
@@ -128,6 +137,9 @@ func (s *realShard) offer(r reading, ack func()) {
 	s.leader.Admit(s.now, shard.AppendReport(nil, report, 1, 0), func(stored bool, refused []shard.Refused) {
 		if stored && len(refused) == 0 {
 			*s.acked = append(*s.acked, report.Id)
+			if !s.judged[report.Id] {
+				s.owed[report.Id] = s.now
+			}
 			ack()
 		}
 	})

@@ -194,6 +194,12 @@ func (l *Log) Stats() Stats {
 	return s
 }
 
+// Slow says whether syncs are slow just now, or have been lately.
+func (l *Log) Slow() bool {
+	s := l.Stats()
+	return max(s.FsyncLatency, s.UnsyncedFor/2) >= slowSync
+}
+
 // Close writes what is queued, unless the disk refuses it. Nothing may be appended afterwards.
 func (l *Log) Close() error {
 	close(l.closing)

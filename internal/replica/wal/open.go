@@ -62,6 +62,13 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 		}
 	}
 	slices.SortFunc(l.segments, func(a, b segment) int { return cmp.Compare(a.start, b.start) })
+	// A killed process leaves writes that can be read and are not yet durable.
+	// Each segment is synced before the next begins, so they lie in the last.
+	if n := len(l.segments); n > 0 {
+		if err := disk.SyncData(l.segments[n-1].file); err != nil {
+			return err
+		}
+	}
 	for _, s := range l.segments {
 		if err := l.replaySegment(s, replay); err != nil {
 			return fmt.Errorf("%s: %w", s.file.Name(), err)
@@ -71,10 +78,6 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 }
 
 func (l *Log) replaySegment(s segment, replay func(at uint64, payload []byte) error) error {
-	// A killed process leaves writes that can be read and are not yet durable.
-	if err := disk.SyncData(s.file); err != nil {
-		return err
-	}
 	info, err := s.file.Stat()
 	if err != nil {
 		return err

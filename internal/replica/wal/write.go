@@ -13,6 +13,7 @@ import (
 const (
 	retryInterval = 100 * time.Millisecond
 	maxIdleBuffer = 16 << 20
+	slowSync      = 150 * time.Millisecond
 )
 
 func (l *Log) writeLoop() {
@@ -38,8 +39,19 @@ func (l *Log) writeLoop() {
 		for _, c := range b.wake {
 			notify(c)
 		}
-		time.Sleep(l.opts.SyncInterval - time.Since(began))
+		took := time.Since(began)
+		time.Sleep(max(l.opts.SyncInterval-took, Linger(took)))
 	}
+}
+
+// Linger is the pause after a batch that took so long. What a sync sets off, such
+// as a new leader's first entry, arrives a round trip later. Were the next sync
+// under way by then, each step of an election or a change would wait for two.
+func Linger(took time.Duration) time.Duration {
+	if took < slowSync {
+		return 0
+	}
+	return 25 * time.Millisecond
 }
 
 // commit makes b durable. It returns false only if the log closes while stalled.

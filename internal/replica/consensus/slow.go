@@ -1,0 +1,74 @@
+package consensus
+
+// A slow disk that a majority can do without costs nothing. Once it is needed,
+// every vote and commit waits for it, so the rules here spend as few of its syncs
+// as they can. They change only when things are tried, never what is allowed.
+
+const (
+	// laggingAfter is short enough for a candidate to hear of it before its ballot times out.
+	laggingAfter = 4
+	// slowFor is how long a disk that lagged counts as slow.
+	slowFor = 3 * second
+	// forbearFor is how long a leader puts off work that can wait, once it needs a
+	// slow disk. By then the reports from before the trouble have their verdicts.
+	forbearFor = 10 * second
+)
+
+// lagging says whether a write has been waiting for this replica's disk for a while.
+func (c *Core) lagging() bool {
+	return len(c.unsynced) > 0 && c.now-c.unsynced[0].since >= laggingAfter
+}
+
+// stalled says whether the disk has stopped, rather than merely being slow.
+func (c *Core) stalled() bool {
+	return len(c.unsynced) > 0 && c.now-max(c.unsynced[0].since, c.syncedAt) > stalledAfter
+}
+
+// reachable gives the standing of each replica that could vote if its disk let it.
+func (c *Core) reachable(id NodeID) (Standing, bool) {
+	if id == c.opts.ID {
+		return c.standing, true
+	}
+	p := c.peer(id)
+	return p.standing, !p.gone && c.now-p.heard < electionAfter
+}
+
+// present is reachable, with a disk that takes writes.
+func (c *Core) present(id NodeID) (Standing, bool) {
+	standing, ok := c.reachable(id)
+	if id == c.opts.ID {
+		return standing, !c.stalled()
+	}
+	return standing, ok && c.peer(id).flags&flagStalled == 0
+}
+
+// prompt is present, with no write held up just now.
+func (c *Core) prompt(id NodeID) (Standing, bool) {
+	standing, ok := c.present(id)
+	if id == c.opts.ID {
+		return standing, !c.lagging()
+	}
+	return standing, ok && c.peer(id).flags&flagLagging == 0
+}
+
+// brisk is present, with a disk that has not been slow lately.
+func (c *Core) brisk(id NodeID) (Standing, bool) {
+	standing, ok := c.present(id)
+	lagged := c.laggedAt
+	if id != c.opts.ID {
+		lagged = c.peer(id).lagged
+	}
+	return standing, ok && c.now-lagged >= slowFor
+}
+
+// ballotAwaitsDisk says whether this term's election may yet be won by a vote that
+// is being synced. A new round would cancel it, and then need the same disk.
+func (c *Core) ballotAwaitsDisk() bool {
+	return c.Term != c.ledTerm && !c.members.elects(c.prompt) && c.members.elects(c.reachable)
+}
+
+// forbearing says whether this leader should for now start no handover and no
+// demotion, since each would take several syncs of a slow disk.
+func (c *Core) forbearing() bool {
+	return !c.members.elects(c.brisk) && c.now-max(c.ledSince, c.briskAt) < forbearFor
+}
