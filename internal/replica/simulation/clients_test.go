@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // reading numbers a meter's transmission.
@@ -21,8 +23,8 @@ type machine interface {
 	// pulse proposes what has been offered.
 	pulse(propose func([]byte) bool)
 	delivered() []reading
-	// resolved says whether every report that was acknowledged has its verdict.
-	resolved() bool
+	// resolved says whether every report that a leader in term owes has its verdict.
+	resolved(term uint64) bool
 	save() []byte
 	load([]byte)
 }
@@ -32,12 +34,13 @@ const pulseEvery = 40 * ms
 // clients are the stations and one consumer. They reach any node that thinks it leads.
 type clients struct {
 	offering bool
-	// ackedIn holds the term in which each reading was first acknowledged, or 0.
-	ackedIn  []uint64
+	offered  reading
+	acks     []acknowledgement
 	unacked  []reading
 	lastAck  time.Duration
-	consumed []reading
-	seen     map[reading]bool
+	// applying is the entry that some replica is applying just now.
+	applying  consensus.EntryID
+	consumers map[uint64]*consumer // by branch
 	// owed holds when each report that has no verdict yet was acknowledged.
 	owed map[uint64]time.Duration
 	// judged is the reports that some replica has given a verdict.
@@ -45,16 +48,26 @@ type clients struct {
 	slowestVerdict time.Duration
 }
 
+type acknowledgement struct {
+	reading reading
+	entry   consensus.EntryID
+}
+
+type consumer struct {
+	consumed []reading
+	seen     map[reading]bool
+}
+
 func (w *world) startClients() {
-	w.offering, w.seen = true, map[reading]bool{}
+	w.offering, w.consumers = true, map[uint64]*consumer{}
 	w.owed, w.judged = map[uint64]time.Duration{}, map[uint64]bool{}
 	var pulse func()
 	pulse = func() {
 		w.after(pulseEvery/2+w.upTo(pulseEvery), pulse)
 		const window = 4
 		if w.offering && len(w.unacked) < window {
-			w.unacked = append(w.unacked, reading(len(w.ackedIn)))
-			w.ackedIn = append(w.ackedIn, 0)
+			w.unacked = append(w.unacked, w.offered)
+			w.offered++
 		}
 		for _, n := range w.nodes {
 			if l := n.life; l != nil && l.leading && !l.paused {
@@ -67,52 +80,52 @@ func (w *world) startClients() {
 
 func (l *life) serve() {
 	offers := slices.Clone(l.unacked)
-	if n := len(l.ackedIn); l.offering && n > 0 && l.chance(0.3) { // another station's late copy
+	if n := int(l.offered); l.offering && n > 0 && l.chance(0.3) { // another station's late copy
 		offers = append(offers, reading(n-1-l.IntN(min(n, 50))))
 	}
 	for _, r := range offers {
 		l.machine.offer(r, func() {
-			l.lastAck = l.now
-			if l.ackedIn[r] == 0 {
+			l.lastAck, l.acks = l.now, append(l.acks, acknowledgement{r, l.applying})
+			if i := slices.Index(l.unacked, r); i >= 0 {
 				l.counts.acks++
-				l.ackedIn[r] = l.core.Term
-				l.unacked = slices.DeleteFunc(l.unacked, func(other reading) bool { return other == r })
+				l.unacked = slices.Delete(l.unacked, i, i+1)
 			}
 		})
 	}
 	l.machine.pulse(l.propose)
 }
 
-// consume reads on from the consumer's cursor.
-func (w *world) consume(m machine) {
-	feed := m.delivered()
-	if w.forced || len(feed) <= len(w.consumed) {
-		return
+// consume reads on from the cursor of the consumer that follows term's branch.
+func (w *world) consume(m machine, term uint64) {
+	c := w.consumers[w.branch(term)]
+	if c == nil {
+		c = &consumer{seen: map[reading]bool{}}
+		w.consumers[w.branch(term)] = c
 	}
-	for _, r := range feed[len(w.consumed):] {
-		if w.seen[r] {
+	feed := m.delivered()
+	for _, r := range feed[min(len(feed), len(c.consumed)):] {
+		if c.seen[r] {
 			w.fail("delivered twice: reading %d", r)
 		}
-		w.seen[r], w.consumed = true, append(w.consumed, r)
+		c.seen[r], c.consumed = true, append(c.consumed, r)
 	}
 }
 
-// checkHoldsAcknowledged checks a machine that is up to date with the terms before term.
-func (w *world) checkHoldsAcknowledged(m machine, term uint64) {
-	if w.forced {
-		return
-	}
+// checkHoldsAcknowledged checks the machine of a leader in term, which is up to date with the terms before upTo.
+func (w *world) checkHoldsAcknowledged(m machine, term, upTo uint64) {
 	feed := m.delivered()
-	if n := min(len(feed), len(w.consumed)); !slices.Equal(feed[:n], w.consumed[:n]) {
-		w.fail("lost: the feed differs from what the consumer was given")
+	if c := w.consumers[w.branch(term)]; c != nil {
+		if n := min(len(feed), len(c.consumed)); !slices.Equal(feed[:n], c.consumed[:n]) {
+			w.fail("lost: the feed differs from what the consumer was given")
+		}
 	}
-	holds := make([]bool, len(w.ackedIn))
+	holds := make([]bool, w.offered)
 	for _, r := range feed {
 		holds[r] = true
 	}
-	for r, ackedIn := range w.ackedIn {
-		if ackedIn != 0 && ackedIn < term && !holds[r] {
-			w.fail("lost: reading %d, acknowledged in term %d", r, ackedIn)
+	for _, a := range w.acks {
+		if a.entry.Term < upTo && !holds[a.reading] && w.owes(term, a.entry) {
+			w.fail("lost: reading %d, acknowledged in term %d", a.reading, a.entry.Term)
 		}
 	}
 }
@@ -133,16 +146,23 @@ func (w *world) finishClients() {
 	w.offering = false
 	w.await("agreement", 15*time.Second, func() bool {
 		leader := w.leader()
-		if leader == nil || len(w.unacked) > 0 || !w.forced && !leader.life.machine.resolved() {
+		if leader == nil || len(w.unacked) > 0 || !leader.life.machine.resolved(leader.life.core.Term) {
 			return false
 		}
 		return !slices.ContainsFunc(w.members, func(member id) bool {
 			return w.node(member).status().Applied != leader.status().LastIndex
 		})
 	})
-	final := w.leader().life.machine
-	w.consume(final)
-	w.checkHoldsAcknowledged(final, ^uint64(0))
+	final, term := w.leader().life.machine, w.leader().life.core.Term
+	w.consume(final, term)
+	w.checkHoldsAcknowledged(final, term, ^uint64(0))
+	for _, a := range w.acks {
+		if !w.owes(term, a.entry) {
+			w.counts.forfeited++
+		} else if w.branch(a.entry.Term) != w.branch(term) {
+			w.counts.inherited++
+		}
+	}
 	for _, member := range w.members {
 		if !bytes.Equal(w.node(member).life.machine.save(), final.save()) {
 			w.fail("diverged: node %d ends in another state than the leader", member)
@@ -182,7 +202,7 @@ func (t *toy) apply(entry []byte) {
 func (t *toy) lead(time.Duration)   { t.proposedOnce = map[reading]bool{} }
 func (t *toy) follow()              { t.entry, t.waiting, t.inFlight = nil, nil, nil }
 func (t *toy) delivered() []reading { return t.feed }
-func (t *toy) resolved() bool       { return true }
+func (t *toy) resolved(uint64) bool { return true }
 
 func (t *toy) offer(r reading, ack func()) {
 	if !t.dedupOutsideLog || !t.proposedOnce[r] {

@@ -211,6 +211,7 @@ func (l *life) Send(to id, m consensus.Message) { l.send(l.id, to, m) }
 func (l *life) Write(r *consensus.Record) consensus.Position {
 	at := l.head
 	l.head++
+	l.noteRecord(r)
 	l.unsynced = append(l.unsynced, storedRecord{at, r.AppendTo(nil)})
 	l.sync()
 	if l.bug == ackBeforeFsync {
@@ -365,11 +366,14 @@ func (l *life) Apply(data []byte) {
 		if earlier, ok := l.history[key]; ok && earlier != entry {
 			l.fail("diverged: node %d applied %v at index %d, and another %v", l.id, entry, at.Index, earlier)
 		}
-		l.history[key] = entry
+		l.history[key], l.applying = entry, at
+	}
+	if l.bug == forceDropsTail && l.core != nil && consensus.Lineage(l.applying.Term) != consensus.Lineage(l.core.Term) {
+		return
 	}
 	l.machine.apply(data)
 	if l.leading {
-		l.consume(l.machine)
+		l.consume(l.machine, l.core.Term)
 	}
 }
 
@@ -382,7 +386,7 @@ func (l *life) Lead() {
 	l.counts.terms++
 	l.leading, l.proposed = true, nil
 	l.machine.lead(l.core.Quiet())
-	l.checkHoldsAcknowledged(l.machine, term)
+	l.checkHoldsAcknowledged(l.machine, term, term)
 }
 
 func (l *life) Follow() {

@@ -67,25 +67,36 @@ func TestRandomFaults(t *testing.T) {
 	})
 }
 
-// A Force may lose writes, but however ill-timed, the group must end as one.
-func TestRandomForces(t *testing.T) {
-	forSeeds(t, *seeds/6, func(seed uint64) (*world, error) {
-		w := newWorld(seed, newToy)
-		w.forced = true
-		force := func(n *node) {
-			w.note("force node %d", n.id)
-			n.do(func(l *life) { l.core.Force() })
+func forcedRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*world, error) {
+	w := newWorld(seed, newMachine)
+	w.forced, w.bug = true, bug
+	force := func(n *node) {
+		w.note("force node %d", n.id)
+		n.do(func(l *life) { l.core.Force() })
+	}
+	return w, w.play(3+int(seed%3), []id{1, 2, 3}, func() {
+		w.storm(20*time.Second, force, force)
+		w.mend()
+		w.wait(12 * time.Second) // for the messages that are still on their way
+		if w.leader() == nil {
+			force(w.node(w.members[0]))
 		}
-		return w, w.play(3+int(seed%3), []id{1, 2, 3}, func() {
-			w.storm(20*time.Second, force, force)
-			w.mend()
-			w.wait(12 * time.Second) // for the messages that are still on their way
-			if w.leader() == nil {
-				force(w.node(w.members[0]))
-			}
-			w.settle()
-			w.counts.forces = int(consensus.Lineage(w.node(w.members[0]).status().Term) >> 20)
-		})
+		w.settle()
+		w.counts.forces = int(consensus.Lineage(w.node(w.members[0]).status().Term) >> 20)
+	})
+}
+
+// However ill-timed a Force is, the group must end as one, lose only what the
+// survivor lacked, and hold no reading twice.
+func TestRandomForces(t *testing.T) {
+	t.Run("toy", func(t *testing.T) {
+		c := forSeeds(t, *seeds/4, func(seed uint64) (*world, error) { return forcedRun(seed, newToy, noBug) })
+		if *seeds >= 300 && min(c.forces, c.inherited) == 0 {
+			t.Errorf("no Force had anything to keep: %+v", c)
+		}
+	})
+	t.Run("shard", func(t *testing.T) {
+		forSeeds(t, *seeds/12, func(seed uint64) (*world, error) { return forcedRun(1<<32+seed, realShards(), noBug) })
 	})
 }
 
@@ -106,18 +117,21 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		return m
 	}
 	for name, c := range map[string]struct {
+		run        func(uint64, func(*world) machine, plantedBug) (*world, error)
 		newMachine func(*world) machine
 		bug        plantedBug
 		symptom    string
 	}{
-		"acknowledgement before fsync": {newToy, ackBeforeFsync, "lost:"},
-		"vote before catching up":      {newToy, voteBeforeCatchingUp, "lost:"},
-		"dedup outside the log":        {forgetful, noBug, "delivered twice:"},
+		"acknowledgement before fsync":  {randomRun, newToy, ackBeforeFsync, "lost:"},
+		"vote before catching up":       {randomRun, newToy, voteBeforeCatchingUp, "lost:"},
+		"dedup outside the log":         {randomRun, forgetful, noBug, "delivered twice:"},
+		"dedup outside the log, forced": {forcedRun, forgetful, noBug, "delivered twice:"},
+		"a Force that drops its tail":   {forcedRun, newToy, forceDropsTail, "lost:"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const budget = 300 // as many seeds as a plain run of the tests has
 			for seed := range uint64(budget) {
-				if _, err := randomRun(1+seed, c.newMachine, c.bug); strings.Contains(fmt.Sprint(err), c.symptom) {
+				if _, err := c.run(1+seed, c.newMachine, c.bug); strings.Contains(fmt.Sprint(err), c.symptom) {
 					t.Logf("seed %d %s", 1+seed, strings.SplitN(err.Error(), "\n", 2)[0])
 					return
 				}

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/shard"
 	"fernmoor.example/reweave/internal/verify"
 )
@@ -63,12 +64,12 @@ type realShard struct {
 	leader     *shard.Leader
 	registered bool
 	refused    []byte
-	// acked is the ids of the reports acknowledged, shared by all replicas.
-	acked *[]uint64
+	// acked gives the entry of each report that was acknowledged, and is shared by all replicas.
+	acked map[uint64]consensus.EntryID
 }
 
 func realShards() func(*world) machine {
-	acked := new([]uint64)
+	acked := map[uint64]consensus.EntryID{}
 	return func(w *world) machine {
 		s := &realShard{world: w, acked: acked, appliedAt: w.now}
 		s.reset()
@@ -136,7 +137,7 @@ func (s *realShard) offer(r reading, ack func()) {
 	report := &api.Report{Id: s.Uint64(), Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 7}
 	s.leader.Admit(s.now, shard.AppendReport(nil, report, 1, 0), func(stored bool, refused []shard.Refused) {
 		if stored && len(refused) == 0 {
-			*s.acked = append(*s.acked, report.Id)
+			s.acked[report.Id] = s.applying
 			if !s.judged[report.Id] {
 				s.owed[report.Id] = s.now
 			}
@@ -156,15 +157,17 @@ func (s *realShard) pulse(propose func([]byte) bool) {
 
 func (s *realShard) delivered() []reading { return s.Readings }
 
-func (s *realShard) resolved() bool {
+func (s *realShard) resolved(term uint64) bool {
 	verdicts := slices.Sorted(slices.Values(s.Verdicts))
 	if len(slices.Compact(verdicts)) != len(s.Verdicts) {
 		s.fail("a report has two verdicts")
 	}
-	return !slices.ContainsFunc(*s.acked, func(report uint64) bool {
-		_, found := slices.BinarySearch(verdicts, report)
-		return !found
-	})
+	for report, entry := range s.acked {
+		if _, found := slices.BinarySearch(verdicts, report); !found && s.owes(term, entry) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *realShard) save() []byte {

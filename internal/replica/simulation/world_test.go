@@ -33,6 +33,7 @@ const (
 	noBug plantedBug = iota
 	ackBeforeFsync
 	voteBeforeCatchingUp
+	forceDropsTail
 )
 
 type event struct {
@@ -81,10 +82,11 @@ type world struct {
 	intercept func(from, to id, m consensus.Message) bool
 
 	clients
+	ancestry
 	// history and leaders hold what every replica must agree on.
 	history map[[2]uint64]appliedEntry // by lineage and index
 	leaders map[uint64]uint64          // the boot that led, by term
-	forced  bool                       // so acknowledged writes may be lost
+	forced  bool                       // so acknowledged writes that a survivor lacks may be lost
 	digest  uint32                     // of every message sent
 	counts  counts
 }
@@ -95,12 +97,17 @@ type appliedEntry struct {
 }
 
 // counts shows that runs reach the states they are meant to.
-type counts struct{ acks, terms, crashes, badDisks, snapshots, drops, changes, forces int }
+type counts struct {
+	acks, terms, crashes, badDisks, snapshots, drops, changes, forces int
+	// Of the acknowledgements from before a Force, those that it had to keep, and the others.
+	inherited, forfeited int
+}
 
 func (c *counts) add(o counts) {
 	*c = counts{
 		c.acks + o.acks, c.terms + o.terms, c.crashes + o.crashes, c.badDisks + o.badDisks,
 		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces,
+		c.inherited + o.inherited, c.forfeited + o.forfeited,
 	}
 }
 
@@ -119,6 +126,7 @@ func newWorld(seed uint64, newMachine func(*world) machine) *world {
 	return &world{
 		Rand: rand.New(rand.NewPCG(seed, 1)), newMachine: newMachine, weather: weather{latency: ms},
 		history: map[[2]uint64]appliedEntry{}, leaders: map[uint64]uint64{},
+		ancestry: ancestry{map[consensus.EntryID]consensus.EntryID{}, map[uint64]map[consensus.EntryID]bool{}},
 	}
 }
 
