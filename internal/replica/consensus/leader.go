@@ -196,7 +196,8 @@ func (c *Core) handOver() {
 		c.restartRaft()
 		c.quietUntil = c.now + leaseFor
 		c.step(to, &Message{Kind: TimeoutNow, Term: c.Term})
-	case to != c.opts.ID && done && c.progress(to).Match == last:
+	case to != c.opts.ID && (done && c.progress(to).Match == last || late && c.shedding && c.working(to)):
+		// One that must go does not wait out a slow link: what it has sent arrives first.
 		c.raft.Tick() // the successor learns of the last commit
 		c.drain()
 		c.send(to, Message{Kind: TimeoutNow, Term: c.Term})

@@ -40,6 +40,9 @@ func (l *Log) writeLoop() {
 			notify(c)
 		}
 		took := time.Since(began)
+		if took >= slowSync {
+			l.opts.Logger.Debug("a sync of the log was slow", "took", took.String(), "bytes", len(b.buf))
+		}
 		time.Sleep(max(l.opts.SyncInterval-took, Linger(took)))
 	}
 }
