@@ -24,9 +24,10 @@ import (
 const (
 	// Deadline is the time that promise 4 allows from acknowledgement to verdict.
 	Deadline = 10 * time.Second
-	// Lag is how long a transmission's copies may take to reach the service,
-	// and so the least time before it may give up on one.
+	// Lag is how long a transmission's copies may take to reach the service.
 	Lag = 3 * time.Second
+	// Hold is the least time that promise 4 gives a damaged copy.
+	Hold = 4 * time.Second
 )
 
 // Config says what an Auditor covers. The zero value covers everything.

@@ -104,7 +104,7 @@ func (s *script) recoverAs(edit func(*api.Reading)) {
 	r := s.reading(1, 1, true)
 	edit(r)
 	s.deliver(r)
-	s.wait(Lag)
+	s.wait(Hold)
 	s.resolve(s.hopeless(1))
 }
 
@@ -227,7 +227,7 @@ func TestHistories(t *testing.T) {
 		{"an acknowledgement of nothing", func(s *script) { s.Acked(s.now, gateway, 9) }, []Kind{AnswerUnoffered}},
 		{"a refusal of nothing", func(s *script) { s.Refused(gateway, 9) }, []Kind{AnswerUnoffered}},
 		{"a verdict on nothing", func(s *script) { s.resolve(s.hopeless(9)) }, []Kind{AnswerUnoffered}},
-		{"giving up early", func(s *script) { lateVerdict(s, Lag-time.Millisecond) }, []Kind{GaveUpEarly}},
+		{"giving up early", func(s *script) { lateVerdict(s, Hold-time.Millisecond) }, []Kind{GaveUpEarly}},
 		{"a skipped reading offset", func(s *script) {
 			s.serve(1)
 			s.readingsAt++

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -12,6 +13,13 @@ type instant uint32
 const tick = 100 * time.Microsecond
 
 func (a *Auditor) instant(t time.Time) instant { return instant(t.Sub(a.start) / tick) }
+
+func (a *Auditor) time(t instant) time.Time { return a.start.Add(t.since(0)).UTC() }
+
+const timeOfDay = "15:04:05.000"
+
+// clock gives the time of day, to compare with the nodes' logs.
+func (a *Auditor) clock(t instant) string { return a.time(t).Format(timeOfDay) }
 
 // since is never negative: two streams may be recorded slightly out of order.
 func (t instant) since(earlier instant) time.Duration {
@@ -50,17 +58,53 @@ func (a *Auditor) judgeOverdue() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	slices.SortFunc(a.excused, func(p, q period) int { return cmp.Compare(p.from, q.from) })
+	slices.SortFunc(a.overdue, func(v, w overdue) int { return cmp.Compare(v.from, w.from) })
+	spells := map[Kind][]Spell{}
 	for _, wait := range a.overdue {
 		stretch := longestUnexcused(wait.period, a.excused)
 		if stretch <= Deadline {
 			continue
 		}
 		if wait.kind == ResolvedLate {
-			a.findings.add(wait.kind, "station %016x report %d waited %v for its verdict", wait.who, wait.serial, stretch)
+			a.findings.add(wait.kind, "station %016x report %d, acknowledged at %s, waited %v for its verdict, until %s",
+				wait.who, wait.serial, a.clock(wait.from), stretch, a.clock(wait.to))
 		} else {
-			a.findings.add(wait.kind, "meter %016x counter %d came %v after its clean copy was acknowledged", wait.who, wait.serial, stretch)
+			a.findings.add(wait.kind, "meter %016x counter %d came at %s, %v after its clean copy was acknowledged at %s",
+				wait.who, wait.serial, a.clock(wait.to), stretch, a.clock(wait.from))
 		}
+		spells[wait.kind] = extend(spells[wait.kind], a.time(wait.from), a.time(wait.to), stretch)
 	}
+	a.findings.place(spells)
+}
+
+// Spell is a run of late waits, each acknowledged within spellGap of the last.
+type Spell struct {
+	FirstAck time.Time `json:"first_ack"`
+	LastAck  time.Time `json:"last_ack"`
+	// Ended is when the last of the waits was over.
+	Ended   time.Time `json:"ended"`
+	Count   int64     `json:"count"`
+	WorstMs int64     `json:"worst_ms"`
+}
+
+const spellGap = Deadline
+
+func (s Spell) String() string {
+	return fmt.Sprintf("%d acknowledged from %s to %s, all over by %s, the worst after %d ms",
+		s.Count, s.FirstAck.Format(timeOfDay), s.LastAck.Format(timeOfDay), s.Ended.Format(timeOfDay), s.WorstMs)
+}
+
+// extend adds a wait that began no earlier than any before it.
+func extend(spells []Spell, acked, ended time.Time, stretch time.Duration) []Spell {
+	if len(spells) == 0 || acked.Sub(spells[len(spells)-1].LastAck) > spellGap {
+		spells = append(spells, Spell{FirstAck: acked})
+	}
+	s := &spells[len(spells)-1]
+	s.LastAck, s.Count, s.WorstMs = acked, s.Count+1, max(s.WorstMs, stretch.Milliseconds())
+	if ended.After(s.Ended) {
+		s.Ended = ended
+	}
+	return spells
 }
 
 // longestUnexcused returns the longest stretch of wait that none of the

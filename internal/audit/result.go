@@ -145,8 +145,3 @@ func (a *Auditor) finishTransmission(t *truth) {
 		a.findings.add(VerdictWithoutReading, "%v, first offered at %s", t, a.clock(t.firstOffer))
 	}
 }
-
-// clock gives the time of day, to compare with the nodes' logs.
-func (a *Auditor) clock(t instant) string {
-	return a.start.Add(t.since(0)).UTC().Format("15:04:05.000")
-}

@@ -85,7 +85,7 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 	case was.clean() && !sent.is(txOptional) && (v.Outcome == api.Outcome_OUTCOME_RECOVERED || gaveUp):
 		flag(Mislabelled, "the report was undamaged")
 	// A copy with a bad radio CRC is of the plain profile, and never repaired.
-	case gaveUp && !was.clean() && !was.is(reportBadCRC) && now.since(sent.firstOffer) < Lag:
+	case gaveUp && !was.clean() && !was.is(reportBadCRC) && now.since(sent.firstOffer) < Hold:
 		flag(GaveUpEarly, fmt.Sprintf("%v after the first copy of %s", now.since(sent.firstOffer), sent.String()))
 	}
 }

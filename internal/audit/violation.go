@@ -29,7 +29,7 @@ const (
 	Unanswered Kind = "unanswered"
 	// AnswerUnoffered: a receipt or verdict for a report that no station offered.
 	AnswerUnoffered Kind = "answer_unoffered"
-	// GaveUpEarly: a damaged copy given up less than Lag after the first copy.
+	// GaveUpEarly: a damaged copy given up less than Hold after the first copy.
 	GaveUpEarly Kind = "gave_up_early"
 	// OffsetSkipped: a consumer was taken past a record.
 	OffsetSkipped Kind = "offset_skipped"
@@ -54,10 +54,16 @@ type Violation struct {
 	Kind     Kind     `json:"kind"`
 	Count    int64    `json:"count"`
 	Examples []string `json:"examples"`
+	// Spells says when, for ResolvedLate and DeliveredLate.
+	Spells []Spell `json:"spells,omitzero"`
 }
 
 func (v Violation) Error() string {
-	return fmt.Sprintf("%s: %d, such as\n\t%s", v.Kind, v.Count, strings.Join(v.Examples, "\n\t"))
+	lines := append([]string{fmt.Sprintf("%s: %d, such as", v.Kind, v.Count)}, v.Examples...)
+	for _, s := range v.Spells {
+		lines = append(lines, "spell: "+s.String())
+	}
+	return strings.Join(lines, "\n\t")
 }
 
 const maxExamples = 5
@@ -79,6 +85,17 @@ func (f *findings) add(kind Kind, format string, args ...any) {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
 	f.byKind[kind] = v
+}
+
+// place gives violations that were added their spells.
+func (f *findings) place(spells map[Kind][]Spell) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for kind, all := range spells {
+		v := f.byKind[kind]
+		v.Spells = all
+		f.byKind[kind] = v
+	}
 }
 
 func (f *findings) list() []Violation {

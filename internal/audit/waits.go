@@ -85,7 +85,7 @@ func (a *Auditor) WorstAck(from, to time.Time) time.Duration {
 
 // Interval holds the waits that ended in a stretch of time.
 type Interval struct {
-	AckP99Ms, AckMaxMs, DeliverP99Ms, DeliverMaxMs float64
+	AckP99Ms, AckMaxMs, DeliverP99Ms, DeliverMaxMs, ResolveMaxMs float64
 }
 
 // Interval returns the waits recorded since it was last called.
@@ -96,7 +96,7 @@ func (a *Auditor) Interval() Interval {
 		earlier.merge(*recent)
 		*recent = spread{}
 	})
-	return Interval{all[stageAck].ms(99), all[stageAck].ms(100), all[stageDeliver].ms(99), all[stageDeliver].ms(100)}
+	return Interval{all[stageAck].ms(99), all[stageAck].ms(100), all[stageDeliver].ms(99), all[stageDeliver].ms(100), all[stageResolve].ms(100)}
 }
 
 func (a *Auditor) allWaits() (all [stages]spread) {

@@ -33,8 +33,10 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	if os.Getenv(binaryVariable) != "" {
-		if out, err := exec.Command("ip", "link", "set", "lo", "up").CombinedOutput(); err != nil {
-			fmt.Fprintf(os.Stderr, "bring up the namespace's loopback: %v: %s\n", err, out)
+		// Local routes go last, so that a test can send loopback packets on a detour.
+		const network = "ip link set lo up && ip rule add priority 100 table local && ip rule delete priority 0"
+		if out, err := exec.Command("sh", "-c", network).CombinedOutput(); err != nil {
+			fmt.Fprintf(os.Stderr, "set up the namespace's network: %v: %s\n", err, out)
 			os.Exit(1)
 		}
 		os.Exit(m.Run())

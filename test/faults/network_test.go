@@ -71,6 +71,13 @@ var (
 	cutFromPeers = cutting("cut-from-peers", func(n *node) []link { return bothWays(n.toPeers()...) })
 	mute         = cutting("mute", (*node).toPeers)
 	deaf         = cutting("deaf", func(n *node) []link { return reversed(n.toPeers()) })
+	// unhearing can send to everyone, and hears neither peers nor stations.
+	unhearing = cutting("unhearing", func(n *node) []link { return append(reversed(n.toPeers()), link{clientsIP, n.ip()}) })
+	// oneLinkCut parts the node from the next one. Both still reach the third.
+	oneLinkCut = cutting("one-link-cut", func(n *node) []link {
+		nodes := n.rig.nodes
+		return bothWays(link{n.ip(), nodes[int(n.id)%len(nodes)].ip()})
+	})
 
 	outages = []outage{killed, paused, isolated, cutFromPeers, mute, deaf}
 )

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -30,6 +31,7 @@ type node struct {
 	process *localcluster.Process
 	wanted  bool // the test has started it and not ended it
 	backup  string
+	device  *device
 }
 
 func (r *rig) ip(id uint32) string      { return fmt.Sprintf("127.0.%d.%d", r.subnet, id) }
@@ -44,12 +46,14 @@ func (r *rig) addresses() (all []string) {
 	return all
 }
 
-// command runs a program that must succeed.
-func (r *rig) command(argv ...string) {
+// command runs a program that must succeed, and returns what it printed.
+func (r *rig) command(argv ...string) string {
 	r.Helper()
-	if out, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
+	out, err := exec.Command(argv[0], argv[1:]...).CombinedOutput()
+	if err != nil {
 		r.Fatalf("%q: %v\n%s", argv, err, out)
 	}
+	return strings.TrimSpace(string(out))
 }
 
 func (r *rig) startCluster() {
@@ -94,6 +98,8 @@ func (r *rig) newNode(id uint32) *node {
 func (n *node) boot() {
 	if n.rig.diskBytes > 0 {
 		n.mountSmallDisk()
+	} else if n.rig.devices {
+		n.mountDevice()
 	}
 	n.start()
 }

@@ -19,7 +19,7 @@ const failoverTarget = 1500 * time.Millisecond
 // time is the longest that any station waits for any acknowledgement.
 func TestFailover(t *testing.T) {
 	t.Parallel()
-	for _, o := range outages {
+	for _, o := range append(slices.Clone(outages), unhearing, oneLinkCut) {
 		t.Run(o.name, func(t *testing.T) {
 			run(t, setup{shards: topology.DefaultShards}, func(r *rig) {
 				for _, n := range r.shuffled() {

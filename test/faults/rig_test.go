@@ -35,6 +35,7 @@ type setup struct {
 	rate             float64 // packets a second; negative for none
 	serveFlags       []string
 	diskBytes        int64 // if set, each node's data is on a tmpfs of this size
+	devices          bool  // if set, it is on a device of its own
 	cpus             []int // if set, all nodes share these processors
 	// alone keeps other tests from running at the same time.
 	alone bool
@@ -181,15 +182,20 @@ func (r *rig) credential(id pki.Identity) *pki.Credential {
 // awaitService requires every shard to acknowledge and deliver again.
 func (r *rig) awaitService(limit time.Duration) {
 	r.Helper()
+	r.await("every shard delivers, and stations have caught up", limit, r.serving())
+}
+
+// serving returns a check that every shard has delivered since this call.
+func (r *rig) serving() func() bool {
 	before := r.readingCursors()
-	r.await("every shard delivers, and stations have caught up", limit, func() bool {
+	return func() bool {
 		for shard, offset := range r.readingCursors() {
 			if offset < before[shard]+20 {
 				return false
 			}
 		}
 		return float64(r.history.Pending().Unacked-r.shed.Load()) < r.rate // a third of a second's reports
-	})
+	}
 }
 
 // withoutMajority runs faults that suspend promise 4, and must end by restoring

@@ -67,8 +67,8 @@ func TestRunningCluster(t *testing.T) {
 		for end := time.Now().Add(*runningFor); time.Now().Before(end); {
 			time.Sleep(every)
 			p, waits := r.history.Progress(), r.history.Interval()
-			r.note("%d reports, %d refusals, owed %+v; worst acknowledgement %.0f ms; %d kinds of violation; %v",
-				p.Reports, p.Refusals, r.history.Pending(), waits.AckMaxMs, len(p.Violations), r.machine.since(time.Now().Add(-every)))
+			r.note("%d reports, %d refusals, owed %+v; worst acknowledgement %.0f ms, verdict %.0f ms; %d kinds of violation; %v",
+				p.Reports, p.Refusals, r.history.Pending(), waits.AckMaxMs, waits.ResolveMaxMs, len(p.Violations), r.machine.since(time.Now().Add(-every)))
 		}
 		r.drain()
 		r.must(readExcuses(*runningExcuses, r.history))
