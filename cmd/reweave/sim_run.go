@@ -27,7 +27,7 @@ type simRunCmd struct {
 	Transport     string         `enum:"framed,grpc" default:"framed" help:"How stations talk: framed or grpc."`
 	Linger        *time.Duration `placeholder:"10ms" help:"How long a station holds a report for others to join it."`
 	Drain         time.Duration  `default:"30s" help:"How long stations go on retrying after the last report is due."`
-	VerdictsAfter bool           `help:"Read the verdicts only after the nodes' CPU has been measured. The deadlines are then not checked."`
+	VerdictsAfter bool           `help:"Read the verdicts only after the nodes' CPU has been measured."`
 	CPUProfile    string         `type:"path" placeholder:"FILE" help:"Write a profile of the player itself."`
 
 	Scenario string        `group:"In place of a log" placeholder:"NAME" help:"Generate this scenario while it plays. See 'sim generate'."`
@@ -43,6 +43,7 @@ type simRunCmd struct {
 	Authority    string       `group:"A running cluster" type:"path" placeholder:"FILE" help:"Its authority. The default is authority.pem beside the credential."`
 	Share        client.Share `group:"A running cluster" placeholder:"I/N" help:"Play part I of N of a scenario, on one of N load machines."`
 	StartAt      int64        `group:"A running cluster" placeholder:"UNIX-SECONDS" help:"When the log begins. All shares need the same."`
+	SplitFeeds   bool         `group:"A running cluster" help:"Have the shares together read each feed once during the load, and finish their audits after it."`
 	RegisterOnly bool         `group:"A running cluster" help:"Register the meters, and play nothing."`
 }
 
@@ -104,7 +105,7 @@ func (c *simRunCmd) config() (config play.Config, err error) {
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
-	config = play.Config{KillAt: c.KillAt, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, Interval: c.Timeline, Logf: say}
+	config = play.Config{KillAt: c.KillAt, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
 	if c.Linger != nil {
 		config.Station.Linger = cmp.Or(*c.Linger, -1) // to the client, 0 means the default
 	}

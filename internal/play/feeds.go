@@ -2,8 +2,9 @@ package play
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,31 +17,46 @@ import (
 
 // feeds is a registered consumer. It gives both feeds to the auditor from their
 // present ends on, and confirms the readings, so that retention is at work.
+//
+// Each shard of each feed is read either live, or once the load is over.
 type feeds struct {
 	client  *client.Client
 	name    string
 	auditor *audit.Auditor
-	shards  []shardFeeds
-	// stations, if any, limits both feeds to what those stations reported.
+	// stations, if any, limits the feeds to what those stations reported.
 	stations []uint64
-	// release, if set, puts off the verdicts until it is closed.
-	release chan struct{}
-	// unopened counts the streams whose first batch has yet to come. Until then
-	// it is not fixed where they begin, so nothing may be played.
-	unopened atomic.Int64
-	opened   chan struct{}
+	// part, if set, is the shards that are read live. They are read whole, so
+	// that the shares together are one ordinary consumer.
+	part          client.Share
+	verdictsAfter bool
+
+	handled []atomic.Uint64 // each shard's readings cursor
+	// opened is closed once it is fixed where every stream begins. Nothing may
+	// be played before that.
+	opened chan struct{}
+	// release is closed to read what was put off, and caughtUp once all of that
+	// has been read to its end.
+	release, caughtUp chan struct{}
 }
 
-type shardFeeds struct {
-	handled                  atomic.Uint64 // the readings cursor
-	gotReadings, gotVerdicts bool
-}
-
-func newFeeds(c *client.Client, name string, shards int, auditor *audit.Auditor) *feeds {
-	f := &feeds{client: c, name: name, auditor: auditor, shards: make([]shardFeeds, shards), opened: make(chan struct{})}
-	f.unopened.Store(2 * int64(shards))
+func (r *run) newFeeds(c *client.Client, name string) *feeds {
+	f := &feeds{
+		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, handled: make([]atomic.Uint64, r.shards),
+		opened: make(chan struct{}), release: make(chan struct{}), caughtUp: make(chan struct{}),
+	}
+	if share := r.Traffic.share; share.Of > 1 { // or the nodes would send both feeds whole to every share
+		for _, station := range r.Traffic.Stations {
+			f.stations = append(f.stations, StationEUI(station))
+		}
+		if r.SplitFeeds {
+			f.part = client.Share{Index: share.Index, Count: share.Of}
+		}
+	}
 	return f
 }
+
+// split reports whether some readings are put off, as well as their verdicts.
+func (f *feeds) split() bool { return f.part.Count > 1 }
 
 // run reads until ctx ends, and then returns nil.
 func (f *feeds) run(ctx context.Context) error {
@@ -53,32 +69,31 @@ func (f *feeds) run(ctx context.Context) error {
 		defer cancel()
 		_, _ = f.client.Unregister(ctx, f.name)
 	}()
-	options := client.ReadOptions{Start: client.Newest, Concurrent: true, Stations: f.stations}
-	readings, verdicts := f.auditor.Reader(f.name), f.auditor.VerdictReader(f.name)
-	readings.Filtered, verdicts.Filtered = f.stations != nil, f.stations != nil
 	streams, reading := errgroup.WithContext(ctx)
-	streams.Go(func() error {
-		return f.client.ReadReadings(reading, options, func(b *api.ReadingBatch) error {
-			readings.Readings(time.Now(), b)
-			f.shards[b.Shard].handled.Store(b.NextOffset)
-			f.open(&f.shards[b.Shard].gotReadings)
-			return nil
-		})
-	})
-	streams.Go(func() error {
-		options := options
-		if f.release != nil {
-			var err error
-			if options.Cursors, err = f.putOffVerdicts(reading); err != nil {
-				return err
+	shards := len(f.handled)
+	opened, caughtUp := newCountdown(2*shards, f.opened), newCountdown(2*shards, f.caughtUp)
+	ownPart := f.part.Of(shards)
+	for shard := range uint32(shards) {
+		for _, verdicts := range []bool{false, true} {
+			live := slices.Contains(ownPart, shard) && !(verdicts && f.verdictsAfter)
+			s := stream{
+				options: client.ReadOptions{Start: client.Newest, Share: client.Share{Index: int(shard), Count: shards}},
+				opened:  sync.OnceFunc(opened), caughtUp: sync.OnceFunc(caughtUp),
 			}
+			if !live || !f.split() {
+				s.options.Stations = f.stations
+			}
+			if s.read = f.readings(s.options); verdicts {
+				s.read = f.verdicts(s.options)
+			}
+			streams.Go(func() error {
+				if live {
+					return s.follow(reading)
+				}
+				return s.putOff(reading, f.release)
+			})
 		}
-		return f.client.ReadVerdicts(reading, options, func(b *api.VerdictBatch) error {
-			verdicts.Verdicts(time.Now(), b)
-			f.open(&f.shards[b.Shard].gotVerdicts)
-			return nil
-		})
-	})
+	}
 	streams.Go(func() error {
 		every(reading, time.Second, func() { f.confirm(reading) })
 		return nil
@@ -89,42 +104,51 @@ func (f *feeds) run(ctx context.Context) error {
 	return nil
 }
 
-// putOffVerdicts notes where the verdict feeds end, and returns that on release.
-func (f *feeds) putOffVerdicts(ctx context.Context) (client.Cursors, error) {
-	cursors, complete := client.Cursors{}, errors.New("every shard has answered")
-	err := f.client.ReadVerdicts(ctx, client.ReadOptions{Start: client.Newest}, func(b *api.VerdictBatch) error {
-		if cursors[b.Shard] = b.NextOffset; len(cursors) == len(f.shards) {
-			return complete
-		}
-		return nil
-	})
-	if !errors.Is(err, complete) {
-		return nil, err
-	}
-	for shard := range f.shards {
-		f.open(&f.shards[shard].gotVerdicts)
-	}
-	select {
-	case <-f.release:
-		return cursors, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (f *feeds) readings(options client.ReadOptions) readFunc {
+	reader := f.auditor.Reader(f.name)
+	reader.Filtered = options.Stations != nil
+	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
+		return f.client.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
+			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
+				inTurn(times, b.Readings, b.NextOffset, func(at time.Time, readings []*api.Reading, next uint64) {
+					reader.Readings(at, &api.ReadingBatch{Shard: b.Shard, Readings: readings, NextOffset: next})
+				})
+				f.handled[b.Shard].Store(b.NextOffset)
+			}})
+		})
 	}
 }
 
-func (f *feeds) open(got *bool) {
-	if !*got && f.unopened.Add(-1) == 0 {
-		close(f.opened)
+func (f *feeds) verdicts(options client.ReadOptions) readFunc {
+	reader := f.auditor.VerdictReader(f.name)
+	reader.Filtered = options.Stations != nil
+	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
+		return f.client.ReadVerdicts(ctx, options, func(b *api.VerdictBatch) error {
+			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
+				inTurn(times, b.Verdicts, b.NextOffset, func(at time.Time, verdicts []*api.Verdict, next uint64) {
+					reader.Verdicts(at, &api.VerdictBatch{Shard: b.Shard, Verdicts: verdicts, NextOffset: next})
+				})
+			}})
+		})
 	}
-	*got = true
 }
 
 func (f *feeds) confirm(ctx context.Context) {
 	cursors := client.Cursors{}
-	for shard := range f.shards {
-		cursors[uint32(shard)] = f.shards[shard].handled.Load()
+	for shard := range f.handled {
+		cursors[uint32(shard)] = f.handled[shard].Load()
 	}
 	_ = f.client.Confirm(ctx, f.name, cursors) // the next one covers it
+}
+
+// newCountdown returns a function whose nth call closes done.
+func newCountdown(n int, done chan<- struct{}) func() {
+	var calls atomic.Int64
+	return func() {
+		if calls.Add(1) == int64(n) {
+			close(done)
+		}
+	}
 }
 
 // every calls do at each interval until ctx ends.

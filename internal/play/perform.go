@@ -35,15 +35,7 @@ func (r *run) play(ctx context.Context) error {
 		return err
 	}
 	defer consumer.Close()
-	feeds := newFeeds(consumer, fmt.Sprintf("%s/%d", identity.Name, r.Traffic.share.Index+1), r.shards, r.Auditor)
-	if r.Traffic.share.Of > 1 { // or the nodes would send both feeds whole to every share
-		for _, station := range r.Traffic.Stations {
-			feeds.stations = append(feeds.stations, StationEUI(station))
-		}
-	}
-	if r.VerdictsAfter {
-		feeds.release = make(chan struct{})
-	}
+	feeds := r.newFeeds(consumer, fmt.Sprintf("%s/%d", identity.Name, r.Traffic.share.Index+1))
 	// Never touched, so it takes no memory itself. It keeps the collector from
 	// running many times a second while the heap is small.
 	ballast := make([]byte, r.Traffic.garbage)
@@ -68,14 +60,19 @@ func (r *run) play(ctx context.Context) error {
 			return ctx.Err()
 		}
 		r.Logf("Connected %d stations and a consumer.", len(r.Traffic.Stations))
-		began := time.Now()
-		if err := r.perform(ctx, stations, tally); err != nil || !r.VerdictsAfter {
+		live := liveFeeds{readings: !feeds.split(), verdicts: !feeds.split() && !r.VerdictsAfter}
+		if err := r.perform(ctx, stations, tally, live); err != nil || live == bothFeeds {
 			return err
 		}
 		close(feeds.release)
-		err := r.drain(ctx, stations, true)
-		r.Auditor.Excuse(began, time.Now())
-		return err
+		select {
+		case <-feeds.caughtUp:
+		case <-time.After(2*r.Traffic.Length + 10*time.Minute):
+			return errors.New("the feeds that were put off could not be read to their ends")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		return r.drain(ctx, stations, bothFeeds)
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -117,7 +114,7 @@ func (r *run) audited() func(uint64) bool {
 }
 
 // perform plays the log, and measures until the cluster owes nothing.
-func (r *run) perform(ctx context.Context, stations *stations, tally *tally) error {
+func (r *run) perform(ctx context.Context, stations *stations, tally *tally, live liveFeeds) error {
 	start, err := r.awaitStart(ctx)
 	if err != nil {
 		return err
@@ -146,7 +143,7 @@ func (r *run) perform(ctx context.Context, stations *stations, tally *tally) err
 	})
 	err = r.offer(ctx, start, stations, tally)
 	if err == nil {
-		err = r.drain(ctx, stations, !r.VerdictsAfter)
+		err = r.drain(ctx, stations, live)
 	}
 	stopWatching()
 	if err := errors.Join(err, watchers.Wait()); err != nil {
@@ -224,19 +221,27 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 	return group.Wait()
 }
 
-// drain waits until nothing is owed, or until nothing has changed for well over
-// the deadline. What is owed then counts as lost.
-func (r *run) drain(ctx context.Context, stations *stations, withVerdicts bool) error {
+// liveFeeds says which feeds are being read in all their shards.
+type liveFeeds struct{ readings, verdicts bool }
+
+var bothFeeds = liveFeeds{readings: true, verdicts: true}
+
+// drain waits until the live feeds owe nothing, or until nothing has changed for
+// well over the deadline. What is owed then counts as lost.
+func (r *run) drain(ctx context.Context, stations *stations, live liveFeeds) error {
 	const poll, patience = 50 * time.Millisecond, audit.Deadline * 3 / 2
 	quiet := 500 * time.Millisecond // for a duplicate to show
-	if !withVerdicts {
+	if !live.verdicts {
 		quiet = audit.Deadline / 2 // for the nodes to finish with the copies that they hold
 	}
 	var last audit.Pending
 	for began, changed := time.Now(), time.Now(); ; {
 		owed := r.Auditor.Pending()
-		if owed.Unacked -= stations.abandoned.Load(); !withVerdicts {
+		if owed.Unacked -= stations.abandoned.Load(); !live.verdicts {
 			owed.Unresolved = 0
+		}
+		if !live.readings {
+			owed.Readings = 0
 		}
 		if owed != last {
 			if owed.Unacked > 0 && owed.Unacked < last.Unacked && time.Since(began) > r.Drain {

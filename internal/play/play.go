@@ -48,8 +48,14 @@ type Config struct {
 	// are still getting answers. They then give up the rest. By default 30 s.
 	Drain time.Duration
 	// VerdictsAfter reads the verdicts only once the nodes' CPU has been measured,
-	// as if no auditor were listening. The deadlines are then not checked.
+	// as if no auditor were listening.
 	VerdictsAfter bool
+	// SplitFeeds has a share read only its part of the shards during the load, and
+	// its own stations' records in the other shards afterwards. Otherwise the nodes
+	// search both feeds once for every share, which no operator asks of them.
+	//
+	// With either, what is read afterwards counts as up to 0.5 s later than it was.
+	SplitFeeds bool
 
 	// Interval is the length of a Point of the timeline, 1 s by default.
 	Interval time.Duration

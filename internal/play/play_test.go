@@ -104,7 +104,7 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 	start := time.Now().Add(5 * time.Second)
 	for index := range shares {
 		config := generated(frame.Lean, 2, sim.Share{Index: index, Of: 2})
-		config.StartAt = start
+		config.StartAt, config.SplitFeeds = start, index == 1 // each way of reading is complete by itself
 		playing.Go(func() { shares[index] = play("a share", config, 0) })
 	}
 	playing.Wait()

@@ -41,8 +41,8 @@ type Sink interface {
 func Schedule(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, start time.Time, sink Sink) *hdr.Histogram {
 	chunks := make(chan []sim.Transmission, chunksAhead)
 	var running sync.WaitGroup
-	// A third of the cores, since writing to the sockets costs more than this.
-	workers := make([]*worker, min(1+runtime.GOMAXPROCS(0)/3, 6))
+	// Half of the cores, since the sockets and the feeds cost more than this.
+	workers := make([]*worker, min(1+runtime.GOMAXPROCS(0)/2, 8))
 	for i := range workers {
 		w := &worker{fleet: fleet, start: start, sink: sink, wheel: map[int64]*bucket{}, late: newLateness()}
 		workers[i] = w
