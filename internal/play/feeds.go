@@ -75,7 +75,7 @@ func (f *feeds) run(ctx context.Context) error {
 	ownPart := f.part.Of(shards)
 	for shard := range uint32(shards) {
 		for _, verdicts := range []bool{false, true} {
-			live := slices.Contains(ownPart, shard) && !(verdicts && f.verdictsAfter)
+			live := slices.Contains(ownPart, shard) && (!verdicts || !f.verdictsAfter)
 			s := stream{
 				options: client.ReadOptions{Start: client.Newest, Share: client.Share{Index: int(shard), Count: shards}},
 				opened:  sync.OnceFunc(opened), caughtUp: sync.OnceFunc(caughtUp),
