@@ -48,6 +48,7 @@ type Intake struct {
 	start    time.Time
 	outboxes []outbox
 	pollers  pollers
+	answered chan struct{}
 
 	gauge          gauge
 	acked, refused atomic.Uint64
@@ -89,6 +90,7 @@ func (d Door) String() string { return [...]string{Shut: "shut", Leaving: "leavi
 // New returns an intake whose door is Shut.
 func New(cfg Config) *Intake {
 	in := &Intake{cfg: cfg, start: time.Now(), outboxes: make([]outbox, cfg.Shards), stations: map[uint64]*station{}}
+	in.answered = make(chan struct{}, 1)
 	in.streams.Store(&[]*stream{})
 	in.gauge.depths = make([]int, cfg.Shards)
 	in.gauge.limit.Store(lowestLimit)
@@ -124,6 +126,14 @@ func (in *Intake) Counts() (acked, refused uint64) { return in.acked.Load(), in.
 func (in *Intake) Gather() {
 	in.pollers.read()
 	now := in.now()
+	var open atomic.Int32 // this call's messages that have no answer, and one for the call
+	open.Add(1)
+	settle := func() {
+		if open.Add(-1) == 0 {
+			signal(in.answered)
+		}
+	}
+	defer settle()
 	for number := range in.outboxes {
 		box := &in.outboxes[number]
 		box.mu.Lock()
@@ -138,12 +148,19 @@ func (in *Intake) Gather() {
 			if len(senders) > maxStored {
 				size = sizeOfFirst(reports, len(some))
 			}
-			in.cfg.Store(number, reports[:size], func(o Outcome) { in.answer(box, some, o, now) })
+			open.Add(1)
+			in.cfg.Store(number, reports[:size], func(o Outcome) {
+				in.answer(box, some, o, now)
+				settle()
+			})
 			reports = reports[size:]
 		}
 	}
 	in.gauge.update(now, in.acked.Load())
 }
+
+// Answered signals that shards have answered all that one Gather sent them.
+func (in *Intake) Answered() <-chan struct{} { return in.answered }
 
 func sizeOfFirst(reports []byte, count int) (size int) {
 	for r := range shard.Reports(reports) {

@@ -21,6 +21,7 @@ const (
 	kindBeacon   // control.Beacon
 	kindTopology // api.Topology, to a peer whose beacon shows an older one
 	kindStray    // control.Stray
+	kindGathered // empty: the sender has sent all of this pulse's reports
 )
 
 func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
@@ -33,6 +34,8 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 		n.receive(r, int(le.Uint32(body[16:])))
 	case kind == kindReply && len(body) >= replyHeader:
 		n.courier.answered(from, le.Uint64(body), body[8] == 1, body[replyHeader:])
+	case kind == kindGathered:
+		n.gathered(from)
 	case kind == kindBeacon:
 		if beacon := new(control.Beacon); beacon.UnmarshalVT(body) == nil {
 			n.view.hear(from, beacon)

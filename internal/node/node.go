@@ -56,6 +56,7 @@ type Node struct {
 	mesh    *mesh.Mesh
 	view    *view
 	courier *courier
+	roll    *rollCall
 	host    *replica.Host
 	intake  *intake.Intake
 	pool    *search.Pool
@@ -123,6 +124,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 	})
 	n.view = newView(n.id, n.shards+1, n.mesh)
 	n.courier = newCourier(n, n.shards+1)
+	n.roll = newRollCall()
 	n.intake = intake.New(intake.Config{
 		Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.store,
 		Servers: n.layout.servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
@@ -153,7 +155,7 @@ func (n *Node) run(ctx context.Context, listener net.Listener) error {
 	}
 	n.removeOrphanFeeds()
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){n.pulse, n.watch, n.place, n.keepDisk, n.mend, n.pool.Run, n.metrics.Run, paceCollector} {
+	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.pool.Run, n.metrics.Run, paceCollector} {
 		loops.Go(func() { loop(life) })
 	}
 	loops.Go(func() { n.accept(life, listener) })
@@ -186,53 +188,6 @@ func (n *Node) handOver() {
 		if n.view.leading() == 0 && n.intake.Streams() == 0 {
 			return
 		}
-	}
-}
-
-// pulse drives the clean path in two strokes. On the first, the node reads its
-// stations and passes their reports to the leaders; on the second, its leaders
-// propose what has come. So every shard's entry shares one sync and one write
-// to each peer, and a report waits for the pulse once rather than at each step.
-func (n *Node) pulse(ctx context.Context) {
-	var strokes sync.WaitGroup
-	defer strokes.Wait()
-	strokes.Go(func() {
-		onStroke(ctx, n.Pulse, func(first bool) {
-			if first {
-				n.intake.Gather()
-			}
-			n.intake.Answer()
-		})
-	})
-	var lastBeat time.Duration
-	onStroke(ctx, n.Pulse, func(first bool) {
-		if !first {
-			n.courier.pulse()
-			for group := range n.hosted {
-				if h := n.hosted[group].Load(); h != nil {
-					h.pulse()
-				}
-			}
-			return
-		}
-		n.pool.Pulse()
-		if now := n.now(); now-lastBeat >= feedserver.BeatEvery {
-			lastBeat = now
-			n.feeds.Beat()
-		}
-	})
-}
-
-// onStroke calls f twice a period, on the wall clock's half periods, which puts
-// nodes in step with no messages. A wrong or stepped clock costs at most one
-// period's wait. The strokes always alternate: one that is up to a quarter of a
-// period late runs at once, and a later one waits for its next turn.
-func onStroke(ctx context.Context, period time.Duration, f func(first bool)) {
-	for first, phase := true, time.Duration(0); ctx.Err() == nil; first, phase = !first, period/2-phase {
-		if wait := (phase + period - time.Duration(time.Now().UnixNano())%period) % period; wait <= period*3/4 {
-			time.Sleep(wait)
-		}
-		f(first)
 	}
 }
 
