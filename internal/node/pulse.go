@@ -30,19 +30,30 @@ func (n *Node) pulseStations(ctx context.Context) {
 		n.intake.Gather()
 		n.mesh.Broadcast(kindGathered, nil)
 		n.gathered(n.id)
+		// With a shard that lags, the others' receipts go out every half period.
+		answered := false
 		for until := next.Add(-n.Pulse / 2); ; until = next {
 			timer.Reset(time.Until(until))
 			select {
 			case <-n.intake.Answered():
+				answered = true
+				n.answer()
 			case <-timer.C:
+				if !answered {
+					n.answer()
+				}
 			}
-			n.intake.Answer()
-			n.pool.Pulse()
 			if !time.Now().Before(next) {
 				break
 			}
 		}
 	}
+}
+
+// answer makes the third stroke. The search comes after it, being less urgent.
+func (n *Node) answer() {
+	n.intake.Answer()
+	n.pool.Pulse()
 }
 
 // gathered notes that a node has made its first stroke.
