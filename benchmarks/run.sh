@@ -82,7 +82,7 @@ bench_jetstream() {
 }
 
 bench_pulse() {
-	for pulse in ${PULSES:-6ms 10ms}; do
+	for pulse in ${PULSES:-10ms 20ms 30ms}; do
 		for linger in ${LINGERS:-2ms 5ms 10ms}; do
 			play "pulse-$pulse-linger-$linger" '' normal 20s --serve-flags="--pulse $pulse" --linger "$linger"
 		done

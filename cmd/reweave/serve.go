@@ -23,7 +23,7 @@ type serveCmd struct {
 	History      time.Duration `default:"24h" help:"How long to keep verdicts, and readings that every consumer has confirmed."`
 	HistoryBytes uint64        `help:"The most disk that this history may take (default: a quarter of the disk, at most 16 GiB)."`
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
-	Pulse        time.Duration `default:"10ms" help:"How long reports gather before they are written. Longer saves CPU."`
+	Pulse        time.Duration `default:"20ms" help:"How long reports gather before they are written. Longer saves CPU."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
 
