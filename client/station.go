@@ -88,13 +88,15 @@ type Station struct {
 	alarm   *time.Timer // wakes the sender
 	alarmAt time.Time   // zero if it is not set
 
-	link     *link // takes new reports; nil if there is none
-	dialling bool
-	stalls   int // links lost to silence since the last answer
-	lastErr  error
-	servers  []string // as a node last listed them
-	position *api.Position
-	changed  chan struct{} // closed, if anyone waits, on connecting or draining
+	link   *link   // takes new reports; nil if there is none
+	search *search // for the next link; nil if there is none
+	// Until trustUntil no spare link is dialled, since the last was not needed.
+	trustUntil time.Time
+	stalls     int // links lost to silence since the last answer
+	lastErr    error
+	servers    []string // as a node last listed them
+	position   *api.Position
+	changed    chan struct{} // closed, if anyone waits, on connecting or draining
 }
 
 // NewStation starts connecting, and returns at once.
@@ -109,7 +111,7 @@ func NewStation(credential *Credential, options StationOptions) (*Station, error
 	s.running.Go(s.send)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.redial("", 0)
+	s.redial("", 0).need()
 	return s, nil
 }
 

@@ -19,17 +19,49 @@ const (
 	handshakeTimeout = 20 * time.Second
 )
 
-// redial starts a search for a node, unless one is under way. The caller holds mu.
-func (s *Station) redial(avoid string, after time.Duration) {
-	if s.dialling || s.ctx.Err() != nil {
-		return
+// search is a station's attempt to get a new link. It may start on a suspicion,
+// so that the handshake overlaps the wait for a silent node, and it then holds
+// its link as a spare until it is needed or called off. The station's mu guards it.
+type search struct {
+	ctx     context.Context
+	callOff context.CancelFunc
+	needed  chan struct{} // closed by need
+	firm    bool          // it is needed, and will not be called off
+}
+
+func (h *search) need() {
+	if !h.firm {
+		h.firm = true
+		close(h.needed)
 	}
-	s.dialling = true
-	s.running.Go(func() {
-		for sleep(s.ctx, after) && !s.race(s.candidates(avoid)) {
-			after = 0
+}
+
+// redial returns the search that is under way, or starts one. The caller holds mu.
+func (s *Station) redial(avoid string, after time.Duration) *search {
+	if s.search != nil {
+		return s.search
+	}
+	h := &search{needed: make(chan struct{})}
+	h.ctx, h.callOff = context.WithCancel(s.ctx)
+	if s.search = h; s.ctx.Err() == nil {
+		s.running.Go(func() { s.seek(h, avoid, after) })
+	}
+	return h
+}
+
+func (s *Station) seek(h *search, avoid string, after time.Duration) {
+	defer h.callOff()
+	for ; sleep(h.ctx, after); after = 0 {
+		if l := s.race(h.ctx, s.candidates(avoid)); l != nil {
+			select {
+			case <-h.needed:
+				s.adopt(l)
+			case <-h.ctx.Done():
+				l.hangUp(errRetired)
+			}
+			return
 		}
-	})
+	}
 }
 
 // learn keeps a node's list of the active nodes. The caller holds mu.
@@ -62,11 +94,11 @@ func (s *Station) candidates(avoid string) (servers []string) {
 	return servers
 }
 
-// race adopts the first node to be ready. It brings in one server after
+// race returns the first node to be ready. It brings in one server after
 // another, and each is retried at its own pace, so none can hold up the rest.
-// It returns false if it ends without one, as when it learns of more servers.
-func (s *Station) race(servers []string) bool {
-	ctx, cancel := context.WithCancel(s.ctx)
+// It returns nil if it ends without one, as when it learns of more servers.
+func (s *Station) race(ctx context.Context, servers []string) *link {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ready, failed := make(chan *link), make(chan struct{}, len(servers))
 	for started := 0; ; {
@@ -79,16 +111,15 @@ func (s *Station) race(servers []string) bool {
 			started++
 			wait = time.Duration(started) * hedgeAfter
 		} else if slices.ContainsFunc(s.candidates(""), func(server string) bool { return !slices.Contains(servers, server) }) {
-			return false
+			return nil
 		}
 		select {
 		case l := <-ready:
-			s.adopt(l)
-			return true
+			return l
 		case <-failed:
 		case <-time.After(wait):
 		case <-ctx.Done():
-			return false
+			return nil
 		}
 	}
 }

@@ -26,72 +26,97 @@ type link struct {
 	live, backlog queue // in flight
 	position      *api.Position
 
-	// The watchdog is not reset by each receipt: it wakes about once a second,
-	// and looks at quietSince.
-	watchdog   *time.Timer
-	watching   bool
-	patience   time.Duration
-	quietSince time.Time
+	// The watchdog is not reset by each receipt: it wakes about twice a second,
+	// and looks at these times.
+	watchdog *time.Timer
+	watching bool
+	due      time.Time // the watchdog's
+	patience time.Duration
+	stalled  bool // it has been counted in the station's stalls
+	// While reports are in flight, quietSince is the last receipt and waitingSince
+	// the last that answered any. A node that hears nothing may still send for a while.
+	quietSince, waitingSince time.Time
 }
 
 func (l *link) inFlight() int { return l.live.size + l.backlog.size }
 
+// doubtAfter is the silence at which a healthy node has missed its beat.
+func (l *link) doubtAfter() time.Duration { return l.patience * 5 / 9 }
+
 func (l *link) expectAnswer(now time.Time) {
-	l.quietSince = now
-	if !l.watching {
-		l.watching = true
-		l.watchdog.Reset(l.patience)
+	if l.quietSince, l.waitingSince = now, now; !l.watching {
+		l.lookAt(now.Add(l.doubtAfter()), now)
 	}
 }
 
-// adopt sends new reports to l from now on. The link before it gets one more
-// spell of patience to answer what it has.
+func (l *link) lookAt(due, now time.Time) {
+	l.watching, l.due = true, due
+	l.watchdog.Reset(due.Sub(now))
+}
+
+// adopt sends new reports to l from now on. The link before it may answer what
+// it has, if it is prompt.
 func (s *Station) adopt(l *link) {
+	const prompt = 300 * time.Millisecond
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	if old := s.link; old != nil {
-		if old.expectAnswer(now); old.inFlight() == 0 {
-			old.hangUp(errRetired)
-		}
+	if old := s.link; old != nil && old.inFlight() == 0 {
+		old.hangUp(errRetired)
+	} else if old != nil {
+		old.lookAt(later(now, old.waitingSince.Add(old.patience-silenceLimit+prompt)), now)
 	}
 	// If node after node seems silent, it is the uplink that is slow.
 	l.patience = silenceLimit<<min(max(s.stalls-1, 0), 5) + 2*l.roundTrip
-	l.opened, l.watching = now, true
-	due := now.Add(l.patience)
-	l.watchdog = time.AfterFunc(l.patience, func() {
+	l.opened, l.watching, l.due = now, true, now.Add(l.doubtAfter())
+	l.watchdog = time.AfterFunc(l.doubtAfter(), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		due = s.watch(l, due)
+		s.watch(l)
 	})
-	s.link, s.dialling, s.lastErr = l, false, nil
+	s.link, s.search, s.lastErr = l, nil, nil
 	s.wakeBy(now)
 	s.announce()
 	s.running.Go(func() { s.receive(l) })
 }
 
-// watch hangs up on a silent node, which also frees a blocked write. It
-// returns when it will look next.
-func (s *Station) watch(l *link, due time.Time) time.Time {
+// watch acts on a node's silence in three steps: it dials a spare link, moves to
+// that once answers are overdue, and hangs up, which also frees a blocked write.
+func (s *Station) watch(l *link) {
 	const late = 50 * time.Millisecond
 	now := time.Now()
-	left := l.quietSince.Add(l.patience).Sub(now)
+	doubt, end := l.quietSince.Add(l.doubtAfter()), l.quietSince.Add(l.patience)
+	move := later(doubt, l.waitingSince.Add(l.patience))
 	switch {
 	case l.inFlight() == 0 || l.ctx.Err() != nil:
 		if l.watching = false; l != s.link {
 			l.hangUp(errRetired)
 		}
-		return now
-	case left <= 0 && now.Sub(due) > late:
+	case now.Before(l.due): // it was set again as it fired
+		l.lookAt(l.due, now)
+	case now.Sub(l.due) > late:
 		// This process was held up itself, so a receipt may be lying unread.
-		left = late
-	case left <= 0:
-		s.stalls++
-		l.hangUp(errSilent)
-		return now
+		l.lookAt(now.Add(late), now)
+	case l != s.link:
+		l.hangUp(errRetired)
+	case now.Before(doubt):
+		l.lookAt(doubt, now)
+	case now.Before(move):
+		if now.After(s.trustUntil) {
+			s.redial(l.server, 0)
+		}
+		l.lookAt(move, now)
+	default:
+		if !l.stalled {
+			l.stalled = true
+			s.stalls++
+		}
+		if s.redial(l.server, 0).need(); now.Before(end) {
+			l.lookAt(end, now)
+		} else {
+			l.hangUp(errSilent)
+		}
 	}
-	l.watchdog.Reset(left)
-	return now.Add(left)
 }
 
 // receive reads a link's receipts until it fails, and then queues its reports again.
@@ -131,7 +156,23 @@ func (s *Station) leave(l *link, now time.Time) {
 	if now.Sub(l.opened) < silenceLimit/2 {
 		wait = backoff(3, time.Second)
 	}
-	s.redial(l.server, wait)
+	s.redial(l.server, wait).need()
+}
+
+// heard notes a receipt on the present link.
+func (s *Station) heard(l *link, r *api.Receipt, now time.Time) {
+	// A starved node falls silent again and again, and handshakes would starve the others.
+	const trustFor = 30 * time.Second
+	if l.quietSince = now; len(r.Acked)+len(r.Refused) > 0 {
+		l.waitingSince = now
+	}
+	if r.Move {
+		// Reports keep going here until another node is ready, so there is no gap.
+		s.leave(l, now)
+	} else if s.search != nil && !s.search.firm {
+		s.search.callOff()
+		s.search, s.trustUntil = nil, now.Add(trustFor)
+	}
 }
 
 func (s *Station) settle(l *link, r *api.Receipt) {
@@ -165,11 +206,7 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	}
 	s.learn(r)
 	if l == s.link {
-		l.quietSince = now
-		if r.Move {
-			// Reports keep going here until another node is ready, so there is no gap.
-			s.leave(l, now)
-		}
+		s.heard(l, r, now)
 	} else if l.inFlight() == 0 {
 		l.hangUp(errRetired)
 	}

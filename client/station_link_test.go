@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+// script is a wire whose receipts a test sends.
+type script struct {
+	link     *link
+	receipts chan *api.Receipt
+}
+
+func (w script) send(encoded) error { return nil }
+
+func (w script) receive(r *api.Receipt) error {
+	select {
+	case next := <-w.receipts:
+		r.Acked, r.Move = next.Acked, next.Move
+		return nil
+	case <-w.link.ctx.Done():
+		return w.link.ctx.Err()
+	}
+}
+
+// scene is a station on a fake clock, with report 1 in flight to a node. Its
+// searches find nothing, since it knows no other.
+type scene struct {
+	*Station
+	t     *testing.T
+	first script
+	start time.Time
+}
+
+func onScene(t *testing.T, test func(*scene)) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scene{Station: newStation(nil, StationOptions{Linger: -1, Servers: []string{"first"}}), t: t, start: time.Now()}
+		s.running.Go(s.send)
+		defer s.Close()
+		s.first = s.join("first")
+		check(t, s.Offer(&api.Report{Id: 1, Frame: []byte{1}}, time.Time{}))
+		test(s)
+	})
+}
+
+func (s *scene) join(server string) script {
+	w := script{&link{server: server}, make(chan *api.Receipt)}
+	w.link.wire = w
+	w.link.ctx, w.link.hangUp = context.WithCancelCause(s.ctx)
+	s.mu.Lock()
+	if s.search != nil {
+		s.search.callOff()
+	}
+	s.mu.Unlock()
+	s.adopt(w.link)
+	return w
+}
+
+func (s *scene) at(ms int) {
+	time.Sleep(time.Until(s.start.Add(time.Duration(ms) * time.Millisecond)))
+	synctest.Wait()
+}
+
+func (s *scene) inFlight(w script) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return w.link.inFlight()
+}
+
+func (s *scene) expect(ms int, want string) {
+	s.t.Helper()
+	s.at(ms)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	got := "staying"
+	if s.search != nil {
+		got = map[bool]string{false: "dialling a spare", true: "moving"}[s.search.firm]
+	}
+	if got != want {
+		s.t.Errorf("at %d ms it is %s, not %s", ms, got, want)
+	}
+}
+
+func TestANodeThatSendsButDoesNotHearIsLeftAsSoonAsASilentOne(t *testing.T) {
+	onScene(t, func(s *scene) {
+		s.at(250)
+		s.first.receipts <- &api.Receipt{}
+		s.expect(740, "staying")
+		s.expect(760, "dialling a spare")
+		s.expect(910, "moving")
+		second := s.join("second")
+		if s.at(911); s.inFlight(second) != 1 {
+			s.t.Error("the report still waits for the first node")
+		}
+	})
+}
+
+func TestANodeThatKeepsItsBeatIsNotLeftHoweverLongItsAnswerTakes(t *testing.T) {
+	onScene(t, func(s *scene) {
+		for ms := 400; ms < 5000; ms += 400 {
+			s.expect(ms, "staying")
+			s.first.receipts <- &api.Receipt{}
+		}
+	})
+}
+
+func TestAFalseAlarmMovesNothingAndIsNotRepeated(t *testing.T) {
+	onScene(t, func(s *scene) {
+		s.expect(800, "dialling a spare")
+		s.first.receipts <- &api.Receipt{Acked: []uint64{1}}
+		s.expect(1000, "staying")
+		check(s.t, s.Offer(&api.Report{Id: 2, Frame: []byte{2}}, time.Time{}))
+		s.expect(1800, "staying")
+	})
+}
+
+func TestALinkThatIsLeftGetsOnlyAShortTimeToAnswer(t *testing.T) {
+	onScene(t, func(s *scene) {
+		s.at(50)
+		s.first.receipts <- &api.Receipt{Move: true}
+		s.expect(100, "moving")
+		second := s.join("second")
+		if s.at(290); s.inFlight(second) != 0 {
+			s.t.Error("the report was sent again too soon")
+		}
+		if s.at(310); s.inFlight(second) != 1 || !errors.Is(context.Cause(s.first.link.ctx), errRetired) {
+			s.t.Error("the report still waits for the first node")
+		}
+	})
+}
