@@ -13,6 +13,14 @@ import (
 	"time"
 )
 
+// The first byte of the mesh's own messages.
+const (
+	pingUnheard byte = iota
+	pingHeard
+	probe
+	echo
+)
+
 // link is the way to one peer.
 type link struct {
 	mesh *Mesh
@@ -20,6 +28,7 @@ type link struct {
 	stop context.CancelFunc
 
 	heard, hearsUs atomic.Int64 // when a ping last came, and one that said so; on the mesh's clock
+	echoed, trip   atomic.Int64 // when the last probe to come back was sent, and how long it took
 	epoch          atomic.Uint32
 	wake, retry    chan struct{}
 
@@ -134,11 +143,12 @@ func (l *link) ping(ctx context.Context) {
 	ticker := time.NewTicker(pingEvery)
 	defer ticker.Stop()
 	for unheard := time.Duration(0); unheard < redialAfter; unheard += pingEvery {
-		hearing := []byte{0}
+		hearing := []byte{pingUnheard}
 		if l.since(&l.heard) < aliveFor {
-			hearing[0] = 1
+			hearing[0] = pingHeard
 		}
 		l.send(0, hearing)
+		l.send(0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(l.mesh.now())))
 		select {
 		case <-ctx.Done():
 			return
@@ -146,6 +156,24 @@ func (l *link) ping(ctx context.Context) {
 		}
 		if l.since(&l.hearsUs) < 2*pingEvery {
 			unheard = 0
+		}
+	}
+}
+
+// hear takes one of the mesh's own messages.
+func (l *link) hear(body []byte) {
+	now := int64(l.mesh.now())
+	l.heard.Store(now)
+	switch {
+	case len(body) == 1 && body[0] == pingHeard:
+		l.hearsUs.Store(now)
+	case len(body) == 9 && body[0] == probe:
+		l.send(0, []byte{echo}, body[1:])
+	case len(body) == 9 && body[0] == echo:
+		// It may answer a probe of this node's last process, on another clock.
+		if sent := int64(binary.LittleEndian.Uint64(body[1:])); l.echoed.Load() < sent && sent <= now {
+			l.trip.Store(now - sent)
+			l.echoed.Store(sent)
 		}
 	}
 }

@@ -4,8 +4,12 @@
 //
 //	| length of the rest (4, little-endian) | kind (1) | body |
 //
-// Kind 0 is the mesh's own ping, whose one byte says whether the sender hears
-// the receiver. Messages keep their order, and are dropped when a peer is down.
+// Messages keep their order, and are dropped when a peer is down. Kind 0 is the
+// mesh's own, and any body but these says only that the sender is there:
+//
+//	ping   | 1 if the sender hears the receiver, or 0 (1) |
+//	probe  | 2 (1) | the sender's clock (8) |
+//	echo   | 3 (1) | the clock in the probe (8) |
 package mesh
 
 import (
@@ -102,6 +106,26 @@ func (m *Mesh) Alive(peer uint32) bool {
 	return l != nil && l.since(&l.hearsUs) < aliveFor
 }
 
+// Silence is the time since messages last passed both ways. It is under 100 ms
+// or so on a sound link, and counts a pause of this process too.
+func (m *Mesh) Silence(peer uint32) time.Duration {
+	if l := m.link(peer); l != nil {
+		return l.since(&l.hearsUs)
+	}
+	return m.now()
+}
+
+// RoundTrip is how long a message to a peer and its answer take just now, with
+// their waits in queues and for lost packets. It is false for a peer that has
+// never answered a probe.
+func (m *Mesh) RoundTrip(peer uint32) (time.Duration, bool) {
+	l := m.link(peer)
+	if l == nil || l.echoed.Load() == 0 {
+		return 0, false
+	}
+	return max(time.Duration(l.trip.Load()), l.since(&l.echoed)-pingEvery), true
+}
+
 // Epoch changes whenever messages to or from a peer may have been lost.
 func (m *Mesh) Epoch(peer uint32) uint32 {
 	if l := m.link(peer); l != nil {
@@ -139,13 +163,10 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 		if _, err := io.ReadFull(in, body); err != nil {
 			return err
 		}
-		if kind := Kind(head[4]); kind != 0 {
+		if kind := Kind(head[4]); kind == 0 {
+			l.hear(body)
+		} else {
 			m.cfg.Deliver(from, kind, body)
-			continue
-		}
-		l.heard.Store(int64(m.now()))
-		if len(body) == 1 && body[0] == 1 {
-			l.hearsUs.Store(int64(m.now()))
 		}
 	}
 }

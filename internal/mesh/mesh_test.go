@@ -79,3 +79,23 @@ func TestMessagesKeepTheirOrderAndADeathIsNoticed(t *testing.T) {
 	b.kill()
 	eventually(t, "the death is noticed", func() bool { return a.gone.Load() && !a.Alive(2) && a.Epoch(2) != epoch })
 }
+
+func TestTheRoundTripGrowsWhileNoAnswerComes(t *testing.T) {
+	peers := pair(t)
+	a, b := peers[0], peers[1]
+	if _, known := a.RoundTrip(3); known {
+		t.Error("a stranger has a round trip")
+	}
+	eventually(t, "a short round trip", func() bool {
+		trip, known := a.RoundTrip(2)
+		return known && trip < pingEvery && a.Silence(2) < pingEvery
+	})
+	for range cap(b.got) + 1 { // nobody takes these, so b stops reading
+		a.Send(2, 1)
+	}
+	eventually(t, "a long one", func() bool {
+		trip, _ := a.RoundTrip(2)
+		return trip > 2*pingEvery
+	})
+	<-b.got
+}

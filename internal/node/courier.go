@@ -20,6 +20,8 @@ const (
 //
 //	request  | id (8) | term (8) | group (4) | errand (1) | body |
 //	reply    | id (8) | 1 if served, 0 if declined (1) | body |
+//
+// Term 0 asks a go-between to pass the request on.
 const requestHeader, replyHeader = 21, 9
 
 const (
@@ -35,7 +37,7 @@ const (
 // leader changes, declines or may not have got it, so every errand must bear repeating.
 type courier struct {
 	carrier carrier
-	ways    []way // by group; scratch for pulse
+	ways    []ways // by group; scratch for pulse
 
 	mu      sync.Mutex
 	last    uint64
@@ -47,7 +49,7 @@ type courier struct {
 // carrier is a courier's node.
 type carrier interface {
 	now() time.Duration
-	wayTo(group int) way
+	waysTo(group int) ways
 	dispatch(id uint64, p *parcel, to way)
 }
 
@@ -57,6 +59,9 @@ type parcel struct {
 	body     []byte
 	deadline time.Duration
 	done     func(reply []byte, ok bool)
+	// direct forbids a detour: for a request that has taken one, and for a
+	// command, which a go-between would repeat after its caller had withdrawn it.
+	direct bool
 
 	way   way  // of the last try
 	again bool // it was declined, or held back
@@ -68,21 +73,30 @@ type way struct {
 	term        uint64
 }
 
-func newCourier(c carrier, groups int) *courier {
-	// A reply meant for this node's last process must match no parcel.
-	return &courier{carrier: c, ways: make([]way, groups), parcels: map[uint64]*parcel{}, last: randomID()}
+// ways are a group's way, and the detour to take while that one is silent, if any.
+type ways struct{ direct, detour way }
+
+func (w ways) of(p *parcel) way {
+	if p.direct || w.detour.node == 0 {
+		return w.direct
+	}
+	return w.detour
 }
 
-func (n *Node) wayTo(group int) way {
-	r := n.view.route(group)
-	return way{r.node, n.mesh.Epoch(r.node), r.term}
+func newCourier(c carrier, groups int) *courier {
+	// A reply meant for this node's last process must match no parcel.
+	return &courier{carrier: c, ways: make([]ways, groups), parcels: map[uint64]*parcel{}, last: randomID()}
 }
 
 // send calls done once, unless the parcel is withdrawn: with the reply, or with
 // false after the timeout, in which case the request may or may not have been served.
 func (c *courier) send(group int, what errand, body []byte, timeout time.Duration, done func(reply []byte, ok bool)) (id uint64) {
-	now, to := c.carrier.now(), c.carrier.wayTo(group)
-	p := &parcel{group: group, errand: what, body: body, deadline: now + timeout, done: done, way: to}
+	return c.post(&parcel{group: group, errand: what, body: body, done: done, direct: what == errandExecute}, timeout)
+}
+
+func (c *courier) post(p *parcel, timeout time.Duration) (id uint64) {
+	now, to := c.carrier.now(), c.carrier.waysTo(p.group).of(p)
+	p.deadline, p.way = now+timeout, to
 	c.mu.Lock()
 	c.last++
 	id, room, held := c.last, len(c.parcels) < maxParcels, c.holdsBack(p, now)
@@ -91,7 +105,7 @@ func (c *courier) send(group int, what errand, body []byte, timeout time.Duratio
 	}
 	c.mu.Unlock()
 	if !room {
-		done(nil, false)
+		p.done(nil, false)
 	} else if !held {
 		c.carrier.dispatch(id, p, to)
 	}
@@ -144,7 +158,7 @@ func (c *courier) pulse() {
 		return
 	}
 	for group := range c.ways {
-		c.ways[group] = c.carrier.wayTo(group)
+		c.ways[group] = c.carrier.waysTo(group)
 	}
 	var later []func()
 	c.mu.Lock()
@@ -153,7 +167,7 @@ func (c *courier) pulse() {
 	}
 	c.checked = now
 	for id, p := range c.parcels {
-		switch to := c.ways[p.group]; {
+		switch to := c.ways[p.group].of(p); {
 		case now >= p.deadline:
 			delete(c.parcels, id)
 			later = append(later, func() { p.done(nil, false) })

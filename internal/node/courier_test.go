@@ -9,11 +9,11 @@ import (
 // post is a courier for one group, whose clock and route the test sets.
 type post struct {
 	*courier
-	t       *testing.T
-	clock   time.Duration
-	route   way
-	sentTo  []uint32
-	replies []bool
+	t             *testing.T
+	clock         time.Duration
+	route, detour way
+	sentTo        []uint32
+	replies       []bool
 }
 
 func newPost(t *testing.T) *post {
@@ -23,7 +23,7 @@ func newPost(t *testing.T) *post {
 }
 
 func (p *post) now() time.Duration                   { return p.clock }
-func (p *post) wayTo(int) way                        { return p.route }
+func (p *post) waysTo(int) ways                      { return ways{p.route, p.detour} }
 func (p *post) dispatch(_ uint64, _ *parcel, to way) { p.sentTo = append(p.sentTo, to.node) }
 
 func (p *post) ask(what errand) uint64 {
@@ -88,4 +88,18 @@ func TestAfterAPauseACommandWaitsToHearIfItsCallerHasGone(t *testing.T) {
 	p.withdraw(resent)
 	p.withdraw(gone)
 	p.expect("two of three callers left", 2)
+}
+
+func TestReportsTakeADetourAndCommandsDoNot(t *testing.T) {
+	p := newPost(t)
+	id := p.ask(errandStore)
+	p.ask(errandExecute)
+	p.run(declinedWait)
+	p.sentTo, p.detour = nil, way{node: 3}
+	p.expect("the leader's link fell silent", 3)
+	p.route = way{}
+	p.answered(3, id, true, nil)
+	if p.expect("the go-between's reply", 0); !slices.Equal(p.replies, []bool{true}) {
+		t.Errorf("the replies were %v", p.replies)
+	}
 }

@@ -57,6 +57,8 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 func (n *Node) receive(r request, group int) {
 	if group < 0 || group > n.shards {
 		r.decline()
+	} else if r.term == 0 {
+		n.passOn(r, group)
 	} else if h := n.hosted[group].Load(); h == nil || !h.enqueue(r) {
 		r.decline()
 	}

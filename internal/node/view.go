@@ -23,7 +23,9 @@ type view struct {
 	beacons map[uint32]*control.Beacon // of peers
 	leads   map[uint32]*control.Lead   // this node's, by group
 	routes  []atomic.Pointer[route]    // by group; never nil
-	living  atomic.Pointer[[]uint32]   // the nodes that answer, this one included
+	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
+	goBetween atomic.Uint32
+	living    atomic.Pointer[[]uint32] // the nodes that answer, this one included
 }
 
 // route leads to a group's leader. node is 0 if none is known.
@@ -133,9 +135,11 @@ func (v *view) anyFitPeer() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(v.alive())), func(b *control.Beacon) bool { return !b.Unfit })
 }
 
-// gatherer picks a living node for a key, by rendezvous hashing: a death moves
-// only the dead node's keys.
-func (v *view) gatherer(key uint64) uint32 {
+// gatherer picks a living node for a key.
+func (v *view) gatherer(key uint64) uint32 { return pick(*v.living.Load(), key) }
+
+// pick chooses a node by rendezvous hashing: losing one moves only that one's keys.
+func pick(nodes []uint32, key uint64) uint32 {
 	weight := func(node uint32) int { return shard.Spread(key^uint64(node)<<44, math.MaxInt32) }
-	return slices.MaxFunc(*v.living.Load(), func(a, b uint32) int { return weight(a) - weight(b) })
+	return slices.MaxFunc(nodes, func(a, b uint32) int { return weight(a) - weight(b) })
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -24,10 +25,13 @@ type watcher struct {
 	lastDoor  intake.Door
 	lastCause string // for being unfit
 	serving   bool   // its door is not shut
-	stranded  int    // ticks for which others have reached shards that it cannot
-	slow      int    // ticks for which its disk still counts as slow
-	lagging   int    // ticks in a row for which its disk has looked slow
-	crowded   int    // ticks for which it has had too many stations
+	stranded  int    // ticks for which it has heard nobody, or others have reached shards that it cannot
+	waking    int    // ticks for which peers' silence may be only this process's own stall
+	lastTick  time.Duration
+	distance  distance
+	slow      int // ticks for which its disk still counts as slow
+	lagging   int // ticks in a row for which its disk has looked slow
+	crowded   int // ticks for which it has had too many stations
 }
 
 func (n *Node) watch(ctx context.Context) {
@@ -51,6 +55,7 @@ func (n *Node) watch(ctx context.Context) {
 }
 
 func (w *watcher) tick() {
+	held := w.timeTick()
 	top, alive, b := w.layout.get(), w.view.alive(), &w.beacon
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, w.disk.Load().full, uint32(w.intake.Streams()), 0
 	for group := range w.shards {
@@ -63,24 +68,38 @@ func (w *watcher) tick() {
 		w.started = true
 		w.Logger.Info("ready", "after", w.now().Round(time.Millisecond).String())
 	}
-	door := w.door(top, alive)
+	w.findGoBetween(top, alive)
+	b.RoundTripUs = w.distance.judge(w.roundTrip(top), held, alive)
+	door := w.door(top, alive, w.view.goBetween.Load() != 0)
 	if w.intake.SetDoor(door); door != w.lastDoor {
 		w.lastDoor = door
 		w.Logger.Info("the door to stations has changed", "door", door.String(), "peers_heard", len(alive), "unreachable_shards", b.Unreachable)
 	}
-	if b.Open = door == intake.Open; door == intake.Shut {
+	if b.Open = door == intake.Open && !w.distance.far(); door == intake.Shut {
 		w.courier.abandonReports()
 	}
 	w.ready.Store(ready && door != intake.Shut && !w.stopping.Load())
 	cause := w.whyUnfit(alive)
 	if b.Unfit = cause != ""; cause != w.lastCause {
 		w.lastCause = cause
-		w.Logger.Info("fitness to lead has changed", "fit", !b.Unfit, "cause", cause, "fsync_us", b.FsyncUs)
+		w.Logger.Info("fitness to lead has changed", "fit", !b.Unfit, "cause", cause, "fsync_us", b.FsyncUs, "round_trip_us", b.RoundTripUs)
 	}
 	w.unfit.Store(b.Unfit)
 	// A node that is starting may have to lead, to bring the others back.
 	w.host.Shed(b.Unfit && w.started && w.view.anyFitPeer())
 	w.shareStations(alive)
+}
+
+// timeTick returns how long this process is being held up: by how much the tick
+// is late, and the wait for a turn behind the goroutines that are ready to run.
+func (w *watcher) timeTick() (held time.Duration) {
+	runtime.Gosched()
+	now := w.now()
+	held, w.lastTick = max(0, now-w.lastTick-watchEvery), now
+	if w.waking = max(0, w.waking-1); held > watchEvery {
+		w.waking = 3
+	}
+	return held
 }
 
 func (n *Node) replicasReady(top *api.Topology) bool {
@@ -99,28 +118,41 @@ func (n *Node) replicasReady(top *api.Topology) bool {
 	return true
 }
 
-// door sends stations away when another node would serve them better. A node
-// that hears all its peers is never stranded: it only learns of a new leader a
-// moment before or after they do.
-func (w *watcher) door(top *api.Topology, alive map[uint32]*control.Beacon) intake.Door {
-	cutOff := slices.ContainsFunc(top.Nodes, func(node *api.Node) bool {
-		return node.Id != w.id && node.State != api.NodeState_NODE_STATE_REMOVED && alive[node.Id] == nil
-	})
+// door sends stations away when another node would serve them better. They are
+// first asked to move, which loses nothing if the trouble passes, and their
+// reports are refused only if it lasts. A node that hears all its peers is never
+// stranded: it only learns of a new leader a moment before or after they do.
+func (w *watcher) door(top *api.Topology, alive map[uint32]*control.Beacon, detour bool) intake.Door {
+	const leaveAfter, shutAfter = 6, 12
+	cutOff := slices.ContainsFunc(w.peerIDs(top), func(peer uint32) bool { return alive[peer] == nil })
 	better := false
 	for _, peer := range alive {
 		better = better || peer.Unreachable < w.beacon.Unreachable
 	}
-	if w.stranded++; !better || !cutOff {
+	switch w.stranded++; {
+	case len(alive) == 0 && w.waking == 0:
+		w.stranded = max(w.stranded, leaveAfter) // the mesh has waited already
+	case len(alive) > 0 && (!better || !cutOff || detour):
 		w.stranded = 0
 	}
-	w.serving = len(alive) > 0 && w.stranded <= 3 && (w.serving || w.stranded == 0 && int(w.beacon.Unreachable) < w.shards)
+	w.serving = w.stranded < shutAfter && (w.serving || w.stranded == 0 && int(w.beacon.Unreachable) < w.shards)
 	switch state := topology.Find(top, w.id).GetState(); {
 	case !w.serving:
 		return intake.Shut
-	case w.stopping.Load(), state == api.NodeState_NODE_STATE_DRAINING, state == api.NodeState_NODE_STATE_REMOVED:
+	case w.stranded >= leaveAfter, w.stopping.Load(), state == api.NodeState_NODE_STATE_DRAINING, state == api.NodeState_NODE_STATE_REMOVED:
 		return intake.Leaving
 	}
 	return intake.Open
+}
+
+// peerIDs lists the other nodes, whether or not they answer.
+func (n *Node) peerIDs(top *api.Topology) (ids []uint32) {
+	for _, node := range top.Nodes {
+		if node.Id != n.id && node.State != api.NodeState_NODE_STATE_REMOVED {
+			ids = append(ids, node.Id)
+		}
+	}
+	return ids
 }
 
 // whyUnfit returns the cause for which this node should lead nothing, if any.
@@ -136,6 +168,8 @@ func (w *watcher) whyUnfit(alive map[uint32]*control.Beacon) string {
 		return "full disk"
 	case slow:
 		return "slow or failing disk"
+	case w.distance.far():
+		return "slow network"
 	case w.yielding.Load():
 		return "corrupt feed"
 	}
@@ -169,6 +203,11 @@ func (w *watcher) slowDisk(health replica.Health, busy bool, alive map[uint32]*c
 func (w *watcher) shareStations(alive map[uint32]*control.Beacon) {
 	const patience, step = 30, 5
 	mine := int(w.beacon.Stations)
+	if w.distance.far() {
+		// The door stays open, for a station that can reach no other node.
+		w.intake.Move(mine)
+		return
+	}
 	all, open := mine, 1
 	for _, peer := range alive {
 		if peer.Open {

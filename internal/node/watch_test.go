@@ -10,27 +10,35 @@ import (
 	"fernmoor.example/reweave/internal/replica"
 )
 
-func TestTheDoorShutsForACutLinkAndNotForAHandover(t *testing.T) {
+func TestTheDoorAsksStationsToMoveBeforeItRefusesThem(t *testing.T) {
 	top := &api.Topology{Nodes: []*api.Node{{Id: 1}, {Id: 2}, {Id: 3}}}
 	w := &watcher{Node: &Node{id: 1, shards: 6}}
 	one, both := map[uint32]*control.Beacon{2: {}}, map[uint32]*control.Beacon{2: {}, 3: {}}
 	for _, step := range []struct {
-		what        string
-		alive       map[uint32]*control.Beacon
-		unreachable uint32
-		ticks       int
-		want        intake.Door
+		what           string
+		alive          map[uint32]*control.Beacon
+		unreachable    uint32
+		detour, waking bool
+		ticks          int
+		want           intake.Door
 	}{
-		{"one link is still to come up", one, 3, 1, intake.Shut},
-		{"all links are up", both, 0, 1, intake.Open},
-		{"leaders are moving", both, 2, 20, intake.Open},
-		{"a link has just been cut", one, 2, 3, intake.Open},
-		{"it stays cut", one, 2, 1, intake.Shut},
-		{"the leaders have left that peer", one, 0, 1, intake.Open},
-		{"alone", nil, 6, 1, intake.Shut},
+		{what: "one link is still to come up", alive: one, unreachable: 3, ticks: 1, want: intake.Shut},
+		{what: "all links are up", alive: both, ticks: 1, want: intake.Open},
+		{what: "leaders are moving", alive: both, unreachable: 2, ticks: 20, want: intake.Open},
+		{what: "this process was held up", unreachable: 6, waking: true, ticks: 3, want: intake.Open},
+		{what: "a cut link has a way round", alive: one, unreachable: 2, detour: true, ticks: 20, want: intake.Open},
+		{what: "it has just lost that", alive: one, unreachable: 2, ticks: 5, want: intake.Open},
+		{what: "it finds no other", alive: one, unreachable: 2, ticks: 6, want: intake.Leaving},
+		{what: "nor later", alive: one, unreachable: 2, ticks: 1, want: intake.Shut},
+		{what: "the leaders have left that peer", alive: one, ticks: 1, want: intake.Open},
+		{what: "alone", unreachable: 6, ticks: 6, want: intake.Leaving},
+		{what: "alone for long", unreachable: 6, ticks: 1, want: intake.Shut},
 	} {
+		if w.waking = 0; step.waking {
+			w.waking = 1
+		}
 		for range step.ticks {
-			if w.beacon.Unreachable = step.unreachable; w.door(top, step.alive) != step.want {
+			if w.beacon.Unreachable = step.unreachable; w.door(top, step.alive, step.detour) != step.want {
 				t.Fatalf("%s: the door is not %v", step.what, step.want)
 			}
 		}
