@@ -124,8 +124,9 @@ func (g *Group) insist(ctx context.Context, what string, step func() error) bool
 	}
 }
 
-// checkpoint saves the machine, so that the group needs none of the log so far. The caller holds busy.
-func (g *Group) checkpoint() error {
+// checkpoint saves the machine, so that the group needs none of the log so far. It
+// gives up as soon as putOff holds. The caller holds busy.
+func (g *Group) checkpoint(putOff func() bool) error {
 	var (
 		p     consensus.Point
 		at    consensus.Position
@@ -148,7 +149,7 @@ func (g *Group) checkpoint() error {
 		return err
 	}
 	if image != nil {
-		err = g.save(p, image)
+		err = g.save(p, yieldingImage{image, putOff})
 	} else {
 		err = g.host.log.Wait(g.ctx)
 	}
@@ -156,6 +157,28 @@ func (g *Group) checkpoint() error {
 		g.needs.Store(uint64(at))
 	}
 	return err
+}
+
+var errPutOff = errors.New("the checkpoint can wait")
+
+// yieldingImage fails to save once putOff holds.
+type yieldingImage struct {
+	Image
+	putOff func() bool
+}
+
+func (im yieldingImage) Save(w io.Writer) error { return im.Image.Save(yieldingWriter{w, im.putOff}) }
+
+type yieldingWriter struct {
+	io.Writer
+	putOff func() bool
+}
+
+func (w yieldingWriter) Write(p []byte) (int, error) {
+	if w.putOff() {
+		return 0, errPutOff
+	}
+	return w.Writer.Write(p)
 }
 
 // save replaces the checkpoint with image, and releases it. The log goes first,

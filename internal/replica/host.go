@@ -113,6 +113,7 @@ func Open(cfg Config) (*Host, error) {
 	t := newTrimmer(h)
 	h.tasks.Go(func() { h.every(consensus.TickInterval, t.checkpoint) })
 	h.tasks.Go(func() { h.every(consensus.TickInterval, t.release) })
+	h.tasks.Go(func() { h.every(retryInterval, t.prepare) })
 	return h, nil
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -47,15 +48,20 @@ func newTrimmer(h *Host) *trimmer {
 // half of that, so it is half of the checkpoints' size. Under heavy load it
 // grows to their whole size, where they cost the disk no more than the log does.
 func (t *trimmer) target(head uint64) uint64 {
+	const relaxed = 5 // cycles
+	state, growth := uint64(t.checkpointBytes()), t.lately(head)
+	return min(max(minLogBytes, growth, state/2, min(state, relaxed*growth)), uint64(t.cfg.DiskBytes/8))
+}
+
+// lately returns how much the log has been growing in a minCycle.
+func (t *trimmer) lately(head uint64) uint64 {
 	t.cycle.Lock()
 	defer t.cycle.Unlock()
 	head = max(head, t.cycleHead)
 	if time.Since(t.cycleBegan) >= minCycle {
 		t.growth, t.cycleHead, t.cycleBegan = head-t.cycleHead, head, time.Now()
 	}
-	const relaxed = 5 // cycles
-	state, growth := uint64(t.checkpointBytes()), max(t.growth, head-t.cycleHead)
-	return min(max(minLogBytes, growth, state/2, min(state, relaxed*growth)), uint64(t.cfg.DiskBytes/8))
+	return max(t.growth, head-t.cycleHead)
 }
 
 func (t *trimmer) checkpoint() {
@@ -80,19 +86,19 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 		return false
 	}
 	overdue := oldest.needs.Load()+target <= head
-	if t.log.Slow() && head < oldest.needs.Load()+2*target {
-		return false // its several syncs would hold up the log's
-	}
-	if !overdue && head-t.turn < target/uint64(len(groups)) || !oldest.busy.try() {
+	// On a slow disk, its several syncs would hold up the log's.
+	pressing := oldest.needs.Load()+2*target <= head
+	putOff := func() bool { return !pressing && t.log.Slow() }
+	if !overdue && head-t.turn < target/uint64(len(groups)) || putOff() || !oldest.busy.try() {
 		return false
 	}
-	err := oldest.checkpoint()
+	err := oldest.checkpoint(putOff)
 	oldest.busy.release()
 	if err == nil {
 		t.turn, t.failing = head, false
 		return true
 	}
-	if oldest.ctx.Err() == nil && !t.failing {
+	if oldest.ctx.Err() == nil && !t.failing && !errors.Is(err, errPutOff) {
 		t.failing = true
 		oldest.logger.Warn("cannot checkpoint; the log grows until it can", "error", err)
 	}
@@ -101,6 +107,17 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	case <-time.After(retryInterval):
 	}
 	return false
+}
+
+// prepare keeps spare segments ready, unless the log is all but idle.
+func (t *trimmer) prepare() {
+	_, head := t.log.Bounds()
+	if t.lately(head) < uint64(segmentSize(t.cfg.DiskBytes)/8) {
+		return
+	}
+	if err := t.log.Prepare(t.ctx); err != nil {
+		t.cfg.Logger.Debug("cannot prepare a log segment", "error", err)
+	}
 }
 
 // release runs apart from checkpoint, which may be waiting for the room that it frees.

@@ -15,9 +15,6 @@ import (
 // MaxRecord is the largest payload.
 const MaxRecord = 1 << 30
 
-// maxSpares is how many released files wait to be reused.
-const maxSpares = 4
-
 // ErrReleased is the result of reading a record that is no longer kept.
 var ErrReleased = errors.New("the record has been released")
 
@@ -34,6 +31,7 @@ type Log struct {
 	queued batch
 	// head is the position of the next record, and limit the end of its segment.
 	head, limit uint64
+	lastBatch   uint64    // its size
 	segments    []segment // oldest first
 	spares      []*os.File
 	writing     time.Time // when the batch being written was begun, or zero
@@ -82,7 +80,11 @@ func (l *Log) Append(wake chan<- struct{}, encode func([]byte) []byte) uint64 {
 	b.buf = encode(append(b.buf, make([]byte, recordPrefix)...))
 	size := uint64(len(b.buf) - offset)
 	le.PutUint32(b.buf[offset:], uint32(size-recordPrefix))
-	if l.head+size > l.limit {
+	room := size
+	if offset == 0 { // a batch that runs into a second segment takes two syncs
+		room = max(size, min(2*l.lastBatch, uint64(l.opts.SegmentSize/4)))
+	}
+	if l.head+room > l.limit {
 		b.cuts = append(b.cuts, cut{offset, l.limit})
 		l.head = l.limit + headerSize
 		l.limit += max(uint64(l.opts.SegmentSize), headerSize+size)
@@ -175,7 +177,7 @@ func (l *Log) Release(before uint64) error {
 	l.mu.Unlock()
 	var err error
 	for _, f := range surplus {
-		err = errors.Join(err, os.Remove(f.Name()), f.Close())
+		err = errors.Join(err, remove(f))
 	}
 	return err
 }

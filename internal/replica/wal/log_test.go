@@ -63,6 +63,7 @@ func TestKeepsWhatIsNotReleased(t *testing.T) {
 					check(t, l.Release(all[kept].at))
 				}
 			},
+			"prepare": func(t *rapid.T) { check(t, l.Prepare(t.Context())) },
 			"read": func(t *rapid.T) {
 				check(t, l.Wait(t.Context()))
 				for i, r := range all {

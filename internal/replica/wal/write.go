@@ -1,10 +1,8 @@
 package wal
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"fernmoor.example/reweave/internal/replica/disk"
@@ -30,7 +28,7 @@ func (l *Log) writeLoop() {
 		}
 		l.mu.Lock()
 		b, l.queued = l.queued, batch{buf: b.buf[:0], cuts: b.cuts[:0], wake: b.wake[:0]}
-		l.writing = b.since
+		l.writing, l.lastBatch = b.since, uint64(len(b.buf))
 		l.mu.Unlock()
 		began := time.Now()
 		if len(b.buf) > 0 && !l.commit(&b) {
@@ -121,25 +119,6 @@ func (l *Log) roll(start uint64) error {
 	l.segments = append(l.segments, segment{h, f})
 	l.written = span{start, start + headerSize}
 	return nil
-}
-
-func (l *Log) takeFile() (*os.File, error) {
-	l.mu.Lock()
-	if len(l.spares) > 0 {
-		defer l.mu.Unlock()
-		f := l.spares[0]
-		l.spares = l.spares[1:]
-		return f, nil
-	}
-	l.mu.Unlock()
-	f, err := os.CreateTemp(l.dir, "*"+suffix)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(disk.Reserve(f, l.opts.SegmentSize), disk.SyncDir(l.dir)); err != nil {
-		return nil, errors.Join(err, os.Remove(f.Name()), f.Close())
-	}
-	return f, nil
 }
 
 // retry repeats a write until it works, as it will once a full disk has room.

@@ -1,0 +1,71 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"fernmoor.example/reweave/internal/replica/disk"
+)
+
+const (
+	// Prepare keeps minSpares files ready, and Release keeps at most maxSpares.
+	minSpares, maxSpares = 2, 4
+	// fillBytes at a time do not hold up the log's own syncs for long.
+	fillBytes = 1 << 20
+)
+
+// Prepare makes a spare file if there are too few, and fills it with zeros. The
+// first write to a block that is merely reserved changes the file system's
+// journal too, which makes a sync take about three times the operations.
+// It does nothing while the disk is slow: the spares are for just that time.
+func (l *Log) Prepare(ctx context.Context) error {
+	l.mu.Lock()
+	enough := len(l.spares) >= minSpares
+	l.mu.Unlock()
+	if enough || l.Slow() {
+		return nil
+	}
+	f, err := l.newFile()
+	if err != nil {
+		return err
+	}
+	zeros := make([]byte, min(fillBytes, l.opts.SegmentSize))
+	for at := int64(0); at < l.opts.SegmentSize && err == nil && ctx.Err() == nil && !l.Slow(); at += fillBytes {
+		if _, err = f.WriteAt(zeros[:min(fillBytes, l.opts.SegmentSize-at)], at); err == nil {
+			err = disk.SyncData(f)
+		}
+	}
+	if err != nil {
+		return errors.Join(err, remove(f))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spares = append(l.spares, f)
+	return nil
+}
+
+func (l *Log) takeFile() (*os.File, error) {
+	l.mu.Lock()
+	if len(l.spares) > 0 {
+		defer l.mu.Unlock()
+		f := l.spares[0]
+		l.spares = l.spares[1:]
+		return f, nil
+	}
+	l.mu.Unlock()
+	return l.newFile()
+}
+
+func (l *Log) newFile() (*os.File, error) {
+	f, err := os.CreateTemp(l.dir, "*"+suffix)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(disk.Reserve(f, l.opts.SegmentSize), disk.SyncDir(l.dir)); err != nil {
+		return nil, errors.Join(err, remove(f))
+	}
+	return f, nil
+}
+
+func remove(f *os.File) error { return errors.Join(os.Remove(f.Name()), f.Close()) }
