@@ -39,10 +39,7 @@ func (r *rig) underNodeFaults(life func(ctx context.Context) error) {
 		return nil
 	})
 	for _, o := range []outage{killed, paused, cutFromPeers, rolledBack} {
-		n := r.shuffled()[0]
-		o.begin(n)
-		time.Sleep(3 * time.Second)
-		o.end(n)
+		r.strike(o, func() { time.Sleep(3 * time.Second) })
 		r.awaitReady(r.nodes...)
 	}
 	stop()
@@ -52,7 +49,7 @@ func (r *rig) underNodeFaults(life func(ctx context.Context) error) {
 var errCaughtUp = errors.New("caught up")
 
 func TestReaderCrashesAndResumes(t *testing.T) {
-	run(t, setup{}, func(r *rig) {
+	run(t, setup{portable: true}, func(r *rig) {
 		reader, cursors := r.history.Reader("crashing"), client.Cursors{}
 		var end client.Cursors
 		life := func(ctx context.Context) error {
@@ -78,7 +75,7 @@ func TestReaderCrashesAndResumes(t *testing.T) {
 
 // TestSubscriberCrashes loses what it was sent last, and never confirms it.
 func TestSubscriberCrashes(t *testing.T) {
-	run(t, setup{}, func(r *rig) {
+	run(t, setup{portable: true}, func(r *rig) {
 		const name = "test/crashing"
 		record, handled := r.history.Subscription(name), map[[2]uint64]bool{}
 		handle := func(b *api.ReadingBatch) {
@@ -146,7 +143,7 @@ func TestSubscriberCrashes(t *testing.T) {
 
 // TestFencing has each holder ousted while it runs, some on a node that is out.
 func TestFencing(t *testing.T) {
-	run(t, setup{}, func(r *rig) {
+	run(t, setup{portable: true}, func(r *rig) {
 		const name = "test/fenced"
 		record := r.history.Subscription(name)
 		hold := func() chan error {
@@ -162,11 +159,11 @@ func TestFencing(t *testing.T) {
 		old := hold()
 		for _, o := range []outage{paused, cutFromPeers, killed, mute} {
 			time.Sleep(2 * time.Second)
-			n := r.shuffled()[0]
-			o.begin(n)
-			current := hold()
-			time.Sleep(3 * time.Second)
-			o.end(n)
+			var current chan error
+			r.strike(o, func() {
+				current = hold()
+				time.Sleep(3 * time.Second)
+			})
 			select {
 			case err := <-old:
 				if !errors.Is(err, client.ErrFenced) {

@@ -52,6 +52,29 @@ func TestSlowDiskBesideCrash(t *testing.T) {
 	}
 }
 
+// TestDiskSlowsThenFails has one node's disk very slow, and then another's answer
+// all I/O with errors. The two good disks must carry on each time.
+func TestDiskSlowsThenFails(t *testing.T) {
+	run(t, setup{devices: true}, func(r *rig) {
+		slow, failing, _ := r.three()
+		from := time.Now()
+		slowDisk.begin(slow)
+		time.Sleep(audit.Deadline)
+		r.awaitService(audit.Deadline)
+		r.note("worst acknowledgement beside a slow disk: %v", r.history.WorstAck(from, time.Now()))
+		slowDisk.end(slow)
+		r.awaitReady(r.nodes...)
+
+		failing.wanted = false
+		failing.failDevice()
+		r.await("the node whose disk fails has exited", audit.Deadline, func() bool { return !failing.process.Running() })
+		r.awaitService(audit.Deadline)
+		failing.remount()
+		failing.start()
+		r.awaitReady(r.nodes...)
+	})
+}
+
 // TestPowerLoss drops unsynced writes, of each node and then twice of all.
 func TestPowerLoss(t *testing.T) {
 	run(t, setup{devices: true}, func(r *rig) {

@@ -97,20 +97,30 @@ func (n *node) checkCap() {
 	}
 }
 
+// failDevice makes all I/O on a node's file system fail, and drops what was not synced.
+func (n *node) failDevice() {
+	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+	root, err := os.Open(n.data())
+	n.rig.must(err)
+	defer root.Close()
+	n.rig.must(unix.IoctlSetPointerInt(int(root.Fd()), shutdown, withoutFlush))
+}
+
+// remount recovers the file system, as a boot would.
+func (n *node) remount() {
+	// A child that another test has forked may hold the directory until its exec.
+	n.rig.await(fmt.Sprintf("node %d has lost its unsynced writes", n.id), patience, func() bool { return unix.Unmount(n.data(), 0) == nil })
+	n.mountImage()
+}
+
 // cutPower ends the nodes at one moment, and drops all that they had not synced.
 func (r *rig) cutPower(nodes ...*node) {
-	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
 	r.kill(nodes...)
 	for _, n := range nodes {
-		root, err := os.Open(n.data())
-		r.must(err)
-		r.must(unix.IoctlSetPointerInt(int(root.Fd()), shutdown, withoutFlush))
-		r.must(root.Close())
+		n.failDevice()
 	}
 	for _, n := range nodes {
-		// A child that another test has forked may hold the directory until its exec.
-		r.await(fmt.Sprintf("node %d has lost its unsynced writes", n.id), patience, func() bool { return unix.Unmount(n.data(), 0) == nil })
-		n.mountImage()
+		n.remount()
 	}
 }
 

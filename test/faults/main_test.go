@@ -29,7 +29,9 @@ const (
 
 func TestMain(m *testing.M) {
 	if flag.Parse(); *runningCluster != "" {
-		_ = flag.Set("test.run", "^TestRunningCluster$") // the flag exists
+		if flag.Lookup("test.run").Value.String() == "" {
+			_ = flag.Set("test.run", "^TestRunningCluster$") // the flag exists
+		}
 		os.Exit(m.Run())
 	}
 	if os.Getenv(binaryVariable) != "" {

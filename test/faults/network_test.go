@@ -59,6 +59,18 @@ type outage struct {
 	begin, end func(*node)
 }
 
+// strike has a node out while something happens. A running
+// cluster's faults come from outside.
+func (r *rig) strike(o outage, during func()) {
+	if n := r.shuffled()[0]; attached() {
+		during()
+	} else {
+		o.begin(n)
+		during()
+		o.end(n)
+	}
+}
+
 func cutting(name string, links func(*node) []link) outage {
 	return outage{name, func(n *node) { n.rig.cut(links(n)...) }, func(n *node) { n.rig.heal() }}
 }

@@ -40,7 +40,7 @@ func TestFloodingStation(t *testing.T) {
 		"damaged": func(r *rig, looped heard) heard { return looped.ruined(r, 20, 40) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			run(t, setup{}, func(r *rig) {
+			run(t, setup{portable: true}, func(r *rig) {
 				m := r.newMeter(r.fleet.Profile, 1)
 				looped := m.send(1)
 				s := &station{rig: r, eui: play.StationEUI(1 << 20), refusals: map[api.RefusalReason]int{}}
@@ -127,7 +127,7 @@ func TestOverload(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	run(t, setup{alone: true, unwitnessed: true, cpus: cpus, stations: 600, meters: 2_000_000}, func(r *rig) {
+	run(t, setup{portable: true, alone: true, unwitnessed: true, cpus: cpus, stations: 600, meters: 2_000_000}, func(r *rig) {
 		measure := func(over time.Duration) (offered, acked float64) {
 			before, cpuBefore := r.history.Progress(), r.nodesCPU()
 			time.Sleep(over)
@@ -166,7 +166,9 @@ func TestOverload(t *testing.T) {
 
 func (r *rig) nodesCPU() (all time.Duration) {
 	for _, n := range r.nodes {
-		all += n.process.Usage().CPU
+		if n.process != nil {
+			all += n.process.Usage().CPU
+		}
 	}
 	return all
 }
@@ -247,7 +249,7 @@ func TestFullDisksAndRestarts(t *testing.T) {
 
 // TestStalledConsumerFillsDisks ends with the consumer catching up, from offset 0.
 func TestStalledConsumerFillsDisks(t *testing.T) {
-	run(t, setup{diskBytes: smallDisk, shards: 3, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
+	run(t, setup{portable: true, diskBytes: smallDisk, shards: 3, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
 		r.await("an alert names the laggard", 3*patience, func() bool { return r.alerted(r.nodes[0], archive) })
 		r.await("stations are refused", 2*patience, func() bool {
 			return r.refusalCounts()[api.RefusalReason_REFUSAL_REASON_DISK_FULL] > 0

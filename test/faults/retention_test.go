@@ -30,7 +30,7 @@ func (n *node) oldest(feed api.FeedClient) (readings, verdicts uint64) {
 func TestRetention(t *testing.T) {
 	run(t, setup{
 		diskBytes: smallDisk, serveFlags: []string{"--history-bytes", "12000000"},
-		shards: 1, rate: 4000, stations: 120, unwitnessed: true, unregistered: true,
+		shards: 1, rate: 4000, stations: 120, unwitnessed: true, unregistered: true, portable: true,
 	}, func(r *rig) {
 		const slow = "test/slow"
 		n := r.nodes[0]
@@ -83,7 +83,9 @@ func TestRetention(t *testing.T) {
 		}
 
 		r.drain()
-		r.rebuildAll()
+		if !attached() {
+			r.rebuildAll()
+		}
 		for _, n := range r.nodes {
 			if readings, _ := n.oldest(api.NewFeedClient(n.dial(consumerIdentity))); readings > confirmed[0] {
 				r.Errorf("node %d keeps readings from %d, and only %d are confirmed", n.id, readings, confirmed[0])

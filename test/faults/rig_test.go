@@ -45,8 +45,9 @@ type setup struct {
 	unregistered bool
 	// warmUp is added to the time for which the load runs before the faults.
 	warmUp time.Duration
-	// running is the directory of a cluster to use, in place of a new one.
-	running provision.Dir
+	// portable says that the test also works on the cluster that -cluster names,
+	// whose nodes something else must break.
+	portable bool
 }
 
 const smallDisk = 256 << 20
@@ -63,6 +64,7 @@ type rig struct {
 	setup
 	ctx     context.Context
 	tasks   sync.WaitGroup
+	began   time.Time
 	seed    uint64
 	rand    *rand.Rand
 	subnet  uint32
@@ -82,6 +84,9 @@ type rig struct {
 var subnets atomic.Uint32
 
 func newRig(t *testing.T, s setup) *rig {
+	if attached() && !s.portable {
+		t.Fatal("this test needs nodes of its own, and cannot use -cluster")
+	}
 	if !s.alone {
 		t.Parallel()
 	}
@@ -89,7 +94,7 @@ func newRig(t *testing.T, s setup) *rig {
 	s.meters, s.stations, s.rate = cmp.Or(s.meters, 100_000), cmp.Or(s.stations, 60), cmp.Or(s.rate, 1000)
 	name := fnv.New64a()
 	name.Write([]byte(t.Name() + os.Getenv(seedVariable)))
-	r := &rig{T: t, setup: s, seed: name.Sum64(), subnet: subnets.Add(1), history: audit.New(audit.Config{})}
+	r := &rig{T: t, setup: s, began: time.Now(), seed: name.Sum64(), subnet: subnets.Add(1), history: audit.New(audit.Config{})}
 	r.rand = rand.New(rand.NewPCG(r.seed, 0))
 	r.fleet = sim.Fleet{Seed: r.seed, Format: frame.Default(), Profile: []frame.Profile{frame.Lean, frame.Strong}[r.rand.IntN(2)]}
 
@@ -112,10 +117,10 @@ func newRig(t *testing.T, s setup) *rig {
 	defer t.Cleanup(stop) // after the nodes' cleanups are registered, so before they run
 
 	r.tasks.Go(func() { r.machine.watch(ctx, scratch) })
-	if s.running == "" {
-		r.startCluster()
-	} else {
+	if attached() {
 		r.attach()
+	} else {
+		r.startCluster()
 	}
 	r.startFeeds()
 	r.startLoad()
@@ -221,6 +226,11 @@ func (r *rig) drain() {
 
 func (r *rig) finish() {
 	r.drain()
+	if attached() {
+		r.must(readExcuses(*runningExcuses, r.history))
+		r.findNodes()
+		r.noteStalls()
+	}
 	r.checkFeedsComplete()
 	for _, n := range r.nodes {
 		n.requireNoCrash()

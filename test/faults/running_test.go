@@ -27,12 +27,15 @@ var (
 	runningExcuses  = flag.String("excuses", "", "with -cluster: a `file`, read at the end, of periods with no majority, as lines of two Unix times")
 )
 
+func attached() bool { return *runningCluster != "" }
+
 // attach takes a running cluster's nodes and shards from its topology.
 func (r *rig) attach() {
 	var err error
-	r.authority, err = pki.LoadAuthority(r.running.Authority())
+	dir := provision.Dir(*runningCluster)
+	r.authority, err = pki.LoadAuthority(dir.Authority())
 	r.must(err)
-	credential, err := client.LoadCredential(r.running.Admin())
+	credential, err := client.LoadCredential(dir.Admin())
 	r.must(err)
 	r.admin, err = client.New(credential, client.Options{})
 	r.must(err)
@@ -56,11 +59,11 @@ func (r *rig) findNodes() {
 
 // TestRunningCluster records and audits a cluster that something else breaks.
 func TestRunningCluster(t *testing.T) {
-	if *runningCluster == "" {
+	if !attached() {
 		t.Skip("needs -cluster")
 	}
 	// Each meter sends every 100 s, so no outage takes a counter out of its window.
-	s := setup{running: provision.Dir(*runningCluster), rate: *runningRate, stations: *runningStations, meters: int(100 * *runningRate)}
+	s := setup{portable: true, rate: *runningRate, stations: *runningStations, meters: int(100 * *runningRate)}
 	run(t, s, func(r *rig) {
 		r.note("playing")
 		const every = 5 * time.Second
@@ -70,10 +73,26 @@ func TestRunningCluster(t *testing.T) {
 			r.note("%d reports, %d refusals, owed %+v; worst acknowledgement %.0f ms, verdict %.0f ms; %d kinds of violation; %v",
 				p.Reports, p.Refusals, r.history.Pending(), waits.AckMaxMs, waits.ResolveMaxMs, len(p.Violations), r.machine.since(time.Now().Add(-every)))
 		}
-		r.drain()
-		r.must(readExcuses(*runningExcuses, r.history))
-		r.findNodes()
 	})
+}
+
+// noteStalls lists each stretch in which some report that was offered waited long
+// for its acknowledgement. Beside the times of the faults, these are the failovers.
+func (r *rig) noteStalls() {
+	const step, long, gap = 100 * time.Millisecond, 250 * time.Millisecond, 2 * time.Second
+	var first, last time.Time
+	var worst time.Duration
+	for at, end := r.began, time.Now().Add(2*gap); at.Before(end); at = at.Add(step) {
+		if wait := r.history.WorstAck(at, at); wait > long {
+			if worst == 0 {
+				first = at
+			}
+			last, worst = at, max(worst, wait)
+		} else if worst > 0 && at.Sub(last) > gap {
+			r.Logf("stall from %s for %v: worst acknowledgement %d ms", first.UTC().Format("15:04:05.0"), last.Sub(first)+step, worst.Milliseconds())
+			worst = 0
+		}
+	}
 }
 
 func readExcuses(path string, history *audit.Auditor) error {
