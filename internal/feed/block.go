@@ -52,8 +52,10 @@ func (b block) count() int    { return int(binary.LittleEndian.Uint16(b[6:])) }
 func (b block) first() uint64 { return binary.LittleEndian.Uint64(b[8:]) }
 func (b block) end() uint64   { return b.first() + uint64(b.count()) }
 
+func (b block) setCount(n int) { binary.LittleEndian.PutUint16(b[6:], uint16(n)) }
+
+// add leaves the count to the caller.
 func (b block) add(record []byte) block {
-	binary.LittleEndian.PutUint16(b[6:], uint16(b.count()+1))
 	b = binary.LittleEndian.AppendUint16(b, uint16(len(record)))
 	return append(b, record...)
 }
@@ -75,14 +77,15 @@ func (b block) check() error {
 	return nil
 }
 
-// from returns the block's records from an offset on.
-func (b block) from(offset uint64) Run {
-	run := Run{First: b.first(), End: b.end(), data: b[headerBytes:]}
-	for run.First < offset {
-		run.data = run.data[2+binary.LittleEndian.Uint16(run.data):]
-		run.First++
+// records returns all of the block's.
+func (b block) records() Run { return Run{First: b.first(), End: b.end(), data: b[headerBytes:]} }
+
+// from leaves out the records before an offset, which is at most End.
+func (r Run) from(offset uint64) Run {
+	for ; r.First < offset; r.First++ {
+		r.data = r.data[2+binary.LittleEndian.Uint16(r.data):]
 	}
-	return run
+	return r
 }
 
 // Run is the consecutive records from offset First up to End.

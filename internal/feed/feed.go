@@ -10,14 +10,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/reweave/internal/replica/disk"
 )
 
 // Files are written past the page cache, so the feed batches its own writes,
-// and keeps its newest blocks for the readers that are following it.
+// and keeps its newest blocks for the readers that are following it. A write
+// costs about as much CPU whatever its size.
 const (
-	writeBlocks = 8  // sealed blocks wait until there are this many to write
-	keptBlocks  = 2  // stay in memory after they are written
-	maxQueued   = 64 // blocks that may wait for the disk
+	writeBlocks = 32  // a write ends at a multiple of this many, so that none straddles two segments
+	keptBlocks  = 40  // stay in memory, written or not
+	maxQueued   = 128 // blocks that may wait for the disk
 )
 
 // ErrClosed reports use of a feed after Close.
@@ -25,8 +28,16 @@ var ErrClosed = errors.New("feed is closed")
 
 // Feed is one sequence of records. One goroutine appends; any may read.
 type Feed struct {
+	// Gate may be replaced, before the first Append, by one that all users of the disk share.
+	Gate *disk.Gate
+
 	files files
 	end   atomic.Uint64 // open.end(), for readers that poll
+
+	// These belong to the appender, which writes past the open block's length
+	// with no lock. A lock would wait for each record's stores to reach memory.
+	filling     block // the open block, with the records that are not published
+	unpublished int
 
 	mu      sync.Mutex
 	changed sync.Cond // written, writing or closed
@@ -35,60 +46,89 @@ type Feed struct {
 	checkpointed uint64 // blocks that the last durable checkpoint counts on
 	written      uint64
 	wanted       uint64  // blocks that an image needs written
-	tail         []block // the newest sealed blocks, and all that are not written
+	tail         []*page // the newest sealed blocks, and all that are not written
 	sealed       uint64  // the number after tail's last
-	open         block
-	openAt       []uint16 // where each record of the open block starts
-	spare        []block  // memory for the next blocks
-	writing      bool     // the writer goroutine runs
-	writeErr     error    // why it is stuck, if it is
-	oldest       uint64   // the first offset of block oldestOf-1, as last read
+	open         *page
+	writing      bool   // the writer goroutine runs
+	writeErr     error  // why it is stuck, if it is
+	oldest       uint64 // the first offset of block oldestOf-1, as last read
 	oldestOf     uint64
 	sending      int // images on their way out, which Trim must not outrun
 	closed       bool
 }
 
+// page is a block in memory. Its published records never change, so readers use
+// them in place, and its memory is used again only if none of them has it.
+type page struct {
+	block
+	readers int
+}
+
 // New returns an empty feed that keeps its files in dir. Load attaches those
 // that are there already.
 func New(dir string) *Feed {
-	f := &Feed{files: files(dir), open: openBlock(nil, 0)}
+	f := &Feed{Gate: disk.NewGate(func() bool { return false }), files: files(dir)}
 	f.changed.L = &f.mu
+	f.moveTo(0, 0, openBlock(nil, 0))
 	return f
 }
 
-// End returns the offset that the next record will get.
+// End returns the offset after the last published record.
 func (f *Feed) End() uint64 { return f.end.Load() }
 
-// Append adds a record of at most MaxRecord bytes. It blocks while the disk is
-// far behind, or full.
+// Append adds a record of at most MaxRecord bytes, which readers and images may
+// not see until Publish. It blocks while the disk is far behind, or full.
 func (f *Feed) Append(record []byte) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(f.open)+2+len(record) > blockBytes {
+	if len(f.filling)+2+len(record) > blockBytes {
 		f.sealOpen()
 	}
-	f.openAt = append(f.openAt, uint16(len(f.open)))
-	f.open = f.open.add(record)
+	f.filling = f.filling.add(record)
+	f.unpublished++
+}
+
+// Publish shows all that has been appended.
+func (f *Feed) Publish() {
+	if f.unpublished > 0 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.publish()
+	}
+}
+
+func (f *Feed) publish() {
+	f.filling.setCount(f.filling.count() + f.unpublished)
+	f.open.block, f.unpublished = f.filling, 0
 	f.end.Store(f.open.end())
 }
 
 func (f *Feed) sealOpen() {
-	for f.sealed-f.written >= maxQueued && !f.closed {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.publish(); f.sealed-f.written >= maxQueued && !f.closed; {
 		f.changed.Wait()
 	}
-	full := f.open.seal()
-	f.tail = append(f.tail, full)
+	f.open.block = f.open.seal()
+	f.tail = append(f.tail, f.open)
 	f.sealed++
 	var buf []byte
-	if n := len(f.spare); n > 0 {
-		buf, f.spare = f.spare[n-1], f.spare[:n-1]
+	// Two go for each that comes, until a tail that a slow write lengthened is short again.
+	for range min(2, len(f.tail)-max(keptBlocks, int(f.sealed-f.written))) {
+		if f.tail[0].readers == 0 {
+			buf = f.tail[0].block
+		}
+		f.tail = slices.Delete(f.tail, 0, 1)
 	}
-	f.open, f.openAt = openBlock(buf, full.end()), f.openAt[:0]
+	f.filling = openBlock(buf, f.open.end())
+	f.open = &page{block: f.filling}
 	f.startWriter()
 }
 
 func (f *Feed) worthWriting() bool {
-	return !f.closed && (f.sealed-f.written >= writeBlocks || f.written < min(f.wanted, f.sealed))
+	batch := uint64(writeBlocks)
+	if f.Gate.Slow() {
+		batch *= 2
+	}
+	return !f.closed && (f.sealed/batch > f.written/batch || f.written < min(f.wanted, f.sealed))
 }
 
 func (f *Feed) startWriter() {
@@ -104,19 +144,22 @@ func (f *Feed) write() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for f.worthWriting() {
-		number, blocks := f.written, slices.Clone(f.tail[len(f.tail)-int(f.sealed-f.written):])
-		blocks = blocks[:min(len(blocks), roomAfter(number))]
+		f.mu.Unlock()
+		f.Gate.Enter() // the blocks that are sealed meanwhile go in the same write
+		f.mu.Lock()
+		number, queued := f.written, f.tail[len(f.tail)-int(f.sealed-f.written):]
+		blocks := make([]block, min(len(queued), roomAfter(number)))
+		for i := range blocks {
+			blocks[i] = queued[i].block
+		}
 		f.mu.Unlock()
 		err := f.files.write(number, blocks)
-		if err != nil {
+		if f.Gate.Leave(); err != nil {
 			time.Sleep(100 * time.Millisecond)
 		}
 		f.mu.Lock()
 		if f.writeErr = err; err == nil {
 			f.written += uint64(len(blocks))
-			done := max(0, len(f.tail)-int(f.sealed-f.written)-keptBlocks)
-			f.spare = append(f.spare, f.tail[:min(done, max(0, writeBlocks-len(f.spare)))]...)
-			f.tail = slices.Delete(f.tail, 0, done)
 		}
 		f.changed.Broadcast()
 	}
@@ -157,12 +200,7 @@ func (f *Feed) Reset() error {
 
 // moveTo replaces the feed's position. The writer must be idle.
 func (f *Feed) moveTo(first, written uint64, open block) {
-	f.first, f.written, f.sealed, f.wanted, f.tail, f.open = first, written, written, 0, nil, open
-	f.openAt, f.oldestOf = f.openAt[:0], 0
-	at := headerBytes
-	for _, record := range open.from(0).All() {
-		f.openAt = append(f.openAt, uint16(at))
-		at += 2 + len(record)
-	}
+	f.first, f.written, f.sealed, f.wanted, f.oldestOf = first, written, written, 0, 0
+	f.tail, f.open, f.filling, f.unpublished = nil, &page{block: open}, open, 0
 	f.end.Store(open.end())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ func record(offset uint64) []byte {
 func fill(f *Feed, n int) {
 	for range n {
 		f.Append(record(f.End()))
+		f.Publish()
 	}
 }
 
@@ -120,11 +122,12 @@ func TestFlippedBitIsFound(t *testing.T) {
 	f := New(t.TempDir())
 	defer f.Close()
 	fill(f, 100)
-	checkpoint(t, f)
+	saved := checkpoint(t, f)
 	data, err := os.ReadFile(f.files.path(0))
 	must(t, err)
 	data[100] ^= 1
 	must(t, os.WriteFile(f.files.path(0), data, 0o600))
+	must(t, f.Load(bytes.NewReader(saved))) // which forgets the blocks in memory
 	if _, err := f.NewReader().Read(0); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("got %v", err)
 	}
@@ -140,4 +143,38 @@ func FuzzLoad(f *testing.F) {
 			t.Fatal("the end does not match the open block")
 		}
 	})
+}
+
+// Readers use blocks in place, while the appender fills and reuses them.
+func TestRunsStayWholeBesideTheAppender(t *testing.T) {
+	const records = 3000
+	f := New(t.TempDir())
+	defer f.Close()
+	fill(f, 2)
+	held, err := f.NewReader().Read(1)
+	must(t, err)
+	go func() {
+		for offset := uint64(2); offset < records; offset++ {
+			if f.Append(record(offset)); offset%3 == 2 {
+				f.Publish()
+			}
+		}
+	}()
+	reader := f.NewReader()
+	for at := uint64(0); at < records; runtime.Gosched() {
+		run, err := reader.Read(at)
+		must(t, err)
+		run.End = min(run.End, at+1+at%5) // as a subscription's limit does
+		for offset, got := range run.All() {
+			if offset != at || !bytes.Equal(got, record(offset)) {
+				t.Fatalf("offset %d is wrong, at %d", offset, at)
+			}
+			at++
+		}
+	}
+	for _, got := range held.All() {
+		if !bytes.Equal(got, record(1)) {
+			t.Fatal("a run changed before its reader's next call")
+		}
+	}
 }

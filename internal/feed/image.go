@@ -27,7 +27,7 @@ type Image struct {
 func (f *Feed) Capture() Image {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return Image{f, f.sealed, slices.Clone(f.open)}
+	return Image{f, f.sealed, slices.Clone(f.open.block)}
 }
 
 // awaitWritten returns once the first `blocks` blocks are in their files.

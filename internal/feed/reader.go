@@ -13,7 +13,12 @@ var ErrExpired = errors.New("offset is no longer kept")
 type Reader struct {
 	feed *Feed
 	buf  []byte
-	next uint64 // the block after the last one read from disk
+	next uint64 // the block after the last one read
+
+	page *page // in which the last run lay, if in memory
+	// The record at offset resume starts resumeAt bytes into that page's records.
+	resume   uint64
+	resumeAt int
 }
 
 // NewReader returns a reader, for one goroutine.
@@ -26,7 +31,7 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 	f.mu.Lock()
 	if run, ok := r.fromMemory(offset); ok {
 		f.mu.Unlock()
-		return run, nil
+		return run.from(offset), nil
 	}
 	low, high := f.first, f.written
 	f.mu.Unlock()
@@ -47,31 +52,38 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 			high = guess
 		default:
 			r.next = guess + 1
-			return b.from(offset), nil
+			return b.records().from(offset), nil
 		}
 	}
 	return Run{}, ErrExpired
 }
 
+// fromMemory returns a run that has the offset, and may start before it.
 func (r *Reader) fromMemory(offset uint64) (Run, bool) {
 	f := r.feed
 	if offset >= f.open.end() {
 		return Run{First: offset, End: offset}, true
 	}
-	if first := f.open.first(); offset >= first {
-		r.buf = append(r.buf[:0], f.open[f.openAt[offset-first]:]...)
-		r.next = f.sealed
-		return Run{First: offset, End: f.open.end(), data: r.buf}, true
-	}
-	for _, b := range f.tail {
-		if offset >= b.first() && offset < b.end() {
-			run := b.from(offset)
-			r.buf = append(r.buf[:0], run.data...)
-			run.data = r.buf
-			return run, true
+	p, i := f.open, len(f.tail)
+	for ; offset < p.first(); p = f.tail[i] {
+		if i--; i < 0 {
+			return Run{}, false
 		}
 	}
-	return Run{}, false
+	run := p.records()
+	size := len(run.data)
+	if p != r.page {
+		if r.page != nil {
+			r.page.readers--
+		}
+		r.page = p
+		p.readers++
+	} else if offset >= r.resume {
+		run.First, run.data = r.resume, run.data[r.resumeAt:]
+	}
+	r.resume, r.resumeAt = run.End, size
+	r.next = f.sealed - uint64(len(f.tail)-i) + 1
+	return run, true
 }
 
 // block reads a written block, which Trim may delete at any moment.

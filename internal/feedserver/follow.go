@@ -8,10 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/feed"
-	"fernmoor.example/reweave/internal/shard"
 )
 
 const (
@@ -19,21 +17,26 @@ const (
 	heartbeatEvery = 200 * time.Millisecond
 	// A stream outlasts an election, but not a replica that stays out of touch.
 	outOfTouchFor = time.Second
+	// A feed that brought this many verdicts in one wait is read on every beat,
+	// so that they are still in memory.
+	manyVerdicts = 1024
 )
 
 // follower reads one feed of one shard from this node's replica. Every record
 // in a feed is committed, so any replica that is in touch may serve it.
 type follower struct {
 	*Replica
-	server    *Server
-	number    int
-	feed      *feed.Feed
-	reader    *feed.Reader
-	decoder   shard.Decoder
-	offset    uint64
-	atOldest  bool // and the client has not been told which offset that is
-	stations  *stationSet
-	inTouchAt time.Duration
+	server   *Server
+	number   int
+	feed     *feed.Feed
+	reader   *feed.Reader
+	offset   uint64
+	atOldest bool // and the client has not been told which offset that is
+	stations *stationSet
+	replay   bool
+	// repeatsOnly keeps only the verdicts that have a standard frame.
+	repeatsOnly bool
+	inTouchAt   time.Duration
 }
 
 func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {
@@ -92,84 +95,60 @@ func (f *follower) check() error {
 	return nil
 }
 
-// take passes on the next records, at most a block of them, that lie before limit.
-func (f *follower) take(limit uint64, each func(offset uint64, record []byte) error) error {
+// take returns the next records, at most a block of them, that lie before limit.
+// They are valid until the next call.
+func (f *follower) take(limit uint64) (feed.Run, error) {
 	atOldest := f.atOldest
 	if f.atOldest = false; f.offset >= min(limit, f.feed.End()) {
-		return nil
+		return feed.Run{}, nil
 	}
 	run, err := f.reader.Read(f.offset)
 	if stale := f.check(); stale != nil {
-		return stale
+		return run, stale
 	}
 	if errors.Is(err, feed.ErrExpired) && atOldest { // it was trimmed just now
 		if err := f.seekOldest(); err != nil {
-			return err
+			return run, err
 		}
-		return f.take(limit, each)
+		return f.take(limit)
 	}
 	if errors.Is(err, feed.ErrExpired) {
-		return status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number)
+		return run, status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number)
 	}
 	if err != nil {
-		return status.Error(codes.Unavailable, f.Failed(err).Error())
+		return run, status.Error(codes.Unavailable, f.Failed(err).Error())
 	}
 	run.End = min(run.End, limit)
-	for offset, record := range run.All() {
-		if err := each(offset, record); err != nil {
-			return status.Error(codes.Internal, err.Error())
-		}
-	}
 	f.offset = run.End
-	return nil
-}
-
-// nextReadings returns a batch that is valid until the next call.
-func (f *follower) nextReadings(limit uint64) (*api.ReadingBatch, error) {
-	f.decoder.Reset()
-	err := f.take(limit, func(offset uint64, record []byte) error {
-		if !f.stations.heardAny(record) {
-			return nil
-		}
-		_, err := f.decoder.Reading(offset, record)
-		return err
-	})
-	return &api.ReadingBatch{Shard: uint32(f.number), Readings: f.decoder.Readings(), NextOffset: f.offset, EndOffset: f.feed.End()}, err
-}
-
-// nextVerdicts returns a batch that is valid until the next call.
-func (f *follower) nextVerdicts(limit uint64, repeatsOnly bool) (*api.VerdictBatch, error) {
-	f.decoder.Reset()
-	err := f.take(limit, func(offset uint64, record []byte) error {
-		report, finding, err := shard.ParseVerdict(record)
-		if err == nil && f.stations.has(report.Station()) && (!repeatsOnly || len(finding.Repeat) > 0) {
-			f.decoder.Verdict(offset, report, &finding)
-		}
-		return err
-	})
-	return &api.VerdictBatch{Shard: uint32(f.number), Verdicts: f.decoder.Verdicts(), NextOffset: f.offset, EndOffset: f.feed.End()}, err
+	return run, nil
 }
 
 // pump sends batches until the follower reaches the offset that limit gives,
-// and again on each beat. send is told whether an empty batch is due, and
-// reports whether it sent one of any size.
-func (f *follower) pump(ctx context.Context, limit func() uint64, send func(limit uint64, due bool) (sent bool, err error)) error {
+// and again on each beat.
+func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStream) error {
+	// Nothing waits on a verdict but the answer to a confirmed repeat.
+	patient := f.feed == f.Verdicts && !f.repeatsOnly
 	for sentAt := -heartbeatEvery; ; {
 		if err := f.check(); err != nil {
 			return err
 		}
+		began := f.offset
 		for end := min(limit(), f.feed.End()); ; {
 			due := f.server.now()-sentAt >= heartbeatEvery
 			if f.offset >= end && !due {
 				break
 			}
-			if sent, err := send(end, due); err != nil {
+			if sent, err := f.sendBatch(out, end, due); err != nil {
 				return err
 			} else if sent {
 				sentAt = f.server.now()
 			}
 		}
-		if err := f.server.awaitBeat(ctx); err != nil {
+		next := &f.server.beat
+		if patient && f.offset-began < manyVerdicts {
+			next = &f.server.slowBeat
+		}
+		if err := next.await(ctx); err != nil {
 			return err
 		}
 	}

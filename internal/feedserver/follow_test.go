@@ -24,6 +24,7 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 	for range 200 { // a block each, so over a segment
 		records.Append(make([]byte, feed.MaxRecord))
 	}
+	records.Publish()
 	image := records.Capture()
 	must(image.Save(io.Discard))
 	must(image.Saved())
@@ -38,7 +39,9 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 	}
 	var last uint64
 	read := func(f *follower) error {
-		return f.take(math.MaxUint64, func(offset uint64, _ []byte) error { last = offset; return nil })
+		run, err := f.take(math.MaxUint64)
+		last = run.First
+		return err
 	}
 	begun, waiting := fromOldest(), fromOldest()
 	must(read(begun))

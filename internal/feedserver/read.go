@@ -17,21 +17,15 @@ func noLimit() uint64 { return math.MaxUint64 }
 
 // ReadReadings implements api.FeedServer.
 func (s *Server) ReadReadings(request *api.ReadRequest, stream api.Feed_ReadReadingsServer) error {
-	return s.read(request, stream, false, func(f *follower, limit uint64) (api.Message, int, error) {
-		batch, err := f.nextReadings(limit)
-		return batch, len(batch.Readings), err
-	})
+	return s.read(request, stream, false)
 }
 
 // ReadVerdicts implements api.FeedServer.
 func (s *Server) ReadVerdicts(request *api.ReadRequest, stream api.Feed_ReadVerdictsServer) error {
-	return s.read(request, stream, true, func(f *follower, limit uint64) (api.Message, int, error) {
-		batch, err := f.nextVerdicts(limit, request.ConfirmedRepeatsOnly)
-		return batch, len(batch.Verdicts), err
-	})
+	return s.read(request, stream, true)
 }
 
-func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdicts bool, next func(*follower, uint64) (api.Message, int, error)) error {
+func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdicts bool) error {
 	if len(request.Stations) > api.MaxStationsRead {
 		return status.Errorf(codes.InvalidArgument, "a stream may name at most %d stations", api.MaxStationsRead)
 	}
@@ -51,14 +45,8 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	}
 	out := &sharedStream{ServerStream: stream}
 	return starts.run(stream.Context(), s, verdicts, func(ctx context.Context, f *follower) error {
-		f.stations = stations
-		return f.pump(ctx, noLimit, func(limit uint64, due bool) (bool, error) {
-			batch, records, err := next(f, limit)
-			if err != nil || records == 0 && !due {
-				return false, err
-			}
-			return true, out.send(batch)
-		})
+		f.stations, f.repeatsOnly = stations, request.ConfirmedRepeatsOnly
+		return f.pump(ctx, noLimit, out)
 	})
 }
 
@@ -75,13 +63,12 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 	if err := f.seek(ctx, span.To); err != nil {
 		return err
 	}
-	for f.offset = span.From; f.offset < span.To; {
-		batch, err := f.nextReadings(span.To)
-		if batch.Replay = true; err == nil && len(batch.Readings) > 0 {
-			err = stream.Send(batch)
-		} else if err == nil { // this replica is a moment behind
+	out := &sharedStream{ServerStream: stream}
+	for f.offset, f.replay = span.From, true; f.offset < span.To; {
+		sent, err := f.sendBatch(out, span.To, false)
+		if err == nil && !sent { // this replica is a moment behind
 			if err = f.check(); err == nil {
-				err = s.awaitBeat(ctx)
+				err = s.beat.await(ctx)
 			}
 		}
 		if err != nil {

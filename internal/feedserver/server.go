@@ -19,6 +19,9 @@ import (
 // BeatEvery is how often Beat should be called.
 const BeatEvery = 15 * time.Millisecond
 
+// slowBeats is how many beats make a slow one.
+const slowBeats = 4
+
 // Config connects a Server to its node.
 type Config struct {
 	Node     uint32
@@ -45,24 +48,37 @@ type Server struct {
 	api.UnimplementedFeedServer
 	cfg   Config
 	start time.Time
-	beat  atomic.Pointer[chan struct{}]
+
+	beat, slowBeat beat
+	beats          int
 }
 
 // New returns a server, whose streams move only on its beats.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, start: time.Now()}
-	s.beat.Store(new(make(chan struct{})))
+	s.beat.next.Store(new(make(chan struct{})))
+	s.slowBeat.next.Store(new(make(chan struct{})))
 	return s
 }
 
 func (s *Server) now() time.Duration { return time.Since(s.start) }
 
-// Beat wakes every stream at once, so that their batches share a write.
-func (s *Server) Beat() { close(*s.beat.Swap(new(make(chan struct{})))) }
+// Beat wakes the streams at once, so that their batches share a write. It is
+// for one goroutine.
+func (s *Server) Beat() {
+	s.beat.sound()
+	if s.beats++; s.beats%slowBeats == 0 {
+		s.slowBeat.sound()
+	}
+}
 
-func (s *Server) awaitBeat(ctx context.Context) error {
+type beat struct{ next atomic.Pointer[chan struct{}] }
+
+func (b *beat) sound() { close(*b.next.Swap(new(make(chan struct{})))) }
+
+func (b *beat) await(ctx context.Context) error {
 	select {
-	case <-*s.beat.Load():
+	case <-*b.next.Load():
 		return nil
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()

@@ -66,15 +66,7 @@ func (s *subscription) serve(ctx context.Context, f *follower) error {
 	granted.Store(f.offset)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.advance(ctx, f, &granted) })
-	tasks.Go(func() error {
-		return f.pump(ctx, granted.Load, func(limit uint64, _ bool) (bool, error) {
-			batch, err := f.nextReadings(limit)
-			if err != nil {
-				return false, err
-			}
-			return true, s.out.send(batch)
-		})
-	})
+	tasks.Go(func() error { return f.pump(ctx, granted.Load, s.out) })
 	return tasks.Wait()
 }
 
@@ -84,7 +76,7 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic
 	const idle, stalled = time.Second, 250 * time.Millisecond
 	began := granted.Load()
 	for askedAt, pause := f.server.now(), time.Duration(0); ; {
-		if err := f.server.awaitBeat(ctx); err != nil {
+		if err := f.server.beat.await(ctx); err != nil {
 			return err
 		}
 		end, waited := f.feed.End(), f.server.now()-askedAt

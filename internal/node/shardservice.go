@@ -109,6 +109,8 @@ func (s *shardService) Apply(entry []byte) {
 	if err := s.state.Apply(entry, s.leader); err != nil {
 		panic(fmt.Sprintf("shard %d: %v", s.number, err))
 	}
+	s.readings.Publish()
+	s.verdicts.Publish()
 	if s.appliedAt = s.node.now(); s.leader != nil {
 		s.sentAt = s.sentAt[1:]
 	}

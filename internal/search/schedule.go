@@ -84,7 +84,7 @@ func (s *schedule) after(j job, now time.Duration) {
 	if j.effort != repair.Quick || !g.worthSearching() {
 		return
 	}
-	named := slices.ContainsFunc(g.voters, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Nameless })
+	named := slices.ContainsFunc(g.voters, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Counters.Vacant() })
 	if named && (len(g.voters) > 1 || g.voters[0].Report.Layout(s.cfg.Format).Profile() == frame.Strong) {
 		s.add(g, goodLane, now)
 	} else {

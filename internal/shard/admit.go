@@ -31,13 +31,14 @@ func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool,
 	var refused []Refused
 	count := 0
 	l.unknown, l.addrs = l.unknown[:0], l.addrs[:0]
+	l.warmReports(reports)
 	for r := range Reports(reports) {
 		if reason := l.sort(count, r); reason != taken {
 			refused = append(refused, Refused{count, reason})
 		}
 		count++
 	}
-	l.warmed += l.state.sessions.warm(l.addrs)
+	l.state.warmed += l.state.sessions.warm(l.addrs)
 	for _, u := range l.unknown {
 		if reason := l.verify(now, u); reason != taken {
 			refused = append(refused, Refused{u.index, reason})

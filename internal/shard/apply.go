@@ -66,8 +66,10 @@ func (s *State) Apply(entry []byte, l *Leader) error {
 	s.clock = max(s.clock, time.Duration(c.u64()))
 	s.endExpired()
 	for len(c.data) > 0 {
-		if !s.applyOp(&c, l) {
-			return fmt.Errorf("log entry: %w", ErrMalformed)
+		for ops := (cursor{data: s.warmOps(&c, l)}); len(ops.data) > 0; {
+			if !s.applyOp(&ops, l) {
+				return fmt.Errorf("log entry: %w", ErrMalformed)
+			}
 		}
 	}
 	if l != nil {
@@ -108,8 +110,9 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 			l.recovered(f)
 		}
 	case opJudged:
-		r, f := c.report(), c.finding()
-		s.judge(r, &f)
+		if record, reason := c.verdict(); !c.short {
+			s.appendVerdict(record, reason)
+		}
 	case opHold:
 		h := &Held{Number: s.firstHeld + uint64(len(s.held)), Since: s.clock, reason: c.reason()}
 		h.Report = slices.Clone(c.report())
@@ -218,10 +221,14 @@ func (s *State) appendReading(m session, layout *frame.Layout, data []byte, keys
 // judge gives a report its verdict.
 func (s *State) judge(r Report, f *Finding) {
 	s.record = f.Append(append(s.record[:0], r...))
-	s.verdicts.Append(s.record)
+	s.appendVerdict(s.record, f.Reason)
+}
+
+func (s *State) appendVerdict(record []byte, reason api.Reason) {
+	s.verdicts.Append(record)
 	s.totals.verdicts++
-	if f.Reason != api.Reason_REASON_UNSPECIFIED && int(f.Reason) < reasonCount {
-		s.totals.unrecoverable[f.Reason]++
+	if reason != api.Reason_REASON_UNSPECIFIED && int(reason) < reasonCount {
+		s.totals.unrecoverable[reason]++
 	}
 }
 

@@ -54,7 +54,7 @@ type Leader struct {
 
 	givenUp  uint64 // the last opGiveUp's number
 	recent   recent
-	suspects map[frame.NwkAddr][]*Suspect
+	suspects lineup
 	worst    worst
 
 	strangers []stranger // by number
@@ -68,13 +68,12 @@ type Leader struct {
 	// Scratch for one batch.
 	unknown []unknown
 	addrs   []uint64
-	warmed  byte // keeps the compiler from dropping table.warm
 }
 
 // NewLeader takes over a State that has applied every earlier entry, the last
 // of them at appliedAt. It resumes the search for each held copy.
 func NewLeader(s *State, appliedAt, now time.Duration, settings Settings) *Leader {
-	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: map[frame.NwkAddr][]*Suspect{}}
+	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: newLineup(settings.MaxHeld)}
 	l.heldFrom = map[uint64]int{}
 	l.since = now + l.skew
 	l.recent = newRecent(settings.RecentBytes)
@@ -140,16 +139,18 @@ func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*
 	for r := range Reports(request.Reports) {
 		newest = r
 	}
+	l.addrs = l.addrs[:0]
 	var meters []verify.Meter
-	var metersAddr frame.DevAddr
 	for i, c := range request.Candidates {
 		layout := layoutOf(l.state.format, c.Frame, api.RadioCRC_RADIO_CRC_ABSENT)
 		if newest == nil || layout == nil {
 			return false
 		}
-		if addr := layout.Addr(c.Frame); i == 0 || addr != metersAddr { // most share one
-			l.warmed += l.state.sessions.warm([]uint64{uint64(addr)})
-			meters, metersAddr = l.metersAt(addr, 0), addr
+		if i == len(l.addrs) { // the first is often right, so later ones are fetched in growing runs
+			l.warmCandidates(request.Candidates[i:min(4*i+2, len(request.Candidates))])
+		}
+		if i == 0 || l.addrs[i] != l.addrs[i-1] { // most share one
+			meters = l.metersAt(frame.DevAddr(l.addrs[i]), 0)
 		}
 		if len(meters) == 0 {
 			continue

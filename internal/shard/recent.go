@@ -30,9 +30,33 @@ func newRecent(bytes int) recent {
 	return recent{ring: hugepage.Make[byte](bytes), cells: make([]uint64, bytes/128*bucketCells), end: 1}
 }
 
+func (r *recent) bucket(addr frame.NwkAddr) *[bucketCells]uint64 {
+	return (*[bucketCells]uint64)(r.cells[Spread(uint64(addr)|1<<32, len(r.cells)/bucketCells)*bucketCells:])
+}
+
+// warm reads the buckets of at most warmBatch addresses, and then their newest
+// findings, as table.warm does.
+func (r *recent) warm(addrs []frame.NwkAddr) (sum byte) {
+	for _, addr := range addrs {
+		sum += byte(r.bucket(addr)[0])
+	}
+	var scratch [warmBatch]uint64
+	newest, size := scratch[:0], uint64(len(r.ring))
+	for _, addr := range addrs {
+		if cell, found := r.cell(addr); found && r.end-*cell&positionMask <= size {
+			newest = append(newest, *cell&positionMask%size)
+		}
+	}
+	const usual = 8 + 23 + 64 // bytes, with a strong frame
+	for _, at := range newest {
+		sum += r.ring[at] + r.ring[at+usual/2] + r.ring[at+usual]
+	}
+	return sum
+}
+
 // cell returns an address's cell, or else the oldest of its bucket.
 func (r *recent) cell(addr frame.NwkAddr) (cell *uint64, found bool) {
-	bucket := r.cells[Spread(uint64(addr)|1<<32, len(r.cells)/bucketCells)*bucketCells:][:bucketCells]
+	bucket := r.bucket(addr)
 	cell = &bucket[0]
 	for i := range bucket {
 		if bucket[i]>>positionBits == uint64(addr) {

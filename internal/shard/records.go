@@ -54,54 +54,24 @@ func ParseVerdict(record []byte) (Report, Finding, error) {
 	return c.report(), c.finding(), c.err()
 }
 
-// Decoder turns records into what clients see. Its results share the records'
-// bytes, and are reused after Reset, so that serving a feed allocates nothing.
-type Decoder struct {
-	verdicts   slab[api.Verdict]
-	readings   slab[api.Reading]
-	receptions slab[api.Reception]
-	reports    slab[api.Report]
-	ports      slab[uint32]
+// verdict reads a whole record of the verdict feed.
+func (c *cursor) verdict() (record []byte, reason api.Reason) {
+	const identity = 20 // the EUI, session and counter
+	record = c.data
+	c.report()
+	reason = c.reason()
+	c.take(identity)
+	c.small()
+	c.small()
+	return record[:len(record)-len(c.data)], reason
 }
 
-// slab hands out values, and the same ones again after a reset.
-type slab[T any] struct {
-	all  []*T
-	used int
-}
-
-func (s *slab[T]) next() *T {
-	if s.used == len(s.all) {
-		s.all = append(s.all, new(T))
+// VerdictStation returns the station in a record of the verdict feed, or 0.
+func VerdictStation(record []byte) uint64 {
+	if len(record) < reportHeader {
+		return 0
 	}
-	s.used++
-	return s.all[s.used-1]
-}
-
-// Reset ends the life of every result so far.
-func (d *Decoder) Reset() {
-	d.verdicts.used, d.readings.used, d.receptions.used, d.reports.used, d.ports.used = 0, 0, 0, 0, 0
-}
-
-// Verdicts returns the verdicts decoded since Reset.
-func (d *Decoder) Verdicts() []*api.Verdict { return d.verdicts.all[:d.verdicts.used] }
-
-// Readings returns the readings decoded since Reset.
-func (d *Decoder) Readings() []*api.Reading { return d.readings.all[:d.readings.used] }
-
-// Verdict decodes a report's verdict.
-func (d *Decoder) Verdict(offset uint64, r Report, f *Finding) {
-	v := d.verdicts.next()
-	*v = api.Verdict{
-		Offset: offset, Station: r.Station(), Report: r.fill(d.reports.next()), TimeUnixMs: r.unixMs(),
-		Outcome: api.Outcome_OUTCOME_CLEAN, Reason: f.Reason,
-		DevEui: f.EUI, Session: f.Session, Fcnt: f.FCnt, RebuiltFrame: f.Frame, PhyPayload: f.Repeat,
-	}
-	if f.Reason != api.Reason_REASON_UNSPECIFIED {
-		v.Outcome = api.Outcome_OUTCOME_UNRECOVERABLE
-	} else if len(f.Frame) > 0 {
-		v.Outcome = api.Outcome_OUTCOME_RECOVERED
-	}
+	return Report(record).Station()
 }
 
 // A record of the reading feed:
@@ -144,27 +114,6 @@ func ReadingReports(record []byte) []byte {
 	c.small()
 	c.small()
 	return c.data
-}
-
-// Reading decodes a record of the reading feed.
-func (d *Decoder) Reading(offset uint64, record []byte) (*api.Reading, error) {
-	c, r, port := cursor{data: record}, d.readings.next(), d.ports.next()
-	r.Offset, r.DevEui, r.Session, r.Fcnt, r.DevAddr = offset, c.u64(), c.u64(), c.u32(), c.u32()
-	r.Profile = apiProfile(frame.Profile(c.u8()))
-	flags := c.u8()
-	r.Confirmed, r.Adr = flags&usualConfirmed != 0, flags&usualADR != 0
-	if *port, r.Fport = uint32(c.u8()), port; flags&readingNoPort != 0 {
-		r.Fport = nil
-	}
-	r.Payload, r.PhyPayload, r.RebuiltFrame = c.small(), c.small(), c.small()
-	r.Recovered, r.Receptions = len(r.RebuiltFrame) > 0, r.Receptions[:0]
-	for len(c.data) > 0 {
-		report, reception := c.report(), d.receptions.next()
-		reception.Station, reception.Report = report.Station(), report.fill(d.reports.next())
-		r.Receptions = append(r.Receptions, reception)
-		r.TimeUnixMs = report.unixMs()
-	}
-	return r, c.err()
 }
 
 func (c *cursor) reason() api.Reason { return api.Reason(c.u8()) }

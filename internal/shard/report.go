@@ -86,13 +86,16 @@ func (r Report) SF() uint8 { return r[2] & 15 }
 func (r Report) RSSI() int16 { return int16(le.Uint16(r[5:])) }
 
 // SNR returns the signal-to-noise ratio in dB.
-func (r Report) SNR() float32 { return float32(int16(le.Uint16(r[7:]))) / 4 }
+func (r Report) SNR() float32 { return float32(r.snrQuarters()) / 4 }
 
 // Frequency returns the channel's centre in Hz.
 func (r Report) Frequency() uint32 { return le.Uint32(r[9:]) }
 
-func (r Report) crc() api.RadioCRC { return api.RadioCRC(r[1]) }
-func (r Report) unixMs() int64     { return int64(le.Uint64(r[33:])) }
+func (r Report) crc() api.RadioCRC  { return api.RadioCRC(r[1]) }
+func (r Report) dataRate() uint8    { return r[2] }
+func (r Report) snrQuarters() int16 { return int16(le.Uint16(r[7:])) }
+func (r Report) tmst() uint32       { return le.Uint32(r[13:]) }
+func (r Report) unixMs() int64      { return int64(le.Uint64(r[33:])) }
 
 // Layout returns the layout of the report's frame, or nil if it has none.
 func (r Report) Layout(f *frame.Format) *frame.Layout {
@@ -104,14 +107,4 @@ func layoutOf(f *frame.Format, data []byte, crc api.RadioCRC) *frame.Layout {
 		return f.Layout(p)
 	}
 	return nil
-}
-
-// fill makes out the report as the station sent it, sharing r's frame.
-func (r Report) fill(out *api.Report) *api.Report {
-	*out = api.Report{
-		Id: r.ID(), Frame: r.Frame(), Marks: uint32(r.Marks()), Crc: r.crc(),
-		FrequencyHz: r.Frequency(), DataRate: uint32(r[2]), Tmst: le.Uint32(r[13:]),
-		RssiDbm: int32(r.RSSI()), SnrQuarterDb: int32(int16(le.Uint16(r[7:]))),
-	}
-	return out
 }

@@ -40,6 +40,7 @@ type State struct {
 	totals    totals
 
 	record, phy, payload []byte // scratch
+	warmed               byte   // keeps the compiler from dropping the reads that only warm the cache
 }
 
 // Held is a damaged copy, or a stranger, that is stored and has no verdict yet.

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,9 +25,14 @@ type Suspect struct {
 	*Held
 	// Foreign says that it is too unlike the fleet's frames to be searched alone.
 	Foreign bool
-	// Nameless says that no meter is registered at the address that it shows.
-	Nameless bool
+	// Spare says that the risk budget could afford the longest shots when it came.
+	Spare bool
+	// Counters are those of the meters at the address that it shows, unless it is Foreign.
+	Counters repair.Counters
 	finding  atomic.Pointer[[]byte]
+
+	addr frame.NwkAddr
+	next *Suspect // in its lineup
 }
 
 // Finding returns the encoded finding once the leader has found the copy's
@@ -54,24 +58,39 @@ func (l *Leader) watch(h *Held) {
 		l.Resolve(h.Number, &f)
 		return
 	}
-	const crowd = 64 // bounds the cost at one address; the search still finds the rest
-	s, addr := &Suspect{Held: h}, layout.NwkAddr(data)
-	if waiting := l.suspects[addr]; len(waiting) < crowd {
-		l.suspects[addr] = append(waiting, s)
-	}
+	s := &Suspect{Held: h, addr: layout.NwkAddr(data)}
+	l.suspects.add(s)
 	if layout.Profile() != frame.Plain {
 		s.Foreign = h.reason == api.Reason_REASON_NOISE && l.Noise(h.Report, layout)
-		s.Nameless = h.reason == api.Reason_REASON_NOISE && !s.Foreign
+		if !s.Foreign {
+			s.Counters, s.Spare = l.countersAt(s.addr), l.Budget.Spare()
+		}
 		l.Search(s)
 	}
+}
+
+// countersAt returns the next counters at an address, under every prefix in use.
+func (l *Leader) countersAt(addr frame.NwkAddr) repair.Counters {
+	counters := repair.NoMeters()
+	for prefix, sessions := range &l.state.prefixes {
+		if sessions == 0 {
+			continue
+		}
+		for r := range l.state.sessions.find(uint64(addr.WithPrefix(prefix))) {
+			if m := session(l.state.sessions.at(r)); !m.is(flagEnded) {
+				counters.Add(m.next())
+			}
+		}
+	}
+	return counters
 }
 
 // verified explains the copies that wait for a frame, and remembers it for
 // those to come. For them, a confirmed frame's standard form is a repeat.
 func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool) {
 	addr := m.addr().NwkAddr()
-	for _, s := range l.suspects[addr] {
-		if s.Finding() == nil && l.isOf(s.Held, &f) {
+	for s := *l.suspects.chain(addr); s != nil; s = s.next {
+		if s.addr == addr && s.Finding() == nil && l.isOf(s.Held, &f) {
 			s.Explain(&f)
 			l.Resolve(s.Number, &f)
 		}
@@ -102,12 +121,7 @@ func (l *Leader) released(h *Held) {
 	if l.heldFrom[station]--; l.heldFrom[station] == 0 {
 		delete(l.heldFrom, station)
 	}
-	addr := h.Report.Layout(l.state.format).NwkAddr(h.Report.Frame())
-	if rest := slices.DeleteFunc(l.suspects[addr], func(s *Suspect) bool { return s.Held == h }); len(rest) > 0 {
-		l.suspects[addr] = rest
-	} else {
-		delete(l.suspects, addr)
-	}
+	l.suspects.remove(h.Report.Layout(l.state.format).NwkAddr(h.Report.Frame()), h)
 }
 
 // giveUp ends the wait of the copies whose time has run out.

@@ -1,0 +1,35 @@
+package shard
+
+import "fernmoor.example/reweave/frame"
+
+// lineup finds the suspects at an address. It is asked for every verified
+// frame and seldom has one, so it is a table of chains, where that answer takes
+// one read that can be made early. A map takes three, each waiting on the last.
+type lineup []*Suspect
+
+func newLineup(maxHeld int) lineup { return make(lineup, 64+maxHeld/2) }
+
+// chain returns the start of the list, oldest first, that an address shares with others.
+func (l lineup) chain(addr frame.NwkAddr) **Suspect { return &l[Spread(uint64(addr)|2<<32, len(l))] }
+
+func (l lineup) add(s *Suspect) {
+	const crowd = 64 // bounds the cost at one address; the search still finds the rest
+	link, there := l.chain(s.addr), 0
+	for ; *link != nil; link = &(*link).next {
+		if (*link).addr == s.addr {
+			there++
+		}
+	}
+	if there < crowd {
+		*link = s
+	}
+}
+
+func (l lineup) remove(addr frame.NwkAddr, h *Held) {
+	for link := l.chain(addr); *link != nil; link = &(*link).next {
+		if s := *link; s.Held == h {
+			*link, s.next = s.next, nil
+			return
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// Most of a shard's time would go in waiting for memory: a session's row, a
+// recent frame and a held copy each lie at random in megabytes. So before a run
+// of work, the places that it will need are read in tight loops, where the
+// misses overlap. Nothing here decides anything.
+
+// warmBatch is how many reports or operations are warmed at once.
+const warmBatch = 64
+
+// warmOps takes the next few operations off an entry, and returns them. At
+// one that it cannot measure it returns the rest, for applyOp to judge.
+func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
+	var (
+		rowSpace  [warmBatch]row
+		heldSpace [warmBatch]*Held
+		addrSpace [warmBatch]frame.NwkAddr
+	)
+	rows, held, addrs := rowSpace[:0], heldSpace[:0], addrSpace[:0]
+	ops = c.data
+	for n := 0; n < warmBatch && len(c.data) > 0; n++ {
+		switch c.u8() {
+		case opClean:
+			rows = append(rows, c.proof().session)
+			addrs = l.appendAddr(addrs, c.report())
+		case opRecovered:
+			rows = append(rows, c.proof().session)
+			c.small()
+			c.large()
+		case opJudged:
+			c.verdict()
+		case opHold:
+			c.reason()
+			addrs = l.appendAddr(addrs, c.report())
+		case opResolve:
+			held = append(held, s.heldCopy(c.u64()))
+			c.finding()
+		case opCleanHeld:
+			rows = append(rows, c.proof().session)
+			c.u64()
+		case opGiveUp:
+			c.u64()
+		case opCommand:
+			c.large()
+		default:
+			c.data = nil
+		}
+	}
+	ops = ops[:len(ops)-len(c.data)]
+
+	var sum byte
+	for _, r := range rows {
+		if int64(r) < int64(s.sessions.rows) {
+			data := s.sessions.at(r)
+			sum += data[0] + data[sessionBytes-1]
+		}
+	}
+	for _, addr := range addrs {
+		sum += byte(l.recent.bucket(addr)[0])
+		if *l.suspects.chain(addr) != nil {
+			sum++
+		}
+	}
+	for _, h := range held {
+		if h != nil {
+			sum += h.Report[0] + h.Report[len(h.Report)-1]
+		}
+	}
+	s.warmed += sum
+	return ops
+}
+
+// appendAddr appends the address that a report shows, if it has one and there is a leader.
+func (l *Leader) appendAddr(addrs []frame.NwkAddr, r Report) []frame.NwkAddr {
+	if l == nil {
+		return addrs
+	}
+	if layout := r.Layout(l.state.format); layout != nil {
+		return append(addrs, layout.NwkAddr(r.Frame()))
+	}
+	return addrs
+}
+
+func (l *Leader) warmReports(reports []byte) {
+	var space [warmBatch]frame.NwkAddr
+	for c := (cursor{data: reports}); len(c.data) > 0; {
+		addrs := space[:0]
+		for len(c.data) > 0 && len(addrs) < warmBatch {
+			addrs = l.appendAddr(addrs, c.report())
+		}
+		l.state.warmed += l.recent.warm(addrs)
+	}
+}
+
+// warmCandidates appends the address of each to l.addrs.
+func (l *Leader) warmCandidates(candidates []*control.Candidate) {
+	from := len(l.addrs)
+	for _, c := range candidates {
+		var addr frame.DevAddr
+		if layout := layoutOf(l.state.format, c.Frame, api.RadioCRC_RADIO_CRC_ABSENT); layout != nil {
+			addr = layout.Addr(c.Frame)
+		}
+		l.addrs = append(l.addrs, uint64(addr))
+	}
+	l.state.warmed += l.state.sessions.warm(l.addrs[from:])
+}
