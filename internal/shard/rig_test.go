@@ -37,8 +37,8 @@ func newRig(t rapid.TB) *rig {
 }
 
 func (r *rig) must(err error) {
-	r.t.Helper()
 	if err != nil {
+		r.t.Helper()
 		r.t.Fatal(err)
 	}
 }
