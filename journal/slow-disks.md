@@ -1,0 +1,58 @@
+# A slow disk that the majority needs
+
+## The problem
+
+On separate machines, one disk was held to 10 operations a second and then another node lost power.
+Two nodes could always talk, yet verdicts took 19 s, and the restarted node was ready only when the cap
+lifted ([separate-machines.md](separate-machines.md)). The first response was a sentence in the promises.
+
+## Reproducing it
+
+**Real processes.** Three nodes on four cores, 14,800 reports a second, node 3 on its own ext4 on a loop device,
+with a blkio cap on writes that its process and the file system's journal thread share. The cap holds for 25 s.
+Five seconds in, node 1 is stopped or killed, and it restarts 5 s later. At d3a9ffb nothing at all was
+acknowledged until the cap lifted: the worst verdicts were 25.9 s (10 a second), 26.4 s and 26.8 s (5 a second).
+
+**The simulation** had slow disks already, but idle ones of at most 0.2 s in random runs, and its only demand
+at 0.5 s was an acknowledgement within 20 s. It now has a disk that other groups keep busy, so that a write waits
+for the sync under way and then its own, and it times every verdict.
+
+## The causes
+
+There were eight, and the election was the worst.
+
+| cause | how it showed | change |
+|---|---|---|
+| A ballot lasted 0.6 s, and a vote takes up to two syncs | After a restart the two quick nodes outbid each other for good: term 67 after a minute, in 3 of 175 simulated runs at 0.5 s a sync. The back-off never helped, since each round was begun by the other node | Messages say whether a write is lagging. Nobody begins a round while a lagging voter is needed for this one |
+| The answer to a pre-vote waited for unrelated entries | Up to two more syncs | It waits only for the term |
+| Each step missed the next sync by a round trip | Vote, first entry and verdict cost two syncs each | After a sync of over 150 ms the log pauses for 25 ms |
+| The shard's clock stood still during an election | It ran on from when the last entry was *applied*, which is after the election. A held copy waited 4 s plus every election | It runs from when that entry arrived |
+| A disk with a 2 s old write counted as stalled, and a leader fenced nobody while a needed disk was stalled | The restarted node stayed out, though it was the cure | Stalled means no sync has finished for 2 s. A leader that cannot commit anyway fences regardless |
+| Hand-overs and the dead node's demotion | An election, or two commits and then two more to promote it | For 10 s after a slow disk becomes needed, neither is begun |
+| Feeds were refused during a membership change | Milliseconds on a sound disk, but seconds here, and on all three nodes | A replica serves its feeds whenever it is caught up |
+| The node's other writes were ahead of the log's in the disk's queue | 96 feeds write at about the same moments, and a checkpoint has eight syncs | Feeds take turns, one at a time and in 1 MB writes while the disk is slow. Checkpoints are put off, or abandoned, until the log is twice its target |
+
+Admission's limits were suspects too, and were innocent: they only refuse.
+
+## What the first fix missed
+
+With those changes the real run passed at 10 operations a second (7.0 s), and failed at 5 (17.4, 12.3 and 11.9 s).
+A log of each slow sync showed a floor of 1.05 s, which is five operations, with peaks of 4 and 5 s.
+
+- A new segment was only reserved, so every sync also went through the file system's journal. Two spare
+  segments are now filled with zeros while the disk is quick, and the floor is 0.42 s: a write and a flush.
+- Feeds that had queued for a turn before the disk turned slow still made their small writes.
+- A batch that ran into a new segment took two syncs. The log now moves on between batches.
+
+The same run then gave 8.9 and 8.0 s, with the node ready 1.4 s after its start. The peaks that remain, of about 2 s,
+are ext4's own commit every 5 s, whose 4 KB blocks this cap counts one by one.
+
+## Options not taken
+
+| option | why not |
+|---|---|
+| Election timeouts that scale with the measured sync | A disk that has just turned slow has no measurement, and every lost vote would then cost seconds |
+| Fence a restarted node with no election, on the others' word that their term is unchanged | It would save one sync, but it is a new safety argument, and Raft offers no way to reset a leader's record of one follower |
+| Rest between background writes | Under overload syncs look slow too, and feeds that fall behind stop their group. One at a time still uses the whole disk |
+
+No rule about who may vote, win or commit changed: only when things are tried.
