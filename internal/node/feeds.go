@@ -30,7 +30,7 @@ func (n *Node) removeOrphanFeeds() {
 // replicaOf returns this node's replica of a shard, if it is fit to answer.
 func (n *Node) replicaOf(number uint32) (*shardService, error) {
 	if uint64(number) < uint64(n.shards) {
-		if h := n.hosted[number].Load(); h != nil && h.group.Status().Ready {
+		if h := n.hosted[number].Load(); h != nil && h.group.Status().Current {
 			return h.shard, nil
 		}
 	}
@@ -45,7 +45,7 @@ func (n *Node) feedsOf(number uint32) (*feedserver.Replica, error) {
 	generation := s.generation.Load()
 	return &feedserver.Replica{
 		Readings: s.readings, Verdicts: s.verdicts, Failed: s.checkFeed,
-		InTouch:  func() bool { return s.group.Status().Ready },
+		InTouch:  func() bool { return s.group.Status().Current },
 		Replaced: func() bool { return generation != s.generation.Load() || n.hosted[number].Load() != s.hosted },
 	}, nil
 }

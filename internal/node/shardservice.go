@@ -72,6 +72,7 @@ type summary struct {
 func newShardService(h *hosted) *shardService {
 	dir := h.node.feedDir(h.number)
 	s := &shardService{hosted: h, readings: feed.New(filepath.Join(dir, "readings")), verdicts: feed.New(filepath.Join(dir, "verdicts"))}
+	s.readings.Gate, s.verdicts.Gate = h.node.host.Gate(), h.node.host.Gate()
 	s.state = s.newState()
 	s.budget = verify.NewBudget(h.node.now(), 0)
 	s.summary.Store(&summary{})
@@ -118,7 +119,9 @@ func (s *shardService) Apply(entry []byte) {
 
 func (s *shardService) Lead() {
 	n := s.node
-	s.leader = shard.NewLeader(s.state, s.appliedAt, n.now(), shard.Settings{
+	// The shard's clock runs on from when the last entry arrived. Counted from when
+	// it was applied, every held copy would wait out the election twice.
+	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
 		Budget: s.budget, MaxHeld: maxHeldCopies / n.shards, RecentBytes: recentBytes / n.shards,
 		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
 		Search: func(suspect *shard.Suspect) {
