@@ -20,18 +20,19 @@ const watchEvery = 100 * time.Millisecond
 // watcher judges this node's health, acts on it, and tells the others.
 type watcher struct {
 	*Node
-	beacon    control.Beacon
-	started   bool // it has been ready
-	lastDoor  intake.Door
-	lastCause string // for being unfit
-	serving   bool   // its door is not shut
-	stranded  int    // ticks for which it has heard nobody, or others have reached shards that it cannot
-	waking    int    // ticks for which peers' silence may be only this process's own stall
-	lastTick  time.Duration
-	distance  distance
-	slow      int // ticks for which its disk still counts as slow
-	lagging   int // ticks in a row for which its disk has looked slow
-	crowded   int // ticks for which it has had too many stations
+	beacon      control.Beacon
+	started     bool // it has been ready
+	lastDoor    intake.Door
+	lastCause   string // for being unfit
+	serving     bool   // its door is not shut
+	stranded    int    // ticks for which it has heard nobody, or others have reached shards that it cannot
+	waking      int    // ticks for which peers' silence may be only this process's own stall
+	unreachable uint32 // shards, at the last tick
+	lastTick    time.Duration
+	distance    distance
+	slow        int // ticks for which its disk still counts as slow
+	lagging     int // ticks in a row for which its disk has looked slow
+	crowded     int // ticks for which it has had too many stations
 }
 
 func (n *Node) watch(ctx context.Context) {
@@ -134,7 +135,11 @@ func (w *watcher) door(top *api.Topology, alive map[uint32]*control.Beacon, deto
 		w.stranded = max(w.stranded, leaveAfter) // the mesh has waited already
 	case len(alive) > 0 && (!better || !cutOff || detour):
 		w.stranded = 0
+	case len(alive) > 0 && w.beacon.Unreachable != w.unreachable && w.stranded <= leaveAfter:
+		// Elections are under way, as after a peer's restart, and each node's count is of another moment.
+		w.stranded = 1
 	}
+	w.unreachable = w.beacon.Unreachable
 	w.serving = w.stranded < shutAfter && (w.serving || w.stranded == 0 && int(w.beacon.Unreachable) < w.shards)
 	switch state := topology.Find(top, w.id).GetState(); {
 	case !w.serving:

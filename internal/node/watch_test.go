@@ -26,6 +26,8 @@ func TestTheDoorAsksStationsToMoveBeforeItRefusesThem(t *testing.T) {
 		{what: "all links are up", alive: both, ticks: 1, want: intake.Open},
 		{what: "leaders are moving", alive: both, unreachable: 2, ticks: 20, want: intake.Open},
 		{what: "this process was held up", unreachable: 6, waking: true, ticks: 3, want: intake.Open},
+		{what: "a restarted peer is not heard yet", alive: one, unreachable: 5, ticks: 4, want: intake.Open},
+		{what: "and its groups elect anew", alive: one, unreachable: 3, ticks: 4, want: intake.Open},
 		{what: "a cut link has a way round", alive: one, unreachable: 2, detour: true, ticks: 20, want: intake.Open},
 		{what: "it has just lost that", alive: one, unreachable: 2, ticks: 5, want: intake.Open},
 		{what: "it finds no other", alive: one, unreachable: 2, ticks: 6, want: intake.Leaving},
