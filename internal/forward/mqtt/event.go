@@ -95,6 +95,9 @@ func message(application string, r *api.Reading, replay bool) (topic string, pay
 		ADR:     r.Adr, FCnt: r.Fcnt, FPort: r.GetFport(), Confirmed: r.Confirmed,
 		Data: append([]byte{}, r.Payload...), // "" rather than null
 	}
+	if e.FPort == 0 { // the payload is MAC commands, which ChirpStack keeps from applications
+		e.Data = []byte{}
+	}
 	if replay {
 		e.DeviceInfo.Tags.Replay = "true"
 	}

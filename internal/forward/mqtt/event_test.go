@@ -43,3 +43,10 @@ func TestBadSettingsAreRefusedWithoutThePassword(t *testing.T) {
 		}
 	}
 }
+
+func TestMACCommandsAreNotPublishedAsData(t *testing.T) {
+	_, payload := message("a", &api.Reading{Fport: new(uint32(0)), Payload: []byte{0x06, 0xff, 0x0a}}, false)
+	if !strings.Contains(string(payload), `"fPort":0,"confirmed":false,"data":""`) {
+		t.Errorf("published %s", payload)
+	}
+}

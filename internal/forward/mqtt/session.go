@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"time"
 
@@ -23,13 +24,15 @@ const maxInFlight = 256
 type session struct {
 	socket net.Conn
 	window int
-	acks   chan *packets.Puback
-	lastID uint16
+	// A broker hangs up on a larger message, which would put all in flight in doubt.
+	maxBytes int64
+	acks     chan *packets.Puback
+	lastID   uint16
 }
 
 // openSession logs in over a socket. It calls lose when the connection fails.
 func openSession(socket net.Conn, login *packets.Connect, lose func(error)) (*session, error) {
-	s := &session{socket: socket, window: maxInFlight, acks: make(chan *packets.Puback, maxInFlight)}
+	s := &session{socket: socket, window: maxInFlight, maxBytes: math.MaxInt64, acks: make(chan *packets.Puback, maxInFlight)}
 	in := bufio.NewReader(socket)
 	if err := s.send(login); err != nil {
 		return nil, err
@@ -49,6 +52,9 @@ func openSession(socket net.Conn, login *packets.Connect, lose func(error)) (*se
 		return nil, errors.New("the broker allows only QoS 0, which acknowledges nothing")
 	case ack.Properties.ReceiveMaximum != nil:
 		s.window = min(s.window, int(*ack.Properties.ReceiveMaximum))
+	}
+	if most := ack.Properties.MaximumPacketSize; most != nil {
+		s.maxBytes = int64(*most)
 	}
 	pingEvery := timeout / 2
 	if seconds := ack.Properties.ServerKeepAlive; seconds != nil && *seconds > 0 {
@@ -116,8 +122,14 @@ func (s *session) publish(ctx context.Context, config *Config, parcels []*forwar
 			for out.Reset(); len(parcels) > 0 && len(inFlight) < s.window; parcels = parcels[1:] {
 				s.lastID = s.lastID%0xffff + 1
 				topic, payload := message(config.Application, parcels[0].Reading, parcels[0].Replay)
-				if _, err := (&packets.Publish{QoS: 1, PacketID: s.lastID, Topic: topic, Payload: payload}).WriteTo(&out); err != nil {
+				size, err := (&packets.Publish{QoS: 1, PacketID: s.lastID, Topic: topic, Payload: payload}).WriteTo(&out)
+				if err != nil {
 					return err
+				}
+				if size > s.maxBytes {
+					out.Truncate(out.Len() - int(size))
+					parcels, refused = nil, fmt.Errorf("a message has %d bytes, and the broker takes at most %d", size, s.maxBytes)
+					break
 				}
 				inFlight[s.lastID], parcels[0].Fate = parcels[0], forward.Unsure
 			}
@@ -125,6 +137,7 @@ func (s *session) publish(ctx context.Context, config *Config, parcels []*forwar
 				return err
 			}
 			silence.Reset(timeout)
+			continue
 		}
 		select {
 		case ack, open := <-s.acks:

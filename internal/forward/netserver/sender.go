@@ -18,8 +18,8 @@ const (
 	window = 64
 	// datagramBytes of rxpk objects fit one packet on any path.
 	datagramBytes = 1200
-	// The Things Stack acknowledges, and then drops, a gateway's datagrams beyond
-	// ten in 10 ms. This leaves half of that to the agent.
+	// The Things Stack drops a gateway's datagrams beyond ten in 10 ms. This
+	// leaves half of that to the agent.
 	gatewaySpacing = 2 * time.Millisecond
 	resendAfter    = 300 * time.Millisecond
 	tries          = 8
@@ -49,6 +49,10 @@ type datagram struct {
 	acks   chan<- *datagram // with room for it
 }
 
+func newDatagram(gateway uint64, acks chan<- *datagram) *datagram {
+	return &datagram{Datagram: semtech.Datagram{Version: semtech.Version, Kind: semtech.PushData, Gateway: gateway}, acks: acks}
+}
+
 // pack puts frames in as few datagrams as it can, in order for each gateway.
 func pack(frames []outbound, acks chan<- *datagram) (datagrams []*datagram) {
 	open := map[uint64]*datagram{}
@@ -56,7 +60,7 @@ func pack(frames []outbound, acks chan<- *datagram) (datagrams []*datagram) {
 		gateway, rxpk := frames[i].heard.Station, frames[i].rxpk()
 		d := open[gateway]
 		if d == nil || d.bytes+len(rxpk) > datagramBytes {
-			d = &datagram{Datagram: semtech.Datagram{Version: semtech.Version, Kind: semtech.PushData, Gateway: gateway}, acks: acks}
+			d = newDatagram(gateway, acks)
 			open[gateway], datagrams = d, append(datagrams, d)
 		}
 		d.frames, d.rxpks, d.bytes = append(d.frames, &frames[i]), append(d.rxpks, rxpk), d.bytes+len(rxpk)
@@ -103,7 +107,11 @@ func (s *sender) close() {
 // push sends frames until the server has acknowledged each, and notes which it has.
 func (s *sender) push(ctx context.Context, frames []outbound) error {
 	acks := make(chan *datagram, min(window, len(frames)))
-	queue, inFlight := pack(frames, acks), map[*datagram]struct{}{}
+	return s.deliver(ctx, pack(frames, acks), acks)
+}
+
+func (s *sender) deliver(ctx context.Context, queue []*datagram, acks chan *datagram) error {
+	inFlight := map[*datagram]struct{}{}
 	defer s.forget(inFlight)
 	ticker := time.NewTicker(gatewaySpacing)
 	defer ticker.Stop()

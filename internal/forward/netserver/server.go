@@ -28,10 +28,13 @@ const (
 	overtakeWait = 250 * time.Millisecond
 	// maxRepeats bounds the retransmissions under way.
 	maxRepeats = 4096
+	// probeGateway is a locally administered EUI, "REWEAVE", so that no real gateway seems to be up.
+	probeGateway = 0x02_52_45_57_45_41_56_45
 )
 
 // Server is a forward.Target.
 type Server struct {
+	address   string
 	sender    *sender
 	log       *slog.Logger
 	underWay  errgroup.Group
@@ -49,7 +52,7 @@ func New(address string, log *slog.Logger) (*Server, error) {
 	if err := semtech.CheckAddress(address); err != nil {
 		return nil, fmt.Errorf("the network server: %w", err)
 	}
-	s := &Server{sender: newSender(address, log), log: log, staleNote: rate.Sometimes{Interval: time.Minute}, caughtUp: map[uint32]bool{}}
+	s := &Server{address: address, sender: newSender(address, log), log: log, staleNote: rate.Sometimes{Interval: time.Minute}, caughtUp: map[uint32]bool{}}
 	s.underWay.SetLimit(maxRepeats)
 	return s, nil
 }
@@ -125,8 +128,18 @@ func (s *Server) consider(ctx context.Context, shard uint32, v *api.Verdict) {
 	})
 }
 
-// Connect implements forward.Target. UDP has nothing to set up.
-func (s *Server) Connect(context.Context) (forward.Conn, error) { return conn{s}, nil }
+// Connect implements forward.Target. UDP has nothing to set up, so it sees
+// whether a server is there: one acknowledges every PUSH_DATA, even an empty one
+// from a gateway that it does not know.
+func (s *Server) Connect(ctx context.Context) (forward.Conn, error) {
+	acks := make(chan *datagram, 1)
+	probe := newDatagram(probeGateway, acks)
+	probe.JSON = semtech.PushJSON(nil, "")
+	if s.sender.deliver(ctx, []*datagram{probe}, acks) != nil {
+		return nil, fmt.Errorf("no network server answers at %s", s.address)
+	}
+	return conn{s}, nil
+}
 
 type conn struct{ server *Server }
 

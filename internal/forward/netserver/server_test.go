@@ -55,6 +55,20 @@ func TestOnlyTheLastCopyGoesToTheServer(t *testing.T) {
 	}
 }
 
+func TestConnectNeedsAnAnswer(t *testing.T) {
+	s, mock := start(t)
+	if _, err := s.Connect(t.Context()); err != nil {
+		t.Error(err)
+	}
+	if record := mock.Record(); len(record.Uplinks)+record.Routes+record.Statuses > 0 {
+		t.Errorf("the probe left its mark: %+v", record)
+	}
+	mock.SetDeaf(true)
+	if _, err := s.Connect(t.Context()); err == nil {
+		t.Error("a server that never answers was reached")
+	}
+}
+
 func TestUnacknowledgedFrameIsSentAgain(t *testing.T) {
 	s, mock := start(t)
 	mock.SetDeaf(true)
