@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,17 +20,19 @@ type credentialCmd struct {
 	Issue  credentialIssueCmd  `cmd:"" help:"Make credential files for stations, consumers or admins."`
 	Renew  credentialRenewCmd  `cmd:"" help:"Give credential files a new key and term, in place."`
 	Revoke credentialRevokeCmd `cmd:"" help:"Bar credentials, also on connections that are open."`
+	Rotate credentialRotateCmd `cmd:"" help:"Take the next of three steps that replace the authority's key."`
 }
 
 type authorityFlag struct {
 	Authority string `env:"REWEAVE_AUTHORITY" type:"path" placeholder:"FILE" help:"The cluster's authority. The default is authority.pem beside the credential."`
 }
 
+func (a *authorityFlag) authorityPath(c *connection) string {
+	return cmp.Or(a.Authority, provision.Dir(filepath.Dir(c.Credential)).Authority())
+}
+
 func (a *authorityFlag) loadAuthority(c *connection) (*pki.Authority, provision.Dir, error) {
-	path := a.Authority
-	if path == "" {
-		path = provision.Dir(filepath.Dir(c.Credential)).Authority()
-	}
+	path := a.authorityPath(c)
 	authority, err := pki.LoadAuthority(path)
 	if err != nil {
 		return nil, "", fmt.Errorf("this needs the cluster's authority (--authority FILE): %w", err)
@@ -137,6 +140,34 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 		}
 	}
 	return problems
+}
+
+type credentialRotateCmd struct {
+	connection
+	authorityFlag
+}
+
+func (c *credentialRotateCmd) Run() error {
+	authority, _, err := c.loadAuthority(&c.connection)
+	if err != nil {
+		return err
+	}
+	admin, err := c.credential()
+	if err != nil {
+		return err
+	}
+	if !authority.Current(admin) {
+		return fmt.Errorf("%s has not been renewed since the last step: renew every credential, and restart its holder, before the next", c.Credential)
+	}
+	next, step, err := authority.Rotate()
+	if err == nil {
+		err = next.Save(c.authorityPath(&c.connection))
+	}
+	if err == nil {
+		fmt.Printf("Step %d of %d is taken. Back up %s. Then renew every credential, copy each to its holder, and restart that holder.\n",
+			step, pki.RotationSteps, c.authorityPath(&c.connection))
+	}
+	return err
 }
 
 type credentialRevokeCmd struct {

@@ -68,7 +68,7 @@ func TestAssess(t *testing.T) {
 			for _, r := range s.Nodes[0].Replicas {
 				r.Ready = false
 			}
-		}, Unavailable, 3, []string{"Start nodes 2, 3 at the same address", "0 of 5"}},
+		}, Unavailable, 3, []string{"Start nodes 2, 3, or", "0 of 5"}},
 		{"one follower's disk is full", func(s *api.ClusterStatus) { s.Nodes[2].DiskFull, s.Nodes[2].Alerts = true, []string{"Full."} }, Degraded, 1,
 			[]string{"4 of 4 shards"}},
 		{"both followers' disks are full", func(s *api.ClusterStatus) { s.Nodes[1].DiskFull, s.Nodes[2].DiskFull = true, true }, Unavailable, 1,

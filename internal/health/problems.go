@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 // Problem is one thing that is wrong, and what to do about it.
@@ -18,10 +19,7 @@ type Problem struct {
 	Do      string   `json:"do,omitempty"`
 }
 
-const (
-	renewBefore = 30 * 24 * time.Hour
-	maxDetails  = 6
-)
+const maxDetails = 6
 
 // problemsOf lists the problems, the gravest first.
 func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
@@ -81,7 +79,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		}
 	}
 	for _, n := range r.Nodes {
-		if !n.CertificateExpires.IsZero() && n.CertificateExpires.Sub(now) < renewBefore {
+		if !n.CertificateExpires.IsZero() && n.CertificateExpires.Sub(now) < pki.RenewBefore {
 			problems = append(problems, Problem{State: Degraded,
 				What: fmt.Sprintf("Node %d's certificate is valid until %s.", n.ID, n.CertificateExpires.Format(time.DateOnly)),
 				Do:   "Run `reweave credential renew` on its credential, and copy the file to the node."})
@@ -98,7 +96,7 @@ func noLeader(groups []Group, down []uint32) Problem {
 	})
 	if len(needed) > 0 && !slices.ContainsFunc(groups, func(g Group) bool { return !g.elected }) {
 		p.Do = "A leader takes reports only once a second node holds its data. Start " + nameNumbers("node", needed) +
-			" at the same address, on an empty data directory if the disk is lost."
+			", or for one that is gone for good run `reweave cluster replace ID ADDRESS`."
 		return p
 	}
 	p.Do = "An election takes a second or two. If this lasts, "

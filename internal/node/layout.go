@@ -29,7 +29,7 @@ import (
 //
 //	| CRC-32 of the rest (4) | version (1) | node id (4) | cluster's length (1) | cluster | api.Topology |
 //
-// The cluster is the key id of its authority, and is empty before the first start.
+// The cluster is the key id of its first authority, and is empty before the first start.
 type layout struct {
 	path    string
 	node    uint32
@@ -67,7 +67,7 @@ func Bootstrap(dir string, id uint32, genesis *api.Topology) error {
 // asks the nodes that the credential names, until one lists this node.
 func openLayout(ctx context.Context, dir string, cred *pki.Credential, logger *slog.Logger) (*layout, error) {
 	l := newLayout(dir, cred.Identity().NodeID())
-	l.cluster, l.logger = cred.Certificate().AuthorityKeyId, logger
+	l.cluster, l.logger = cred.ClusterID(), logger
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}

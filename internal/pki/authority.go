@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -8,35 +9,82 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/binary"
+	"encoding/hex"
+	"encoding/pem"
 	"fmt"
 	"math/big"
 	"os"
+	"slices"
 	"time"
 )
 
 // DefaultValidity is how long a credential lasts unless the operator says otherwise.
 const DefaultValidity = 2 * 365 * 24 * time.Hour
 
+// RenewBefore is how long before its end a credential raises an alert.
+const RenewBefore = 30 * 24 * time.Hour
+
 const authorityValidity = 30 * 365 * 24 * time.Hour
 
 // Authority signs a cluster's credentials. It is safe for concurrent use.
+//
+// Its file is PEM: the signer's certificate and key. During a rotation, the
+// other root's certificate follows, and also its key if that is yet to sign.
 type Authority struct {
 	pair  tls.Certificate
-	roots *x509.CertPool
+	other *tls.Certificate // trusted beside pair
 }
 
 // NewAuthority makes the authority of a new cluster.
 func NewAuthority() (*Authority, error) {
-	template := newTemplate(time.Now(), authorityValidity)
 	// A name of its own lets a client say "another cluster" rather than "bad signature".
-	template.Subject = pkix.Name{CommonName: "Reweave cluster " + rand.Text()[:8]}
+	pair, err := newRoot(pkix.Name{CommonName: "Reweave cluster " + rand.Text()[:8]})
+	return &Authority{pair: pair}, err
+}
+
+func newRoot(name pkix.Name) (tls.Certificate, error) {
+	template := newTemplate(time.Now(), authorityValidity)
+	template.Subject = name
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
-	pair, err := sign(template, nil)
-	if err != nil {
-		return nil, err
+	return sign(template, nil)
+}
+
+// clusterID is the key id of a cluster's first root. Later ones bear it in their name.
+func clusterID(root *x509.Certificate) []byte {
+	if id, err := hex.DecodeString(root.Subject.SerialNumber); err == nil && len(id) > 0 {
+		return id
 	}
-	return &Authority{pair, poolOf(pair.Leaf)}, nil
+	return root.SubjectKeyId
+}
+
+// RotationSteps is how many calls of Rotate replace an authority's key.
+const RotationSteps = 3
+
+// Rotate returns the authority after the next step of a rotation, and that
+// step's number. Credentials of one step work with those of the next, so all
+// must be renewed between steps.
+//
+//	1  the old root signs, and a new one is trusted too
+//	2  the new root signs, and the old one is still trusted
+//	3  only the new root is trusted
+func (a *Authority) Rotate() (next *Authority, step int, err error) {
+	switch {
+	case a.other == nil:
+		root, err := newRoot(pkix.Name{CommonName: a.pair.Leaf.Subject.CommonName, SerialNumber: hex.EncodeToString(clusterID(a.pair.Leaf))})
+		return &Authority{a.pair, &root}, 1, err
+	case a.other.PrivateKey != nil:
+		return &Authority{*a.other, &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}}, 2, nil
+	}
+	return &Authority{pair: a.pair}, RotationSteps, nil
+}
+
+// roots lists what is trusted, the signer first.
+func (a *Authority) roots() []*x509.Certificate {
+	if a.other == nil {
+		return []*x509.Certificate{a.pair.Leaf}
+	}
+	return []*x509.Certificate{a.pair.Leaf, a.other.Leaf}
 }
 
 // LoadAuthority reads a file that Save wrote.
@@ -45,19 +93,42 @@ func LoadAuthority(path string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	pair, err := tls.X509KeyPair(text, text)
+	first, second, rotating := bytes.Cut(text, []byte(otherHeading))
+	a := &Authority{}
+	if a.pair, err = tls.X509KeyPair(first, first); err == nil && rotating {
+		a.other, err = parseOther(second)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a cluster's authority: %w", path, err)
 	}
-	if !pair.Leaf.IsCA {
+	if !a.pair.Leaf.IsCA {
 		return nil, fmt.Errorf("%s is a credential, not the cluster's authority", path)
 	}
-	return &Authority{pair, poolOf(pair.Leaf)}, nil
+	return a, nil
+}
+
+const otherHeading = "# A rotation is under way. This root is trusted too."
+
+func parseOther(text []byte) (*tls.Certificate, error) {
+	cert, rest := pem.Decode(text)
+	if key, _ := pem.Decode(rest); cert == nil || key != nil {
+		pair, err := tls.X509KeyPair(text, text)
+		return &pair, err
+	}
+	leaf, err := x509.ParseCertificate(cert.Bytes)
+	return &tls.Certificate{Certificate: [][]byte{cert.Bytes}, Leaf: leaf}, err
 }
 
 // Save writes the authority, with its key, to a file that only its owner can read.
 func (a *Authority) Save(path string) error {
-	return savePair(path, "# The authority of a Reweave cluster. Whoever has this file can issue any credential.\n", a.pair)
+	text, err := appendPair([]byte("# The authority of a Reweave cluster. Whoever has this file can issue any credential.\n"), a.pair)
+	if err == nil && a.other != nil {
+		text, err = appendPair(append(text, otherHeading+"\n"...), *a.other)
+	}
+	if err != nil {
+		return err
+	}
+	return saveSecret(path, text)
 }
 
 // Issue makes a credential with a new key. The servers are the addresses that
@@ -68,6 +139,10 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 		return nil, err
 	}
 	template := newTemplate(time.Now(), validFor)
+	// It would not work past its root's end, and every warning goes by its own.
+	if end := a.pair.Leaf.NotAfter; template.NotAfter.After(end) {
+		template.NotAfter = end
+	}
 	template.Subject = pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}}
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
@@ -79,11 +154,20 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{identity: id, authority: a.pair.Leaf, roots: a.roots, pair: &pair, servers: servers}, nil
+	return &Credential{identity: id, authorities: a.roots(), roots: poolOf(a.roots()), pair: &pair, servers: servers}, nil
 }
 
 // Signed reports whether c belongs to this authority's cluster.
-func (a *Authority) Signed(c *Credential) bool { return c.authority.Equal(a.pair.Leaf) }
+func (a *Authority) Signed(c *Credential) bool {
+	return bytes.Equal(c.ClusterID(), clusterID(a.pair.Leaf))
+}
+
+// Current reports whether c is of the same step of any rotation.
+func (a *Authority) Current(c *Credential) bool { return sameRoots(a.roots(), c.authorities) }
+
+func sameRoots(a, b []*x509.Certificate) bool {
+	return slices.EqualFunc(a, b, (*x509.Certificate).Equal)
+}
 
 // newTemplate starts a certificate that is valid from 1970, so that a clock
 // which is set back, or was never set, refuses nothing. Revocation needs the
@@ -127,8 +211,10 @@ func sign(template *x509.Certificate, issuer *tls.Certificate) (tls.Certificate,
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
 }
 
-func poolOf(authority *x509.Certificate) *x509.CertPool {
+func poolOf(roots []*x509.Certificate) *x509.CertPool {
 	pool := x509.NewCertPool()
-	pool.AddCert(authority)
+	for _, root := range roots {
+		pool.AddCert(root)
+	}
 	return pool
 }

@@ -8,12 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"fernmoor.example/reweave/internal/replica/disk"
 )
 
 // Credential is all that a holder needs to join a cluster. Its file is PEM,
@@ -22,15 +25,16 @@ import (
 //	servers: host:port host:port ...
 //	CERTIFICATE   the holder's
 //	CERTIFICATE   the authority's
+//	CERTIFICATE   only during a rotation: the authority's other one
 //	PRIVATE KEY   the holder's, in PKCS #8
 //
 // A credential that came from a file follows that file, so a renewal needs no
-// restart. It is safe for concurrent use.
+// restart, unless it is a step of a rotation. It is safe for concurrent use.
 type Credential struct {
-	identity  Identity
-	authority *x509.Certificate
-	roots     *x509.CertPool
-	path      string // empty if it was never in a file
+	identity    Identity
+	authorities []*x509.Certificate // the signer first
+	roots       *x509.CertPool
+	path        string // empty if it was never in a file
 
 	mu      sync.Mutex
 	pair    *tls.Certificate
@@ -62,17 +66,17 @@ func parseCredential(text []byte) (*Credential, error) {
 	if pair.Leaf.IsCA {
 		return nil, errors.New("it is the cluster's authority, which only issues credentials")
 	}
-	if len(pair.Certificate) != 2 {
+	if len(pair.Certificate) != 2 && len(pair.Certificate) != 3 {
 		return nil, errors.New("it must hold the holder's certificate and then the authority's")
 	}
 	c := &Credential{pair: &pair, text: text}
-	if c.authority, err = x509.ParseCertificate(pair.Certificate[1]); err != nil {
+	if c.authorities, err = x509.ParseCertificates(slices.Concat(pair.Certificate[1:]...)); err != nil {
 		return nil, err
 	}
 	if c.identity, err = IdentityOf(pair.Leaf); err != nil {
 		return nil, err
 	}
-	c.roots = poolOf(c.authority)
+	c.roots = poolOf(c.authorities)
 	pair.Certificate = pair.Certificate[:1] // every peer has the authority's
 	for line := range strings.Lines(string(text)) {
 		if list, ok := strings.CutPrefix(line, serversLabel); ok {
@@ -86,30 +90,55 @@ func parseCredential(text []byte) (*Credential, error) {
 func (c *Credential) Save(path string) error {
 	pair, servers := c.current()
 	chain := *pair
-	chain.Certificate = [][]byte{pair.Leaf.Raw, c.authority.Raw}
+	chain.Certificate = [][]byte{pair.Leaf.Raw}
+	for _, root := range c.authorities {
+		chain.Certificate = append(chain.Certificate, root.Raw)
+	}
 	heading := fmt.Sprintf("# The Reweave credential of %s, serial %s, valid until %s. Keep it secret.\n%s %s\n",
 		c.identity, Serial(pair.Leaf), pair.Leaf.NotAfter.Format(time.DateOnly), serversLabel, strings.Join(servers, " "))
-	return savePair(path, heading, chain)
-}
-
-func savePair(path, heading string, pair tls.Certificate) error {
-	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	text, err := appendPair([]byte(heading), chain)
 	if err != nil {
 		return err
 	}
-	text := []byte(heading)
+	return saveSecret(path, text)
+}
+
+func appendPair(text []byte, pair tls.Certificate) ([]byte, error) {
 	for _, der := range pair.Certificate {
 		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
 	}
-	text = append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	return renameio.WriteFile(path, text, 0o600)
+	if pair.PrivateKey == nil {
+		return text, nil
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	return append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), err
+}
+
+// saveSecret does without renameio.WriteFile, which would keep the mode of a file
+// that others can read, and leave the rename unsynced.
+func saveSecret(path string, text []byte) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
+	if _, err := file.Write(text); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return disk.SyncDir(filepath.Dir(path))
 }
 
 // Identity returns the holder, which a renewal never changes.
 func (c *Credential) Identity() Identity { return c.identity }
 
 // Cluster returns a name that no other cluster has, to keep beside stored cursors.
-func (c *Credential) Cluster() string { return c.authority.Subject.CommonName }
+func (c *Credential) Cluster() string { return c.authorities[0].Subject.CommonName }
+
+// ClusterID returns the same as bytes. Neither changes in a rotation.
+func (c *Credential) ClusterID() []byte { return clusterID(c.authorities[0]) }
 
 // Certificate returns the holder's present certificate.
 func (c *Credential) Certificate() *x509.Certificate {
@@ -148,7 +177,7 @@ func (c *Credential) current() (*tls.Certificate, []string) {
 	}
 	if text, err := os.ReadFile(c.path); err == nil && !bytes.Equal(text, c.text) {
 		c.text = text
-		if next, err := parseCredential(text); err == nil && next.identity == c.identity && next.authority.Equal(c.authority) {
+		if next, err := parseCredential(text); err == nil && next.identity == c.identity && sameRoots(next.authorities, c.authorities) {
 			c.pair, c.servers = next.pair, next.servers
 		}
 	}

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -152,4 +153,57 @@ func FuzzParseCredential(f *testing.F) {
 			t.Error("the identity is not the certificate's")
 		}
 	})
+}
+
+func TestEachStepOfARotationWorksWithTheLast(t *testing.T) {
+	dir, authority := t.TempDir(), must(NewAuthority())
+	stored := func(identity string) *Credential {
+		path := filepath.Join(dir, rand.Text())
+		if err := issue(authority, identity).Save(path); err != nil {
+			t.Fatal(err)
+		}
+		return must(LoadCredential(path))
+	}
+	nodes, admins := []*Credential{stored("node:1")}, []*Credential{stored("admin:a")}
+	for want := 1; want <= 2*RotationSteps; want++ {
+		next, step, err := authority.Rotate()
+		path := filepath.Join(dir, "authority.pem")
+		if err := errors.Join(err, next.Save(path)); err != nil || step != (want-1)%RotationSteps+1 {
+			t.Fatalf("step %d: %v", step, err)
+		}
+		authority = must(LoadAuthority(path))
+		nodes, admins = append(nodes, stored("node:1")), append(admins, stored("admin:a"))
+		if !authority.Signed(admins[0]) || nodes[want].Cluster() != nodes[0].Cluster() || authority.Current(admins[want-1]) || !authority.Current(admins[want]) {
+			t.Errorf("step %d has changed the cluster, or is like the last", want)
+		}
+		for _, pair := range [][2]int{{want, want}, {want, want - 1}, {want - 1, want}} {
+			if _, err := handshake(t, nodes[pair[0]].ServerTLS(), admins[pair[1]].ClientTLS()); err != nil {
+				t.Errorf("steps %v: %v", pair, err)
+			}
+		}
+	}
+	thief := admins[1].ClientTLS() // it trusts the new root, but the old one signed it
+	if _, err := handshake(t, nodes[RotationSteps].ServerTLS(), thief); err == nil {
+		t.Error("the old root is still trusted")
+	}
+	if id := nodes[0].Certificate().AuthorityKeyId; !slices.Equal(nodes[len(nodes)-1].ClusterID(), id) {
+		t.Error("data directories would not know their cluster")
+	}
+}
+
+func TestNoCredentialOutlivesItsRoot(t *testing.T) {
+	authority := must(NewAuthority())
+	if end := must(authority.Issue(NodeIdentity(1), nil, 2*authorityValidity)).Certificate().NotAfter; !end.Equal(authority.pair.Leaf.NotAfter) {
+		t.Errorf("it claims to last until %v", end)
+	}
+}
+
+func TestANewKeyIsNotWrittenWhereOthersCanReadIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "c.pem")
+	if err := errors.Join(os.WriteFile(path, nil, 0o644), issue(must(NewAuthority()), "admin:a").Save(path)); err != nil {
+		t.Fatal(err)
+	}
+	if mode := must(os.Stat(path)).Mode(); mode != 0o600 {
+		t.Errorf("its mode is %v", mode)
+	}
 }
