@@ -186,16 +186,98 @@ func (x *Meter) GetAdr() bool {
 	return false
 }
 
+type GetTicketRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTicketRequest) Reset() {
+	*x = GetTicketRequest{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTicketRequest) ProtoMessage() {}
+
+func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTicketRequest.ProtoReflect.Descriptor instead.
+func (*GetTicketRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+type Ticket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Good for one call and its repeats, on any node.
+	Ticket        []byte `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ticket) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type PutMetersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Meters        []*Meter               `protobuf:"bytes,1,rep,name=meters,proto3" json:"meters,omitempty"`
+	Ticket        []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutMetersRequest) Reset() {
 	*x = PutMetersRequest{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +289,7 @@ func (x *PutMetersRequest) String() string {
 func (*PutMetersRequest) ProtoMessage() {}
 
 func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,12 +302,19 @@ func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersRequest.ProtoReflect.Descriptor instead.
 func (*PutMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PutMetersRequest) GetMeters() []*Meter {
 	if x != nil {
 		return x.Meters
+	}
+	return nil
+}
+
+func (x *PutMetersRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -245,7 +334,7 @@ type PutMetersResponse struct {
 
 func (x *PutMetersResponse) Reset() {
 	*x = PutMetersResponse{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +346,7 @@ func (x *PutMetersResponse) String() string {
 func (*PutMetersResponse) ProtoMessage() {}
 
 func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +359,7 @@ func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersResponse.ProtoReflect.Descriptor instead.
 func (*PutMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutMetersResponse) GetAdded() uint32 {
@@ -304,13 +393,14 @@ func (x *PutMetersResponse) GetSuperseded() uint32 {
 type RemoveMetersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DevEuis       []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	Ticket        []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveMetersRequest) Reset() {
 	*x = RemoveMetersRequest{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +412,7 @@ func (x *RemoveMetersRequest) String() string {
 func (*RemoveMetersRequest) ProtoMessage() {}
 
 func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,12 +425,19 @@ func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RemoveMetersRequest) GetDevEuis() []uint64 {
 	if x != nil {
 		return x.DevEuis
+	}
+	return nil
+}
+
+func (x *RemoveMetersRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -354,7 +451,7 @@ type RemoveMetersResponse struct {
 
 func (x *RemoveMetersResponse) Reset() {
 	*x = RemoveMetersResponse{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +463,7 @@ func (x *RemoveMetersResponse) String() string {
 func (*RemoveMetersResponse) ProtoMessage() {}
 
 func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +476,7 @@ func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemoveMetersResponse) GetRemoved() uint32 {
@@ -398,7 +495,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +507,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +520,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -444,7 +541,7 @@ type MeterInfo struct {
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +553,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +566,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -506,7 +603,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +615,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +628,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -614,7 +711,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +723,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +736,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -672,7 +769,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +781,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +794,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -738,7 +835,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +847,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +860,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -784,7 +881,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +893,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +906,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -863,7 +960,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +972,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +985,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1065,7 +1162,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1174,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1187,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1207,7 +1304,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1316,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1329,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -1308,7 +1405,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1417,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1430,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -1366,7 +1463,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1475,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1488,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -1451,7 +1548,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1560,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1573,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -1530,7 +1627,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1639,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1652,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -1656,7 +1753,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1765,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1778,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -1707,7 +1804,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1816,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1829,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -1752,7 +1849,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1861,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1874,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -1803,18 +1900,23 @@ const file_admin_proto_rawDesc = "" +
 	"\tnext_fcnt\x18\x06 \x01(\rR\bnextFcnt\x12\x14\n" +
 	"\x05fport\x18\a \x01(\rR\x05fport\x12\x1c\n" +
 	"\tconfirmed\x18\b \x01(\bR\tconfirmed\x12\x10\n" +
-	"\x03adr\x18\t \x01(\bR\x03adr\"=\n" +
+	"\x03adr\x18\t \x01(\bR\x03adr\"\x12\n" +
+	"\x10GetTicketRequest\" \n" +
+	"\x06Ticket\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
-	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\"y\n" +
+	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"y\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\rR\x05known\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x04 \x01(\rR\n" +
-	"superseded\"0\n" +
+	"superseded\"H\n" +
 	"\x13RemoveMetersRequest\x12\x19\n" +
-	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"0\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"0\n" +
 	"\x14RemoveMetersResponse\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\rR\aremoved\"*\n" +
 	"\x0fGetMeterRequest\x12\x17\n" +
@@ -1932,8 +2034,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x19SESSION_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
-	"\x13SESSION_STATE_ENDED\x10\x032\xf8\x03\n" +
-	"\x05Admin\x12H\n" +
+	"\x13SESSION_STATE_ENDED\x10\x032\xb7\x04\n" +
+	"\x05Admin\x12=\n" +
+	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
 	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +
 	"\fRemoveMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12>\n" +
 	"\bGetMeter\x12\x1b.reweave.v1.GetMeterRequest\x1a\x15.reweave.v1.MeterInfo\x12>\n" +
@@ -1956,78 +2059,82 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
-	(*PutMetersRequest)(nil),     // 2: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),    // 3: reweave.v1.PutMetersResponse
-	(*RemoveMetersRequest)(nil),  // 4: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil), // 5: reweave.v1.RemoveMetersResponse
-	(*GetMeterRequest)(nil),      // 6: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),            // 7: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),          // 8: reweave.v1.SessionInfo
-	(*ExplainRequest)(nil),       // 9: reweave.v1.ExplainRequest
-	(*Explanation)(nil),          // 10: reweave.v1.Explanation
-	(*StatusRequest)(nil),        // 11: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),        // 12: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),           // 13: reweave.v1.NodeStatus
-	(*ReplicaStatus)(nil),        // 14: reweave.v1.ReplicaStatus
-	(*ShardTotals)(nil),          // 15: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 16: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 17: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 18: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 19: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 20: reweave.v1.Replacement
-	(*AcceptLossRequest)(nil),    // 21: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 22: reweave.v1.AcceptLossResponse
-	(Profile)(0),                 // 23: reweave.v1.Profile
-	(*Reading)(nil),              // 24: reweave.v1.Reading
-	(*Verdict)(nil),              // 25: reweave.v1.Verdict
-	(*Topology)(nil),             // 26: reweave.v1.Topology
-	(*Position)(nil),             // 27: reweave.v1.Position
-	(*Node)(nil),                 // 28: reweave.v1.Node
-	(*Revocation)(nil),           // 29: reweave.v1.Revocation
+	(*GetTicketRequest)(nil),     // 2: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),               // 3: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),     // 4: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),    // 5: reweave.v1.PutMetersResponse
+	(*RemoveMetersRequest)(nil),  // 6: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil), // 7: reweave.v1.RemoveMetersResponse
+	(*GetMeterRequest)(nil),      // 8: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),            // 9: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),          // 10: reweave.v1.SessionInfo
+	(*ExplainRequest)(nil),       // 11: reweave.v1.ExplainRequest
+	(*Explanation)(nil),          // 12: reweave.v1.Explanation
+	(*StatusRequest)(nil),        // 13: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),        // 14: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),           // 15: reweave.v1.NodeStatus
+	(*ReplicaStatus)(nil),        // 16: reweave.v1.ReplicaStatus
+	(*ShardTotals)(nil),          // 17: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),          // 18: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),        // 19: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),         // 20: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),       // 21: reweave.v1.TopologyChange
+	(*Replacement)(nil),          // 22: reweave.v1.Replacement
+	(*AcceptLossRequest)(nil),    // 23: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 24: reweave.v1.AcceptLossResponse
+	(Profile)(0),                 // 25: reweave.v1.Profile
+	(*Reading)(nil),              // 26: reweave.v1.Reading
+	(*Verdict)(nil),              // 27: reweave.v1.Verdict
+	(*Topology)(nil),             // 28: reweave.v1.Topology
+	(*Position)(nil),             // 29: reweave.v1.Position
+	(*Node)(nil),                 // 30: reweave.v1.Node
+	(*Revocation)(nil),           // 31: reweave.v1.Revocation
 }
 var file_admin_proto_depIdxs = []int32{
-	23, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	25, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	1,  // 1: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	8,  // 2: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	23, // 3: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	10, // 2: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	25, // 3: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 4: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	7,  // 5: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	24, // 6: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	25, // 7: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	26, // 8: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	13, // 9: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	14, // 10: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	17, // 11: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	18, // 12: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	24, // 13: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	15, // 14: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	16, // 15: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	27, // 16: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	23, // 17: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	28, // 18: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	20, // 19: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	29, // 20: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	28, // 21: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	2,  // 22: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	4,  // 23: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	6,  // 24: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	9,  // 25: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	11, // 26: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	19, // 27: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	21, // 28: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	3,  // 29: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	5,  // 30: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	7,  // 31: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	10, // 32: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	12, // 33: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	26, // 34: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	22, // 35: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	29, // [29:36] is the sub-list for method output_type
-	22, // [22:29] is the sub-list for method input_type
+	9,  // 5: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	26, // 6: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	27, // 7: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	28, // 8: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	15, // 9: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	16, // 10: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	19, // 11: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	20, // 12: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	26, // 13: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	17, // 14: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	18, // 15: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	29, // 16: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	25, // 17: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	30, // 18: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	22, // 19: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	31, // 20: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	30, // 21: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	2,  // 22: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	4,  // 23: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	6,  // 24: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	8,  // 25: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	11, // 26: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	13, // 27: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	21, // 28: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	23, // 29: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	3,  // 30: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	5,  // 31: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	7,  // 32: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	9,  // 33: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	12, // 34: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	14, // 35: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	28, // 36: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	24, // 37: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	30, // [30:38] is the sub-list for method output_type
+	22, // [22:30] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2041,7 +2148,7 @@ func file_admin_proto_init() {
 	file_feed_proto_init()
 	file_station_proto_init()
 	file_topology_proto_init()
-	file_admin_proto_msgTypes[18].OneofWrappers = []any{
+	file_admin_proto_msgTypes[20].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -2054,7 +2161,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

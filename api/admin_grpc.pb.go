@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Admin_GetTicket_FullMethodName      = "/reweave.v1.Admin/GetTicket"
 	Admin_PutMeters_FullMethodName      = "/reweave.v1.Admin/PutMeters"
 	Admin_RemoveMeters_FullMethodName   = "/reweave.v1.Admin/RemoveMeters"
 	Admin_GetMeter_FullMethodName       = "/reweave.v1.Admin/GetMeter"
@@ -35,6 +36,11 @@ const (
 // Admin serves holders of an admin credential, on any node. Every call is safe
 // to repeat, and should be repeated after UNAVAILABLE.
 type AdminClient interface {
+	// GetTicket dates the PutMeters or RemoveMeters that follows. If that call is
+	// held up until another has changed one of its meters, it changes nothing more
+	// and fails with ABORTED: repeat it with a new ticket. A call without one is
+	// dated when a node reads it, which a paused node may do late.
+	GetTicket(ctx context.Context, in *GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
 	// start a new session; the one before it is accepted for 24 hours more.
 	// Putting a known session again never reopens a delivered counter.
@@ -56,6 +62,16 @@ type adminClient struct {
 
 func NewAdminClient(cc grpc.ClientConnInterface) AdminClient {
 	return &adminClient{cc}
+}
+
+func (c *adminClient) GetTicket(ctx context.Context, in *GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Ticket)
+	err := c.cc.Invoke(ctx, Admin_GetTicket_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *adminClient) PutMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*PutMetersResponse, error) {
@@ -135,6 +151,11 @@ func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opt
 // Admin serves holders of an admin credential, on any node. Every call is safe
 // to repeat, and should be repeated after UNAVAILABLE.
 type AdminServer interface {
+	// GetTicket dates the PutMeters or RemoveMeters that follows. If that call is
+	// held up until another has changed one of its meters, it changes nothing more
+	// and fails with ABORTED: repeat it with a new ticket. A call without one is
+	// dated when a node reads it, which a paused node may do late.
+	GetTicket(context.Context, *GetTicketRequest) (*Ticket, error)
 	// PutMeters adds or re-keys up to 50,000 meters. New keys or a new address
 	// start a new session; the one before it is accepted for 24 hours more.
 	// Putting a known session again never reopens a delivered counter.
@@ -158,6 +179,9 @@ type AdminServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminServer struct{}
 
+func (UnimplementedAdminServer) GetTicket(context.Context, *GetTicketRequest) (*Ticket, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTicket not implemented")
+}
 func (UnimplementedAdminServer) PutMeters(context.Context, *PutMetersRequest) (*PutMetersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutMeters not implemented")
 }
@@ -198,6 +222,24 @@ func RegisterAdminServer(s grpc.ServiceRegistrar, srv AdminServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Admin_ServiceDesc, srv)
+}
+
+func _Admin_GetTicket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTicketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetTicket(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetTicket_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetTicket(ctx, req.(*GetTicketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Admin_PutMeters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -333,6 +375,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "reweave.v1.Admin",
 	HandlerType: (*AdminServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetTicket",
+			Handler:    _Admin_GetTicket_Handler,
+		},
 		{
 			MethodName: "PutMeters",
 			Handler:    _Admin_PutMeters_Handler,

@@ -932,8 +932,11 @@ func (x *Verdict) GetTimeUnixMs() int64 {
 }
 
 type ConsumerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// For Register and GetConsumer: leave out the shards that have no leader,
+	// rather than fail. A new name is not yet registered in those.
+	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +976,13 @@ func (x *ConsumerRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ConsumerRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type Consumer struct {
@@ -1424,9 +1434,10 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"phyPayload\x12 \n" +
 	"\ftime_unix_ms\x18\v \x01(\x03R\n" +
-	"timeUnixMs\"%\n" +
+	"timeUnixMs\"?\n" +
 	"\x0fConsumerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x97\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\"\x97\x01\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\vunconfirmed\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\vunconfirmed\x12+\n" +

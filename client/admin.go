@@ -5,8 +5,11 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/topology"
@@ -14,6 +17,23 @@ import (
 
 // metersPerCall keeps a call near 1 MB, so that it holds up no shard's log for long.
 const metersPerCall = 20_000
+
+// callInOrder makes a call that changes meters under a ticket, so that a try
+// which it has given up on cannot undo a later call.
+func callInOrder[Response any](ctx context.Context, c *Client, method string, request func(ticket []byte) api.Message) (*Response, error) {
+	giveUp := time.Now().Add(c.options.Patience)
+	for round := 0; ; round++ {
+		ticket, err := call[api.Ticket](ctx, c, api.Admin_GetTicket_FullMethodName, &api.GetTicketRequest{})
+		if err != nil && status.Code(err) != codes.Unimplemented { // as from a node that is yet to be upgraded
+			return nil, err
+		}
+		response, err := call[Response](ctx, c, method, request(ticket.GetTicket()))
+		if status.Code(err) != codes.Aborted || time.Now().After(giveUp) {
+			return response, err
+		}
+		sleep(ctx, backoff(round, 500*time.Millisecond))
+	}
+}
 
 // PutMeters adds or re-keys meters. It is safe to repeat. A meter that was
 // stored by a try whose answer was lost is counted as known.
@@ -34,7 +54,9 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	calls, callCtx := errgroup.WithContext(ctx)
 	put := func(request encoded, count int) {
 		calls.Go(func() error {
-			r, err := call[api.PutMetersResponse](callCtx, c, api.Admin_PutMeters_FullMethodName, request)
+			r, err := callInOrder[api.PutMetersResponse](callCtx, c, api.Admin_PutMeters_FullMethodName, func(ticket []byte) api.Message {
+				return request.with(&api.PutMetersRequest{Ticket: ticket})
+			})
 			if err != nil {
 				return err
 			}
@@ -81,7 +103,9 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 // RemoveMeters ends every session of some meters, and returns how many had one.
 func (c *Client) RemoveMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
 	for part := range slices.Chunk(devEUIs, metersPerCall) {
-		r, err := call[api.RemoveMetersResponse](ctx, c, api.Admin_RemoveMeters_FullMethodName, &api.RemoveMetersRequest{DevEuis: part})
+		r, err := callInOrder[api.RemoveMetersResponse](ctx, c, api.Admin_RemoveMeters_FullMethodName, func(ticket []byte) api.Message {
+			return &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket}
+		})
 		if err != nil {
 			return removed, err
 		}

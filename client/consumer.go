@@ -3,6 +3,10 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 )
@@ -14,6 +18,30 @@ type Cursors map[uint32]uint64
 // Register makes retention wait for a consumer's confirmations.
 func (c *Client) Register(ctx context.Context, name string) (*api.Consumer, error) {
 	return call[api.Consumer](ctx, c, api.Feed_Register_FullMethodName, &api.ConsumerRequest{Name: name})
+}
+
+// RegisterPartly is Register in the shards that have a leader. The others are
+// missing from the result, and a new name needs AwaitRegistration for them.
+func (c *Client) RegisterPartly(ctx context.Context, name string) (*api.Consumer, error) {
+	return call[api.Consumer](ctx, c, api.Feed_Register_FullMethodName, &api.ConsumerRequest{Name: name, Partial: true})
+}
+
+// AwaitRegistration is Register, but waits for every shard without end.
+func (c *Client) AwaitRegistration(ctx context.Context, name string) (*api.Consumer, error) {
+	for {
+		if consumer, err := c.Register(ctx, name); status.Code(err) != codes.Unavailable || !sleep(ctx, time.Second) {
+			return consumer, err
+		}
+	}
+}
+
+// IsRegistered reports whether some shard with a leader knows a consumer.
+func (c *Client) IsRegistered(ctx context.Context, name string) (bool, error) {
+	_, err := call[api.Consumer](ctx, c, api.Feed_GetConsumer_FullMethodName, &api.ConsumerRequest{Name: name, Partial: true})
+	if status.Code(err) == codes.NotFound {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Unregister forgets a consumer, with its position and its spans in doubt.

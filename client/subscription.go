@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -57,6 +59,7 @@ type Subscription struct {
 
 // holding is one shard of a subscription. The subscription's mu guards it.
 type holding struct {
+	begun     bool   // its first batch has come
 	handled   uint64 // all before it has been handled
 	confirmed uint64 // the cluster knows as much
 	// When a stream breaks, any of the offsets from first up to lapsedTo may
@@ -74,8 +77,9 @@ func (c *Client) NewSubscription(name string, options SubscribeOptions) *Subscri
 // Run registers the name, takes it from any earlier holder, and calls handle as
 // ReadReadings does. A batch is confirmed once handle returns nil. Run ends as
 // ReadReadings does, or with ErrFenced, and sends its last confirmations first.
+// A shard with no leader delays the start by some seconds, and joins in later.
 func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) error) error {
-	registered, err := s.client.Register(ctx, s.name)
+	registered, err := s.client.RegisterPartly(ctx, s.name)
 	if err != nil {
 		return err
 	}
@@ -93,13 +97,24 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 		return nil
 	}
 	finish := func() bool { return s.options.Finish && ctx.Err() != nil }
+	var late singleflight.Group
 	err = s.client.eachShard(ctx, s.options.Share, func(ctx context.Context, shard uint32) error {
 		h := &holding{news: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
 		s.mu.Lock()
 		s.shards[shard] = h
 		s.mu.Unlock()
 		both, ctx := errgroup.WithContext(ctx)
-		both.Go(func() error { return s.receive(ctx, shard, h, deliver, finish) })
+		both.Go(func() error {
+			err := s.receive(ctx, shard, h, deliver, finish)
+			if h.begun || status.Code(err) != codes.NotFound || slices.ContainsFunc(registered.Unconfirmed, func(in *api.Span) bool { return in.Shard == shard }) {
+				return err
+			}
+			// The shard was down when the name was new.
+			if _, err, _ = late.Do("", func() (any, error) { return s.client.AwaitRegistration(ctx, s.name) }); err != nil {
+				return err
+			}
+			return s.receive(ctx, shard, h, deliver, finish)
+		})
 		both.Go(func() error { return s.keepConfirming(ctx, shard, h) })
 		return both.Wait()
 	})
@@ -162,7 +177,7 @@ func (s *Subscription) receive(ctx context.Context, shard uint32, h *holding, de
 		e := readingsExtent(b)
 		if !at.begun {
 			s.mu.Lock()
-			h.first, h.handled, h.confirmed = e.first(), e.first(), e.first()
+			h.begun, h.first, h.handled, h.confirmed = true, e.first(), e.first(), e.first()
 			s.mu.Unlock()
 		} else {
 			b.InDoubt = nil // the handler has seen the old, and the new is ours to clear

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -46,10 +47,8 @@ func (f *sourceFlags) run(ctx context.Context, target string, use func(context.C
 		return err
 	}
 	defer cluster.Close()
-	if f.Name == "" {
-		f.Name = credential.Identity().Name + "/" + target
-	}
-	err = use(ctx, forward.Source{Client: cluster, Cluster: credential.Cluster(), Name: f.Name, Share: f.Share, Log: log})
+	name := cmp.Or(f.Name, credential.Identity().Name+"/"+target)
+	err = use(ctx, forward.Source{Client: cluster, Cluster: credential.Cluster(), Name: name, Named: f.Name != "", Share: f.Share, Log: log})
 	if errors.Is(err, client.ErrFenced) {
 		return fenced{err}
 	}

@@ -96,7 +96,9 @@ type Command struct {
 	//	*Command_Ends
 	//	*Command_Change
 	//	*Command_Mark
-	Op            isCommand_Op `protobuf_oneof:"op"`
+	Op isCommand_Op `protobuf_oneof:"op"`
+	// On the steps of a call that changes meters. Only the leader reads it.
+	Ticket        *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *Command) GetMark() *api.Node {
 	return nil
 }
 
+func (x *Command) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -403,6 +412,61 @@ func (*Command_Change) isCommand_Op() {}
 
 func (*Command_Mark) isCommand_Op() {}
 
+// Ticket says when a call began, at the latest.
+type Ticket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and the same in the call's repeats.
+	Call uint64 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
+	// By node.
+	Clocks        map[uint32]uint64 `protobuf:"bytes,2,rep,name=clocks,proto3" json:"clocks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ticket) Reset() {
+	*x = Ticket{}
+	mi := &file_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ticket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ticket) ProtoMessage() {}
+
+func (x *Ticket) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
+func (*Ticket) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ticket) GetCall() uint64 {
+	if x != nil {
+		return x.Call
+	}
+	return 0
+}
+
+func (x *Ticket) GetClocks() map[uint32]uint64 {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
 type SessionRef struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DevEui  uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
@@ -415,7 +479,7 @@ type SessionRef struct {
 
 func (x *SessionRef) Reset() {
 	*x = SessionRef{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +491,7 @@ func (x *SessionRef) String() string {
 func (*SessionRef) ProtoMessage() {}
 
 func (x *SessionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +504,7 @@ func (x *SessionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRef.ProtoReflect.Descriptor instead.
 func (*SessionRef) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SessionRef) GetDevEui() uint64 {
@@ -473,7 +537,7 @@ type SessionRefs struct {
 
 func (x *SessionRefs) Reset() {
 	*x = SessionRefs{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +549,7 @@ func (x *SessionRefs) String() string {
 func (*SessionRefs) ProtoMessage() {}
 
 func (x *SessionRefs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +562,7 @@ func (x *SessionRefs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefs.ProtoReflect.Descriptor instead.
 func (*SessionRefs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionRefs) GetRefs() []*SessionRef {
@@ -519,7 +583,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +595,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +608,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -570,7 +634,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +646,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +659,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -615,7 +679,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +691,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +704,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Position) GetName() string {
@@ -671,7 +735,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +747,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +760,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Claim) GetName() string {
@@ -741,7 +805,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +817,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +830,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Advance) GetName() string {
@@ -814,7 +878,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +890,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +903,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settle) GetName() string {
@@ -883,7 +947,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +959,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +972,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1007,7 +1071,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xc7\x06\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xfb\x06\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1028,8 +1092,15 @@ const file_command_proto_rawDesc = "" +
 	"\x06settle\x18\x0e \x01(\v2\x1a.reweave.control.v1.SettleH\x00R\x06settle\x12\x14\n" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
-	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04markB\x04\n" +
-	"\x02op\"[\n" +
+	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x122\n" +
+	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticketB\x04\n" +
+	"\x02op\"\x97\x01\n" +
+	"\x06Ticket\x12\x12\n" +
+	"\x04call\x18\x01 \x01(\x06R\x04call\x12>\n" +
+	"\x06clocks\x18\x02 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
+	"\vClocksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"[\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -1095,53 +1166,57 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
-	(*SessionRef)(nil),         // 2: reweave.control.v1.SessionRef
-	(*SessionRefs)(nil),        // 3: reweave.control.v1.SessionRefs
-	(*Put)(nil),                // 4: reweave.control.v1.Put
-	(*Meters)(nil),             // 5: reweave.control.v1.Meters
-	(*Position)(nil),           // 6: reweave.control.v1.Position
-	(*Claim)(nil),              // 7: reweave.control.v1.Claim
-	(*Advance)(nil),            // 8: reweave.control.v1.Advance
-	(*Settle)(nil),             // 9: reweave.control.v1.Settle
-	(*Result)(nil),             // 10: reweave.control.v1.Result
-	(*api.TopologyChange)(nil), // 11: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 12: reweave.v1.Node
-	(*api.Meter)(nil),          // 13: reweave.v1.Meter
-	(*api.Span)(nil),           // 14: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 15: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 16: reweave.v1.Topology
+	(*Ticket)(nil),             // 2: reweave.control.v1.Ticket
+	(*SessionRef)(nil),         // 3: reweave.control.v1.SessionRef
+	(*SessionRefs)(nil),        // 4: reweave.control.v1.SessionRefs
+	(*Put)(nil),                // 5: reweave.control.v1.Put
+	(*Meters)(nil),             // 6: reweave.control.v1.Meters
+	(*Position)(nil),           // 7: reweave.control.v1.Position
+	(*Claim)(nil),              // 8: reweave.control.v1.Claim
+	(*Advance)(nil),            // 9: reweave.control.v1.Advance
+	(*Settle)(nil),             // 10: reweave.control.v1.Settle
+	(*Result)(nil),             // 11: reweave.control.v1.Result
+	nil,                        // 12: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 13: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 14: reweave.v1.Node
+	(*api.Meter)(nil),          // 15: reweave.v1.Meter
+	(*api.Span)(nil),           // 16: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 17: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 18: reweave.v1.Topology
 }
 var file_command_proto_depIdxs = []int32{
-	3,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	5,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	5,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	4,  // 3: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	3,  // 4: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	3,  // 5: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	3,  // 6: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	6,  // 7: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	7,  // 8: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	8,  // 9: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	9,  // 10: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	11, // 11: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	12, // 12: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 13: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	13, // 14: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	14, // 15: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 16: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	2,  // 17: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	15, // 18: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	14, // 19: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	16, // 20: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	6,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	6,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	5,  // 3: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	4,  // 4: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	4,  // 5: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	4,  // 6: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	7,  // 7: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	8,  // 8: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	9,  // 9: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	10, // 10: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	13, // 11: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	14, // 12: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 13: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	12, // 14: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	3,  // 15: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	15, // 16: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	16, // 17: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 18: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	3,  // 19: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	17, // 20: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	16, // 21: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	18, // 22: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1168,14 +1243,14 @@ func file_command_proto_init() {
 		(*Command_Change)(nil),
 		(*Command_Mark)(nil),
 	}
-	file_command_proto_msgTypes[6].OneofWrappers = []any{}
+	file_command_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

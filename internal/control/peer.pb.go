@@ -22,6 +22,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Clock is a node's part of a Ticket.
+type Clock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Now           uint64                 `protobuf:"fixed64,1,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Clock) Reset() {
+	*x = Clock{}
+	mi := &file_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Clock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Clock) ProtoMessage() {}
+
+func (x *Clock) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Clock.ProtoReflect.Descriptor instead.
+func (*Clock) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Clock) GetNow() uint64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
+}
+
 // TraceRequest asks a replica for what its feeds hold of one transmission.
 type TraceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -34,7 +79,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +91,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +104,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *TraceRequest) GetDevEui() uint64 {
@@ -108,7 +153,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +165,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +178,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Beacon) GetTopologyVersion() uint64 {
@@ -219,7 +264,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +276,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +289,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lead) GetGroup() uint32 {
@@ -280,7 +325,7 @@ type Candidates struct {
 
 func (x *Candidates) Reset() {
 	*x = Candidates{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +337,7 @@ func (x *Candidates) String() string {
 func (*Candidates) ProtoMessage() {}
 
 func (x *Candidates) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +350,7 @@ func (x *Candidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
 func (*Candidates) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Candidates) GetCandidates() []*Candidate {
@@ -332,7 +377,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +389,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +402,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -385,7 +430,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +442,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +455,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -439,7 +484,7 @@ type Stray struct {
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +496,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +509,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -494,7 +539,9 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"n\n" +
+	"feed.proto\x1a\x0etopology.proto\"\x19\n" +
+	"\x05Clock\x12\x10\n" +
+	"\x03now\x18\x01 \x01(\x06R\x03now\"n\n" +
 	"\fTraceRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x121\n" +
 	"\asession\x18\x02 \x01(\v2\x17.reweave.v1.SessionInfoR\asession\x12\x12\n" +
@@ -532,12 +579,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\fR\x06report2\x97\x02\n" +
+	"\x06report\x18\x03 \x01(\fR\x06report2\xdc\x02\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12F\n" +
-	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponseB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
+	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12C\n" +
+	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.ClockB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -551,38 +599,42 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_peer_proto_goTypes = []any{
-	(*TraceRequest)(nil),           // 0: reweave.control.v1.TraceRequest
-	(*Beacon)(nil),                 // 1: reweave.control.v1.Beacon
-	(*Lead)(nil),                   // 2: reweave.control.v1.Lead
-	(*Candidates)(nil),             // 3: reweave.control.v1.Candidates
-	(*Candidate)(nil),              // 4: reweave.control.v1.Candidate
-	(*Resolution)(nil),             // 5: reweave.control.v1.Resolution
-	(*Stray)(nil),                  // 6: reweave.control.v1.Stray
-	(*api.SessionInfo)(nil),        // 7: reweave.v1.SessionInfo
-	(*api.GetTopologyRequest)(nil), // 8: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),      // 9: reweave.v1.StatusRequest
-	(*api.AcceptLossRequest)(nil),  // 10: reweave.v1.AcceptLossRequest
-	(*api.Topology)(nil),           // 11: reweave.v1.Topology
-	(*api.NodeStatus)(nil),         // 12: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),        // 13: reweave.v1.Explanation
-	(*api.AcceptLossResponse)(nil), // 14: reweave.v1.AcceptLossResponse
+	(*Clock)(nil),                  // 0: reweave.control.v1.Clock
+	(*TraceRequest)(nil),           // 1: reweave.control.v1.TraceRequest
+	(*Beacon)(nil),                 // 2: reweave.control.v1.Beacon
+	(*Lead)(nil),                   // 3: reweave.control.v1.Lead
+	(*Candidates)(nil),             // 4: reweave.control.v1.Candidates
+	(*Candidate)(nil),              // 5: reweave.control.v1.Candidate
+	(*Resolution)(nil),             // 6: reweave.control.v1.Resolution
+	(*Stray)(nil),                  // 7: reweave.control.v1.Stray
+	(*api.SessionInfo)(nil),        // 8: reweave.v1.SessionInfo
+	(*api.GetTopologyRequest)(nil), // 9: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),      // 10: reweave.v1.StatusRequest
+	(*api.AcceptLossRequest)(nil),  // 11: reweave.v1.AcceptLossRequest
+	(*api.GetTicketRequest)(nil),   // 12: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),           // 13: reweave.v1.Topology
+	(*api.NodeStatus)(nil),         // 14: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),        // 15: reweave.v1.Explanation
+	(*api.AcceptLossResponse)(nil), // 16: reweave.v1.AcceptLossResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	7,  // 0: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	2,  // 1: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	4,  // 2: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	8,  // 3: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	9,  // 4: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	0,  // 5: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	10, // 6: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	11, // 7: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	12, // 8: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	13, // 9: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	14, // 10: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
+	8,  // 0: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	3,  // 1: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	5,  // 2: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	9,  // 3: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	10, // 4: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	1,  // 5: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	11, // 6: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	12, // 7: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	13, // 8: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	14, // 9: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	15, // 10: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	16, // 11: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	0,  // 12: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -599,7 +651,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Peer_GetStatus_FullMethodName   = "/reweave.control.v1.Peer/GetStatus"
 	Peer_Trace_FullMethodName       = "/reweave.control.v1.Peer/Trace"
 	Peer_Force_FullMethodName       = "/reweave.control.v1.Peer/Force"
+	Peer_GetClock_FullMethodName    = "/reweave.control.v1.Peer/GetClock"
 )
 
 // PeerClient is the client API for Peer service.
@@ -36,6 +37,7 @@ type PeerClient interface {
 	GetStatus(ctx context.Context, in *api.StatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error)
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
+	GetClock(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Clock, error)
 }
 
 type peerClient struct {
@@ -86,6 +88,16 @@ func (c *peerClient) Force(ctx context.Context, in *api.AcceptLossRequest, opts 
 	return out, nil
 }
 
+func (c *peerClient) GetClock(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Clock, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Clock)
+	err := c.cc.Invoke(ctx, Peer_GetClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -96,6 +108,7 @@ type PeerServer interface {
 	GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error)
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
+	GetClock(context.Context, *api.GetTicketRequest) (*Clock, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -117,6 +130,9 @@ func (UnimplementedPeerServer) Trace(context.Context, *TraceRequest) (*api.Expla
 }
 func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Force not implemented")
+}
+func (UnimplementedPeerServer) GetClock(context.Context, *api.GetTicketRequest) (*Clock, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetClock not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -211,6 +227,24 @@ func _Peer_Force_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.GetTicketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetClock(ctx, req.(*api.GetTicketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -233,6 +267,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Force",
 			Handler:    _Peer_Force_Handler,
+		},
+		{
+			MethodName: "GetClock",
+			Handler:    _Peer_GetClock_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -13,6 +15,25 @@ type Shards struct {
 	Count int
 	// Execute runs a command through a shard's log. Its errors are gRPC statuses.
 	Execute func(ctx context.Context, shard int, command *Command) (*Result, error)
+}
+
+// Under returns the same way, with a ticket on each command.
+func (s Shards) Under(ticket *Ticket) Shards {
+	return Shards{s.Count, func(ctx context.Context, shard int, command *Command) (*Result, error) {
+		return s.Execute(ctx, shard, &Command{Op: command.Op, Ticket: ticket})
+	}}
+}
+
+// WhereLed returns the same way, on which a shard with no leader gives neither
+// a result nor an error.
+func (s Shards) WhereLed() Shards {
+	return Shards{s.Count, func(ctx context.Context, shard int, command *Command) (*Result, error) {
+		result, err := s.Execute(ctx, shard, command)
+		if status.Code(err) == codes.Unavailable {
+			return nil, nil
+		}
+		return result, err
+	}}
 }
 
 // Everywhere runs a command in every shard. Results are by shard.

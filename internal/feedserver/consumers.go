@@ -31,23 +31,30 @@ func checkName(ctx context.Context, name string) error {
 	return err
 }
 
-// consumer runs a command on one consumer in every shard.
-func (s *Server) consumer(ctx context.Context, name string, command *control.Command) (*api.Consumer, error) {
+// consumer runs a command on one consumer in every shard, or if partial in all
+// that have a leader.
+func (s *Server) consumer(ctx context.Context, name string, partial bool, command *control.Command) (*api.Consumer, error) {
 	if err := checkName(ctx, name); err != nil {
 		return nil, err
 	}
-	results, err := s.cfg.Shards.Everywhere(ctx, command)
+	shards := s.cfg.Shards
+	if partial {
+		shards = shards.WhereLed()
+	}
+	results, err := shards.Everywhere(ctx, command)
+	ok := func(r *control.Result) bool { return r != nil && r.Code == uint32(codes.OK) }
 	// A registration that failed part way has reached only some shards.
-	if status.Code(err) == codes.NotFound && !slices.Contains(results, nil) &&
-		slices.ContainsFunc(results, func(r *control.Result) bool { return r.Code == uint32(codes.OK) }) {
+	if status.Code(err) == codes.NotFound && (partial || !slices.Contains(results, nil)) && slices.ContainsFunc(results, ok) {
 		err = nil
+	} else if err == nil && !slices.ContainsFunc(results, ok) {
+		err = status.Error(codes.Unavailable, "no shard has a leader that answers: try again")
 	}
 	if err != nil {
 		return nil, err
 	}
 	consumer := &api.Consumer{Name: name}
 	for number, result := range results {
-		if result.Code == uint32(codes.OK) {
+		if ok(result) {
 			consumer.Unconfirmed = append(consumer.Unconfirmed, &api.Span{Shard: uint32(number), From: result.Confirmed, To: result.End})
 			consumer.Holder = max(consumer.Holder, result.Holder)
 			consumer.InDoubt = append(consumer.InDoubt, inDoubt(number, result)...)
@@ -65,7 +72,7 @@ func inDoubt(number int, result *control.Result) []*api.Span {
 
 // Register implements api.FeedServer.
 func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
-	consumer, err := s.consumer(ctx, r.Name, &control.Command{Op: &control.Command_Register{Register: r.Name}})
+	consumer, err := s.consumer(ctx, r.Name, r.Partial, &control.Command{Op: &control.Command_Register{Register: r.Name}})
 	if err == nil {
 		consumer.Holder |= rand.Uint64N(1 << shard.HolderTieBits)
 	}
@@ -74,12 +81,12 @@ func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Con
 
 // Unregister implements api.FeedServer.
 func (s *Server) Unregister(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
-	return s.consumer(ctx, r.Name, &control.Command{Op: &control.Command_Unregister{Unregister: r.Name}})
+	return s.consumer(ctx, r.Name, false, &control.Command{Op: &control.Command_Unregister{Unregister: r.Name}})
 }
 
 // GetConsumer implements api.FeedServer.
 func (s *Server) GetConsumer(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
-	return s.consumer(ctx, r.Name, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
+	return s.consumer(ctx, r.Name, r.Partial, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
 }
 
 // inShards runs a command for a consumer in each shard that some item names.

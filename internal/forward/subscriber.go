@@ -9,9 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 )
@@ -28,21 +25,21 @@ type Source struct {
 	Client  *client.Client
 	Cluster string // as the credential names it
 	Name    string
+	Named   bool // by the operator, and not by default
 	Share   client.Share
 	Log     *slog.Logger
 }
 
-// Register makes retention wait for the name. A new name must first reach its
+// CheckNew must come before the name is registered. A new name has to reach its
 // target, or a mistyped address would leave a consumer that never confirms.
-func (s Source) Register(ctx context.Context, reach func() error) (*api.Consumer, error) {
-	if _, err := s.Client.GetConsumer(ctx, s.Name); status.Code(err) == codes.NotFound {
-		if err := reach(); err != nil {
-			return nil, fmt.Errorf("%s is new and cannot reach its target, so it was not registered: %w", s.Name, err)
-		}
-	} else if err != nil {
-		return nil, err
+func (s Source) CheckNew(ctx context.Context, reach func() error) error {
+	if known, err := s.Client.IsRegistered(ctx, s.Name); known || err != nil {
+		return err
 	}
-	return s.Client.Register(ctx, s.Name)
+	if err := reach(); err != nil {
+		return fmt.Errorf("%s is new and cannot reach its target, so it was not registered: %w", s.Name, err)
+	}
+	return nil
 }
 
 // Subscriber gives a Target each reading of a named subscription once, or
@@ -70,7 +67,7 @@ type Subscriber struct {
 func (s *Subscriber) Run(ctx context.Context) error {
 	s.retrier, s.toSettle = NewRetrier(s.Log), map[uint32][]*api.Span{}
 	defer s.disconnect()
-	if _, err := s.Register(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
+	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
 		return err
 	}
 	topology, err := s.Client.Topology(ctx)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
@@ -16,7 +17,6 @@ import (
 	"fernmoor.example/reweave/internal/intake"
 	"fernmoor.example/reweave/internal/mesh"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/registry"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -39,7 +39,7 @@ func (n *Node) accept(ctx context.Context, listener net.Listener) {
 	config := n.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, snapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
 	config.GetConfigForClient = newTurnstile().pass
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -58,6 +58,10 @@ func (n *Node) accept(ctx context.Context, listener net.Listener) {
 			cancel()
 			if <-handshakes; err == nil {
 				err = n.serveConn(ctx, w, conn, calls)
+			} else if id, ok := expired(err); ok {
+				complaint.Do(func() {
+					n.Logger.Warn("refusing a credential that has expired", "holder", id.String(), "from", raw.RemoteAddr().String())
+				})
 			}
 			if err != nil {
 				n.Logger.Debug("connection ended", "from", raw.RemoteAddr().String(), "error", err)
@@ -114,7 +118,7 @@ func (n *Node) newGRPCServer() *grpc.Server {
 	)
 	api.RegisterStationServer(server, stationService{n: n})
 	api.RegisterFeedServer(server, n.feeds)
-	api.RegisterAdminServer(server, adminService{n: n, meters: registry.Registry{Shards: n.allShards()}})
+	api.RegisterAdminServer(server, adminService{n: n})
 	control.RegisterPeerServer(server, peerService{n: n})
 	return server
 }

@@ -11,36 +11,68 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/registry"
+	"fernmoor.example/reweave/internal/replica"
 )
 
 type adminService struct {
 	api.UnimplementedAdminServer
-	n      *Node
-	meters registry.Registry
+	n *Node
 }
 
 func (s adminService) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
 	if s.n.disk.Load().full {
 		return nil, status.Errorf(codes.Unavailable, "the disk of node %d is full", s.n.id)
 	}
-	return s.meters.PutMeters(ctx, r)
+	return underTicket(ctx, s.n, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) { return g.PutMeters(ctx, r) })
 }
 
 func (s adminService) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
-	return s.meters.RemoveMeters(ctx, r)
+	return underTicket(ctx, s.n, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) { return g.RemoveMeters(ctx, r) })
 }
 
 func (s adminService) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.MeterInfo, error) {
-	return s.meters.GetMeter(ctx, r)
+	return registry.Registry{Shards: s.n.allShards()}.GetMeter(ctx, r)
 }
 
 func (s adminService) ChangeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
-	result, err := s.n.execute(ctx, s.n.shards, &control.Command{Op: &control.Command_Change{Change: change}})
+	command := &control.Command{Op: &control.Command_Change{Change: change}}
+	if change.GetReplace() != nil && s.n.survivesAlone() {
+		return s.n.changeAlone(command)
+	}
+	result, err := s.n.execute(ctx, s.n.shards, command)
 	if err != nil {
 		return nil, err
 	}
 	s.n.layout.adopt(result.Topology)
 	return result.Topology, nil
+}
+
+// survivesAlone reports whether accepting loss has left this node the metadata
+// group's only voter, with no other node of its placement in reach.
+func (n *Node) survivesAlone() bool {
+	h := n.hosted[n.shards].Load()
+	if h == nil || slices.ContainsFunc(n.layout.get().Metadata.Nodes, func(id uint32) bool { return id != n.id && n.mesh.Alive(id) }) {
+		return false
+	}
+	s, self := h.group.Status(), replica.NodeID(n.id)
+	return s.Leader == self && !s.Leading && slices.Equal(s.Voters, []replica.NodeID{self})
+}
+
+// changeAlone changes the topology outside the log. A lone voter commits nothing
+// until it has a second, and could otherwise never name one. No other node can
+// be changing the topology, and the next entry carries this change with it.
+func (n *Node) changeAlone(command *control.Command) (*api.Topology, error) {
+	n.layout.mu.Lock()
+	defer n.layout.mu.Unlock()
+	next, err := nextTopology(n.layout.get(), encode(command))
+	if err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	if err := n.layout.save(next); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	n.layout.adopt(next)
+	return next, nil
 }
 
 // AcceptLoss forces each named group that no reachable node knows a leader of.
@@ -113,4 +145,8 @@ func (c selfClient) Trace(ctx context.Context, r *control.TraceRequest, _ ...grp
 
 func (c selfClient) Force(ctx context.Context, r *api.AcceptLossRequest, _ ...grpc.CallOption) (*api.AcceptLossResponse, error) {
 	return c.service.Force(ctx, r)
+}
+
+func (c selfClient) GetClock(ctx context.Context, r *api.GetTicketRequest, _ ...grpc.CallOption) (*control.Clock, error) {
+	return c.service.GetClock(ctx, r)
 }

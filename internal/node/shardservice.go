@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/feed"
 	"fernmoor.example/reweave/internal/intake"
+	"fernmoor.example/reweave/internal/registry"
 	"fernmoor.example/reweave/internal/repair"
 	"fernmoor.example/reweave/internal/search"
 	"fernmoor.example/reweave/internal/shard"
@@ -52,6 +53,7 @@ type shardService struct {
 	reported  verify.Totals
 
 	leader   *shard.Leader
+	order    *registry.Order
 	unsent   [][]byte        // entries that the group has yet to take
 	sentAt   []time.Duration // of each entry that is not applied
 	diskFull bool
@@ -128,6 +130,7 @@ func (s *shardService) Lead() {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.id, Suspect: suspect})
 		},
 	})
+	s.order = registry.NewOrder(n.id, n.ticketClock(), n.shards)
 	s.summarize()
 	s.lead()
 }
@@ -135,7 +138,7 @@ func (s *shardService) Lead() {
 func (s *shardService) Follow() {
 	s.follow()
 	s.leader.Resign()
-	s.leader, s.unsent, s.sentAt = nil, nil, nil
+	s.leader, s.order, s.unsent, s.sentAt = nil, nil, nil, nil
 }
 
 func (s *shardService) serve(r request) {
@@ -157,6 +160,10 @@ func (s *shardService) serve(r request) {
 	case r.errand == errandResolve:
 		s.resolve(r)
 	case r.errand == errandExecute:
+		if refusal := s.order.Admit(s.node.ticketClock(), r.body); refusal != nil {
+			r.reply(encode(refusal))
+			return
+		}
 		s.leader.Execute(r.body, func(result *control.Result) {
 			r.settle(result != nil, func() []byte { return encodeResult(result) })
 		})

@@ -20,6 +20,8 @@ type cluster struct {
 	mu      sync.Mutex
 	states  []*shard.State
 	leaders []*shard.Leader
+	orders  []*Order
+	clock   uint64
 	left    int
 }
 
@@ -28,6 +30,7 @@ func newCluster(shards int) (*cluster, Registry) {
 	for range shards {
 		state := shard.New(frame.Default(), nil, nil)
 		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
+		c.orders = append(c.orders, NewOrder(1, 0, shards))
 	}
 	return c, Registry{control.Shards{Count: shards, Execute: c.execute}}
 }
@@ -42,6 +45,10 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err
+	}
+	c.clock++
+	if refusal := c.orders[number].Admit(c.clock, encoded); refusal != nil {
+		return nil, errors.New(refusal.Error)
 	}
 	c.leaders[number].Execute(encoded, func(r *control.Result) { result = r })
 	err = c.states[number].Apply(c.leaders[number].Flush(time.Second), c.leaders[number])

@@ -51,13 +51,15 @@ type site struct {
 	work  string
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T) *site { return newSiteOf(t, 3) }
+
+func newSiteOf(t *testing.T, nodes int) *site {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}
 	var err error
-	s.Cluster, err = localcluster.Start(ctx, localcluster.Config{Dir: t.TempDir(), Binary: program, Shards: 6})
+	s.Cluster, err = localcluster.Start(ctx, localcluster.Config{Dir: t.TempDir(), Binary: program, Shards: 6, Nodes: nodes})
 	s.check(err)
 	t.Cleanup(func() {
 		for _, crash := range s.Crashes() {
@@ -139,6 +141,14 @@ func (s *site) refused(line, why string) string {
 		s.Fatalf("reweave %s: want a failure with %q, got %v:\n%s", line, why, err, out)
 	}
 	return string(out)
+}
+
+// alerts returns the alerts of all nodes that answer.
+func (s *site) alerts() (all string) {
+	for _, node := range must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes {
+		all += strings.Join(node.Alerts, "\n")
+	}
+	return all
 }
 
 func (s *site) write(name, text string) {

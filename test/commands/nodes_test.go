@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/localcluster"
@@ -98,12 +101,27 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 	})
 	s.refused("cluster accept-loss", "add --yes")
 	s.run("cluster accept-loss --yes", "Restarted 7 of 7")
-	for _, id := range []uint32{2, 3} {
-		s.check(os.RemoveAll(s.Dir.NodeData(id)))
-		s.check(s.Node(id).Start())
-	}
+	// Node 2's machine is gone for good.
+	address := must(localcluster.FreeAddress())
+	s.run("cluster replace --no-wait 2 "+address, "Node 4 ")
+	s.check(must(s.Adopt(4, localcluster.NodeSpec{Address: address})).Start())
 	s.transmit(station, 1, fleet...)
 	s.eventually("new readings", func() bool {
 		return len(slices.DeleteFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt != 1 })) == 30
 	})
+
+	// Node 3's turns up after all, and is overruled.
+	s.check(s.Node(3).Start())
+	aside := filepath.Join(s.Dir.NodeData(3), "replicas", "set-aside")
+	s.eventually("an alert about what was set aside", func() bool { return strings.Contains(s.alerts(), "overruled 7 of its replicas") })
+	s.Node(3).Kill()
+	longAgo := time.Now().AddDate(0, 0, -31)
+	for _, file := range must(os.ReadDir(aside))[1:] {
+		s.check(os.Chtimes(filepath.Join(aside, file.Name()), longAgo, longAgo))
+	}
+	s.check(s.Node(3).Start())
+	s.eventually("old files to be deleted", func() bool { return len(must(os.ReadDir(aside))) <= 1 })
+	if len(must(os.ReadDir(aside))) == 0 {
+		t.Error("a new file was deleted too")
+	}
 }

@@ -34,7 +34,8 @@ type databaseError struct{ error }
 
 type forwarder struct {
 	forward.Source
-	table *Table
+	table  *Table
+	shards int
 
 	mu          sync.Mutex
 	unconfirmed client.Cursors // committed in the database
@@ -45,20 +46,25 @@ type forwarder struct {
 // for a failed database without end.
 func (t *Table) Run(ctx context.Context, from forward.Source) error {
 	f := &forwarder{Source: from, table: t, unconfirmed: client.Cursors{}}
-	consumer, err := f.Register(ctx, func() error {
+	if err := f.CheckNew(ctx, func() error {
 		conn, _, err := f.open(ctx, nil)
 		if err == nil {
 			conn.Close(ctx)
 		}
 		return err
-	})
+	}); err != nil {
+		return err
+	}
+	topology, err := f.Client.Topology(ctx)
 	if err != nil {
 		return err
 	}
-	initial := client.Cursors{}
-	for _, span := range consumer.Unconfirmed {
-		initial[span.Shard] = span.From
+	f.shards = len(topology.Shards)
+	consumer, err := f.Client.RegisterPartly(ctx, f.Name)
+	if err != nil {
+		return err
 	}
+	initial := cursorsOf(consumer)
 	for retrier := forward.NewRetrier(f.Log); ; {
 		if err = f.session(ctx, initial); !errors.As(err, new(databaseError)) || !retrier.Pause(ctx, err) {
 			break
@@ -74,6 +80,14 @@ func (t *Table) Run(ctx context.Context, from forward.Source) error {
 	return nil
 }
 
+func cursorsOf(consumer *api.Consumer) client.Cursors {
+	cursors := client.Cursors{}
+	for _, span := range consumer.GetUnconfirmed() {
+		cursors[span.Shard] = span.From
+	}
+	return cursors
+}
+
 // open connects, and returns the table's cursors.
 func (f *forwarder) open(ctx context.Context, initial client.Cursors) (*pgx.Conn, client.Cursors, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -82,7 +96,7 @@ func (f *forwarder) open(ctx context.Context, initial client.Cursors) (*pgx.Conn
 	if err != nil {
 		return nil, nil, err
 	}
-	cursors, err := f.table.prepare(ctx, conn, f.Cluster, initial)
+	cursors, err := f.table.prepare(ctx, conn, f.Source, initial)
 	if err != nil {
 		conn.Close(ctx)
 		return nil, nil, err
@@ -93,12 +107,22 @@ func (f *forwarder) open(ctx context.Context, initial client.Cursors) (*pgx.Conn
 // session follows the feed from the database's cursors, over one connection.
 func (f *forwarder) session(ctx context.Context, initial client.Cursors) error {
 	conn, cursors, err := f.open(ctx, initial)
-	if errors.Is(err, errOtherCluster) {
+	if errors.Is(err, errOtherCluster) || errors.Is(err, errOtherTable) {
 		return err
 	} else if err != nil {
 		return databaseError{err}
 	}
 	defer conn.Close(ctx)
+	if len(cursors) < f.shards {
+		f.Log.Warn("a new table waits until every shard has a leader")
+		consumer, err := f.Client.AwaitRegistration(ctx, f.Name)
+		if err != nil {
+			return err
+		}
+		if cursors, err = f.table.prepare(ctx, conn, f.Source, cursorsOf(consumer)); err != nil {
+			return databaseError{err}
+		}
+	}
 	f.Log.Info("forwarding", "consumer", f.Name, "table", strings.Join(f.table.readings, "."))
 	received := make(chan *api.ReadingBatch, queuedBatches)
 	all, ctx := errgroup.WithContext(ctx)
@@ -136,7 +160,7 @@ func (f *forwarder) read(ctx context.Context, cursors client.Cursors, into chan<
 		// A second forwarder may have stored and confirmed what this one had yet to read.
 		return databaseError{err}
 	}
-	return fmt.Errorf("the cursors in %s are from an old backup: %w", f.table.cursors.Sanitize(), err)
+	return fmt.Errorf("the cursors in %s are from an old backup, or from before the cluster accepted a loss: %w", f.table.cursors.Sanitize(), err)
 }
 
 func (f *forwarder) write(ctx context.Context, conn *pgx.Conn, received <-chan *api.ReadingBatch) error {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/forward"
 )
 
 const schema = `
@@ -73,6 +75,10 @@ var errRewound = errors.New("the database's cursors have gone back")
 // would skip readings and confirm them.
 var errOtherCluster = errors.New("the table holds another cluster's readings: give this one a --table of its own")
 
+// errOtherTable keeps two tables from sharing the default name by accident. Each
+// would confirm readings that the other lacks, and the cluster would delete them.
+var errOtherTable = errors.New("this table is new, but the forwarder's default name has been in use")
+
 // Table is the pair of tables that readings go to.
 type Table struct {
 	config            *pgx.ConnConfig
@@ -102,7 +108,7 @@ func New(url, table string) (*Table, error) {
 
 // prepare makes the tables if they are missing, gives each shard that has no
 // cursor the one in initial, and returns them all.
-func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, cluster string, initial client.Cursors) (stored client.Cursors, err error) {
+func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source, initial client.Cursors) (stored client.Cursors, err error) {
 	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
 		// IF NOT EXISTS alone fails when two forwarders race, and for a role that
 		// may write to the tables but not make them.
@@ -113,12 +119,15 @@ func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, cluster string, ini
 		if err := tx.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", t.cursors.Sanitize()).Scan(&missing); err != nil {
 			return err
 		}
+		if _, offsets := columnsOf(initial); missing && !from.Named && slices.ContainsFunc(offsets, func(offset uint64) bool { return offset > 0 }) {
+			return fmt.Errorf("%w: give the new table a --name of its own, or --name %s if it takes the old one's place", errOtherTable, from.Name)
+		}
 		if missing {
 			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, t.readings.Sanitize(), t.cursors.Sanitize())); err != nil {
 				return err
 			}
 		}
-		if err := t.addCursors(ctx, tx, cluster, initial); err != nil {
+		if err := t.addCursors(ctx, tx, from.Cluster, initial); err != nil {
 			return err
 		}
 		stored, err = t.lockCursors(ctx, tx)

@@ -1,0 +1,114 @@
+package commands_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/topology"
+)
+
+// Each request is sent long after its ticket was taken, as if it had lain in a
+// paused node's socket.
+func TestALateCallUndoesNoLaterOne(t *testing.T) {
+	s := newSite(t)
+	conn := must(grpc.NewClient("passthrough:///"+s.Node(1).Address, grpc.WithTransportCredentials(credentials.NewTLS(s.Admin.ClientTLS()))))
+	defer conn.Close()
+	direct := api.NewAdminClient(conn)
+	ticket := func() []byte { return must(direct.GetTicket(s.ctx, &api.GetTicketRequest{})).Ticket }
+	aborted := func(_ any, err error) {
+		t.Helper()
+		if status.Code(err) != codes.Aborted {
+			t.Errorf("a late call gave %v", err)
+		}
+	}
+	first, second, third := newMeter(1, 1), newMeter(1, 2), newMeter(1, 3)
+	current := func(want ...uint32) {
+		t.Helper()
+		var got []uint32
+		for _, session := range must(s.admin.GetMeter(s.ctx, first.eui)).Sessions {
+			if session.State == api.SessionState_SESSION_STATE_CURRENT {
+				got = append(got, session.DevAddr)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("the current sessions are %x, want %x", got, want)
+		}
+	}
+
+	put := &api.PutMetersRequest{Meters: []*api.Meter{first.joined()}, Ticket: ticket()}
+	must(s.admin.PutMeters(s.ctx, second.joined()))
+	aborted(direct.PutMeters(s.ctx, put))
+	current(uint32(second.Addr))
+
+	put = &api.PutMetersRequest{Meters: []*api.Meter{second.joined()}, Ticket: ticket()}
+	remove := &api.RemoveMetersRequest{DevEuis: []uint64{first.eui}, Ticket: ticket()}
+	must(s.admin.RemoveMeters(s.ctx, first.eui))
+	aborted(direct.PutMeters(s.ctx, put))
+	current()
+
+	must(s.admin.PutMeters(s.ctx, third.joined()))
+	aborted(direct.RemoveMeters(s.ctx, remove))
+	current(uint32(third.Addr))
+}
+
+func TestASubscriptionStartsWhileAShardIsDown(t *testing.T) {
+	s := newSiteOf(t, 4)
+	fleet := s.register(60)
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, fleet...)
+	all := s.delivered(60)
+	s.run("consumers register old")
+	s.run("consumers register keeper") // so that the new name starts at the oldest reading
+	shards := must(s.admin.Topology(s.ctx)).Shards
+	lost := shards[0].Nodes[:topology.Replicas-1]
+	down := func(shard uint32) bool {
+		return slices.Contains(shards[shard].Nodes, lost[0]) && slices.Contains(shards[shard].Nodes, lost[1])
+	}
+	reachable := len(slices.DeleteFunc(all, func(l line) bool { return down(l.Shard) }))
+	if reachable == 0 || reachable == 60 {
+		t.Fatalf("%d of 60 readings lie in shards that stay up", reachable)
+	}
+	for _, id := range lost {
+		s.check(s.Node(id).Pause())
+	}
+
+	ctx, stop := context.WithCancel(s.ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	var mu sync.Mutex
+	got := map[string]int{}
+	for _, name := range []string{"old", "new"} {
+		running.Go(func() {
+			err := s.admin.NewSubscription(name, client.SubscribeOptions{}).Run(ctx, func(b *api.ReadingBatch) error {
+				mu.Lock()
+				defer mu.Unlock()
+				got[name] += len(b.Readings)
+				return nil
+			})
+			if ctx.Err() == nil {
+				t.Errorf("%s ended: %v", name, err)
+			}
+		})
+	}
+	both := func(want int) func() bool {
+		return func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			return got["old"] == want && got["new"] == want || t.Failed()
+		}
+	}
+	s.eventually("the readings of the shards that are up", both(reachable))
+	for _, id := range lost {
+		s.check(s.Node(id).Resume())
+	}
+	s.eventually("the rest", both(60))
+}
