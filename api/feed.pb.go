@@ -991,7 +991,8 @@ type Consumer struct {
 	// By shard: the first unconfirmed offset, and the end of the feed.
 	Unconfirmed []*Span `protobuf:"bytes,2,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	InDoubt     []*Span `protobuf:"bytes,3,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// From Register only: higher than any that it returned before this call began.
+	// From Register only: higher than any that it returned before this call began,
+	// unless shards were left out. A lower one is fenced.
 	Holder        uint64 `protobuf:"fixed64,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -162,7 +162,8 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 			fmt.Printf("group %d: %s\n", group, waiting[group])
 		}
 		if !c.Yes {
-			return errors.New("nothing was done. Starting the missing nodes is safe; going on without them may lose acknowledged reports and repeat readings. To accept that, add --yes")
+			return errors.New("nothing was done. Starting the missing nodes is safe; going on without them may lose acknowledged reports and repeat readings. To accept that, add --yes. " +
+				"First stop `forward postgres` and any consumer that keeps its own cursors: the lost readings' offsets will be used again, and it would skip them")
 		}
 		forced, err := admin.AcceptLoss(ctx, groups...)
 		if err == nil {

@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/pki"
@@ -58,6 +60,9 @@ func (c *stationCmd) Run(ctx context.Context) error {
 	address, err := net.ResolveUDPAddr("udp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
+	}
+	if c.NetworkServer == c.Listen || strings.Replace(c.NetworkServer, "localhost:", "127.0.0.1:", 1) == c.Listen {
+		return errors.New("--network-server is the agent's own address, so every frame would go round for ever: move one of them")
 	}
 	socket, err := net.ListenUDP("udp", address)
 	if err != nil {

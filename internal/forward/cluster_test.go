@@ -17,18 +17,17 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/semtech/semtechtest"
 	"fernmoor.example/reweave/internal/sim"
 )
 
 const consumerName = "ops"
 
 var (
-	binary     string
-	fleet      = sim.Fleet{Seed: 1, Format: frame.Default(), Profile: frame.Lean}
-	eventually = semtechtest.Eventually
+	binary string
+	fleet  = sim.Fleet{Seed: 1, Format: frame.Default(), Profile: frame.Lean}
 )
 
 func TestMain(m *testing.M) {
@@ -118,7 +117,7 @@ func (c *cluster) forwardArgs(args ...string) []string {
 // forward starts a forwarder, and waits until it has reached its target.
 func (c *cluster) forward(args ...string) *localcluster.Process {
 	p := start(c.t, c.forwardArgs(args...)...)
-	eventually(c.t, "the forwarder", func() bool { return strings.Contains(logOf(p), "forwarding") })
+	await.Until(c.t, "the forwarder", func() bool { return strings.Contains(logOf(p), "forwarding") })
 	return p
 }
 
@@ -166,14 +165,14 @@ func (c *cluster) load(meters uint32, rate int) (stop func() int) {
 	return func() int {
 		cancel()
 		n := <-sent
-		eventually(c.t, "every acknowledgement", func() bool { return c.acked.Load() == int64(n) })
+		await.Until(c.t, "every acknowledgement", func() bool { return c.acked.Load() == int64(n) })
 		return n
 	}
 }
 
 // readings waits for the first n readings, and gives them as they came.
 func (c *cluster) readings(n int) (readings []*api.Reading) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), 3*semtechtest.Patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), 3*await.Patience)
 	defer cancel()
 	err := c.admin.ReadReadings(ctx, client.ReadOptions{}, func(b *api.ReadingBatch) error {
 		if readings = append(readings, b.Readings...); len(readings) >= n {

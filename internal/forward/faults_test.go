@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 )
 
@@ -31,7 +32,7 @@ func restart(p *localcluster.Process) {
 func inTurn(t *testing.T, progress func() int, faults ...func()) {
 	for _, fault := range append(faults, func() {}) {
 		before := max(progress(), 0)
-		eventually(t, "the target to take more readings", func() bool { return progress() > before+faultRate })
+		await.Until(t, "the target to take more readings", func() bool { return progress() > before+faultRate })
 		fault()
 	}
 }
@@ -56,7 +57,7 @@ func TestPostgresHasEachReadingExactlyOnce(t *testing.T) {
 			}))
 		})
 	sent := stop()
-	eventually(t, "every reading to be stored and confirmed", func() bool { return db.stored() >= sent && c.unconfirmed("postgres") == 0 })
+	await.Until(t, "every reading to be stored and confirmed", func() bool { return db.stored() >= sent && c.unconfirmed("postgres") == 0 })
 
 	var eui string
 	var fcnt uint32
@@ -100,13 +101,13 @@ func TestMQTTHasEachReadingOnceOrInDoubt(t *testing.T) {
 	inTurn(t, func() int { return len(arrivals(broker)) },
 		func() { c.nodes[0].Kill() },
 		func() {
-			eventually(t, "a node's death to leave no doubt", func() bool { return len(c.inDoubt("mqtt")) == 0 })
+			await.Until(t, "a node's death to leave no doubt", func() bool { return len(c.inDoubt("mqtt")) == 0 })
 			check(c.nodes[0].Start())
 			check(forwarder.Stop(t.Context()))
 			check(forwarder.Start())
 		},
 		func() {
-			eventually(t, "a planned restart to leave no doubt", func() bool { return len(c.inDoubt("mqtt")) == 0 })
+			await.Until(t, "a planned restart to leave no doubt", func() bool { return len(c.inDoubt("mqtt")) == 0 })
 			restart(forwarder)
 		},
 		func() { noteDoubt("the forwarder's death"); restart(broker.Process) },
@@ -120,13 +121,13 @@ func TestMQTTHasEachReadingOnceOrInDoubt(t *testing.T) {
 			noteDoubt("a frozen broker's death too")
 			old := forwarder
 			forwarder = c.forward("mqtt", broker.url(), unsubscribed)
-			eventually(t, "the old forwarder to be fenced", func() bool { return !old.Running() })
+			await.Until(t, "the old forwarder to be fenced", func() bool { return !old.Running() })
 			if end := old.Crash(); end == nil || !strings.Contains(end.Error(), "exit status 4") {
 				t.Errorf("the old forwarder ended with %v", end)
 			}
 		})
 	sent := stop()
-	eventually(t, "every reading to be confirmed", func() bool { return c.unconfirmed("mqtt") == 0 })
+	await.Until(t, "every reading to be confirmed", func() bool { return c.unconfirmed("mqtt") == 0 })
 	noteDoubt("a takeover too")
 
 	before, doubtful := arrivals(broker), map[uint64]bool{}
@@ -158,33 +159,45 @@ func TestMQTTReadingsOutwaitABrokerThatRefusesThem(t *testing.T) {
 	received := broker.subscribe(t)
 	forwarder := c.forward("mqtt", broker.url())
 	stop := c.load(1000, 100)
-	eventually(t, "the refusal to be logged", func() bool { return strings.Contains(logOf(forwarder), "the broker refuses") })
+	await.Until(t, "the refusal to be logged", func() bool { return strings.Contains(logOf(forwarder), "the broker refuses") })
 	sent := stop()
 	check(os.WriteFile(rules, []byte("topic readwrite #\n"), 0o600))
 	broker.reload()
-	eventually(t, "every reading to be confirmed", func() bool { return c.unconfirmed("mqtt") == 0 })
-	eventually(t, "each reading once", func() bool { return len(received()) == sent })
+	await.Until(t, "every reading to be confirmed", func() bool { return c.unconfirmed("mqtt") == 0 })
+	await.Until(t, "each reading once", func() bool { return len(received()) == sent })
 }
 
 func TestMQTTReadingsWaitForASubscriber(t *testing.T) {
 	c, broker := startCluster(t), startMosquitto(t)
 	forwarder := c.forward("mqtt", broker.url())
 	stop := c.load(1000, 100)
-	eventually(t, "the lack to be logged", func() bool { return strings.Contains(logOf(forwarder), "nobody subscribes") })
+	await.Until(t, "the lack to be logged", func() bool { return strings.Contains(logOf(forwarder), "nobody subscribes") })
 	sent := stop()
 	received := broker.subscribe(t)
-	eventually(t, "every reading to be confirmed", func() bool { return c.unconfirmed("mqtt") == 0 })
-	eventually(t, "each reading once", func() bool { return len(received()) == sent })
+	await.Until(t, "every reading to be confirmed", func() bool { return c.unconfirmed("mqtt") == 0 })
+	await.Until(t, "each reading once", func() bool { return len(received()) == sent })
 }
 
 func TestPostgresRefusesAnotherClustersTable(t *testing.T) {
 	db := startPostgres(t)
 	startCluster(t).forward("postgres", db.url)
 	second := start(t, startCluster(t).forwardArgs("postgres", db.url)...)
-	eventually(t, "the second forwarder to end", func() bool { return !second.Running() })
+	await.Until(t, "the second forwarder to end", func() bool { return !second.Running() })
 	if log := logOf(second); !strings.Contains(log, "another cluster's readings") {
 		t.Error(log)
 	}
+}
+
+func TestASecondTableNeedsANameOfItsOwn(t *testing.T) {
+	c, db := startCluster(t), startPostgres(t)
+	c.forward("postgres", db.url)
+	stop := c.load(100, 500)
+	await.Until(t, "some readings", func() bool { return db.stored() > 0 })
+	stop()
+	await.Until(t, "their confirmation", func() bool { return c.unconfirmed("postgres") == 0 })
+	second := start(t, c.forwardArgs("postgres", db.url, "--table", "second")...)
+	await.Until(t, "its refusal", func() bool { return strings.Contains(logOf(second), "a --name of its own") })
+	c.forward("postgres", db.url, "--table", "second", "--name", consumerName+"/second")
 }
 
 func TestAMistypedTargetLeavesNoConsumer(t *testing.T) {
@@ -192,7 +205,7 @@ func TestAMistypedTargetLeavesNoConsumer(t *testing.T) {
 	broker.Kill()
 	for _, target := range [][]string{{"postgres", db.url + "_mistyped"}, {"mqtt", broker.url()}} {
 		p := start(t, c.forwardArgs(target...)...)
-		eventually(t, "the forwarder to end", func() bool { return !p.Running() })
+		await.Until(t, "the forwarder to end", func() bool { return !p.Running() })
 		_, err := c.admin.GetConsumer(t.Context(), consumerName+"/"+target[0])
 		if log := logOf(p); err == nil || !strings.Contains(log, "was not registered") {
 			t.Errorf("%s: %v\n%s", target[0], err, log)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/semtech/semtechtest"
 )
@@ -76,7 +77,7 @@ func TestFromDamagedDatagramsToEveryTarget(t *testing.T) {
 	answered := func(second uint32, uplink []byte) {
 		t.Helper()
 		downlinks, began := 0, time.Now()
-		for quiet := began.Add(semtechtest.Patience); time.Now().Before(quiet); {
+		for quiet := began.Add(await.Patience); time.Now().Before(quiet); {
 			for i, g := range gateways {
 				if txpk, came := g.Downlink(5 * time.Millisecond); came {
 					if txpk.Tmst != counter(i, second)+semtechtest.ReceiveDelay || !bytes.Equal(txpk.Data, uplink) {
@@ -115,7 +116,7 @@ func TestFromDamagedDatagramsToEveryTarget(t *testing.T) {
 	transmit(20, 868.1, 1, plain)
 	answered(20, plain)
 
-	eventually(t, "both readings in each target", func() bool {
+	await.Until(t, "both readings in each target", func() bool {
 		return len(published()) >= 2 && db.stored() >= 2 && c.unconfirmed("network-server")+c.unconfirmed("mqtt")+c.unconfirmed("postgres") == 0
 	})
 	if record := server.Record(); len(record.Uplinks) != forwarded+2 || record.Routes != len(gateways) || record.TxAcks != 4 {
@@ -148,7 +149,7 @@ type recovery struct {
 func (c *cluster) recoveriesOnDashboard() []recovery {
 	viewer := start(c.t, binary, "dashboard", "--credential", c.Dir.Admin(), "--listen", "127.0.0.1:0")
 	var view struct{ Recoveries []recovery }
-	eventually(c.t, "a recovery on the dashboard", func() bool {
+	await.Until(c.t, "a recovery on the dashboard", func() bool {
 		if link := regexp.MustCompile(`(http://\S+/)#(\w+)\s`).FindStringSubmatch(logOf(viewer)); link != nil {
 			request := must(http.NewRequest(http.MethodGet, link[1]+"v1/view", nil))
 			request.Header.Set("Authorization", "Bearer "+link[2])

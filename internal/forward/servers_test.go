@@ -19,6 +19,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 	"github.com/jackc/pgx/v5"
 
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 )
 
@@ -45,7 +46,7 @@ func startMosquitto(t testing.TB, settings ...string) *mosquitto {
 	config := file(t, "mosquitto.conf", fmt.Sprintf("user %s\nlistener %s %s\nallow_anonymous true\n%s\n",
 		must(user.Current()).Username, port, host, strings.Join(settings, "\n")))
 	m.Process = start(t, find(t, "mosquitto", "/usr/sbin"), "-c", config)
-	eventually(t, "Mosquitto", func() bool {
+	await.Until(t, "Mosquitto", func() bool {
 		conn, err := net.Dial("tcp", m.address)
 		return err == nil && conn.Close() == nil
 	})
@@ -95,7 +96,7 @@ func startPostgres(t testing.TB, settings ...string) *database {
 	db := &database{start(t, append(append(as, find(t, "postgres", debian), "-D", dir, "-h", host, "-p", port, "-k", ""), settings...)...),
 		"postgres://test@" + address + "/postgres"}
 	t.Cleanup(func() { db.crash(t) })
-	eventually(t, "PostgreSQL", func() bool { return db.count("SELECT 1") == 1 })
+	await.Until(t, "PostgreSQL", func() bool { return db.count("SELECT 1") == 1 })
 	return db
 }
 
@@ -103,7 +104,7 @@ func startPostgres(t testing.TB, settings ...string) *database {
 func (db *database) crash(t testing.TB) {
 	if db.Running() {
 		check(must(os.FindProcess(db.PID())).Signal(syscall.SIGQUIT))
-		eventually(t, "PostgreSQL to end", func() bool { return !db.Running() })
+		await.Until(t, "PostgreSQL to end", func() bool { return !db.Running() })
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/semtech/semtechtest"
 )
@@ -31,11 +32,11 @@ func keepUp(b *testing.B, c *cluster, forwarder *localcluster.Process, target st
 	sent, before := stop(), taken()
 	began = time.Now()
 	check(forwarder.Start())
-	eventually(b, "the backlog to clear", func() bool { return c.unconfirmed(target) == 0 })
+	await.Until(b, "the backlog to clear", func() bool { return c.unconfirmed(target) == 0 })
 	b.ReportMetric(float64(taken()-before)/time.Since(began).Seconds(), "backlog-readings/s")
 	doubtful := len(c.inDoubt(target))
 	b.ReportMetric(float64(doubtful), "in-doubt-after-restart")
-	eventually(b, "every reading", func() bool { return taken()+doubtful >= sent })
+	await.Until(b, "every reading", func() bool { return taken()+doubtful >= sent })
 	if taken() > sent {
 		b.Errorf("the target has %d of %d readings", taken(), sent)
 	}

@@ -62,6 +62,14 @@ func TestColumnsOutrankDefaults(t *testing.T) {
 	}
 }
 
+func TestALastCounterOfZeroLeavesTheFirstReadingOpen(t *testing.T) {
+	for last, want := range map[string]string{"0": " 0 ", "1": " 2 "} {
+		if meters, _, _ := read(strings.Replace(plain, ",1234", ","+last, 1), Defaults{}); len(meters) != 1 || !strings.Contains(meters[0], app+want) {
+			t.Errorf("after %s: %v", last, meters)
+		}
+	}
+}
+
 func TestProblemsNameTheLineAndTheCauseAndNoKey(t *testing.T) {
 	for text, want := range map[string]string{
 		head + "1.12233E+15,26011234," + keys + ",1":                                         "line 2: dev_eui is not 16 hexadecimal digits; it seems that it was turned into a number",

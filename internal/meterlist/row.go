@@ -60,8 +60,10 @@ func (h *header) parse(row []string, d Defaults, m *api.Meter) error {
 		var err error
 		switch c {
 		case lastFCnt:
-			m.NextFcnt, err = parseCount(text, math.MaxUint32-1)
-			m.NextFcnt++
+			// The Things Stack also has 0 for a session that is yet to send anything.
+			if m.NextFcnt, err = parseCount(text, math.MaxUint32-1); m.NextFcnt > 0 {
+				m.NextFcnt++
+			}
 		case nextFCnt:
 			m.NextFcnt, err = parseCount(text, math.MaxUint32)
 		case profile:

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/semtech/semtechtest"
 )
 
@@ -109,7 +110,7 @@ func start(t *testing.T, config Config) rig {
 }
 
 func (r rig) await(t *testing.T, n int) []offer {
-	semtechtest.Eventually(t, "the reports", func() bool { return len(r.uplink.offers()) >= n })
+	await.Until(t, "the reports", func() bool { return len(r.uplink.offers()) >= n })
 	return r.uplink.offers()
 }
 
@@ -157,7 +158,7 @@ func TestEachFrameGoesItsWay(t *testing.T) {
 		if marks, want := offers[len(offers)-2].report.Marks, frame.Default().Layout(frame.Strong).Marks(strong); marks == 0 || marks != uint32(want) {
 			t.Errorf("the damaged frame has marks %b, want %b", marks, want)
 		}
-		semtechtest.Eventually(t, "the passed frames", func() bool { return len(server.Record().Uplinks) > 0 })
+		await.Until(t, "the passed frames", func() bool { return len(server.Record().Uplinks) > 0 })
 		if got := server.Record().Uplinks; !slices.EqualFunc(got, [][]byte{join, ours, foreign, fsk.Data},
 			func(u semtechtest.Uplink, want []byte) bool { return u.Gateway == eui && bytes.Equal(u.Data, want) }) {
 			t.Errorf("passed %v", got)
@@ -179,17 +180,27 @@ func TestJoinIsAnsweredThroughTheAgent(t *testing.T) {
 	server := semtechtest.NewNetworkServer(t)
 	r := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: server.Address()})
 	r.Pull()
-	semtechtest.Eventually(t, "the route", func() bool { return server.Record().Routes == 1 })
+	await.Until(t, "the route", func() bool { return server.Record().Routes == 1 })
 	r.Push(heardAs(make([]byte, 23), 1))
-	if txpk, came := r.Downlink(semtechtest.Patience); !came || txpk.Tmst != 1000+semtechtest.ReceiveDelay {
+	if txpk, came := r.Downlink(await.Patience); !came || txpk.Tmst != 1000+semtechtest.ReceiveDelay {
 		t.Fatalf("got %v, %v", txpk, came)
 	}
 	r.PushJSON(`{"stat":{"lati":52.1,"long":4.3}}`)
-	semtechtest.Eventually(t, "the TX_ACK, status and position", func() bool {
+	await.Until(t, "the TX_ACK, status and position", func() bool {
 		r.uplink.mu.Lock()
 		defer r.uplink.mu.Unlock()
 		return server.Record().TxAcks == 1 && server.Record().Statuses == 1 && r.uplink.position.GetLatitude() == 52.1
 	})
+}
+
+func TestASilentNetworkServerIsLogged(t *testing.T) {
+	r := start(t, Config{SpoolDir: t.TempDir(), NetworkServer: semtechtest.Listen(t).LocalAddr().String()})
+	for range 5 {
+		r.Pull()
+	}
+	if log := r.stop(); !bytes.Contains([]byte(log), []byte("the network server does not answer")) {
+		t.Errorf("the log is:\n%s", log)
+	}
 }
 
 func TestForwarderIsAnsweredWhateverElseFails(t *testing.T) {

@@ -19,16 +19,23 @@ import (
 type relay struct {
 	up, down *semtech.Link
 	puller   atomic.Pointer[netip.AddrPort] // the forwarder's downlink socket
+	// The agent answers the forwarder itself, so only it can tell that the server is silent.
+	unanswered atomic.Int32 // PULL_DATA in a row
+	silent     func()
 }
 
 func newRelay(ctx context.Context, server string, local *net.UDPConn, counts *counters, log *slog.Logger) *relay {
 	if server == "" {
 		return nil
 	}
-	r := new(relay)
+	complaint := newComplaint()
+	r := &relay{silent: func() {
+		complaint.log(log, slog.LevelWarn, "the network server does not answer, so meters cannot join or be acknowledged", "address", server)
+	}}
 	// The server's acknowledgements stop here, since the agent has given its own.
 	r.up = semtech.Dial(ctx, server, log, func(semtech.Datagram) {})
 	r.down = semtech.Dial(ctx, server, log, func(d semtech.Datagram) {
+		r.unanswered.Store(0)
 		if to := r.puller.Load(); to != nil && d.Kind == semtech.PullResp {
 			counts.downlinks.Add(1)
 			_, _ = local.WriteToUDPAddrPort(d.Bytes(), *to) // UDP promises no more
@@ -44,7 +51,9 @@ func (r *relay) pass(d semtech.Datagram, from netip.AddrPort) {
 	case d.Kind == semtech.PushData:
 		r.up.Send(d)
 	case d.Kind == semtech.PullData:
-		r.puller.Store(&from)
+		if r.puller.Store(&from); r.unanswered.Add(1) > 3 {
+			r.silent()
+		}
 		r.down.Send(d)
 	case d.Kind == semtech.TxAck:
 		r.down.Send(d)

@@ -19,6 +19,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -106,11 +107,11 @@ func TestRevocationEndsOpenStreamsAndRenewalNeedsNoRestart(t *testing.T) {
 	reader := s.follow(func(ctx context.Context, handle func(*api.ReadingBatch) error) error {
 		return consumer.ReadReadings(ctx, client.ReadOptions{}, handle)
 	})
-	s.eventually("two readings", func() bool { return must(reader.state()) == 2 })
+	await.Until(s, "two readings", func() bool { return must(reader.state()) == 2 })
 
 	s.run("credential revoke station " + gateway)
 	s.run("credential revoke --serial " + pki.Serial(load("consumer-billing.pem").Certificate()))
-	s.eventually("the streams to end", func() bool {
+	await.Until(s, "the streams to end", func() bool {
 		_, err := reader.state()
 		return err != nil && strings.Contains(err.Error(), "revoked") && barred[0].Load() && barred[1].Load()
 	})

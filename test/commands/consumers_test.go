@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 )
 
 func TestTailKeepsItsPlace(t *testing.T) {
@@ -59,7 +60,7 @@ func TestFeedsFilterByStation(t *testing.T) {
 	s.delivered(60)
 	for stations, want := range map[string]int{"0000000000000002": 20, "0000000000000002,0000000000000003": 40, gateway: 0} {
 		for _, feed := range []string{"tail", "tail --audit"} {
-			s.eventually("the filtered feed", func() bool {
+			await.Until(s, "the filtered feed", func() bool {
 				lines := s.lines(feed + " --no-follow --station " + stations)
 				for _, l := range lines {
 					if from := l.Station + strings.Join(l.Stations, ""); len(from) != 16 || !strings.Contains(stations, from) {
@@ -174,7 +175,7 @@ func (tr *traffic) round() {
 	}
 	tr.rounds++
 	for _, f := range tr.followers {
-		tr.eventually("a consumer to catch up", func() bool {
+		await.Until(tr, "a consumer to catch up", func() bool {
 			count, err := f.state()
 			tr.check(err)
 			return count == tr.rounds*len(tr.fleet)
@@ -183,7 +184,7 @@ func (tr *traffic) round() {
 }
 
 func (tr *traffic) expectNoDoubt() {
-	tr.eventually("all to be confirmed, and none in doubt", func() bool {
+	await.Until(tr, "all to be confirmed, and none in doubt", func() bool {
 		return strings.HasSuffix(strings.Join(strings.Fields(tr.run("consumers list c")), " "), "c 0 0")
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -80,15 +81,6 @@ func (s *site) check(err error) {
 	s.Helper()
 	if err != nil {
 		s.Fatal(err)
-	}
-}
-
-func (s *site) eventually(what string, done func() bool) {
-	s.Helper()
-	for !done() {
-		if time.Sleep(20 * time.Millisecond); s.ctx.Err() != nil {
-			s.Fatal("never happened: ", what)
-		}
 	}
 }
 
@@ -238,7 +230,7 @@ func (s *site) transmit(station *client.Station, fcnt uint32, meters ...meter) {
 // delivered waits until the feed has count readings, and returns them.
 func (s *site) delivered(count int) (all []line) {
 	s.Helper()
-	s.eventually(fmt.Sprint(count, " readings"), func() bool {
+	await.Until(s, fmt.Sprint(count, " readings"), func() bool {
 		all = s.lines("tail --no-follow")
 		return len(all) >= count
 	})

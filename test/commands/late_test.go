@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/topology"
 )
 
@@ -106,9 +107,9 @@ func TestASubscriptionStartsWhileAShardIsDown(t *testing.T) {
 			return got["old"] == want && got["new"] == want || t.Failed()
 		}
 	}
-	s.eventually("the readings of the shards that are up", both(reachable))
+	await.Until(s, "the readings of the shards that are up", both(reachable))
 	for _, id := range lost {
 		s.check(s.Node(id).Resume())
 	}
-	s.eventually("the rest", both(60))
+	await.Until(s, "the rest", both(60))
 }

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/shard"
 )
 
@@ -45,7 +46,7 @@ func TestTheSameDamageToEveryFeedErasesNoShard(t *testing.T) {
 	number := shard.OfAddr(m.Addr.NwkAddr(), 6)
 	for _, n := range s.Nodes() {
 		path := filepath.Join(s.Dir.NodeData(n.ID), "feeds", fmt.Sprint(number), "readings", "0000000000000000")
-		s.eventually("a feed is written", func() bool {
+		await.Until(s, "a feed is written", func() bool {
 			info, err := os.Stat(path)
 			return err == nil && info.Size() >= 256<<10
 		})

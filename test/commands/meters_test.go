@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 )
 
 // session follows the formula in docs/meters.md.
@@ -72,7 +73,7 @@ func TestAMetersLife(t *testing.T) {
 	s.transmit(station, 14, first) // late, from the old session
 	s.delivered(5)
 
-	s.eventually("a verdict for each report", func() bool {
+	await.Until(s, "a verdict for each report", func() bool {
 		verdicts := s.lines("tail --audit --no-follow")
 		has := func(reason string) bool {
 			return slices.ContainsFunc(verdicts, func(l line) bool { return l.Reason == reason })
@@ -110,7 +111,7 @@ func TestRekeyingUnderLoadLosesAndRepeatsNothing(t *testing.T) {
 			return station.Flush(s.ctx)
 		})
 	}
-	s.eventually("the load to begin", func() bool { return len(s.lines("tail --no-follow")) > 0 })
+	await.Until(s, "the load to begin", func() bool { return len(s.lines("tail --no-follow")) > 0 })
 	s.Node(2).Kill()
 	s.check(load.Wait())
 

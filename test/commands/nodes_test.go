@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 )
 
@@ -42,12 +43,12 @@ func (tr *traffic) bringIn(command string, id uint32, address string) {
 	cmd.Stdout, cmd.Stderr = said, said
 	done := make(chan error, 1)
 	go func() { done <- cmd.Run() }()
-	tr.eventually("the new node's credential", func() bool {
+	await.Until(tr, "the new node's credential", func() bool {
 		_, err := os.Stat(tr.Dir.NodeCredential(id))
 		return err == nil || len(done) > 0
 	})
 	tr.check(must(tr.Adopt(id, localcluster.NodeSpec{Address: address})).Start())
-	tr.eventually(command, func() bool {
+	await.Until(tr, command, func() bool {
 		tr.round()
 		return len(done) > 0
 	})
@@ -90,12 +91,12 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 	s := newSite(t)
 	fleet, station := s.register(30), s.station(s.credential("station:"+gateway), client.StationOptions{})
 	s.transmit(station, 0, fleet...)
-	s.eventually("the first readings", func() bool { return len(s.lines("tail --no-follow")) == 30 })
+	await.Until(s, "the first readings", func() bool { return len(s.lines("tail --no-follow")) == 30 })
 	for _, n := range s.Nodes() {
 		n.Kill()
 	}
 	s.check(s.Node(1).Start())
-	s.eventually("every group to wait", func() bool {
+	await.Until(s, "every group to wait", func() bool {
 		said, _ := s.command("cluster accept-loss").CombinedOutput()
 		return bytes.Count(said, []byte("\ngroup ")) == 6
 	})
@@ -106,21 +107,21 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 	s.run("cluster replace --no-wait 2 "+address, "Node 4 ")
 	s.check(must(s.Adopt(4, localcluster.NodeSpec{Address: address})).Start())
 	s.transmit(station, 1, fleet...)
-	s.eventually("new readings", func() bool {
+	await.Until(s, "new readings", func() bool {
 		return len(slices.DeleteFunc(s.lines("tail --no-follow"), func(l line) bool { return l.FCnt != 1 })) == 30
 	})
 
 	// Node 3's turns up after all, and is overruled.
 	s.check(s.Node(3).Start())
 	aside := filepath.Join(s.Dir.NodeData(3), "replicas", "set-aside")
-	s.eventually("an alert about what was set aside", func() bool { return strings.Contains(s.alerts(), "overruled 7 of its replicas") })
+	await.Until(s, "an alert about what was set aside", func() bool { return strings.Contains(s.alerts(), "overruled 7 of its replicas") })
 	s.Node(3).Kill()
 	longAgo := time.Now().AddDate(0, 0, -31)
 	for _, file := range must(os.ReadDir(aside))[1:] {
 		s.check(os.Chtimes(filepath.Join(aside, file.Name()), longAgo, longAgo))
 	}
 	s.check(s.Node(3).Start())
-	s.eventually("old files to be deleted", func() bool { return len(must(os.ReadDir(aside))) <= 1 })
+	await.Until(s, "old files to be deleted", func() bool { return len(must(os.ReadDir(aside))) <= 1 })
 	if len(must(os.ReadDir(aside))) == 0 {
 		t.Error("a new file was deleted too")
 	}

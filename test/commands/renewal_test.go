@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
+	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/semtech/semtechtest"
 )
@@ -49,13 +51,16 @@ func TestACredentialThatIsEndingRaisesAnAlert(t *testing.T) {
 
 	conn := must(tls.Dial("tcp", s.Node(1).Address, issue(-time.Hour).ClientTLS()))
 	defer conn.Close()
-	s.eventually("a node to log the expired one", func() bool {
+	await.Until(s, "a node to log the expired one", func() bool {
 		return strings.Contains(s.Node(1).LogTail(), "refusing a credential that has expired")
 	})
 }
 
-func TestAForwarderThatReachesNoServerRegistersNothing(t *testing.T) {
+func TestAWrongNetworkServerAddressIsRefused(t *testing.T) {
 	s := newSite(t)
 	s.refused("forward network-server "+semtechtest.Listen(t).LocalAddr().String(), "was not registered")
 	s.refused("consumers list admin/network-server", "no consumer")
+	s.run("credential issue station " + gateway)
+	own := must(localcluster.FreeAddress())
+	s.refused("station --spool spool --credential station-"+gateway+".pem --listen "+own+" --network-server "+own, "own address")
 }

@@ -12,20 +12,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/await"
 )
-
-// Patience is how long a test waits for what must come.
-const Patience = 30 * time.Second
-
-// Eventually waits until done is true, or fails the test.
-func Eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(Patience); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("waited %v for %s", Patience, what)
-		}
-	}
-}
 
 // Listen opens a loopback socket that lasts as long as the test.
 func Listen(t testing.TB) *net.UDPConn {
@@ -102,14 +91,14 @@ func (g *Gateway) Push(packets ...Packet) {
 func (g *Gateway) PushJSON(body string) {
 	g.token++
 	g.send(g.up, g.token, 0, body)
-	if ack := receive(g.up, 1, Patience); len(ack) != 4 || binary.BigEndian.Uint16(ack[1:]) != g.token {
+	if ack := receive(g.up, 1, await.Patience); len(ack) != 4 || binary.BigEndian.Uint16(ack[1:]) != g.token {
 		g.t.Errorf("PUSH_DATA %04x was answered with %x", g.token, ack)
 	}
 }
 
 // Pull sends PULL_DATA until one is acknowledged.
 func (g *Gateway) Pull() {
-	Eventually(g.t, "a PULL_ACK", func() bool {
+	await.Until(g.t, "a PULL_ACK", func() bool {
 		g.send(g.down, 0, 2, "")
 		return receive(g.down, 4, 100*time.Millisecond) != nil
 	})
