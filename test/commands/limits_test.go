@@ -37,12 +37,14 @@ func TestMetersThatHaveJoinedOftenDoNotStopTheirShard(t *testing.T) {
 
 func TestTheSameDamageToEveryFeedErasesNoShard(t *testing.T) {
 	s := newSite(t)
-	const readings = 3000 // enough for the first blocks to leave memory
+	const readings = 12000 // enough for the first blocks to leave memory
 	m, station := s.register(1)[0], s.station(s.credential("station:"+gateway), client.StationOptions{})
 	for fcnt := range uint32(readings) {
 		s.check(station.Offer(m.report(fcnt), time.Time{}))
+		if fcnt%100 == 99 { // so that none is overtaken by a whole window of counters
+			s.check(station.Flush(s.ctx))
+		}
 	}
-	s.check(station.Flush(s.ctx))
 	number := shard.OfAddr(m.Addr.NwkAddr(), 6)
 	for _, n := range s.Nodes() {
 		path := filepath.Join(s.Dir.NodeData(n.ID), "feeds", fmt.Sprint(number), "readings", "0000000000000000")
