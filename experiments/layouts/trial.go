@@ -60,14 +60,20 @@ func (t trial) run() (o outcome) {
 		meter := t.newMeter(r, prefix|frame.DevAddr(r.Uint32N(1<<25)))
 		u := frame.Uplink{FCnt: meter.Next + r.Uint32N(16), Payload: randomBytes(r, t.format.ReadingLen())}
 		sent, _, _ := t.format.Encode(nil, meter.Session, u)
-		copies := t.hear(r, sent, n, &o)
+		copies, known := t.hear(r, sent, n, &o), registry{t, strangers, meter, map[frame.DevAddr][]verify.Meter{}}
+		for i, c := range copies {
+			copies[i].Counters = repair.NoMeters()
+			for _, m := range known.at(prefix | frame.DevAddr(l.NwkAddr(c.Frame))) {
+				copies[i].Counters.Add(m.Next)
+			}
+		}
 
 		var spent time.Duration
 		for _, effort := range []repair.Effort{repair.Quick, repair.Full} {
 			start := time.Now()
 			candidates := solver.Candidates(t.profile, copies, t.hints, effort)
 			spent += time.Since(start)
-			if got, bySender := t.judge(strangers, l, candidates, meter, &o); bySender && bytes.Equal(got, sent) {
+			if got, bySender := known.judge(l, candidates, &o); bySender && bytes.Equal(got, sent) {
 				o.recovered++
 				o.byCopies[min(n, 3)]++
 				o.byQuick += int(repair.Full - effort)
@@ -78,6 +84,7 @@ func (t trial) run() (o outcome) {
 			}
 		}
 		o.times = append(o.times, spent)
+		solver.Learn(&t.hints.Habits, t.profile, copies[0], sent) // as a node does where a clean copy follows
 	}
 	slices.Sort(o.times)
 	return o
@@ -117,26 +124,40 @@ func (t trial) hear(r *rand.Rand, sent []byte, n int, o *outcome) (copies []repa
 	return copies
 }
 
-// judge tries the tags of the candidates, with a dense fleet of strangers at
-// every address of the prefix, and returns the one that passes.
-func (t trial) judge(r *rand.Rand, l *frame.Layout, candidates []repair.Candidate, sender verify.Meter, o *outcome) (passed []byte, bySender bool) {
+// registry has the sender, and a dense fleet of strangers at every address of the prefix.
+type registry struct {
+	trial
+	r      *rand.Rand
+	sender verify.Meter
+	drawn  map[frame.DevAddr][]verify.Meter
+}
+
+func (g registry) at(addr frame.DevAddr) []verify.Meter {
+	meters, ok := g.drawn[addr]
+	if !ok {
+		for wait := g.r.ExpFloat64(); wait < density && addr&fleet.AddrMask == prefix; wait += g.r.ExpFloat64() {
+			meters = append(meters, g.newMeter(g.r, addr))
+		}
+		if addr == g.sender.Session.Addr {
+			meters = append(meters, g.sender)
+		}
+		g.drawn[addr] = meters
+	}
+	return meters
+}
+
+// judge tries the tags of the candidates, and returns the one that passes.
+func (g registry) judge(l *frame.Layout, candidates []repair.Candidate, o *outcome) (passed []byte, bySender bool) {
 	for _, c := range candidates {
 		o.candidates++
-		var meters []verify.Meter
-		addr := l.Addr(c.Frame)
-		for wait := r.ExpFloat64(); wait < density && addr&fleet.AddrMask == prefix; wait += r.ExpFloat64() {
-			meters = append(meters, t.newMeter(r, addr))
-		}
-		if addr == sender.Session.Addr {
-			meters = append(meters, sender)
-		}
+		meters := g.at(l.Addr(c.Frame))
 		reach := verify.Near
 		if c.Likely {
 			reach = verify.Window
 		}
 		result := verify.Try(l, c.Frame, meters, reach, math.MaxInt)
 		if o.failed += result.Failed; result.OK {
-			return c.Frame, meters[result.Meter] == sender
+			return c.Frame, meters[result.Meter] == g.sender
 		}
 	}
 	return nil, false

@@ -35,6 +35,9 @@ func (r rival) Candidates(p frame.Profile, copies []repair.Copy, _ repair.Hints,
 // Noise implements score.Method. No rival has a test for noise.
 func (rival) Noise(frame.Profile, repair.Copy, repair.Hints) bool { return false }
 
+// Learn implements score.Method. No rival learns.
+func (rival) Learn(*repair.Habits, frame.Profile, repair.Copy, []byte) {}
+
 func drop(*frame.Layout, []repair.Copy) [][]byte { return nil }
 
 // majority votes bit by bit, and also byte by byte, since wrong bytes rarely agree.

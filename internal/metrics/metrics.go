@@ -104,6 +104,13 @@ func (n *Node) Searched(effort string, cpu time.Duration) {
 	n.searchSeconds.WithLabelValues(effort).Add(cpu.Seconds())
 }
 
+// WatchWaiting exports the memory of the copies that wait. Call it once.
+func (n *Node) WatchWaiting(bytes func() int) {
+	promauto.With(n.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "reweave_waiting_bytes", Help: "A bound on the memory of damaged copies, held or in the search."},
+		func() float64 { return float64(bytes()) })
+}
+
 // SearchDropped counts a search that was left out.
 func (n *Node) SearchDropped() { n.dropped.Inc() }
 

@@ -39,6 +39,7 @@ func busyNode() *Node {
 	n.Resolved(11 * time.Second)
 	n.Searched("quick", time.Millisecond)
 	n.SearchDropped()
+	n.WatchWaiting(func() int { return 12e6 })
 	n.PlainTrialsFailed(1 << 30)
 	n.SetFsync(time.Millisecond)
 	n.led.update(n.status)

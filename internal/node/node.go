@@ -134,6 +134,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray,
 		Busy: n.intake.Busy, Searched: n.metrics.Searched, Dropped: n.metrics.SearchDropped,
 	})
+	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
 		ID: replica.NodeID(n.id), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger,
 	})

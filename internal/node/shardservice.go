@@ -22,8 +22,6 @@ const (
 	// A leader refuses reports while its oldest entry has waited this long to
 	// commit. It is behind, and a report taken now might be resolved too late.
 	maxCommitWait = time.Second
-	// maxHeldCopies over all shards take about 100 MB, with the search's share.
-	maxHeldCopies = 400_000
 	// recentBytes over all shards remember 40 s of frames at 30,000 a second.
 	recentBytes = 96 << 20
 	// sparseMeters take one address in 64.
@@ -96,7 +94,7 @@ func (s *shardService) summarize() {
 	}
 	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
 	if s.leader != nil {
-		now.worst = s.leader.Worst()
+		now.worst, s.leader.MaxHeld = s.leader.Worst(), maxHeld(n.layout.get(), n.format)
 		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic/float64(n.shards), delivering/2)
 		s.diskFull = n.diskFullFor(*s.members.Load())
 	}
@@ -124,7 +122,7 @@ func (s *shardService) Lead() {
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
-		Budget: s.budget, MaxHeld: maxHeldCopies / n.shards, RecentBytes: recentBytes / n.shards,
+		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format), RecentBytes: recentBytes / n.shards,
 		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
 		Search: func(suspect *shard.Suspect) {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.id, Suspect: suspect})

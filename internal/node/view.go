@@ -25,7 +25,7 @@ type view struct {
 	routes  []atomic.Pointer[route]    // by group; never nil
 	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
 	goBetween atomic.Uint32
-	living    atomic.Pointer[[]uint32] // the nodes that answer, this one included
+	living    atomic.Pointer[[]uint32] // the nodes that answer, this one included, in order
 }
 
 // route leads to a group's leader. node is 0 if none is known.
@@ -127,6 +127,7 @@ func (v *view) alive() map[uint32]*control.Beacon {
 	alive := maps.Clone(v.beacons)
 	maps.DeleteFunc(alive, func(peer uint32, _ *control.Beacon) bool { return !v.mesh.Alive(peer) })
 	living := append(slices.Collect(maps.Keys(alive)), v.self)
+	slices.Sort(living)
 	v.living.Store(&living)
 	return alive
 }
@@ -135,8 +136,12 @@ func (v *view) anyFitPeer() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(v.alive())), func(b *control.Beacon) bool { return !b.Unfit })
 }
 
-// gatherer picks a living node for a key.
-func (v *view) gatherer(key uint64) uint32 { return pick(*v.living.Load(), key) }
+// gatherer picks a living node for a radio channel, taking them in turn. A death
+// moves most channels, and the strays that are still held follow.
+func (v *view) gatherer(channel uint64) uint32 {
+	living := *v.living.Load()
+	return living[channel%uint64(len(living))]
+}
 
 // pick chooses a node by rendezvous hashing: losing one moves only that one's keys.
 func pick(nodes []uint32, key uint64) uint32 {

@@ -1,6 +1,10 @@
 package repair
 
-import "fernmoor.example/reweave/frame"
+import (
+	"math/bits"
+
+	"fernmoor.example/reweave/frame"
+)
 
 // An anchor solves for any burst that starts at or just after one position.
 //
@@ -19,12 +23,11 @@ type anchor struct {
 	// silent lists bursts in the window that no equation notices, shortest
 	// first. Adding any of them to a solution gives another.
 	silent []vec
+	// steps has the same sums as silent. See shortest.
+	steps []step
 	// chunks[k] is the shortest window that touches chunk k, or never.
 	chunks [frame.MaxChunks]uint8
 	starts frame.Marks // the chunks that the positions before next lie in
-	// longest[c] is a window that holds every burst of this anchor's which costs
-	// less than c+1.
-	longest [128]uint8
 	// tops has each position's column, in the 64 coordinates from topFrom, if
 	// the code is roomy.
 	tops    []uint64
@@ -32,8 +35,11 @@ type anchor struct {
 }
 
 const (
-	maxSilent = 9
-	never     = 255
+	// maxSteps bounds the silent bursts of a window. A roomy code gains little
+	// from many, and needs their coordinates for a second burst.
+	maxSteps, maxRoomySteps = 18, 9
+
+	never = 255
 )
 
 func newAnchor(c *code, ln *line, from, next int, table []vec, stride int) anchor {
@@ -42,7 +48,11 @@ func newAnchor(c *code, ln *line, from, next int, table []vec, stride int) ancho
 		a.chunks[k] = never
 	}
 	var b basis
-	for ; from+a.size < c.bits && len(a.silent) < min(maxSilent, 128-c.equations); a.size++ {
+	silent := maxSteps
+	if c.roomy() {
+		silent = maxRoomySteps
+	}
+	for ; from+a.size < c.bits && len(a.silent) < min(silent, 128-c.equations); a.size++ {
 		bit := ln.bit[from+a.size]
 		if r, kept := b.add(row{c.columns[bit], unit(a.size)}, 0); !kept {
 			a.silent = append(a.silent, r.of)
@@ -63,13 +73,10 @@ func newAnchor(c *code, ln *line, from, next int, table []vec, stride int) ancho
 			nibble[(1<<(i%4)|v)*stride] = nibble[v*stride].Xor(image)
 		}
 	}
-	for n := 1; n <= a.size; n++ {
-		last := from + n - 1
-		cost := min(ln.burstCost(from, last), ln.burstCost(min(next-1, last), last))
-		for c := int(cost); c < len(a.longest); c++ {
-			a.longest[c] = uint8(n)
-		}
+	for _, flips := range a.silent {
+		a.steps = append(a.steps, ln.step(&a, flips))
 	}
+	a.steps = shortest(a.steps)
 	if c.roomy() {
 		a.topFrom, a.tops = max(0, beyond-64), make([]uint64, c.bits)
 		for pos, bit := range ln.bit {
@@ -95,8 +102,8 @@ func (a *anchor) solve(s vec) (v vec) {
 
 // needs returns the shortest window that touches all the marked chunks.
 func (a *anchor) needs(marks frame.Marks) (n int) {
-	for k := range onesOf([]uint64{uint64(marks)}) {
-		n = max(n, int(a.chunks[k]))
+	for ; marks != 0; marks &= marks - 1 {
+		n = max(n, int(a.chunks[bits.TrailingZeros16(uint16(marks))%frame.MaxChunks]))
 	}
 	return n
 }

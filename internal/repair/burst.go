@@ -9,49 +9,19 @@ const (
 	// maxUnknowns is how many swaps a row can name, beside the prefix bits.
 	maxUnknowns = 120
 	// maxFree bounds the solutions listed for one system to 2^maxFree.
-	maxFree = 8
+	maxFree = 11
 )
-
-// oneBurst offers the single bursts that explain the view's base with odds of
-// at least least.
-func (s *search) oneBurst(least float32) { s.oneBurstFrom(0, least) }
-
-// oneBurstFrom is oneBurst for bursts that start at or after a position.
-func (s *search) oneBurstFrom(from int, least float32) {
-	evidence := s.view.evidence
-	for _, ln := range s.linesAt(s.view.sf) {
-		most := evidence - least - ln.prior // the dearest burst worth offering
-		for i := len(ln.anchors) - 1; i >= 0 && ln.anchors[i].next > from; i-- {
-			a := &ln.anchors[i]
-			limit := int(a.longest[min(max(0, int(most)), len(a.longest)-1)])
-			if s.work += 5; a.needs(s.view.marks) > limit || s.done() {
-				continue
-			}
-			for r := range s.solutions(a, limit, nil) {
-				// A burst that starts later is the next anchor's to find.
-				if a.from+lowest(r.value) < a.next {
-					if cost := ln.costAt(a, r.value); cost <= most {
-						s.offerSolution(ln, a, r, nil, evidence-ln.prior-cost)
-					}
-				}
-			}
-		}
-	}
-}
 
 // swapsOnly offers the choices of swaps that explain the view's base. This is
 // splicing at any boundary, with each choice one unknown and not a doubling.
-func (s *search) swapsOnly(cut cut, least float32) {
-	if s.done() {
-		return
+// It reports false if there are too many choices for the equations.
+func (s *search) swapsOnly(cut cut, least float32) bool {
+	spare := s.reach() - len(s.unknownPrefix)
+	if s.done() || !s.findSwaps(s.bitLine, cut, int(float32(spare)-least)) {
+		return false
 	}
-	s.findSwaps(s.bitLine, cut)
-	odds := float32(s.reach() - len(s.swaps) - len(s.unknownPrefix))
-	if odds >= least && len(s.swaps) <= maxUnknowns {
-		for r := range s.solutions(nil, 0, s.swaps) {
-			s.offerSolution(s.bitLine, nil, r, s.swaps, odds)
-		}
-	}
+	s.offerSolutions(s.bitLine, nil, 0, s.swaps, float32(spare-len(s.swaps)))
+	return true
 }
 
 // Costs of where a burst lies that no copy got right.
@@ -63,13 +33,15 @@ const (
 // swapsAndBurst offers what swaps explain together with one burst that no copy
 // has right. A swap is cut in two at the burst, because bursts in two copies
 // that overlap show as one run of disagreement, with a different copy right on
-// each side.
-func (s *search) swapsAndBurst(least float32) {
-	for _, ln := range s.linesAt(s.view.sf) {
+// each side. With overlapsOnly, the burst starts where the copies disagree.
+func (s *search) swapsAndBurst(least float32, overlapsOnly bool) {
+	for _, ln := range s.view.lines {
 		if s.done() {
 			return
 		}
-		s.findSwaps(ln, byRun)
+		if !s.common(s.priors.cost(ln.kinds)) || !s.findSwaps(ln, byRun, s.reach()-overlapCost-int(least)) {
+			continue
+		}
 		for i := 0; i < len(ln.anchors) && !s.done(); i++ {
 			a := &ln.anchors[i]
 			swaps, inside := s.cutSwaps(a)
@@ -78,11 +50,8 @@ func (s *search) swapsAndBurst(least float32) {
 				spare += agreeingCost - overlapCost
 			}
 			limit := min(a.size, spare-int(least))
-			if s.work += 10; limit <= 0 || len(swaps) > maxUnknowns {
-				continue
-			}
-			for r := range s.solutions(a, limit, swaps) {
-				s.offerSolution(ln, a, r, swaps, float32(spare-length(r.value)))
+			if s.work += 10 + len(swaps); limit > 0 && len(swaps) <= maxUnknowns && (inside || !overlapsOnly) {
+				s.offerSolutions(ln, a, limit, swaps, float32(spare))
 			}
 		}
 	}
@@ -105,26 +74,62 @@ func (s *search) cutSwaps(a *anchor) (swaps []swap, inside bool) {
 	return swaps, inside
 }
 
-// solutions yields every way to explain the view's syndrome by some of the
-// swaps and a burst in the first limit positions of a. A row's value is the
-// burst, and it names the swaps. With a nil anchor there is no burst.
-func (s *search) solutions(a *anchor, limit int, swaps []swap) func(func(row) bool) {
-	return func(yield func(row) bool) {
-		r, ok := s.eliminate(a, limit, swaps)
-		if !ok {
+// offerSolutions offers every way to explain the view's syndrome by some of the
+// swaps and a burst in the first limit positions of a. With a nil anchor there is
+// no burst. Each position that the burst reaches takes a bit off the odds.
+func (s *search) offerSolutions(ln *line, a *anchor, limit int, swaps []swap, odds float32) {
+	r, ok := s.eliminate(a, limit, swaps)
+	if !ok {
+		return
+	}
+	free := s.free[:min(len(s.free), maxFree)]
+	// Most solutions keep the base's address, and can be dismissed by their counter
+	// before they are built.
+	counters, moving := s.view.counters, vec{}
+	if counters != nil && (!counters.listed() || a != nil && a.from < ln.addressEnd) {
+		counters = nil
+	}
+	var counter uint8
+	var changes [maxFree]uint8
+	if counters != nil {
+		for i, w := range swaps {
+			if int(s.differs[w.from]) < ln.addressEnd {
+				moving = moving.Xor(unit(i))
+			}
+		}
+		counter = s.view.counter ^ s.counterChange(ln, a, r, swaps)
+		for i, step := range free {
+			changes[i] = s.counterChange(ln, a, step, swaps)
+		}
+	}
+	s.work += 40*len(free) + 6<<len(free)
+	// In Gray code order, each solution is one step from the last.
+	for n := uint(1); ; n++ {
+		if odds := odds - float32(length(r.value)); counters == nil || odds >= likelyOdds || !r.of.And(moving).IsZero() ||
+			odds+counters.gain(&s.priors, counter)-crowdCosts[counters.meters] >= s.least {
+			s.offerSolution(ln, a, r, swaps, odds)
+		}
+		if n == 1<<len(free) || s.done() {
 			return
 		}
-		// In Gray code order, each solution is one step from the last.
-		count := uint(1) << min(len(s.free), maxFree)
-		s.work += 8 * int(count)
-		for n := uint(1); yield(r) && n < count; n++ {
-			r = r.xor(s.free[bits.TrailingZeros(n)])
-		}
+		step := bits.TrailingZeros(n)
+		r, counter = r.xor(free[step]), counter^changes[step]
 	}
 }
 
+// counterChange returns what a row's burst and swaps do to the frame's counter.
+func (s *search) counterChange(ln *line, a *anchor, r row, swaps []swap) (change uint8) {
+	if a != nil {
+		change = ln.step(a, r.value).counter
+	}
+	for i := range ones(r.of) {
+		change ^= s.counterSums[swaps[i].from] ^ s.counterSums[swaps[i].to]
+	}
+	return change
+}
+
 // eliminate returns one of the solutions, and leaves in s.free the steps that
-// lead to the others.
+// lead to the others. A row's value is the burst, and it names the swaps.
 func (s *search) eliminate(a *anchor, limit int, swaps []swap) (row, bool) {
 	solve := func(v vec) vec {
 		if a == nil {

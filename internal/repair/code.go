@@ -18,13 +18,15 @@ const minSF, maxSF = 7, 12
 type code struct {
 	layout      *frame.Layout
 	spec        frame.Spec
-	bits, words int   // in a frame
-	equations   int   // how many there are
-	global      int   // how many of them cover the whole frame
-	columns     []vec // what flipping each frame bit does to them
+	bits, words int     // in a frame
+	equations   int     // how many there are
+	global      int     // how many of them cover the whole frame
+	columns     []vec   // what flipping each frame bit does to them
+	counters    []uint8 // and to the counter
 	chunkOf     []uint8
+	addressBits int // the NwkAddr lies within so many of the first
 
-	bitLine *line
+	bitLine, tailLine *line
 	// lines[sf] has the bit line, and then the symbol lines of that SF.
 	lines [maxSF + 1][]*line
 
@@ -47,6 +49,14 @@ func newCode(l *frame.Layout) *code {
 			c.columns, c.chunkOf = append(c.columns, c.compact(l.Column(i))), append(c.chunkOf, uint8(k))
 		}
 	}
+	zeros, flipped := make([]byte, l.Size()), make([]byte, l.Size())
+	for i := range c.bits {
+		flipped[i/8] = 1 << (i % 8)
+		if c.counters = append(c.counters, uint8(l.Counter(flipped)^l.Counter(zeros))); l.NwkAddr(flipped) != 0 {
+			c.addressBits = i + 1
+		}
+		flipped[i/8] = 0
+	}
 	for i := range spec.CheckBits() {
 		c.hash.set(i, scramble(i))
 	}
@@ -56,16 +66,15 @@ func newCode(l *frame.Layout) *code {
 	for _, column := range c.columns {
 		c.hashes = append(c.hashes, c.hash.of(column))
 	}
-	c.bitLine = newBitLine(c)
+	c.bitLine, c.tailLine = newBitLine(c), newTailLine(c)
 	for sf := range c.lines {
 		c.lines[sf] = []*line{c.bitLine}
 		// With an explicit header, the header's block takes the payload's first
 		// SF-7 nibbles. With an implicit one, or another radio, it may not.
-		if sf >= minSF {
-			c.lines[sf] = append(c.lines[sf], newSymbolLine(c, frame.BitsPerSymbol(sf), sf-minSF))
-		}
-		if sf > minSF {
-			c.lines[sf] = append(c.lines[sf], newSymbolLine(c, frame.BitsPerSymbol(sf), 0))
+		if width := frame.BitsPerSymbol(sf); sf == minSF {
+			c.lines[sf] = append(c.lines[sf], newSymbolLine(c, width, 0, headedSymbols, alignedSymbols))
+		} else if sf > minSF {
+			c.lines[sf] = append(c.lines[sf], newSymbolLine(c, width, sf-minSF, headedSymbols), newSymbolLine(c, width, 0, alignedSymbols))
 		}
 	}
 	c.pairs = c.indexPairs()

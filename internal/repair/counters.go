@@ -24,3 +24,59 @@ func (c *Counters) Add(next uint32) {
 
 // Vacant reports whether the address is known to have no meter.
 func (c *Counters) Vacant() bool { return c.known && c.meters == 0 }
+
+// The odds that the registry adds to a solution whose counter cannot be judged
+// here. Its shard will try only one such candidate in eight, so they are worth
+// more for each trial than for each message.
+const (
+	blindGain = 2.5
+	// movedGain is for leaving an address that has a meter.
+	movedGain = 1
+	// blindOdds is the least that is worth a message to another shard.
+	blindOdds = -11
+)
+
+// listed reports whether c has the counter of each meter, and there are some.
+func (c *Counters) listed() bool { return c.meters > 0 && int(c.meters) <= len(c.next) }
+
+// gain returns the odds that a counter adds, before they are shared among the
+// meters. c must be listed.
+func (c *Counters) gain(p *priors, counter uint8) float32 {
+	best := p.gains[counter-c.next[0]]
+	for _, next := range c.next[1:c.meters] {
+		if gain := p.gains[counter-next]; gain > best {
+			best = gain
+		}
+	}
+	return best
+}
+
+// crowdCosts[n] is the cost of a frame being from a given one of n meters.
+var crowdCosts = func() (costs [256]float32) {
+	for n := range costs {
+		costs[n] = log2(float64(max(n, 1)))
+	}
+	return costs
+}()
+
+// worth returns the odds that one tag trial on a solution succeeds, given the
+// odds of its damage and what the registry says of its address and counter.
+func (s *search) worth(data []byte, odds float32) float32 {
+	addr, gain := s.layout.NwkAddr(data), s.movedGain
+	for i := range s.copies {
+		switch c := &s.copies[i].Counters; {
+		case s.shown[i] != addr || !c.known:
+		case c.listed():
+			s.work += 60
+			return odds + c.gain(&s.priors, uint8(s.layout.Counter(data))) - crowdCosts[c.meters]
+		case c.Vacant():
+			return odds + noGain
+		default:
+			gain = 3 - crowdCosts[c.meters]
+		}
+	}
+	if odds < blindOdds {
+		return odds + noGain
+	}
+	return odds + gain
+}

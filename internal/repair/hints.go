@@ -9,7 +9,7 @@ import (
 
 const prefixShift = 32 - frame.PrefixBits
 
-// Hints is what is known of the fleet's addresses. Only the top
+// Hints is what is known of the fleet. Of its addresses only the top
 // frame.PrefixBits count, and each known bit is one more check on a candidate.
 // The zero value says nothing.
 type Hints struct {
@@ -19,6 +19,8 @@ type Hints struct {
 	// assumes them, so that a few odd addresses do not weaken the whole fleet's
 	// repair. The odd ones get what Quick finds.
 	MostMask, MostBits frame.DevAddr
+
+	Habits Habits
 }
 
 // Prefixes counts a fleet's meters, or a fair sample of them, by address prefix.

@@ -11,72 +11,125 @@ const (
 	tightWork = 80_000
 )
 
-// The least odds at which a solution is a candidate. Each bit lower doubles the
-// wrong candidates, and with them the tag trials.
-const (
-	quickOdds = -2
-	burstOdds = -7  // for Quick on one burst in a lone copy, which is cheap to list
-	loneOdds  = -11 // for Full on one copy
-	groupOdds = -7  // for Full on several, in the likeliest view
-	sideOdds  = -3  // in the other views
-)
+// A plan sets how far an effort goes. Each bit less of worth doubles the wrong
+// candidates, and with them the tag trials.
+type plan struct {
+	candidates int
+	lone       float32 // the least worth of a candidate from one copy
+	group      float32 // and from several, whose odds are rougher
+	// The dearest prior of a kind of damage that gets the dear steps, and of a
+	// line that is searched at all.
+	rarest, rarestLine float32
+}
+
+var plans = [...]plan{
+	Quick: {candidates: 12, lone: -7, group: -3, rarest: 3, rarestLine: 5},
+	Full:  {candidates: 48, lone: -8.5, group: -7, rarest: 5.5, rarestLine: maxCost},
+	Deep:  {candidates: MaxCandidates, lone: -11, group: -10, rarest: 5.5, rarestLine: maxCost},
+}
+
+// groupWorth is the least worth of a candidate from Full's first stage on a group.
+const groupWorth = -4
+
+// usualGain is about what the registry adds to a solution that it lets pass.
+const usualGain = 3
+
+// follow starts an effort, and returns the least odds that its steps should offer.
+func (s *search) follow(effort Effort, work int) (least float32) {
+	p := &plans[effort]
+	s.plan, s.least, s.limit, s.sure, s.likely = p, p.lone, s.work+work, false, false
+	if len(s.copies) > 1 {
+		s.least = p.group
+	}
+	return s.least - usualGain
+}
 
 func (s *search) quick() {
-	least := float32(burstOdds)
-	s.limit = s.work + quickWork
+	least := s.follow(Quick, quickWork)
 	s.splice(quickSplices)
 	if len(s.copies) > 1 && !s.done() {
-		least = quickOdds
 		s.viewGroup()
-		s.allSwaps(quickOdds)
-		s.within(quickWork*2/3, func() { s.swapsAndBurst(0) })
+		s.allSwaps(-2)
+		s.within(quickWork*2/3, func() { s.swapsAndBurst(0, false) })
+		if !s.likely {
+			s.within(quickWork/2, func() { s.swapsAndBurst(least, true) })
+		}
 	}
 	s.alone(2, func() {
-		s.oneBurst(least)
-		s.fewBits(3, quickOdds)
+		s.oneBurst()
+		s.scattered(2, 3, least)
+		if !s.roomy() && s.common(s.priors.either) {
+			s.twoCells(least)
+		}
 	})
 }
 
-func (s *search) full() {
-	least := float32(loneOdds)
-	s.limit, s.sure = s.work+fullWork, false
+func (s *search) full(effort Effort) {
+	work := fullWork
 	if !s.roomy() {
-		s.limit = s.work + tightWork
+		work = tightWork
 	}
+	least := s.follow(effort, work)
 	if len(s.copies) > 1 {
-		s.fullGroup()
-		least = groupOdds
+		// Long shots on one copy seldom fit the others, so they go last.
+		s.least, least = groupWorth, groupWorth-usualGain
+		s.fullGroup(least)
 	}
-	s.alone(4, func() { s.oneBurst(least) })
+	s.alone(4, s.oneBurst)
 	if s.roomy() {
 		s.alone(2, func() { s.twoBursts(likelyPasses, least) })
 		s.alone(2, func() {
-			s.within(fullWork/3, func() { s.locatedBits(least) })
-			s.within(fullWork/12, func() { s.fewBits(4, least) })
+			if s.common(s.priors.costs[scatteredBits]) {
+				s.within(fullWork/3, func() { s.locatedBits(least) })
+			}
+			s.within(fullWork/12, func() { s.scattered(3, 4, least) })
 		})
 		s.alone(2, func() { s.twoBursts(otherPasses, least) })
 	} else {
 		s.alone(2, func() {
 			s.twoCells(least)
-			s.fewBits(4, least)
+			s.scattered(3, 4, least)
 		})
+	}
+	s.deepGroup()
+}
+
+// scattered looks for a few flipped bits, or for more if such damage is common.
+func (s *search) scattered(few, more int, least float32) {
+	if s.common(s.priors.costs[scatteredBits]) {
+		few = more
+	}
+	s.fewBits(few, least)
+}
+
+// fullGroup goes deeper by stages, so that a flood of long shots at one place
+// cannot use up the work before a good solution at another is reached.
+func (s *search) fullGroup(least float32) {
+	const firstOdds = -3
+	s.splice(fullSplices)
+	s.viewGroup()
+	s.allSwaps(least / 2)
+	s.swapsAndBurst(firstOdds, false)
+	if len(s.copies) > 2 && !s.done() {
+		s.viewCopies(s.vote())
+		s.fewBits(3, firstOdds)
+		s.allSwaps(firstOdds)
+		s.oneBurst()
+		s.swapsAndBurst(firstOdds, false)
+		s.viewAgreement(1)
+		s.allSwaps(firstOdds)
+		s.swapsAndBurst(firstOdds, false)
 	}
 }
 
-func (s *search) fullGroup() {
-	s.splice(fullSplices)
-	s.viewGroup()
-	s.allSwaps(groupOdds / 2)
-	s.swapsAndBurst(groupOdds)
-	if len(s.copies) > 2 && !s.done() {
-		s.viewCopies(s.vote())
-		s.fewBits(3, sideOdds)
-		s.oneBurst(sideOdds)
-		s.allSwaps(sideOdds)
-		s.swapsAndBurst(sideOdds)
-		s.viewAgreement(1)
-		s.allSwaps(sideOdds)
-		s.swapsAndBurst(sideOdds)
+// deepGroup lists a group's longest shots.
+func (s *search) deepGroup() {
+	if len(s.copies) > 1 && !s.done() && !s.likely {
+		s.least = s.plan.group
+		s.viewGroup()
+		s.swapsAndBurst(s.least+1, true)
+		s.swapsAndBurst(s.least+2, false)
+		s.swapsAndBurst(s.least-usualGain, true)
 	}
 }
 
@@ -91,7 +144,9 @@ func (s *search) viewGroup() {
 
 func (s *search) allSwaps(least float32) {
 	for _, cut := range [...]cut{byRun, byByte, byBit} {
-		s.swapsOnly(cut, least)
+		if !s.swapsOnly(cut, least) {
+			return // a finer cut has more swaps still
+		}
 	}
 }
 

@@ -12,9 +12,7 @@ const (
 	// MaxCopies is how many copies of a group are used. Later ones are ignored.
 	MaxCopies = 16
 	// MaxCandidates bounds the result of Solver.Candidates.
-	MaxCandidates = 64
-
-	quickCandidates = 4
+	MaxCandidates = 192
 )
 
 // Copy is one station's reception of a transmission.
@@ -24,6 +22,8 @@ type Copy struct {
 	SF    uint8   // spreading factor; 0 if unknown
 	RSSI  float32 // dBm
 	SNR   float32 // dB
+	// Counters are those at the address that the copy shows.
+	Counters Counters
 }
 
 // Effort is how hard to search.
@@ -35,6 +35,8 @@ const (
 	// Full is for when Quick has failed on the same copies and no clean copy
 	// has come. It leaves out the candidates that Quick gave.
 	Full
+	// Deep is Full with longer shots, for when the risk budget has some to spare.
+	Deep
 )
 
 // Candidate is a frame that passes the chunk checks and the checksum.
@@ -71,13 +73,13 @@ func (s *Solver) Candidates(p frame.Profile, copies []Copy, hints Hints, effort 
 	}
 	// Full repeats Quick, which is cheap, to learn what to leave out.
 	s.search.quick()
-	best := s.search.best(quickCandidates)
-	if effort == Full {
+	best := s.search.best(plans[Quick].candidates)
+	if effort != Quick {
 		if hints.MostMask != 0 {
 			s.search.assume(hints.MostMask, hints.MostBits)
 		}
-		s.search.full()
-		best = s.search.best(MaxCandidates)
+		s.search.full(effort)
+		best = s.search.best(plans[effort].candidates)
 	}
 	s.out = s.out[:0]
 	for i, o := range best {

@@ -2,10 +2,11 @@ package repair
 
 import "math/bits"
 
-// scatterCosts returns, for each n, the cost of n flipped bits anywhere in a frame.
+// scatterCosts returns, for each n, the cost of n flipped bits anywhere in a
+// frame, without the prior.
 func scatterCosts(frameBits int) []float32 {
-	const prior, eachMore = 4.5, 0.4
-	costs := []float32{prior}
+	const eachMore = 0.4
+	costs := []float32{0}
 	for n := 1; n <= frameBits; n++ {
 		costs = append(costs, costs[n-1]+eachMore+log2(float64(frameBits-n+1)/float64(n)))
 	}
@@ -16,7 +17,7 @@ func scatterCosts(frameBits int) []float32 {
 // the view's base. It guesses all but two, and looks those up.
 func (s *search) fewBits(n int, least float32) {
 	marked := s.view.marks.Count()
-	if marked > n || s.view.evidence-s.scatterCosts[n] < least || s.done() {
+	if marked > n || s.scatterOdds(n) < least || s.done() {
 		return
 	}
 	s.guessed = s.guessed[:0]
@@ -81,8 +82,12 @@ func (s *search) lastTwo(h uint32, least float32) {
 	}
 }
 
+func (s *search) scatterOdds(n int) float32 {
+	return s.view.evidence - s.priors.costs[scatteredBits] - s.scatterCosts[n]
+}
+
 func (s *search) offerScattered(draft *pattern, least float32) {
-	if odds := s.view.evidence - s.scatterCosts[s.distance(draft, &s.view.base)]; odds >= least {
+	if odds := s.scatterOdds(s.distance(draft, &s.view.base)); odds >= least {
 		s.offer(odds)
 	}
 }

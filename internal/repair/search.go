@@ -12,12 +12,19 @@ type search struct {
 	*code
 	copies []Copy // best first
 	heard  [MaxCopies]pattern
+	shown  [MaxCopies]frame.NwkAddr
+
+	priors    priors
+	movedGain float32 // for a solution at an address of which nothing is known
 
 	prefix        vec   // the hinted prefix, as equations' values
 	known         vec   // the equations whose values are known
 	unknownPrefix []vec // the others
 
+	plan        *plan
+	least       float32 // the least worth of an offer
 	work, limit int
+	likely      bool // a new offer is Likely
 	sure        bool // an offer is so likely that looking further is wasted
 
 	view    view
@@ -27,10 +34,12 @@ type search struct {
 
 	differs            []uint16 // positions at which the view's others differ from its base
 	sums               []vec    // sums[i] adds up the columns of differs[:i]
+	counterSums        []uint8  // and their changes to the counter
 	swaps, cutAtAnchor []swap
 	swapSums           []vec
 	basis              basis
 	free               []row
+	steps              []step
 
 	starts     []start
 	pairHashes []byte
@@ -50,10 +59,14 @@ type search struct {
 
 func (s *search) done() bool { return s.sure || s.work >= s.limit || len(s.offers) == maxOffers }
 
+// common reports whether a kind of damage with this prior gets the dear steps.
+func (s *search) common(prior float32) bool { return prior <= s.plan.rarest }
+
 // start takes the usable copies, and reports whether there are any.
 func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 	s.code, s.copies, s.offers, s.offerHashes = c, s.copies[:0], s.offers[:0], s.offerHashes[:0]
-	s.work, s.sure = 0, false
+	s.work, s.sure, s.movedGain = 0, false, blindGain
+	s.priors.set(hints.Habits)
 	for _, one := range copies {
 		if len(one.Frame) == c.layout.Size() && len(s.copies) < MaxCopies {
 			s.copies = append(s.copies, one)
@@ -68,6 +81,10 @@ func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 	for _, one := range s.copies {
 		if !slices.ContainsFunc(distinct, func(o Copy) bool { return slices.Equal(o.Frame, one.Frame) }) {
 			s.heard[len(distinct)].load(one.Frame)
+			s.shown[len(distinct)] = c.layout.NwkAddr(one.Frame)
+			if one.Counters.meters > 0 {
+				s.movedGain = movedGain
+			}
 			distinct = append(distinct, one)
 		}
 	}

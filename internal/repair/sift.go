@@ -9,7 +9,7 @@ import "fernmoor.example/reweave/frame"
 // The test is the prefix bits at the frame's end, so the few real copies that
 // fail it nearly all have a sound NwkAddr. Let them join a group there.
 func (s *Solver) Noise(p frame.Profile, c Copy, hints Hints) bool {
-	if !s.begin(p, []Copy{c}, hints) {
+	if c.Counters = (Counters{}); !s.begin(p, []Copy{c}, hints) {
 		return true
 	}
 	return s.search.noise()
@@ -20,6 +20,7 @@ func (s *search) noise() bool {
 	const burstMarks = 4
 	// A burst that hit the prefix starts within this many bits of the end.
 	const tailBits = 48
+	const noiseOdds = -11
 
 	s.viewCopy(0)
 	unfolded := s.prefixField(1<<frame.PrefixBits - 1<<s.spec.FoldedAddrBits).And(s.known)
@@ -31,8 +32,8 @@ func (s *search) noise() bool {
 	case s.roomy():
 		return marked > burstMarks
 	}
-	s.limit = quickWork
-	s.oneBurstFrom(s.bits-tailBits, loneOdds)
-	s.fewBits(2, loneOdds)
+	s.plan, s.limit, s.least = &plans[Quick], quickWork, noiseOdds+blindGain
+	s.oneBurstFrom(s.bits - tailBits)
+	s.fewBits(2, noiseOdds)
 	return len(s.offers) == 0
 }

@@ -30,9 +30,10 @@ var (
 // shorter.
 func (s *search) twoBursts(passes []pass, least float32) {
 	for _, p := range passes {
-		for _, ln := range s.linesAt(s.view.sf) {
-			t := twoBurstSearch{search: s, ln: ln, least: least}
-			t.run(p)
+		for _, ln := range s.view.lines {
+			if t := (twoBurstSearch{search: s, ln: ln, least: least}); s.common(s.priors.cost(ln.kinds)) {
+				t.run(p)
+			}
 		}
 	}
 }
@@ -191,7 +192,7 @@ func (t *twoBurstSearch) judge(b *anchor, chosen uint64, unknownAt *[64]uint8) {
 // offerTwo offers a burst at a together with one at b, if the odds are at least
 // least.
 func (s *search) offerTwo(ln *line, a *anchor, first vec, b *anchor, second vec, least float32) {
-	if odds := s.view.evidence - ln.prior - laterBurstCost - ln.costAt(a, first) - ln.costAt(b, second); odds >= least {
+	if odds := s.view.evidence - s.priors.cost(ln.kinds) - laterBurstCost - ln.costAt(a, first) - ln.costAt(b, second); odds >= least {
 		p := s.draft()
 		ln.flip(p, a, first)
 		ln.flip(p, b, second)

@@ -46,7 +46,10 @@ func (ln *line) cell(i int) []uint16 { return ln.bit[ln.anchors[i].from:ln.ancho
 // base. With few equations, they are the only two bursts that can be told from
 // chance.
 func (s *search) twoCells(least float32) {
-	for _, ln := range s.linesAt(s.view.sf) {
+	for _, ln := range s.view.lines {
+		if !s.common(s.priors.cost(ln.kinds)) {
+			continue
+		}
 		pairs := &ln.cellPairs
 		hashes := slices.Grow(s.pairHashes[:0], len(pairs.anchors))[:len(pairs.anchors)]
 		clear(hashes)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -14,7 +15,9 @@ type view struct {
 	syndrome vec // what the flips must add up to
 	marks    frame.Marks
 	evidence float32 // what explaining the syndrome is worth
-	sf       uint8
+	counter  uint8
+	counters *Counters // at its address, if a copy shows that
+	lines    []*line   // for its spreading factor, likeliest first
 	others   []pattern
 }
 
@@ -27,16 +30,27 @@ const maxDiffers = 2048
 
 func (s *search) setView(base *pattern, sf uint8) {
 	v := &s.view
-	v.base, v.sf, v.others = *base, sf, v.others[:0]
-	v.syndrome = s.syndromeOf(base)
+	copy(v.base[:s.words], base[:])
+	v.others, v.lines, v.counters = v.others[:0], append(v.lines[:0], s.linesAt(sf)...), nil
+	slices.SortStableFunc(v.lines, func(a, b *line) int { return cmp.Compare(s.priors.cost(a.kinds), s.priors.cost(b.kinds)) })
+	data := s.bytesOf(base)
+	v.syndrome, v.counter = s.syndromeOf(base), uint8(s.layout.Counter(data))
+	for i, addr := 0, s.layout.NwkAddr(data); i < len(s.copies); i++ {
+		if s.shown[i] == addr && s.copies[i].Counters.known {
+			v.counters = &s.copies[i].Counters
+		}
+	}
 	v.marks = s.marks(v.syndrome)
 	v.evidence = s.evidence(v.marks) - float32(len(s.unknownPrefix))
 	s.work += 200
 }
 
 func (s *search) syndromeOf(p *pattern) vec {
-	return s.compact(s.layout.Syndrome(p.appendBytes(s.scratch[:0], s.layout.Size()))).Xor(s.prefix)
+	return s.compact(s.layout.Syndrome(s.bytesOf(p))).Xor(s.prefix)
 }
+
+// bytesOf returns p as a frame, which is valid until the next call.
+func (s *search) bytesOf(p *pattern) []byte { return p.appendBytes(s.scratch[:0], s.layout.Size()) }
 
 func (s *search) addOther(p *pattern) {
 	if v := &s.view; !s.same(p, &v.base) && !slices.ContainsFunc(v.others, func(o pattern) bool { return s.same(p, &o) }) {
@@ -139,15 +153,18 @@ const (
 	byBit
 )
 
-// findSwaps lists where on ln the view's other frames differ from its base.
-func (s *search) findSwaps(ln *line, cut cut) {
+// findSwaps lists where on ln the view's other frames differ from its base. It
+// gives up, and reports false, at more than most swaps.
+func (s *search) findSwaps(ln *line, cut cut, most int) bool {
+	most = min(most, maxUnknowns)
 	s.swaps, s.swapSums, s.differs, s.sums = s.swaps[:0], s.swapSums[:0], s.differs[:0], append(s.sums[:0], vec{})
-	for i := range s.view.others {
+	s.counterSums = append(s.counterSums[:0], 0)
+	for i := 0; i < len(s.view.others) && len(s.swaps) <= most; i++ {
 		var onLine pattern
 		s.project(&onLine, ln, &s.view.base, &s.view.others[i])
 		from, end := len(s.differs), 0
 		for pos := range onesOf(onLine[:s.words]) {
-			if len(s.differs) == maxDiffers || len(s.swaps) > maxUnknowns {
+			if len(s.differs) == maxDiffers || len(s.swaps) > most {
 				break
 			}
 			u := ln.unitAt[pos]
@@ -156,18 +173,20 @@ func (s *search) findSwaps(ln *line, cut cut) {
 			}
 			end = int(ln.start[u+1])
 			s.differs = append(s.differs, uint16(pos))
+			s.counterSums = append(s.counterSums, s.counterSums[len(s.counterSums)-1]^ln.counters[pos])
 			s.sums = append(s.sums, s.sums[len(s.sums)-1].Xor(s.columns[ln.bit[pos]]))
 		}
 		s.closeSwap(from)
 	}
 	s.work += 100 + 12*len(s.differs)
+	return len(s.swaps) <= most
 }
 
 // closeSwap ends the swap that starts at from, unless it is empty or a repeat,
 // and returns where the next one starts.
 func (s *search) closeSwap(from int) int {
 	w := swap{from, len(s.differs)}
-	if sum := s.sumOf(w); from < w.to && len(s.swaps) <= maxUnknowns && !slices.Contains(s.swapSums, sum) {
+	if sum := s.sumOf(w); from < w.to && !slices.Contains(s.swapSums, sum) {
 		s.swaps, s.swapSums = append(s.swaps, w), append(s.swapSums, sum)
 		s.work += len(s.swaps)
 	}

@@ -14,30 +14,21 @@ const maxEchoes = 64
 // group is the copies that seem to be of one transmission. A wrong grouping
 // wastes time and nothing else, since the tag judges every candidate.
 type group struct {
-	// voters are searched, oldest first. An echo is a report sent again, or one
-	// too many; it shares their verdict and has no vote.
-	voters, echoes []*Copy
-	finding        []byte // once a candidate has held
-	merged         *group // which took over its copies
+	copies  []*Copy // oldest first
+	finding []byte  // once a candidate has held
 
-	queued [laneCount]bool
-	news   bool // it has gained a vote since its last Full search
-	spent  time.Duration
+	news  bool // it has gained a fresh copy since its last Full search
+	fulls uint8
+	// habits are those of its last Quick search. Full must use the same, since it
+	// leaves out what Quick would find with them.
+	habits *repair.Habits
 }
 
-// current returns the group that has g's copies now.
-func (g *group) current() *group {
-	for g.merged != nil {
-		g = g.merged
-	}
-	return g
-}
-
-// known returns the group's finding, or that of a voter's own shard.
+// known returns the group's finding, or that of a copy's own shard.
 func (g *group) known() []byte {
 	found := g.finding
-	for i := 0; found == nil && i < len(g.voters); i++ {
-		found = g.voters[i].finding()
+	for i := 0; found == nil && i < len(g.copies); i++ {
+		found = g.copies[i].finding()
 	}
 	return found
 }
@@ -45,30 +36,41 @@ func (g *group) known() []byte {
 // worthSearching is false for a foreign frame by itself, and for strays that
 // all come from one node, which has searched them already.
 func (g *group) worthSearching() bool {
-	return g.merged == nil && g.known() == nil && slices.ContainsFunc(g.voters, func(c *Copy) bool {
-		return c.Suspect != nil && !c.Suspect.Foreign || c.Origin != g.voters[0].Origin
-	})
+	return slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.travels() || c.Origin != g.copies[0].Origin }) && g.known() == nil
 }
 
-// take adds a copy, and reports whether it is a new vote.
+// take adds a copy, and reports whether it is fresh.
 func (g *group) take(c *Copy) bool {
-	c.group = g
-	repeats := slices.IndexFunc(g.voters, func(v *Copy) bool {
-		return v.Report.Station() == c.Report.Station() && bytes.Equal(v.Report.Frame(), c.Report.Frame())
-	})
-	switch {
-	case repeats < 0 && len(g.voters) < repair.MaxCopies:
-		g.voters = append(g.voters, c)
-		return true
-	case repeats >= 0 && g.voters[repeats].Suspect == nil && c.Suspect != nil:
-		// This node has taken over the copy's shard, and with it the search.
-		c, g.voters[repeats] = g.voters[repeats], c
-		g.echoes = append(g.echoes, c)
-		return true
-	case len(g.echoes) < maxEchoes:
-		g.echoes = append(g.echoes, c)
+	c.group, c.votes, c.fresh = g, true, true
+	voters := 0
+	for _, v := range g.copies {
+		if v.votes && bytes.Equal(v.Report.Frame(), c.Report.Frame()) {
+			repeat := v.Report.Station() == c.Report.Station()
+			// Otherwise this node has taken over the copy's shard, and with it the search.
+			if v.Suspect != nil || c.Suspect == nil {
+				c.votes, c.fresh = c.votes && !repeat, false
+			} else if repeat {
+				v.votes = false
+			}
+		}
+		if v.votes {
+			voters++
+		}
 	}
-	return false
+	if voters >= repair.MaxCopies {
+		c.votes, c.fresh = false, false
+	}
+	if c.votes || len(g.copies)-voters < maxEchoes {
+		g.copies = append(g.copies, c)
+	}
+	return c.fresh
+}
+
+// drop takes out a copy that is being forgotten.
+func (g *group) drop(c *Copy) {
+	if at := slices.Index(g.copies, c); at >= 0 {
+		g.copies = slices.Delete(g.copies, at, at+1)
+	}
 }
 
 // place puts a copy in a group, joins the groups that it links, and queues a
@@ -77,7 +79,7 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 	var g *group
 	news := false
 	for _, other := range p.index.add(c) {
-		theirs := other.group.current()
+		theirs := other.group
 		if theirs == g || !repair.Similar(other.Report.Frame(), c.Report.Frame()) {
 			continue
 		}
@@ -90,11 +92,11 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 		case p.settled(theirs):
 			p.settle(g, theirs.finding)
 		default:
-			for _, moved := range slices.Concat(theirs.voters, theirs.echoes) {
+			for _, moved := range theirs.copies {
 				news = g.take(moved) || news
 			}
-			theirs.merged, theirs.voters, theirs.echoes = g, nil, nil
-			g.spent += theirs.spent
+			g.fulls = max(g.fulls, theirs.fulls)
+			*theirs = group{}
 		}
 	}
 	if g == nil {
@@ -120,13 +122,16 @@ func (p *Pool) settled(g *group) bool {
 
 // settle ends a group's search, and tells its copies' shards.
 func (p *Pool) settle(g *group, finding []byte) {
-	if g = g.current(); g.finding == nil {
+	if g.finding == nil {
 		g.finding = finding
-		p.resolve(slices.Concat(g.voters, g.echoes), finding)
+		p.resolve(g.copies, finding)
 	}
 }
 
 func (p *Pool) resolve(copies []*Copy, finding []byte) {
+	if !slices.ContainsFunc(copies, func(c *Copy) bool { return c.finding() == nil }) {
+		return
+	}
 	resolutions := map[int]*control.Resolution{}
 	for _, c := range copies {
 		if c.finding() != nil {

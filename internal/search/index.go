@@ -10,70 +10,119 @@ import (
 
 const (
 	bandBytes = 4
-	ringSize  = 1 << 17 // copies: about 50 MB when full
+	ringBits  = 18
+	ringSize  = 1 << ringBits
 	cellCount = 1 << 21
+
+	indexBytes = 8*ringSize + 4*cellCount
 )
+
+// A sweep drops some kind of copy once it is old enough.
+type sweep struct {
+	// The age is `crowded` instead while the index is full.
+	age, crowded time.Duration
+	drops        func(*Copy) bool
+}
+
+// sweeps are in the order in which they make room, from the least loss.
+var sweeps = [...]sweep{
+	// The longest wait lets a retransmission meet the copies of the first try.
+	{30 * time.Second, 10 * time.Second, always},
+	// The rest are kept for the uplinks' lag, or until nearly all siblings have come.
+	{3500 * time.Millisecond, patience, func(c *Copy) bool { return c.group.known() != nil || c.foreign() && !c.group.worthSearching() }},
+	// Nobody tells a gatherer when a stray is explained, and most are.
+	{shard.HoldFor, 1500 * time.Millisecond, func(c *Copy) bool { return !c.group.worthSearching() }},
+	{30 * time.Second, 0, always},
+}
+
+func always(*Copy) bool { return true }
+
+// A ticket names a copy in the index, without keeping it in memory.
+type ticket uint32
 
 // index finds the recent copies that share a band, four aligned bytes, with a
 // frame. Two damaged copies of one transmission nearly always do; strangers
-// almost never. It has a fixed size: new copies overwrite old ones, and a cell
-// keeps only the last copy that hashed to it, so a look-up costs one probe a
-// band whatever stations send.
+// almost never. A cell keeps only the last copy that hashed to it, so a look-up
+// costs one probe a band whatever stations send.
+//
+// Only the index keeps copies alive, and their groups through them, so its
+// limit bounds the pool's memory.
 type index struct {
 	ring []*Copy
-	// Copies are numbered as they come. Those before `old` are forgotten, and of
-	// those before `waiting`, only the ones that a retransmission could help.
-	old, waiting, next uint32
-	// A cell holds a band's value above its copy's number in the ring.
-	cells []uint64
-	found []*Copy
+	// Copies before `old` are forgotten. Each sweep has seen those before its mark.
+	old, next    ticket
+	marks        [len(sweeps)]ticket
+	count, limit int
+	// A cell holds some bits of a band's hash above its copy's place in the ring.
+	cells   []uint32
+	found   []*Copy
+	dropped func() // a search, with the copy that stood for it
 }
 
-func newIndex() index {
-	return index{ring: make([]*Copy, ringSize), cells: hugepage.Make[uint64](cellCount)}
+func newIndex(limit int, dropped func()) index {
+	return index{ring: make([]*Copy, ringSize), cells: hugepage.Make[uint32](cellCount), limit: limit, dropped: dropped}
 }
 
-// forget drops copies that are of no more use, to spare the collector.
+// at returns a copy, or nil if it is forgotten.
+func (x *index) at(t ticket) *Copy {
+	if t-x.old >= x.next-x.old {
+		return nil
+	}
+	return x.ring[t%ringSize]
+}
+
+func (x *index) remove(c *Copy) {
+	c.group.drop(c)
+	x.ring[c.ticket%ringSize] = nil
+	x.count--
+}
+
+// forget drops copies that are of no more use, and leaves room for one.
 func (x *index) forget(now time.Duration) {
-	const lag = 3500 * time.Millisecond
-	for ; x.waiting != x.next; x.waiting++ {
-		slot := &x.ring[x.waiting%ringSize]
-		if now-(*slot).arrived < lag {
-			break
+	for i, s := range sweeps {
+		mark := &x.marks[i]
+		if x.next-*mark > x.next-x.old {
+			*mark = x.old
 		}
-		if g := (*slot).group; g.known() != nil || (*slot).foreign() && !g.worthSearching() {
-			*slot = nil
+		for ; *mark != x.next; *mark++ {
+			c := x.ring[*mark%ringSize]
+			if c == nil {
+				continue
+			}
+			full := x.count >= x.limit || x.next-*mark == ringSize && i == len(sweeps)-1
+			if age := now - c.arrived; age < s.crowded || age < s.age && !full {
+				break
+			}
+			if s.drops(c) {
+				if c.queued != 0 && c.group.news && c.group.worthSearching() {
+					x.dropped()
+				}
+				x.remove(c)
+			}
 		}
 	}
-	for ; x.old != x.waiting; x.old++ {
-		slot := &x.ring[x.old%ringSize]
-		if *slot != nil && now-(*slot).arrived < keepFor {
-			break
-		}
-		*slot = nil
-	}
+	x.old = x.marks[len(sweeps)-1]
 }
 
 // add stores c, and returns the copies that it may be a sibling of. They are
 // valid until the next call.
 func (x *index) add(c *Copy) []*Copy {
-	if x.next-x.old == ringSize {
-		if x.waiting == x.old {
-			x.waiting++
-		}
-		x.old++
+	if x.count >= x.limit || x.next-x.old == ringSize {
+		x.forget(c.arrived)
 	}
-	number, data := x.next, c.Report.Frame()
-	x.ring[number%ringSize], x.found = c, x.found[:0]
-	x.next++
-	for at := 0; at+bandBytes <= len(data); at += bandBytes {
-		band := uint64(binary.LittleEndian.Uint32(data[at:])) << 32
-		cell := &x.cells[shard.Spread(band|uint64(at), cellCount)]
+	clear(x.found)
+	c.ticket, x.found = x.next, x.found[:0]
+	x.next, x.count = x.next+1, x.count+1
+	for at, data := 0, c.Report.Frame(); at+bandBytes <= len(data); at += bandBytes {
+		const tags = 1 << (32 - ringBits)
+		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), cellCount*tags)
+		cell, tag := &x.cells[hash/tags], uint32(hash%tags)
 		last := *cell
-		*cell = band | uint64(number)
-		if last>>32 == band>>32 && uint32(last)-x.old < number-x.old && x.ring[uint32(last)%ringSize] != nil {
-			x.found = append(x.found, x.ring[uint32(last)%ringSize])
+		*cell = tag<<ringBits | uint32(c.ticket%ringSize)
+		if last>>ringBits == tag && x.ring[last%ringSize] != nil {
+			x.found = append(x.found, x.ring[last%ringSize])
 		}
 	}
+	x.ring[c.ticket%ringSize] = c
 	return x.found
 }

@@ -36,23 +36,22 @@ var lanes = [laneCount]struct {
 	eagerLane: {repair.Full, 20 * time.Millisecond},
 }
 
-// A search is charged what its effort may cost, since a clock would also charge
-// it for waiting for a core.
-var costs = [...]time.Duration{repair.Quick: 40 * time.Microsecond, repair.Full: 400 * time.Microsecond}
-
 const (
-	// No Full search starts on a group that has taken this much, which keeps
-	// any transmission under 2 ms.
-	groupBudget = 1500 * time.Microsecond
+	// maxFulls is how many Full searches a group gets. At about 400 µs each, and
+	// 40 µs for each voter's Quick one, that keeps any transmission under 2 ms.
+	maxFulls = 3
 	// A search this late is shed. Its reading would be near the 10 s deadline.
 	maxLate = 7 * time.Second
 	// eagerRate is each worker's eager searches a second: about 2% of its time.
 	eagerRate = 100
+	// leanEagerPrice is what one on a lean frame counts for, since it wastes tag
+	// trials as well as time.
+	leanEagerPrice = 10
 )
 
 // job is one search of a group.
 type job struct {
-	group  *group
+	copy   *Copy // of the group
 	effort repair.Effort
 	late   time.Duration
 	likely bool // once done: it gave a candidate that will probably hold
@@ -61,38 +60,43 @@ type job struct {
 // schedule decides which group is searched next, and how hard.
 type schedule struct {
 	cfg    Config
-	queues [laneCount]queue[*group]
+	index  *index
+	queues [laneCount]queue
 	eager  *rate.Limiter
 }
 
-func newSchedule(cfg Config) schedule {
-	return schedule{cfg: cfg, eager: rate.NewLimiter(rate.Limit(eagerRate*cfg.Workers), eagerRate)}
+func (s *schedule) init(cfg Config, x *index) {
+	s.cfg, s.index, s.eager = cfg, x, rate.NewLimiter(rate.Limit(eagerRate*cfg.Workers), eagerRate)
 }
 
 func (s *schedule) add(g *group, l lane, now time.Duration) {
-	if g.queued[l] || !g.worthSearching() {
+	if slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.queued&(1<<l) != 0 }) || !g.worthSearching() {
 		return
 	}
-	if g.queued[l] = s.queues[l].push(now+lanes[l].wait, g); !g.queued[l] {
+	if newest := g.copies[len(g.copies)-1]; s.queues[l].push(now+lanes[l].wait, newest) {
+		newest.queued |= 1 << l
+	} else {
 		s.cfg.Dropped()
 	}
 }
 
 // after queues the Full search that follows a Quick one.
 func (s *schedule) after(j job, now time.Duration) {
-	g := j.group
-	if j.effort != repair.Quick || !g.worthSearching() {
-		return
-	}
-	named := slices.ContainsFunc(g.voters, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Counters.Vacant() })
-	if named && (len(g.voters) > 1 || g.voters[0].Report.Layout(s.cfg.Format).Profile() == frame.Strong) {
+	g := j.copy.group
+	named := slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Counters.Vacant() })
+	strong := j.copy.Report.Layout(s.cfg.Format).Profile() == frame.Strong
+	if named && (strong || slices.ContainsFunc(g.copies[1:], func(c *Copy) bool { return c.fresh })) {
 		s.add(g, goodLane, now)
 	} else {
 		s.add(g, poorLane, now)
 	}
 	// A group that was eager every time would spend its budget before its last
 	// copies came.
-	if named && !j.likely && g.spent < 2*costs[repair.Full] && !s.cfg.Busy() && s.eager.Allow() {
+	price := 1
+	if !strong {
+		price = leanEagerPrice
+	}
+	if named && !j.likely && g.fulls < maxFulls-1 && !s.cfg.Busy() && s.eager.AllowN(time.Now(), price) {
 		s.add(g, eagerLane, now)
 	}
 }
@@ -104,49 +108,34 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 	for l := range laneCount {
 		effort := lanes[l].effort
 		rationed := busy && effort == repair.Full
-		for g, late, ok := s.queues[l].peek(now); ok; g, late, ok = s.queues[l].peek(now) {
+		for t, late, ok := s.queues[l].peek(now); ok; t, late, ok = s.queues[l].peek(now) {
+			c := s.index.at(t)
+			if c == nil {
+				s.queues[l].drop()
+				continue
+			}
 			// An eager search that is late is in another lane too.
-			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.spent <= groupBudget) &&
+			g := c.group
+			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.fulls < maxFulls) &&
 				(l != eagerLane || late < patience)
 			if wanted && late <= maxLate && rationed && !s.eager.Allow() {
 				break
 			}
 			s.queues[l].drop()
-			if g.queued[l] = false; wanted && late > maxLate {
+			if c.queued &^= 1 << l; wanted && late > maxLate {
 				s.cfg.Dropped()
 			} else if wanted {
-				g.spent, g.news = g.spent+costs[effort], effort != repair.Full
-				return job{group: g, effort: effort, late: late}, true
+				if effort == repair.Full {
+					g.fulls, g.news = g.fulls+1, false
+					if !busy && slices.ContainsFunc(g.copies, (*Copy).spare) {
+						effort = repair.Deep
+					}
+				}
+				return job{copy: c, effort: effort, late: late}, true
 			}
 		}
 	}
 	return job{}, false
 }
 
-// queue holds items in the order of their due times.
-type queue[T any] struct{ items []timed[T] }
-
-type timed[T any] struct {
-	due  time.Duration
-	item T
-}
-
-// push reports false if the queue is full.
-func (q *queue[T]) push(due time.Duration, item T) bool {
-	if len(q.items) >= maxQueued {
-		return false
-	}
-	q.items = append(q.items, timed[T]{due, item})
-	return true
-}
-
-// peek returns the first item if it is due, and by how much it is late.
-func (q *queue[T]) peek(now time.Duration) (item T, late time.Duration, ok bool) {
-	if len(q.items) == 0 || q.items[0].due > now {
-		return item, 0, false
-	}
-	return q.items[0].item, now - q.items[0].due, true
-}
-
-// drop removes the first item.
-func (q *queue[T]) drop() { q.items[0], q.items = timed[T]{}, q.items[1:] }
+func (c *Copy) spare() bool { return c.Suspect != nil && c.Suspect.Spare }

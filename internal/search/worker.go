@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -13,7 +14,7 @@ import (
 // A worker lets other goroutines have its core after this long.
 const yieldEvery = 200 * time.Microsecond
 
-var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full"}
+var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair.Deep: "deep"}
 
 type worker struct {
 	*Pool
@@ -21,6 +22,7 @@ type worker struct {
 	solver *repair.Solver
 
 	// Scratch for one search.
+	hints      repair.Hints
 	voters     []*Copy
 	copies     []repair.Copy
 	reports    []byte
@@ -36,7 +38,7 @@ func (w *worker) run() {
 			return
 		}
 		began := w.now()
-		j.likely = w.search(j.group, j.effort)
+		j.likely = w.search(j.copy.ticket, j.effort)
 		took := w.now() - began
 		w.cfg.Searched(effortNames[j.effort], took)
 		if worked, done = worked+took, j; worked > yieldEvery {
@@ -51,13 +53,18 @@ func (w *worker) run() {
 func (w *worker) next(done job) (job, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if done.group != nil {
+	clear(w.voters)
+	if done.copy != nil && done.effort == repair.Quick && done.copy.group.worthSearching() {
 		w.schedule.after(done, w.now())
+		if !done.likely && !w.cfg.Busy() {
+			w.sendEarly(done.copy.group)
+		}
 	}
 	for w.ctx.Err() == nil {
 		now := w.now()
 		w.readInbox(now)
 		w.sendStrays(now)
+		w.learn(w.solver, now)
 		j, ok := w.schedule.next(now)
 		if !ok {
 			w.work.Wait()
@@ -66,7 +73,15 @@ func (w *worker) next(done job) (job, bool) {
 		if j.late > 5*time.Millisecond {
 			w.work.Signal() // one worker is not keeping up
 		}
-		w.voters = append(w.voters[:0], j.group.voters...)
+		g := j.copy.group
+		if j.effort == repair.Quick || g.habits == nil {
+			g.habits = w.habits.Load()
+		}
+		w.hints = w.hintsWith(g.habits)
+		w.voters = slices.DeleteFunc(append(w.voters[:0], g.copies...), func(c *Copy) bool { return !c.votes })
+		if len(w.voters) == 0 { // only echoes are left
+			w.voters = append(w.voters, j.copy)
+		}
 		return j, true
 	}
 	return job{}, false
@@ -74,19 +89,19 @@ func (w *worker) next(done job) (job, bool) {
 
 // search sends each candidate to the shard that owns its address, and reports
 // whether the best is likely to hold.
-func (w *worker) search(g *group, effort repair.Effort) (likely bool) {
+func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
 	w.copies, w.reports = w.copies[:0], w.reports[:0]
 	for _, c := range w.voters {
-		w.copies, w.reports = append(w.copies, repairCopy(c.Report)), append(w.reports, c.Report...)
+		w.copies, w.reports = append(w.copies, c.forRepair()), append(w.reports, c.Report...)
 	}
 	layout := w.voters[0].Report.Layout(w.cfg.Format)
-	for i, c := range w.solver.Candidates(layout.Profile(), w.copies, *w.hints.Load(), effort) {
+	for i, c := range w.solver.Candidates(layout.Profile(), w.copies, w.hints, effort) {
 		sent, owner := &w.candidates[i], shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards)
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
 		w.requests[owner] = append(w.requests[owner], sent)
 	}
 	for owner, candidates := range w.requests {
-		w.cfg.Try(owner, &control.Candidates{Candidates: candidates, Reports: w.reports}, func(finding []byte) { w.found(g, finding) })
+		w.cfg.Try(owner, &control.Candidates{Candidates: candidates, Reports: w.reports}, func(finding []byte) { w.found(t, finding) })
 	}
 	clear(w.requests)
 	return likely

@@ -77,12 +77,12 @@ func (b *Budget) SetRate(now time.Duration, perSecond float64) {
 // Totals returns the counts since NewBudget.
 func (b *Budget) Totals() Totals { return b.totals }
 
-// Spare reports whether the searches' purse can afford the longest shots. They
-// get only what is left once it has saved for a storm, so they cannot starve
-// likelier candidates. It is as of the last call that gave a time.
+// Spare reports whether the searches' purse can afford the longest shots: it is
+// not low, and spends under half of its income. So it still saves for a storm,
+// and in one they stop. It is as of the last call that gave a time.
 func (b *Budget) Spare() bool {
 	p := &b.tagged[searchPurse]
-	return p.level > p.plan
+	return p.spare > 0 && p.level >= p.opening
 }
 
 // Clean finds the sender of a copy that arrived intact: Window guesses on every

@@ -8,6 +8,8 @@ import (
 const (
 	// savingTime is how much income a purse can hold, beyond its opening balance.
 	savingTime = 5 * time.Minute
+	// spareTime is how much income purse.spare remembers, either way.
+	spareTime = time.Second
 	// maxDebtors bounds a purse's memory. It is several times the largest fleet
 	// of stations; past it, the smallest debts are forgiven.
 	maxDebtors = 1 << 16
@@ -25,16 +27,15 @@ type purse struct {
 	rate    float64 // income a second
 	level   float64
 	at      time.Duration // when level was last brought up to date
-	// plan is the level of a purse that has saved half of its income, until it
-	// was three quarters full.
-	plan float64
+	// spare is half of the recent income, less all the recent spending.
+	spare float64
 
 	debts      map[Station]float64
 	unforgiven float64 // income since debts were last reduced
 }
 
 func newPurse(now time.Duration, opening float64) purse {
-	return purse{opening: opening, level: opening, plan: opening, at: now, debts: map[Station]float64{}}
+	return purse{opening: opening, level: opening, at: now, debts: map[Station]float64{}}
 }
 
 func (p *purse) capacity() float64 { return p.opening + p.rate*savingTime.Seconds() }
@@ -50,7 +51,7 @@ func (p *purse) advance(now time.Duration) {
 	}
 	income, capacity := p.rate*(now-p.at).Seconds(), p.capacity()
 	p.at, p.level = now, min(p.level+income, capacity)
-	p.plan = min(p.plan+income/2, capacity-(capacity-p.opening)/4)
+	p.spare = min(max(p.spare+income/2, -p.rate*spareTime.Seconds()), p.rate*spareTime.Seconds())
 	// Forgiving visits every debtor, so it waits until there is enough to forgive.
 	if p.unforgiven += income; p.unforgiven > capacity/64 {
 		p.forgive(math.Exp(-p.unforgiven/capacity/2), 0x1p-64)
@@ -77,7 +78,7 @@ func (p *purse) available(now time.Duration, station Station, reserve float64) f
 }
 
 func (p *purse) spend(station Station, risk float64) {
-	p.level -= risk
+	p.level, p.spare = p.level-risk, p.spare-risk
 	p.debts[station] += risk
 	for least := risk; len(p.debts) > maxDebtors; least *= 2 {
 		p.forgive(1, least)

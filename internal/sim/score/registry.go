@@ -2,6 +2,7 @@ package score
 
 import (
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/repair"
 	"fernmoor.example/reweave/internal/sim"
 	"fernmoor.example/reweave/internal/verify"
 )
@@ -10,9 +11,10 @@ import (
 // so that a wrong candidate meets as many keys as it would in service. It works
 // each meter out when its address is asked for.
 type registry struct {
-	fleet  sim.Fleet
-	lowest map[uint32]uint32 // the log's meters; shared and only read
-	next   map[uint32]uint32 // the meters that this shard has delivered for
+	fleet   sim.Fleet
+	lowest  map[uint32]uint32 // the log's meters; shared and only read
+	highest uint32            // of them
+	next    map[uint32]uint32 // the meters that this shard has delivered for
 
 	// The result of the last call of at. index[i] is meters[i]'s index in the fleet.
 	index    []uint32
@@ -24,7 +26,7 @@ type registry struct {
 func (r *registry) at(addr frame.DevAddr) []verify.Meter {
 	r.index, r.sessions, r.meters = r.index[:0], r.sessions[:0], r.meters[:0]
 	for m := range r.fleet.MetersAt(addr) {
-		if _, inLog := r.lowest[m]; m < sim.FleetMeters || inLog {
+		if r.has(m) {
 			r.index, r.sessions = append(r.index, m), append(r.sessions, r.fleet.Session(m))
 		}
 	}
@@ -32,6 +34,25 @@ func (r *registry) at(addr frame.DevAddr) []verify.Meter {
 		r.meters = append(r.meters, verify.Meter{Session: &r.sessions[i], Next: r.nextCounter(m)})
 	}
 	return r.meters
+}
+
+// countersAt returns what a shard's leader tells repair of an address.
+func (r *registry) countersAt(addr frame.NwkAddr) repair.Counters {
+	counters := repair.NoMeters()
+	for m := range r.fleet.MetersAt(sim.AddrPrefix | frame.DevAddr(addr)) {
+		if r.has(m) {
+			counters.Add(r.nextCounter(m))
+		}
+	}
+	return counters
+}
+
+func (r *registry) has(meter uint32) bool {
+	if meter < sim.FleetMeters || meter > r.highest {
+		return meter < sim.FleetMeters
+	}
+	_, inLog := r.lowest[meter]
+	return inLog
 }
 
 func (r *registry) nextCounter(meter uint32) uint32 {

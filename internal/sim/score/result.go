@@ -18,12 +18,13 @@ type Result struct {
 	Profile    frame.Profile `json:"profile"`
 	FrameBytes int           `json:"frame_bytes"`
 
-	Readings    int `json:"readings"`      // distinct meter and counter pairs heard
-	NoCleanCopy int `json:"no_clean_copy"` // those with no clean copy in the log
-	Recovered   int `json:"recovered"`     // those of them delivered
-	IdealSplice int `json:"ideal_splice"`  // those of them with every byte right in some copy
-	Wrong       int `json:"wrong"`         // deliveries that differ from what was sent
-	CleanMissed int `json:"clean_missed"`  // readings with a clean copy, yet not delivered
+	Readings    int `json:"readings"`       // distinct meter and counter pairs heard
+	NoCleanCopy int `json:"no_clean_copy"`  // those with no clean copy in the log
+	Recovered   int `json:"recovered"`      // those of them delivered
+	Late        int `json:"recovered_late"` // those of them that needed the search that waits
+	IdealSplice int `json:"ideal_splice"`   // those of them with every byte right in some copy
+	Wrong       int `json:"wrong"`          // deliveries that differ from what was sent
+	CleanMissed int `json:"clean_missed"`   // readings with a clean copy, yet not delivered
 
 	// FailedTagTrials counts all of them: on candidates, clean copies and noise.
 	FailedTagTrials uint64 `json:"failed_tag_trials"`
@@ -98,9 +99,9 @@ func share[T int | float64 | time.Duration](part, whole T) float64 {
 // tally holds one shard's counts.
 type tally struct {
 	verify.Totals
-	readings, recovered, idealSplice, wrong, cleanMissed int
-	markedChunks, damagedChunks, markedDamaged           int
-	airtime, plainAirtime                                float64 // seconds
+	readings, recovered, late, idealSplice, wrong, cleanMissed int
+	markedChunks, damagedChunks, markedDamaged                 int
+	airtime, plainAirtime                                      float64 // seconds
 
 	times      []time.Duration // one for each reading with no clean copy
 	slowest    time.Duration
@@ -146,6 +147,7 @@ func (t *tally) add(u *tally) {
 	t.Starved += u.Starved
 	t.readings += u.readings
 	t.recovered += u.recovered
+	t.late += u.late
 	t.idealSplice += u.idealSplice
 	t.wrong += u.wrong
 	t.cleanMissed += u.cleanMissed
@@ -165,7 +167,7 @@ func (t *tally) result(l *frame.Layout) Result {
 	today := t.readings - len(t.times)
 	r := Result{
 		Profile: l.Profile(), FrameBytes: l.OnAirSize(),
-		Readings: t.readings, NoCleanCopy: len(t.times), Recovered: t.recovered, IdealSplice: t.idealSplice,
+		Readings: t.readings, NoCleanCopy: len(t.times), Recovered: t.recovered, Late: t.late, IdealSplice: t.idealSplice,
 		Wrong: t.wrong, CleanMissed: t.cleanMissed,
 		FailedTagTrials: t.FailedTrials, RiskPerReading: share(t.Risk, float64(t.readings)), Starved: t.Starved,
 		AirtimePerReading: share(t.airtime, t.plainAirtime) * share(today, today-t.cleanMissed+t.recovered),

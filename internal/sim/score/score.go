@@ -17,10 +17,11 @@ import (
 )
 
 // Method proposes frames for a group of damaged copies. The product's is
-// *repair.Solver, which documents the two calls.
+// *repair.Solver, which documents the calls.
 type Method interface {
 	Candidates(frame.Profile, []repair.Copy, repair.Hints, repair.Effort) []repair.Candidate
 	Noise(frame.Profile, repair.Copy, repair.Hints) bool
+	Learn(*repair.Habits, frame.Profile, repair.Copy, []byte)
 }
 
 // Log scores the product's repair. All of the result but the times depends only
@@ -32,9 +33,13 @@ func Log(fleet sim.Fleet, log []sim.Transmission) Result {
 // With scores another method. Each that newMethod returns is used by one goroutine.
 func With(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method) Result {
 	lowest := sim.LowestCounters(log)
+	var highest uint32
+	for meter := range lowest {
+		highest = max(highest, meter)
+	}
 	shards := make([]*shard, topology.DefaultShards)
 	for i := range shards {
-		shards[i] = newShard(fleet, lowest, len(shards))
+		shards[i] = newShard(fleet, lowest, highest, len(shards))
 	}
 	readings := sim.Readings(log)
 	for i := range log {

@@ -83,6 +83,8 @@ func (f forger) Candidates(frame.Profile, []repair.Copy, repair.Hints, repair.Ef
 	return []repair.Candidate{{Frame: f.frame, Likely: true}}
 }
 
+func (forger) Learn(*repair.Habits, frame.Profile, repair.Copy, []byte) {}
+
 func (forger) Noise(frame.Profile, repair.Copy, repair.Hints) bool { return false }
 
 func TestAWrongDeliveryIsCaught(t *testing.T) {

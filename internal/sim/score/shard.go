@@ -16,27 +16,27 @@ import (
 // keeps its own clock at this rate, so a log's pace does not change its score.
 const fleetRate = 30_000
 
-var hints = repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix}
-
 // A shard scores the readings of some addresses in order, under one risk budget.
 type shard struct {
 	work     []sim.Reading // a line of noise is a Reading of that one line
 	layout   *frame.Layout
 	registry registry
 	method   Method
+	hints    repair.Hints
 	budget   *verify.Budget
 	rate     float64
 	now      time.Duration
 	tally    tally
 }
 
-func newShard(fleet sim.Fleet, lowest map[uint32]uint32, shards int) *shard {
+func newShard(fleet sim.Fleet, lowest map[uint32]uint32, highest uint32, shards int) *shard {
 	rate := fleetRate / float64(shards)
 	return &shard{
 		layout:   fleet.Layout(),
-		registry: registry{fleet: fleet, lowest: lowest, next: map[uint32]uint32{}},
+		registry: registry{fleet: fleet, lowest: lowest, highest: highest, next: map[uint32]uint32{}},
 		budget:   verify.NewBudget(0, rate),
 		rate:     rate,
+		hints:    repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix},
 	}
 }
 
@@ -54,6 +54,9 @@ type outcome struct {
 	delivered bool
 	id        sim.ReadingID
 	payload   []byte
+	frame     []byte
+	late      bool // Quick did not find it
+	held      int  // copies that came damaged before it was known
 }
 
 func (s *shard) run(method Method) {
@@ -61,6 +64,9 @@ func (s *shard) run(method Method) {
 	for _, r := range s.work {
 		reports := s.hear(r)
 		out, took := s.timed(reports)
+		if out.delivered && out.held > 0 {
+			s.method.Learn(&s.hints.Habits, s.layout.Profile(), reports[0].Copy, out.frame)
+		}
 		s.count(r, out, took)
 	}
 	s.tally.Totals = s.budget.Totals()
@@ -81,6 +87,9 @@ func (s *shard) hear(r sim.Reading) []report {
 				station: verify.Station(c.Station),
 				badCRC:  s.layout.Profile() == frame.Plain && !c.Clean(),
 			})
+			if t.Noise || !c.Clean() {
+				reports[len(reports)-1].Counters = s.registry.countersAt(s.layout.NwkAddr(heard))
+			}
 			if t.At+c.Lag >= reports[last].offered {
 				last = len(reports) - 1
 			}
@@ -112,16 +121,17 @@ func (s *shard) timed(reports []report) (outcome, time.Duration) {
 }
 
 // resolve takes reports as a node does: an intact copy is verified at once, each
-// damaged one sets off a quick search, and the full search waits for a
+// new damaged one sets off a quick search, and the full search waits for a
 // transmission's last copy. Copies that all look like noise are not searched.
 func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 	l, p := s.layout, s.layout.Profile()
 	var held []repair.Copy
-	ours := false // some copy does not look like noise
+	defer func() { out.held = len(held) }()
+	ours, news := false, false // some copy does not look like noise; Full has yet to see them all
 	search := func(from verify.Station, effort repair.Effort) bool {
 		var meters []verify.Meter
 		var metersAddr frame.DevAddr
-		for i, c := range s.method.Candidates(p, held, hints, effort) {
+		for i, c := range s.method.Candidates(p, held, s.hints, effort) {
 			if addr := l.Addr(c.Frame); i == 0 || addr != metersAddr { // most share one
 				meters, metersAddr = s.registry.at(addr), addr
 			}
@@ -138,10 +148,25 @@ func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 				return out
 			}
 		}
-		held = append(held, r.Copy)
-		ours = ours || p != frame.Plain && !s.method.Noise(p, r.Copy, hints)
-		if ours && (search(r.station, repair.Quick) || r.lastOfTry && search(r.station, repair.Full)) {
-			return out
+		if !slices.ContainsFunc(held, func(c repair.Copy) bool { return bytes.Equal(c.Frame, r.Frame) }) {
+			if p == frame.Plain || s.method.Noise(p, r.Copy, s.hints) {
+				r.Counters = repair.Counters{} // a leader does not look them up
+			} else {
+				ours = true
+			}
+			if held, news = append(held, r.Copy), true; ours && search(r.station, repair.Quick) {
+				return out
+			}
+		}
+		if ours && news && r.lastOfTry {
+			effort := repair.Full
+			if budget.Spare() {
+				effort = repair.Deep
+			}
+			if news = false; search(r.station, effort) {
+				out.late = true
+				return out
+			}
 		}
 	}
 	return out
@@ -154,6 +179,7 @@ func (s *shard) open(data []byte, v verify.Result) outcome {
 	}
 	return outcome{
 		delivered: true,
+		frame:     slices.Clone(data),
 		id:        sim.ReadingID{Meter: s.registry.index[v.Meter], FCnt: v.FCnt},
 		payload:   s.layout.Decrypt(nil, data, &s.registry.sessions[v.Meter], v.FCnt).Payload,
 	}
@@ -174,6 +200,9 @@ func (s *shard) count(r sim.Reading, out outcome, took time.Duration) {
 	s.now += time.Duration(float64(time.Second) / s.rate)
 	if right {
 		s.registry.delivered(out.id)
+	}
+	if right && out.late {
+		t.late++
 	}
 	t.countReading(s.registry.fleet, r, right, took)
 }

@@ -1,0 +1,47 @@
+package search
+
+import "time"
+
+const (
+	queueSize  = 1 << 16
+	queueBytes = 8 * queueSize
+)
+
+// queue holds tickets in the order of their due times.
+type queue struct {
+	// Due times are milliseconds, and may wrap.
+	items      [queueSize]struct{ due, ticket uint32 }
+	head, tail uint32
+}
+
+// push reports false if the queue is full.
+func (q *queue) push(due time.Duration, c *Copy) bool {
+	if q.tail-q.head == queueSize {
+		return false
+	}
+	item := &q.items[q.tail%queueSize]
+	item.due, item.ticket = uint32(due.Milliseconds()), uint32(c.ticket)
+	q.tail++
+	return true
+}
+
+// peek returns the first ticket if it is due, and by how much it is late.
+func (q *queue) peek(now time.Duration) (t ticket, late time.Duration, ok bool) {
+	item := &q.items[q.head%queueSize]
+	late = time.Duration(int32(uint32(now.Milliseconds())-item.due)) * time.Millisecond
+	return ticket(item.ticket), late, q.head != q.tail && late >= 0
+}
+
+// drop removes the first ticket.
+func (q *queue) drop() { q.head++ }
+
+// due removes the tickets that are due, and yields the copies that x still has.
+func (q *queue) due(now time.Duration, x *index) func(func(*Copy) bool) {
+	return func(yield func(*Copy) bool) {
+		for t, _, ok := q.peek(now); ok; t, _, ok = q.peek(now) {
+			if q.drop(); x.at(t) != nil && !yield(x.at(t)) {
+				return
+			}
+		}
+	}
+}
