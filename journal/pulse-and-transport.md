@@ -49,12 +49,40 @@ switched on in the same step: a commit there often misses the next stroke.
 These are single 10 s runs but for the last, and runs on different machines differ by a tenth. The
 default is the cheapest that stays under 50 ms.
 
+## Strokes by the clock against strokes by events
+
+The table above says that CPU falls with the pulse, and the wait rises by twice as much, since each of
+three strokes waited for the clock. Only the first has to. The second now starts when every living node
+has said that its reports are sent, which costs five bytes in a write that was going anyway. The third
+starts when the last shard has answered. The clock remains as a limit of half a period on each. The
+two-stroke version is in commit d3a9ffb.
+
+Three alternating runs of 10 s on a quiet machine:
+
+| strokes | pulse, linger | CPU | p50 | p99 | delivery p99 |
+|---|---|---|---|---|---|
+| clock | 10 ms, 10 ms | 53, 56, 53 us | 29 ms | 43, 46, 45 ms | 52 to 55 ms |
+| **events** | **20 ms, 10 ms** | 42, 45, 42 | 30 | 45, 46, 45 | 72 |
+| events | 25 ms, 5 ms | 44, 42, 40 | 31 | 48, 48, 46 | 82 |
+| events | 30 ms, 2 ms | 41, 39, 41 | 32 | 51, 51, 52 | 94 |
+
+I had expected a short linger with a long pulse to win clearly, as the node reads a socket only once a
+pulse either way. It gains 2 us for 6 ms, and more packets on every station's uplink. The price of the
+longer pulse is delivery: a rebuilt reading takes one more pulse to be checked.
+
+A roll call that simply remembers who has spoken since the last stroke has a trap. A node that is late
+once is then counted in the next pulse before it has sent anything, and stays a whole pulse behind for
+good. So each call opens at the last one's time limit, not at its stroke.
+
+Runs of 10 s overstate the cost by about 5 us, because the nodes idle through the last copies' lag and hold.
+
 ## What did not help
 
 | idea | result |
 |---|---|
 | 12 shards for 48 | 44 us against 45. I had thought that entries were the main fixed cost |
 | 2 cores for 4, so that fewer threads spin | 44 us, and a p99 of 60 ms |
+| 2 cores for 4, with the 20 ms pulse | 37 us against 43, three times, and a p99 of 65 to 72 ms against 45. So no governor of `GOMAXPROCS` was built |
 | A linger of 20 ms | 47 us |
 | At most one write a millisecond to each peer (commit 0d2ea3b) | The mesh's own share fell from 15% to 10%, and the total not at all: 53 to 58 us against 52 to 54, alternately. p99 rose 2.5 ms |
 
