@@ -99,7 +99,7 @@ func TestPowerLoss(t *testing.T) {
 // TestLossyNode puts all that one node sends behind 100 to 200 ms of delay and
 // 10% loss. It never falls silent, but the two good nodes must take its work.
 func TestLossyNode(t *testing.T) {
-	const toNotice = 5 * time.Second
+	const toNotice = 3 * time.Second
 	run(t, setup{shards: topology.DefaultShards, stations: 300}, func(r *rig) {
 		n := r.shuffled()[0]
 		links := slices.Concat(n.toPeers(), []link{{n.ip(), clientsIP}})

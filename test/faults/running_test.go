@@ -55,6 +55,9 @@ func (r *rig) findNodes() {
 		}
 	}
 	r.note("these nodes answer: %v", r.addresses())
+	if len(r.nodes) < 2 {
+		r.Fatalf("too few nodes answer to check their feeds: %v", status.Nodes)
+	}
 }
 
 // TestRunningCluster records and audits a cluster that something else breaks.
