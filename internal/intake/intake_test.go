@@ -76,6 +76,26 @@ func (r *rig) offer(s *stream, batch *api.ReportBatch) map[api.RefusalReason]int
 	return answers
 }
 
+func TestAnsweredWaitsForTheLastShardOfAPulse(t *testing.T) {
+	r := newRig(t, 1e9)
+	var waiting []func(Outcome)
+	r.cfg.Store = func(_ int, _ []byte, done func(Outcome)) { waiting = append(waiting, done) }
+	r.admit(r.connect(1), r.batch(100, 0))
+	r.Gather()
+	if len(waiting) != testShards {
+		t.Fatalf("%d shards got reports, want %d", len(waiting), testShards)
+	}
+	for i, done := range waiting {
+		if len(r.Answered()) > 0 {
+			t.Fatalf("signalled after %d of %d answers", i, len(waiting))
+		}
+		done(Outcome{})
+	}
+	if len(r.Answered()) == 0 {
+		t.Fatal("not signalled after the last answer")
+	}
+}
+
 func TestAStuckShardHoldsUpNoOther(t *testing.T) {
 	r := newRig(t, 1e9)
 	r.stuck = func(shard int) bool { return shard == 0 }

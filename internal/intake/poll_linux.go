@@ -35,7 +35,7 @@ type poller struct {
 
 	mu     sync.Mutex // held for a whole pass
 	conns  []*polled
-	byFD   map[int32]*polled
+	byFD   []*polled
 	events []unix.EpollEvent
 	// Scratch that all its connections share, and so stays in the cache.
 	sealed, plain []byte
@@ -57,7 +57,7 @@ func (ps *pollers) pick() (*poller, error) {
 	ps.once.Do(func() {
 		all := make([]*poller, max(1, min(4, runtime.GOMAXPROCS(0)/2)))
 		for i := range all {
-			all[i] = &poller{byFD: map[int32]*polled{}, sealed: make([]byte, readBytes)}
+			all[i] = &poller{sealed: make([]byte, readBytes)}
 			if all[i].epoll, ps.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); ps.err != nil {
 				return
 			}
@@ -128,7 +128,8 @@ func (p *poller) add(c *polled) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	fd := c.socket.fd
-	p.conns, p.byFD[int32(fd)] = append(p.conns, c), c
+	p.byFD = append(p.byFD, make([]*polled, max(0, fd+1-len(p.byFD)))...)
+	p.conns, p.byFD[fd] = append(p.conns, c), c
 	p.readFrom(c) // TLS may have read past the handshake
 	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)})
 }
@@ -138,7 +139,7 @@ func (p *poller) remove(c *polled) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.conns = slices.DeleteFunc(p.conns, func(other *polled) bool { return other == c })
-	delete(p.byFD, int32(c.socket.fd))
+	p.byFD[c.socket.fd] = nil
 }
 
 func (p *poller) read() {

@@ -25,8 +25,16 @@ import (
 func (n *Node) pulseStations(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var next, beatFor time.Time
+	// Consumers are served once a pulse, when its entries have been applied.
+	beat := func() {
+		if next.Sub(beatFor) >= feedserver.BeatEvery {
+			beatFor = next
+			n.feeds.Beat()
+		}
+	}
 	for ctx.Err() == nil {
-		next := nextStroke(time.Now(), n.Pulse, 0)
+		next = nextStroke(time.Now(), n.Pulse, 0)
 		n.intake.Gather()
 		n.mesh.Broadcast(kindGathered, nil)
 		n.gathered(n.id)
@@ -38,6 +46,7 @@ func (n *Node) pulseStations(ctx context.Context) {
 			case <-n.intake.Answered():
 				answered = true
 				n.answer()
+				beat()
 			case <-timer.C:
 				if !answered {
 					n.answer()
@@ -46,6 +55,9 @@ func (n *Node) pulseStations(ctx context.Context) {
 			if !time.Now().Before(next) {
 				break
 			}
+		}
+		if !answered {
+			beat()
 		}
 	}
 }
@@ -63,7 +75,6 @@ func (n *Node) gathered(node uint32) { n.roll.hear(time.Now(), node, *n.view.liv
 func (n *Node) pulseLeaders(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var lastBeat time.Duration
 	for opens := time.Now(); ctx.Err() == nil; {
 		closes := nextStroke(opens, n.Pulse, n.Pulse/2)
 		timer.Reset(time.Until(closes))
@@ -80,10 +91,6 @@ func (n *Node) pulseLeaders(ctx context.Context) {
 			if h := n.hosted[group].Load(); h != nil {
 				h.pulse()
 			}
-		}
-		if now := n.now(); now-lastBeat >= feedserver.BeatEvery {
-			lastBeat = now
-			n.feeds.Beat()
 		}
 	}
 }
