@@ -28,7 +28,7 @@ func roomAfter(number uint64) int { return int(segmentBlocks - number%segmentBlo
 // write stores aligned blocks of one segment, and syncs the segment if they fill it.
 func (d files) write(number uint64, blocks []block) error {
 	if number%segmentBlocks == 0 {
-		if err := makeDir(string(d)); err != nil {
+		if err := direct.MakeDir(string(d)); err != nil {
 			return err
 		}
 	}
@@ -47,38 +47,9 @@ func (d files) write(number uint64, blocks []block) error {
 	case n < len(blocks)*blockBytes:
 		err = &fs.PathError{Op: "write", Path: file.Name(), Err: io.ErrShortWrite}
 	case len(blocks) == roomAfter(number):
-		mustSync(file)
+		direct.MustSync(file)
 	}
 	return errors.Join(err, file.Close())
-}
-
-// makeDir is os.MkdirAll, and makes each new directory's name durable.
-func makeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := errors.Join(makeDir(filepath.Dir(dir)), os.MkdirAll(dir, 0o700)); err != nil {
-		return err
-	}
-	return syncPath(filepath.Dir(dir))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	mustSync(file)
-	return file.Close()
-}
-
-// mustSync ends the process if a sync fails. The kernel may have dropped the
-// pages, so a retry could report success for data that is gone; a restart
-// writes them again from the log.
-func mustSync(file *os.File) {
-	if err := file.Sync(); err != nil {
-		panic(fmt.Sprintf("feed: %v", err))
-	}
 }
 
 // sync makes the first `blocks` blocks durable, once they are written.
@@ -87,7 +58,7 @@ func (d files) sync(blocks uint64) error {
 		return nil
 	}
 	dir := string(d)
-	return errors.Join(syncPath(d.path((blocks-1)/segmentBlocks)), syncPath(dir), syncPath(filepath.Dir(dir)))
+	return errors.Join(direct.Sync(d.path((blocks-1)/segmentBlocks)), direct.Sync(dir), direct.Sync(filepath.Dir(dir)))
 }
 
 // read fills buf, of blockBytes, with a block and checks it.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,18 @@ import (
 
 func (n *Node) feedDir(shard int) string { return filepath.Join(n.Dir, "feeds", strconv.Itoa(shard)) }
 
+func (n *Node) tablesDir(shard int) string {
+	return filepath.Join(n.Dir, "tables", strconv.Itoa(shard))
+}
+
+// tableBytes is how much of this node's state lies beside its checkpoints.
+func (n *Node) tableBytes() (total int64) {
+	for _, s := range n.hostedShards() {
+		total += s.tables.WholeBytes()
+	}
+	return total
+}
+
 // removeOrphanFeeds finishes the dropping of replicas that a crash cut short.
 // It runs once the stored groups have started, and before the placer.
 func (n *Node) removeOrphanFeeds() {
@@ -21,7 +34,7 @@ func (n *Node) removeOrphanFeeds() {
 		if n.hosted[number].Load() != nil || slices.Contains(placement.Nodes, n.id) {
 			continue
 		}
-		if err := os.RemoveAll(n.feedDir(number)); err != nil {
+		if err := errors.Join(os.RemoveAll(n.feedDir(number)), os.RemoveAll(n.tablesDir(number))); err != nil {
 			n.Logger.Warn("cannot delete the feeds of a replica that has moved", "shard", number, "error", err)
 		}
 	}

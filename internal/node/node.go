@@ -136,7 +136,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 	})
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
-		ID: replica.NodeID(n.id), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger,
+		ID: replica.NodeID(n.id), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes,
 	})
 	return err
 }

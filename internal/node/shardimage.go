@@ -12,7 +12,7 @@ import (
 )
 
 // shardImage is a shard at one entry. Saved or sent, it is the reading feed,
-// the verdict feed and then the state.
+// the verdict feed and then the state. A checkpoint keeps the state's tables in a ledger.
 type shardImage struct {
 	service            *shardService
 	readings, verdicts feed.Image
@@ -37,7 +37,7 @@ func (im *shardImage) Save(w io.Writer) error {
 	return inOrder(
 		func() error { return im.readings.Save(w) },
 		func() error { return im.verdicts.Save(w) },
-		func() error { return im.state.Write(w) })
+		func() error { return im.state.Save(w, im.service.tables) })
 }
 
 func (s *shardService) Load(r io.Reader) error {
@@ -45,7 +45,7 @@ func (s *shardService) Load(r io.Reader) error {
 	return inOrder(
 		func() error { return s.readings.Load(r) },
 		func() error { return s.verdicts.Load(r) },
-		func() error { return s.state.Read(r) })
+		func() error { return s.state.Load(r, s.tables) })
 }
 
 func (s *shardService) Have() []byte {
@@ -79,8 +79,8 @@ func (im *shardImage) Release(saved bool) {
 	if !saved {
 		return
 	}
-	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved()); err != nil {
-		im.service.node.Logger.Warn("cannot delete old feed segments", "shard", im.service.number, "error", err)
+	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.service.tables.Prune()); err != nil {
+		im.service.node.Logger.Warn("cannot delete files that only old checkpoints need", "shard", im.service.number, "error", err)
 	}
 }
 
@@ -89,5 +89,5 @@ func (s *shardService) Reset() error {
 	s.damagedUntil.Store(0)
 	s.state, s.appliedAt = s.newState(), s.node.now()
 	s.summary.Store(&summary{})
-	return errors.Join(s.readings.Reset(), s.verdicts.Reset())
+	return errors.Join(s.readings.Reset(), s.verdicts.Reset(), s.tables.Reset())
 }

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/feed"
 	"fernmoor.example/reweave/internal/intake"
+	"fernmoor.example/reweave/internal/ledger"
 	"fernmoor.example/reweave/internal/registry"
 	"fernmoor.example/reweave/internal/repair"
 	"fernmoor.example/reweave/internal/search"
@@ -45,6 +46,7 @@ type shardService struct {
 	summary      atomic.Pointer[summary]
 	damagedUntil atomic.Int64 // on the node's clock
 
+	tables    *ledger.Ledger // also used by the one image
 	state     *shard.State
 	appliedAt time.Duration
 	budget    *verify.Budget
@@ -73,7 +75,7 @@ func newShardService(h *hosted) *shardService {
 	dir := h.node.feedDir(h.number)
 	s := &shardService{hosted: h, readings: feed.New(filepath.Join(dir, "readings")), verdicts: feed.New(filepath.Join(dir, "verdicts"))}
 	s.readings.Gate, s.verdicts.Gate = h.node.host.Gate(), h.node.host.Gate()
-	s.state = s.newState()
+	s.state, s.tables = s.newState(), ledger.New(h.node.tablesDir(h.number))
 	s.budget = verify.NewBudget(h.node.now(), 0)
 	s.summary.Store(&summary{})
 	return s

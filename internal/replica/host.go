@@ -35,6 +35,9 @@ type Config struct {
 	Logger *slog.Logger
 	// DiskBytes is the room that the log is sized for. 0 means the whole file system.
 	DiskBytes int64
+	// SideBytes, if set, returns how much state the machines load from side files.
+	// It counts toward the checkpoints' size.
+	SideBytes func() int64
 }
 
 // Health describes the log and the disk under a Host.

@@ -66,6 +66,7 @@ type Machine interface {
 // goroutine. The group checksums both streams.
 type Image interface {
 	// Save writes a checkpoint for Load, and syncs the side files it refers to.
+	// An empty write to w fails once the checkpoint should be put off.
 	Save(w io.Writer) error
 	// Send writes a snapshot for Receive on a replica that holds have, or nothing if that is empty.
 	Send(w io.Writer, have []byte) error

@@ -18,6 +18,9 @@ const (
 func segmentSize(diskBytes int64) int64 { return min(max(diskBytes/128, 64<<10), 16<<20) }
 
 func (h *Host) checkpointBytes() (total int64) {
+	if h.cfg.SideBytes != nil {
+		total = h.cfg.SideBytes()
+	}
 	for _, g := range h.running() {
 		total += g.checkpointBytes.Load()
 	}

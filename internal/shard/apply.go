@@ -172,11 +172,11 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 	}
 	switch {
 	case state == counterOpen:
-		m = s.sessions.edit(p.session)
+		m = s.sessions.editVolatile(p.session)
 		m.deliver(p.fcnt, digest, rebuilt)
 		s.appendReading(m, layout, data, &keys, p.fcnt, reports, rebuilt)
 	case m.looksReset(p.fcnt, digest):
-		s.sessions.edit(p.session)[flagsAt] |= flagReset
+		s.sessions.editVolatile(p.session)[flagsAt] |= flagReset
 		f.Reason, confirmed = api.Reason_REASON_COUNTER_RESET, nil
 	case state == counterClosed:
 		f.Reason, confirmed = api.Reason_REASON_COUNTER_TOO_OLD, nil

@@ -2,15 +2,21 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"time"
+
+	"fernmoor.example/reweave/internal/ledger"
 )
 
 // Image is a State at one moment. It may be written from any goroutine.
 //
-//	| version (1) | head, after its length (4) | session table | directory table |
+//	whole:      | version 1 (1) | head, after its length (4) | session table | directory table |
+//	checkpoint: | version 2 (1) | head, after its length (4) | ledger.Mark (8, 8, 4) |
+//
+// Each part of a checkpoint's ledger is one for the session table, then one for the directory.
 //
 // The head holds, in this order: the clock, the needed offset,
 // the tickets, the totals, and counted lists of the expiries, consumers and held copies.
@@ -19,7 +25,16 @@ type Image struct {
 	sessions, directory *tableImage
 }
 
-const imageVersion = 1
+const wholeVersion, checkpointVersion = 1, 2
+
+// Ledger is where checkpoints keep the tables, which are nearly all of a state
+// and change little from one to the next. Package ledger describes the methods.
+type Ledger interface {
+	HasRoom(bytes int64) bool
+	Begin(write func(io.Writer) error) (ledger.Mark, error)
+	Append(write func(io.Writer) error) (ledger.Mark, error)
+	Read(mark ledger.Mark, read func(io.Reader) error) error
+}
 
 func (t *totals) fields() []*uint64 {
 	fields := []*uint64{&t.sessions, &t.held, &t.clean, &t.recovered, &t.verdicts, &t.airtime, &t.airtimeRecovered, &t.airtimePlain}
@@ -71,39 +86,108 @@ func (im *Image) Release() {
 	im.directory.release()
 }
 
-// Write encodes the image.
+// Write encodes the whole image.
 func (im *Image) Write(w io.Writer) error {
-	if _, err := w.Write(appendLarge([]byte{imageVersion}, im.head)); err != nil {
+	if _, err := w.Write(appendLarge([]byte{wholeVersion}, im.head)); err != nil {
 		return err
 	}
-	if err := im.sessions.write(w); err != nil {
+	if err := im.sessions.writeRows(w, 0); err != nil {
 		return err
 	}
-	return im.directory.write(w)
+	return im.directory.writeRows(w, 0)
+}
+
+// Save brings a ledger up to date, and writes a checkpoint that refers to it.
+// All of a State's images go to one ledger, the one that it was loaded from if any.
+func (im *Image) Save(w io.Writer, to Ledger) error {
+	sessions, ofSessions := im.sessions.unsavedPart()
+	directory, ofDirectory := im.directory.unsavedPart()
+	store := to.Append
+	if !im.sessions.unsaved.inLedger || !to.HasRoom(ofSessions+ofDirectory) {
+		store, sessions, directory = to.Begin, part{}, part{}
+	}
+	mark, err := store(func(file io.Writer) error {
+		file = beside{file, w}
+		if err := im.sessions.writePart(file, sessions); err != nil {
+			return err
+		}
+		return im.directory.writePart(file, directory)
+	})
+	if err != nil {
+		return err
+	}
+	im.sessions.saved() // even if this checkpoint fails, the next can build on them
+	im.directory.saved()
+	if _, err := w.Write(appendLarge([]byte{checkpointVersion}, im.head)); err != nil {
+		return err
+	}
+	return binary.Write(w, le, mark)
+}
+
+// beside writes to a ledger for as long as the checkpoint's writer, which fails
+// once the checkpoint is no longer wanted, takes an empty write.
+type beside struct{ ledger, checkpoint io.Writer }
+
+func (b beside) Write(p []byte) (int, error) {
+	if _, err := b.checkpoint.Write(nil); err != nil {
+		return 0, err
+	}
+	return b.ledger.Write(p)
 }
 
 // Read fills a new State from what Image.Write wrote. Its feeds must be as
 // they were when the image was captured.
-func (s *State) Read(r io.Reader) error {
+func (s *State) Read(r io.Reader) error { return s.Load(r, nil) }
+
+// Load is Read, and given a ledger also reads what Image.Save wrote.
+func (s *State) Load(r io.Reader, from Ledger) error {
 	var start [5]byte
 	if _, err := io.ReadFull(r, start[:]); err != nil {
 		return err
 	}
-	if start[0] != imageVersion {
-		return fmt.Errorf("%w: a shard's state has format version %d, and this release reads %d", errors.ErrUnsupported, start[0], imageVersion)
+	version := start[0]
+	if version != wholeVersion && (version != checkpointVersion || from == nil) {
+		return fmt.Errorf("%w: a shard's state has format version %d", errors.ErrUnsupported, version)
 	}
 	var head bytes.Buffer
 	if _, err := io.CopyN(&head, r, int64(le.Uint32(start[1:]))); err != nil {
 		return err
 	}
-	if err := s.readHead(&cursor{data: head.Bytes()}); err != nil {
+	err := s.readHead(&cursor{data: head.Bytes()})
+	if err == nil && version == checkpointVersion {
+		err = s.readLedger(r, from)
+	} else if err == nil {
+		err = s.eachTable(func(t *table) error { return t.readRows(r) })
+	}
+	if err != nil {
 		return err
 	}
-	if err := s.sessions.read(r); err != nil {
-		return err
-	}
+	s.sessions.reindex()
+	s.directory.reindex()
 	s.countPrefixes()
-	return s.directory.read(r)
+	return nil
+}
+
+func (s *State) eachTable(do func(*table) error) error {
+	if err := do(&s.sessions); err != nil {
+		return err
+	}
+	return do(&s.directory)
+}
+
+func (s *State) readLedger(r io.Reader, from Ledger) error {
+	var mark ledger.Mark
+	if err := binary.Read(r, le, &mark); err != nil {
+		return err
+	}
+	if err := from.Read(mark, func(file io.Reader) error {
+		return s.eachTable(func(t *table) error { return t.readPart(file) })
+	}); err != nil {
+		return err
+	}
+	s.sessions.loaded()
+	s.directory.loaded()
+	return nil
 }
 
 func (s *State) readHead(c *cursor) error {

@@ -51,6 +51,10 @@ func (r *rig) elect() {
 	image := imageBytes(r.t, r.state)
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
 	r.must(r.state.Read(bytes.NewReader(image)))
+	r.lead()
+}
+
+func (r *rig) lead() {
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
 		Budget: verify.NewBudget(r.now, 1000), MaxHeld: 1000, Released: func(time.Duration) {},
 		Noise:  func(Report, *frame.Layout) bool { return false },

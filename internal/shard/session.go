@@ -35,6 +35,9 @@ const (
 	profileAt, flagsAt, usualAt, trackedAt, recoveriesAt, digestsAt = 72, 73, 74, 76, 77, 78
 )
 
+// sessionVolatile covers the next counter, the window, and all from the flags on.
+var sessionVolatile = []stretch{{4, 8}, {24, 40}, {flagsAt, sessionBytes}}
+
 func sessionKey(row []byte) uint64 { return uint64(le.Uint32(row)) }
 
 func (s session) addr() frame.DevAddr { return frame.DevAddr(le.Uint32(s)) }

@@ -212,12 +212,13 @@ func TestAnImageIsUnmovedByLaterChanges(t *testing.T) {
 		}
 	}()
 	var buf bytes.Buffer
-	err := image.write(&buf)
+	err := image.writeRows(&buf, 0)
 	<-changed
 	loaded := &table{width: listingBytes, key: listingKey}
-	if err != nil || loaded.read(&buf) != nil || loaded.rows != rows {
+	if err != nil || loaded.readRows(&buf) != nil || loaded.rows != rows {
 		t.Fatalf("%v, %d rows", err, loaded.rows)
 	}
+	loaded.reindex()
 	for key := range row(rows / 2) {
 		found := slices.Collect(loaded.find(uint64(key)))
 		if !slices.Equal(found, []row{2 * key, 2*key + 1}) || le.Uint64(loaded.at(2 * key)[8:]) != uint64(2*key) {

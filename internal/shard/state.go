@@ -63,8 +63,8 @@ type totals struct {
 func New(format *frame.Format, readings, verdicts Feed) *State {
 	return &State{
 		format: format, readings: readings, verdicts: verdicts,
-		sessions:  table{width: sessionBytes, key: sessionKey},
-		directory: table{width: listingBytes, key: listingKey},
+		sessions:  table{width: sessionBytes, key: sessionKey, volatile: sessionVolatile, entire: [1]stretch{{0, sessionBytes}}},
+		directory: table{width: listingBytes, key: listingKey, entire: [1]stretch{{0, listingBytes}}},
 	}
 }
 

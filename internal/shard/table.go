@@ -28,6 +28,11 @@ type table struct {
 	rows   int
 	chunks [][]byte                   // the last may be short
 	image  atomic.Pointer[tableImage] // which must be told before a row changes
+	// volatile is the bytes of a row that a reading changes, and entire is all.
+	volatile []stretch
+	entire   [1]stretch
+	changes  changes // since the last image
+	unsaved  unsaved
 	// index is open-addressed and at most 4/5 full. A cell is 0, or a row plus
 	// one in its low 24 bits with 8 bits of the key's hash above, which spare a
 	// probe most visits to rows of other keys.
@@ -39,7 +44,14 @@ func (t *table) at(r row) []byte {
 }
 
 // edit returns a row that may be changed, but for its key.
-func (t *table) edit(r row) []byte {
+func (t *table) edit(r row) []byte { return t.note(change(r << 1)) }
+
+// editVolatile returns a row whose volatile bytes may be changed.
+func (t *table) editVolatile(r row) []byte { return t.note(change(r<<1 | 1)) }
+
+func (t *table) note(c change) []byte {
+	r := c.row()
+	t.changes.add(c)
 	if im := t.image.Load(); im != nil {
 		im.preserve(r)
 	}

@@ -12,18 +12,25 @@ const pageRows = 32
 
 // tableImage is a table at one moment, while the table goes on changing: it
 // reads the table's own memory, and keeps a copy of each page from just before
-// the page's first change. Stored: the row count (4), then the rows.
+// the page's first change.
+//
+// Stored whole, it is the row count (4), then the rows. In a ledger, a part has
+// the count of rows that it adds (4) and those rows, then the count of changes
+// (4), and each change (4) with its bytes.
 type tableImage struct {
-	of     *table
-	rows   int
-	chunks [][]byte
+	of      *table
+	rows    int
+	chunks  [][]byte
+	unsaved *unsaved
 
 	mu   sync.Mutex
 	kept map[int][]byte // by a page's first row
 }
 
 func (t *table) capture() *tableImage {
-	im := &tableImage{of: t, rows: t.rows, chunks: slices.Clone(t.chunks), kept: map[int][]byte{}}
+	im := &tableImage{of: t, rows: t.rows, chunks: slices.Clone(t.chunks), unsaved: &t.unsaved, kept: map[int][]byte{}}
+	t.unsaved.add(t.changes)
+	t.changes = newChanges(t.rows)
 	t.image.Store(im)
 	return im
 }
@@ -38,6 +45,9 @@ func (im *tableImage) page(first int) []byte {
 	return im.chunks[first/chunkRows][first%chunkRows*im.of.width:][:min(pageRows, im.rows-first)*im.of.width]
 }
 
+// from returns a row as it was captured, and the rest of its page.
+func (im *tableImage) from(r int) []byte { return im.page(r - r%pageRows)[r%pageRows*im.of.width:] }
+
 func (im *tableImage) preserve(r row) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
@@ -46,13 +56,14 @@ func (im *tableImage) preserve(r row) {
 	}
 }
 
-func (im *tableImage) write(w io.Writer) error {
-	const writeBytes = 64 << 10
-	buf := le.AppendUint32(nil, uint32(im.rows))
-	for first := 0; len(buf) > 0 || first < im.rows; buf = buf[:0] {
+// writeCounted writes a count, and then what next appends until it has passed that many.
+func (im *tableImage) writeCounted(w io.Writer, count int, next func(dst []byte, done int) ([]byte, int)) error {
+	const writeBytes = 16 << 10 // the table waits while these are gathered
+	buf := le.AppendUint32(nil, uint32(count))
+	for done := 0; len(buf) > 0 || done < count; buf = buf[:0] {
 		im.mu.Lock()
-		for ; first < im.rows && len(buf) < writeBytes; first += pageRows {
-			buf = append(buf, im.page(first)...)
+		for done < count && len(buf) < writeBytes {
+			buf, done = next(buf, done)
 		}
 		im.mu.Unlock()
 		if _, err := w.Write(buf); err != nil {
@@ -62,22 +73,34 @@ func (im *tableImage) write(w io.Writer) error {
 	return nil
 }
 
-func (t *table) read(r io.Reader) error {
+// writeRows writes the rows from one on.
+func (im *tableImage) writeRows(w io.Writer, first int) error {
+	return im.writeCounted(w, im.rows-first, func(dst []byte, done int) ([]byte, int) {
+		rows := im.from(first + done)
+		return append(dst, rows...), done + len(rows)/im.of.width
+	})
+}
+
+// readRows adds rows, but not to the index.
+func (t *table) readRows(r io.Reader) error {
+	left, err := readCount(r, maxRows-t.rows)
+	for left > 0 && err == nil {
+		used := t.rows % chunkRows
+		rows := min(left, chunkRows-used)
+		t.reserve(rows)
+		_, err = io.ReadFull(r, t.chunks[t.rows/chunkRows][used*t.width:][:rows*t.width])
+		t.rows, left = t.rows+rows, left-rows
+	}
+	return err
+}
+
+func readCount(r io.Reader, most int) (int, error) {
 	var count [4]byte
 	if _, err := io.ReadFull(r, count[:]); err != nil {
-		return err
+		return 0, err
 	}
-	if le.Uint32(count[:]) > maxRows {
-		return errors.New("a table has too many rows")
+	if int64(le.Uint32(count[:])) > int64(most) {
+		return 0, errors.New("a table has too many rows")
 	}
-	for left := int(le.Uint32(count[:])); left > 0; left -= chunkRows {
-		rows := min(left, chunkRows)
-		t.reserve(rows)
-		if _, err := io.ReadFull(r, t.chunks[t.rows/chunkRows][:rows*t.width]); err != nil {
-			return err
-		}
-		t.rows += rows
-	}
-	t.reindex()
-	return nil
+	return int(le.Uint32(count[:])), nil
 }

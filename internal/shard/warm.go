@@ -58,7 +58,7 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 	for _, r := range rows {
 		if int64(r) < int64(s.sessions.rows) {
 			data := s.sessions.at(r)
-			sum += data[0] + data[sessionBytes-1]
+			sum += data[0] + data[sessionBytes-1] + s.sessions.changes.warm(r)
 		}
 	}
 	for _, addr := range addrs {
