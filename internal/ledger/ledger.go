@@ -33,11 +33,11 @@ var ErrCorrupt = errors.New("the ledger fails its checksum")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Ledger is a directory of such files. Only WholeBytes is safe for concurrent use.
+// Ledger is a directory of such files. Only Bytes is safe for concurrent use.
 type Ledger struct {
 	dir   string
 	mark  Mark
-	whole atomic.Int64 // the size of the first part
+	bytes atomic.Int64 // the mark's, or 0 if its file is gone
 }
 
 // New returns an empty ledger. Read attaches a file that is there already.
@@ -47,14 +47,12 @@ func (l *Ledger) path(generation uint64) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%016x", generation))
 }
 
-// WholeBytes returns the size of the last whole copy.
-func (l *Ledger) WholeBytes() int64 { return l.whole.Load() }
+// Bytes returns the size of the newest file, or 0 if there is none to append to.
+func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
 
-// HasRoom reports whether changes of some size may be appended. They may come
-// to half of the whole copy, which bounds both the disk and the time to load.
-func (l *Ledger) HasRoom(bytes int64) bool {
-	whole := l.whole.Load()
-	return whole > 0 && l.mark.Bytes+bytes <= whole+whole/2
+func (l *Ledger) moveTo(mark Mark) {
+	l.mark = mark
+	l.bytes.Store(mark.Bytes)
 }
 
 // Begin writes a whole copy to a new file, durably.
@@ -71,8 +69,7 @@ func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
 		_ = os.Remove(l.path(fresh.Generation)) // for the room; it may not exist
 		return Mark{}, err
 	}
-	l.mark = mark
-	l.whole.Store(mark.Bytes)
+	l.moveTo(mark)
 	return mark, nil
 }
 
@@ -80,9 +77,9 @@ func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
 func (l *Ledger) Append(write func(io.Writer) error) (Mark, error) {
 	mark, err := l.extend(l.mark, 0, write)
 	if err == nil {
-		l.mark = mark
+		l.moveTo(mark)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		l.whole.Store(0) // someone deleted it, so the next copy must be whole
+		l.bytes.Store(0) // someone deleted it, so the next copy must be whole
 	}
 	return mark, err
 }
@@ -129,21 +126,17 @@ func (l *Ledger) Read(mark Mark, read func(io.Reader) error) error {
 		return err
 	}
 	defer file.Close()
-	found, whole := Mark{Generation: mark.Generation}, int64(0)
+	found := Mark{Generation: mark.Generation}
 	r := direct.NewReader(io.LimitReader(summed{file, &found}, mark.Bytes))
-	for at := int64(0); at < mark.Bytes; {
+	for at := int64(0); at < mark.Bytes; at = found.Bytes - int64(r.SkipPadding()) {
 		if err := read(r); err != nil {
 			return fmt.Errorf("%s: %w", file.Name(), err)
-		}
-		if at = found.Bytes - int64(r.SkipPadding()); whole == 0 {
-			whole = at
 		}
 	}
 	if found != mark {
 		return fmt.Errorf("%s: %w", file.Name(), ErrCorrupt)
 	}
-	l.mark = mark
-	l.whole.Store(whole)
+	l.moveTo(mark)
 	return nil
 }
 
@@ -160,6 +153,6 @@ func (l *Ledger) Prune() error {
 
 // Reset empties the ledger and deletes its files.
 func (l *Ledger) Reset() error {
-	l.whole.Store(0)
+	l.bytes.Store(0)
 	return os.RemoveAll(l.dir)
 }

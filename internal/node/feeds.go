@@ -19,10 +19,11 @@ func (n *Node) tablesDir(shard int) string {
 	return filepath.Join(n.Dir, "tables", strconv.Itoa(shard))
 }
 
-// tableBytes is how much of this node's state lies beside its checkpoints.
+// tableBytes sets the length of the log, as the checkpoints' own size does. Only
+// half counts: a shorter log makes up for a ledger that has grown, at a restart.
 func (n *Node) tableBytes() (total int64) {
 	for _, s := range n.hostedShards() {
-		total += s.tables.WholeBytes()
+		total += s.tables.Bytes() / 2
 	}
 	return total
 }

@@ -117,12 +117,13 @@ func twoParts(t *testing.T) (checkpoint []byte, dir, file string) {
 	tables := ledger.New(dir)
 	r.register(0, 1000)
 	r.save(tables)
+	whole := tables.Bytes()
 	for eui := range uint64(100) {
 		r.offer(r.heard(newMeter(eui, frame.Lean, 0), 5, 0))
 	}
 	checkpoint, file = r.save(tables), filepath.Join(dir, "0000000000000001")
-	if info, err := os.Stat(file); err != nil || info.Size() != tables.WholeBytes()+4096 {
-		t.Fatalf("100 readings should add one block to %d bytes: %v, %v", tables.WholeBytes(), info, err)
+	if info, err := os.Stat(file); err != nil || info.Size() != whole+4096 {
+		t.Fatalf("100 readings should add one block to %d bytes: %v, %v", whole, info, err)
 	}
 	return checkpoint, dir, file
 }

@@ -30,7 +30,7 @@ const wholeVersion, checkpointVersion = 1, 2
 // Ledger is where checkpoints keep the tables, which are nearly all of a state
 // and change little from one to the next. Package ledger describes the methods.
 type Ledger interface {
-	HasRoom(bytes int64) bool
+	Bytes() int64
 	Begin(write func(io.Writer) error) (ledger.Mark, error)
 	Append(write func(io.Writer) error) (ledger.Mark, error)
 	Read(mark ledger.Mark, read func(io.Reader) error) error
@@ -102,8 +102,9 @@ func (im *Image) Write(w io.Writer) error {
 func (im *Image) Save(w io.Writer, to Ledger) error {
 	sessions, ofSessions := im.sessions.unsavedPart()
 	directory, ofDirectory := im.directory.unsavedPart()
-	store := to.Append
-	if !im.sessions.unsaved.inLedger || !to.HasRoom(ofSessions+ofDirectory) {
+	// A ledger may be half as large again as the tables, which bounds the disk and the time to load.
+	store, most := to.Append, (int64(im.sessions.rows)*sessionBytes+int64(im.directory.rows)*listingBytes)*3/2
+	if has := to.Bytes(); has == 0 || !im.sessions.unsaved.inLedger || has+ofSessions+ofDirectory > most {
 		store, sessions, directory = to.Begin, part{}, part{}
 	}
 	mark, err := store(func(file io.Writer) error {
