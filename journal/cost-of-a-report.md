@@ -1,0 +1,82 @@
+# The cost of a report, from its leader to its consumer
+
+## Problem
+
+Three targets depend on it: CPU at Fernmoor's load, 600,000 reports a second on three nodes, and
+throughput at 24 nodes. At commit d3a9ffb, with 90,000 reports a second and 9M meters, the three nodes'
+profiles came to 33.8 CPU-seconds in 7 s. This part was 7.5 of them:
+
+| | CPU-seconds | what the profile showed |
+|---|---|---|
+| Applying entries, on three replicas | 3.5 | Waiting for memory: 0.44 on the first byte of a session's row, 0.73 in `Feed.Append` |
+| Admitting reports and trying candidates | 1.3 | The same, for recent frames |
+| Serving feeds | 1.3 | A copy of each block, then structs, then their size, then their bytes |
+| Writing feeds | 0.5 | 400 µs for each write of 256 KB |
+| Collecting garbage | 0.55 | Mostly AES key schedules |
+| Checkpoints | 0.3 | All of every table, each time |
+
+The work itself is small. With its own data in the cache, a clean report's whole way through three replicas
+took 1.6 µs (`BenchmarkCleanReports`). In a node, each of 48 shards runs for a few reports and then lies
+idle while megabytes of other work pass through the cache.
+
+## There was no regression
+
+Two late runs on virtual machines had cost 21 µs a report against 15 to 16. Commits 9c8cabe and 7421167 in
+turn, on a machine that ran nothing else (613,000 reports a second for 12 s, 9M meters, data in memory):
+
+| | µs a report | acknowledgement p99, ms |
+|---|---|---|
+| 9c8cabe | 22.9, 18.1, 17.3 | 8,397, 253, 137 |
+| 7421167 | 18.1, 18.1, 17.7 | 306, 254, 143 |
+
+The one run that fell behind was the older commit's. Both were within a tenth of their 12 cores, so a little
+stolen time tips either over.
+
+## What helped
+
+| change | measured |
+|---|---|
+| Read the rows, buckets and held copies for up to 64 operations before doing any, so that their misses overlap | Applying: 3.5 to 2.7 s, together with the next |
+| `Append` takes no lock, and an entry's records are published together. The lock was never contended, but its fence waited for each record's stores to reach cold memory | `Append`: 0.73 to 0.39 s, with the checksum |
+| Readers use blocks in place, and protobuf is written straight from the records. Verdict streams wake on every fourth beat, unless they are busy or are for confirmed repeats | Serving, without TLS and the socket: 0.90 to 0.38 s |
+| Writes of 1 MB. A direct write cost about the same at any size: 450 to 960 µs a MB at 256 KB, and 190 to 290 at 1 MB. The blocks stay readable until their memory is needed, so a reader that is a beat late no longer goes to the disk | 0.54 to 0.14–0.31 s, for about 65 MB more memory |
+| AES with its round keys on the stack (`internal/aes128`) | `Verify` 538 to 221 ns, `Decrypt` 463 to 171 ns, and 2 KB less garbage a reading |
+| Checkpoints of changed rows | Below |
+
+I wanted no assembly, so I first tried to keep `crypto/aes` off the heap. `NewCipher` is over the inliner's
+budget, and with a profile to inline it, its block still escaped. The assembly is 40 lines of AES-NI, which
+a test compares with the standard library; other processors use the library.
+
+## Checkpoints of changed rows
+
+A checkpoint wrote all of a shard's tables, 96 bytes a meter. The log's length is set by the time to
+restart, so that came to twice the log's own bytes at Fernmoor's load, and as many at the peak. Yet between two
+checkpoints about one row in eight changes, and in only 27 of its bytes.
+
+| option | bytes a report, Fernmoor and peak, calculated | |
+|---|---|---|
+| Whole tables | 240, 120 | Version 1 |
+| The same, with a log twice as long | 120, 60 | No new format, but twice the replay at a restart |
+| The changing columns of every row | 62, 31 | Still reads every row each time |
+| Changed rows, whole | 84, 84 | |
+| **Changed rows, and of most only the bytes that a reading changes** | 31, 31 | Chosen: 10 for the changes, and 21 for a whole copy whenever they reach half of it |
+
+The ledger is a node's own affair. Snapshots still carry version 1, so old and new nodes work together.
+
+My first rule began a new file once the additions passed half of the *first* copy. After an import every
+shard then wrote itself out again, which a profile showed at once. New rows repeat nothing, so the limit is
+now set by the tables' present size.
+
+What it costs: one more sync for each checkpoint; up to half as much again to store and load; and a removed
+meter's keys, or a flipped bit, stay on disk until the next whole copy, about 25 minutes at Fernmoor's load.
+
+## What did not help, or was not worth it
+
+| idea | finding |
+|---|---|
+| Compress the feeds | `experiments/feedpack`, on a shard's real segments. S2 over 1 MB takes verdicts to 44% for 1.0 ns a byte, and over one block to 60%; zstd to 39% for 4 ns. Readings stay at 82 to 87%. That is 0.4 µs more a report on three replicas, to save 72 bytes of writes. The missed targets are of CPU, so it is not built. It is the way to halve a day's verdicts if disks matter more |
+| Log a further copy as a reference to the first | On paper. Every replica needs the frame to write the verdict. Taking it from the reading feed makes applying depend on a disk and on trimming; a replicated ring of frames adds two cache misses on each follower, and belongs in every snapshot |
+| Only the leader decrypts | On paper: 40 bytes more in the log and on two links, and a new entry version, to save two calls of 171 ns |
+| Crowded addresses | I expected them to explain much of the loss at 24 nodes. Eight meters to an address cost 0.9 µs a report more than one, and now 0.4 (`BenchmarkCleanReports`: 1,551 and 2,476 ns before, 1,200 and 1,574 after), of about 18 |
+| Huge pages or `fallocate` for feed writes | No steady gain at 1 MB: 188 to 230 µs a MB, against 227 to 286 |
+| Measuring with the data in `tmpfs` | Misleading: its page faults were a quarter of a saturated node's profile |
