@@ -22,6 +22,7 @@ type link struct {
 	hangUp    context.CancelCauseFunc
 	roundTrip time.Duration
 	opened    time.Time
+	dismissed bool // its node has asked the station to move
 
 	live, backlog queue // in flight
 	position      *api.Position
@@ -34,7 +35,7 @@ type link struct {
 	patience time.Duration
 	stalled  bool // it has been counted in the station's stalls
 	// While reports are in flight, quietSince is the last receipt and waitingSince
-	// the last that answered any. A node that hears nothing may still send for a while.
+	// the last that acknowledged any. A node that hears nothing may still send for a while.
 	quietSince, waitingSince time.Time
 }
 
@@ -65,6 +66,11 @@ func (s *Station) adopt(l *link) {
 		old.hangUp(errRetired)
 	} else if old != nil {
 		old.lookAt(later(now, old.waitingSince.Add(old.patience-silenceLimit+prompt)), now)
+	}
+	if s.link != nil && s.link.dismissed {
+		// A node that is cut off or slow fills up and refuses, which says nothing of the next.
+		s.liveThrottle, s.backlogThrottle = throttle{window: firstWindow}, throttle{window: firstWindow}
+		s.hasten(0, now)
 	}
 	// If node after node seems silent, it is the uplink that is slow.
 	l.patience = silenceLimit<<min(max(s.stalls-1, 0), 5) + 2*l.roundTrip
@@ -163,11 +169,12 @@ func (s *Station) leave(l *link, now time.Time) {
 func (s *Station) heard(l *link, r *api.Receipt, now time.Time) {
 	// A starved node falls silent again and again, and handshakes would starve the others.
 	const trustFor = 30 * time.Second
-	if l.quietSince = now; len(r.Acked)+len(r.Refused) > 0 {
+	if l.quietSince = now; len(r.Acked) > 0 {
 		l.waitingSince = now
 	}
 	if r.Move {
 		// Reports keep going here until another node is ready, so there is no gap.
+		l.dismissed = true
 		s.leave(l, now)
 	} else if s.search != nil && !s.search.firm {
 		s.search.callOff()

@@ -21,7 +21,7 @@ func (w script) send(encoded) error { return nil }
 func (w script) receive(r *api.Receipt) error {
 	select {
 	case next := <-w.receipts:
-		r.Acked, r.Move = next.Acked, next.Move
+		r.Acked, r.Refused, r.Move = next.Acked, next.Refused, next.Move
 		return nil
 	case <-w.link.ctx.Done():
 		return w.link.ctx.Err()
@@ -130,6 +130,20 @@ func TestALinkThatIsLeftGetsOnlyAShortTimeToAnswer(t *testing.T) {
 		}
 		if s.at(310); s.inFlight(second) != 1 || !errors.Is(context.Cause(s.first.link.ctx), errRetired) {
 			s.t.Error("the report still waits for the first node")
+		}
+	})
+}
+
+func TestANodeThatSendsAStationAwayDoesNotHoldItBackAtTheNext(t *testing.T) {
+	onScene(t, func(s *scene) {
+		s.at(50)
+		s.first.receipts <- &api.Receipt{Move: true, Refused: []*api.Refusal{
+			{Ids: []uint64{1}, Reason: api.RefusalReason_REFUSAL_REASON_OVERLOADED, RetryAfterMs: 300},
+		}}
+		s.at(100)
+		second := s.join("second")
+		if s.at(101); s.inFlight(second) != 1 {
+			s.t.Error("the report waits out the first node's retry time")
 		}
 	})
 }

@@ -135,7 +135,12 @@ func (s *Station) relent(l *link, p *pending, now time.Time) {
 		return
 	}
 	s.refused.hastened = now
-	for k := 1; k < len(s.refused.queues); k++ {
+	s.hasten(1, now)
+}
+
+// hasten ends the wait of the refused reports in the given queue and those after it.
+func (s *Station) hasten(from int, now time.Time) {
+	for k := from; k < len(s.refused.queues); k++ {
 		for q := &s.refused.queues[k]; q.head != nil; {
 			s.requeue(q.head, now)
 		}
