@@ -93,11 +93,7 @@ func LoadAuthority(path string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	first, second, rotating := bytes.Cut(text, []byte(otherHeading))
-	a := &Authority{}
-	if a.pair, err = tls.X509KeyPair(first, first); err == nil && rotating {
-		a.other, err = parseOther(second)
-	}
+	a, err := parseAuthority(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a cluster's authority: %w", path, err)
 	}
@@ -108,6 +104,15 @@ func LoadAuthority(path string) (*Authority, error) {
 }
 
 const otherHeading = "# A rotation is under way. This root is trusted too."
+
+func parseAuthority(text []byte) (a *Authority, err error) {
+	first, second, rotating := bytes.Cut(text, []byte(otherHeading))
+	a = &Authority{}
+	if a.pair, err = tls.X509KeyPair(first, first); err == nil && rotating {
+		a.other, err = parseOther(second)
+	}
+	return a, err
+}
 
 func parseOther(text []byte) (*tls.Certificate, error) {
 	cert, rest := pem.Decode(text)

@@ -207,3 +207,19 @@ func TestANewKeyIsNotWrittenWhereOthersCanReadIt(t *testing.T) {
 		t.Errorf("its mode is %v", mode)
 	}
 }
+
+func FuzzParseAuthority(f *testing.F) {
+	path, authority := filepath.Join(f.TempDir(), "authority.pem"), must(NewAuthority())
+	for range RotationSteps {
+		authority, _, _ = authority.Rotate()
+		if err := authority.Save(path); err != nil {
+			f.Fatal(err)
+		}
+		f.Add(must(os.ReadFile(path)))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if a, err := parseAuthority(text); err == nil && (a.pair.PrivateKey == nil || slices.Contains(a.roots(), nil)) {
+			t.Errorf("it was read as %+v", a)
+		}
+	})
+}
