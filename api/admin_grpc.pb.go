@@ -37,7 +37,7 @@ const (
 // to repeat, and should be repeated after UNAVAILABLE.
 type AdminClient interface {
 	// GetTicket dates the PutMeters or RemoveMeters that follows. If that call is
-	// held up until another has changed one of its meters, it changes nothing more
+	// held up until a later one has changed one of its meters, it changes nothing more
 	// and fails with ABORTED: repeat it with a new ticket. A call without one is
 	// dated when a node reads it, which a paused node may do late.
 	GetTicket(ctx context.Context, in *GetTicketRequest, opts ...grpc.CallOption) (*Ticket, error)
@@ -152,7 +152,7 @@ func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opt
 // to repeat, and should be repeated after UNAVAILABLE.
 type AdminServer interface {
 	// GetTicket dates the PutMeters or RemoveMeters that follows. If that call is
-	// held up until another has changed one of its meters, it changes nothing more
+	// held up until a later one has changed one of its meters, it changes nothing more
 	// and fails with ABORTED: repeat it with a new ticket. A call without one is
 	// dated when a node reads it, which a paused node may do late.
 	GetTicket(context.Context, *GetTicketRequest) (*Ticket, error)

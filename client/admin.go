@@ -21,6 +21,7 @@ const metersPerCall = 20_000
 // callInOrder makes a call that changes meters under a ticket, so that a try
 // which it has given up on cannot undo a later call.
 func callInOrder[Response any](ctx context.Context, c *Client, method string, request func(ticket []byte) api.Message) (*Response, error) {
+	const leastRounds = 5 // on a busy cluster, one may take all the patience
 	giveUp := time.Now().Add(c.options.Patience)
 	for round := 0; ; round++ {
 		ticket, err := call[api.Ticket](ctx, c, api.Admin_GetTicket_FullMethodName, &api.GetTicketRequest{})
@@ -28,7 +29,7 @@ func callInOrder[Response any](ctx context.Context, c *Client, method string, re
 			return nil, err
 		}
 		response, err := call[Response](ctx, c, method, request(ticket.GetTicket()))
-		if status.Code(err) != codes.Aborted || time.Now().After(giveUp) {
+		if status.Code(err) != codes.Aborted || round >= leastRounds && time.Now().After(giveUp) {
 			return response, err
 		}
 		sleep(ctx, backoff(round, 500*time.Millisecond))

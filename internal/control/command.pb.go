@@ -415,10 +415,8 @@ func (*Command_Mark) isCommand_Op() {}
 // Ticket says when a call began, at the latest.
 type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, and the same in the call's repeats.
-	Call uint64 `protobuf:"fixed64,1,opt,name=call,proto3" json:"call,omitempty"`
 	// By node.
-	Clocks        map[uint32]uint64 `protobuf:"bytes,2,rep,name=clocks,proto3" json:"clocks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Clocks        map[uint32]uint64 `protobuf:"bytes,1,rep,name=clocks,proto3" json:"clocks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,13 +449,6 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Ticket) GetCall() uint64 {
-	if x != nil {
-		return x.Call
-	}
-	return 0
 }
 
 func (x *Ticket) GetClocks() map[uint32]uint64 {
@@ -1094,10 +1085,9 @@ const file_command_proto_rawDesc = "" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
 	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticketB\x04\n" +
-	"\x02op\"\x97\x01\n" +
-	"\x06Ticket\x12\x12\n" +
-	"\x04call\x18\x01 \x01(\x06R\x04call\x12>\n" +
-	"\x06clocks\x18\x02 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
+	"\x02op\"\x83\x01\n" +
+	"\x06Ticket\x12>\n" +
+	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"[\n" +

@@ -130,7 +130,7 @@ func (s *shardService) Lead() {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.id, Suspect: suspect})
 		},
 	})
-	s.order = registry.NewOrder(n.id, n.ticketClock(), n.shards)
+	s.order = registry.NewOrder(n.id, n.ticketClock())
 	s.summarize()
 	s.lead()
 }

@@ -27,7 +27,7 @@ func (p peerService) GetClock(context.Context, *api.GetTicketRequest) (*control.
 func (n *Node) newTicket(ctx context.Context) *control.Ticket {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	ticket := &control.Ticket{Call: randomID(), Clocks: map[uint32]uint64{}}
+	ticket := &control.Ticket{Clocks: map[uint32]uint64{}}
 	var calls sync.WaitGroup
 	var mu sync.Mutex
 	for _, node := range n.layout.get().Nodes {

@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -13,38 +14,40 @@ import (
 // from undoing a later one. It runs beside a shard's leader, for one term.
 //
 // A call's ticket holds a reading of each node's clock, taken before the call
-// began. A command is refused if another call has changed one of its meters
-// here since that reading. So is one whose ticket is older than all that the
-// leader remembers, which covers earlier terms. A caller that still waits takes
-// a new ticket; one that has gone cannot.
+// began. A command is refused if a call with a later reading has changed one of
+// its meters here, or may have: in an earlier term, or too long ago to be
+// remembered. A caller that still waits takes a new ticket; one that has gone cannot.
 //
-// Only readings of one monotonic clock are compared. The log keeps the order in
-// which a leader admits commands, so replicas need to know nothing of this.
+// Only readings of one monotonic clock, in nanoseconds, are compared. The log keeps
+// the order in which a leader admits commands, so replicas know nothing of this.
 type Order struct {
-	node    uint32
-	since   uint64   // every change from this reading on is in changes
-	changes []change // oldest first
-	room    int      // in meters
+	node       uint32
+	floor      uint64 // no forgotten call has a later reading
+	young, old generation
 }
 
-type change struct {
-	at, call uint64
-	meters   []uint64 // sorted
+type generation struct {
+	changed map[uint64]uint64 // by meter, the reading of the last call
+	latest  uint64            // of those readings
+	began   uint64
+	slowest time.Duration // the greatest age of a ticket that was admitted
 }
 
-func (c change) cost() int { return len(c.meters) + 8 }
-
-// remembered meters, over all shards, take 32 MB. That is twice what an import
-// into 24 nodes has in flight.
-const remembered = 4 << 20
+// A generation lasts twice as long as calls are taking. So memory follows the
+// meters in flight, and an import's calls do not outlive it however many there are.
+const (
+	shortestGeneration = 2 * time.Second
+	longestGeneration  = time.Minute
+	alwaysRemembered   = 4096 // meters
+)
 
 // NewOrder starts the term of a leader on a node whose clock reads now.
-func NewOrder(node uint32, now uint64, shards int) *Order {
-	return &Order{node: node, since: now, room: remembered / shards}
+func NewOrder(node uint32, now uint64) *Order {
+	return &Order{node: node, floor: now, young: generation{changed: map[uint64]uint64{}, began: now}}
 }
 
 var overtaken = &control.Result{Code: uint32(codes.Aborted),
-	Error: "another call has changed these meters, or their shard has a new leader, since this call's ticket was taken: repeat it with a new one"}
+	Error: "a later call may have changed these meters since this one's ticket was taken: repeat it with a new one"}
 
 // Admit returns nil if an encoded command may go in the log, and else its result.
 func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
@@ -52,36 +55,37 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 	if err := command.UnmarshalVT(encoded); err != nil {
 		return &control.Result{Code: uint32(codes.InvalidArgument), Error: err.Error()}
 	}
-	this := change{at: now, call: command.Ticket.GetCall(), meters: changedBy(&command)}
-	if len(this.meters) == 0 {
+	meters, reading := changedBy(&command), now
+	if len(meters) == 0 {
 		return nil
 	}
-	// A node of the first release sends no ticket.
-	if command.Ticket != nil && o.overtaken(this, command.Ticket.Clocks[o.node]) {
+	if command.Ticket != nil { // a node of the first release sends none
+		reading = command.Ticket.Clocks[o.node]
+	}
+	// A reading past now is from another start of this node.
+	if reading < o.floor || reading > now || o.young.overtakes(reading, meters) || o.old.overtakes(reading, meters) {
 		return overtaken
 	}
-	o.changes = append(o.changes, this)
-	for o.room -= this.cost(); o.room < 0; o.changes = o.changes[1:] {
-		o.room, o.since = o.room+o.changes[0].cost(), o.changes[0].at+1
-		o.changes[0] = change{}
+	for _, eui := range meters {
+		o.young.changed[eui] = reading
 	}
+	o.young.latest, o.young.slowest = max(o.young.latest, reading), max(o.young.slowest, time.Duration(now-reading))
 	return nil
 }
 
-func (o *Order) overtaken(this change, began uint64) bool {
-	if began < o.since || began > this.at { // the second is from another start of this node
-		return true
-	}
-	first, _ := slices.BinarySearchFunc(o.changes, began, func(c change, at uint64) int { return cmp.Compare(c.at, at) })
-	return slices.ContainsFunc(o.changes[first:], func(other change) bool {
-		return other.call != this.call && slices.ContainsFunc(this.meters, func(eui uint64) bool {
-			_, found := slices.BinarySearch(other.meters, eui)
-			return found
-		})
-	})
+func (g *generation) overtakes(reading uint64, meters []uint64) bool {
+	return g.latest > reading && slices.ContainsFunc(meters, func(eui uint64) bool { return g.changed[eui] > reading })
 }
 
-// changedBy returns the meters that a command may change, sorted.
+// Forget lets go of old changes. Call it a few times a second.
+func (o *Order) Forget(now uint64) {
+	lasts := min(max(2*o.young.slowest, shortestGeneration), longestGeneration)
+	if time.Duration(now-o.young.began) > lasts && len(o.young.changed)+len(o.old.changed) > alwaysRemembered {
+		o.floor, o.old, o.young = max(o.floor, o.old.latest), o.young, generation{changed: map[uint64]uint64{}, began: now}
+	}
+}
+
+// changedBy returns the meters that a command may change.
 func changedBy(c *control.Command) []uint64 {
 	euis := c.GetStrike().GetDevEuis()
 	for _, m := range c.GetPut().GetMeters() {
@@ -90,6 +94,5 @@ func changedBy(c *control.Command) []uint64 {
 	for _, ref := range cmp.Or(c.GetEnrol(), c.GetSupersede(), c.GetEnd()).GetRefs() {
 		euis = append(euis, ref.DevEui)
 	}
-	slices.Sort(euis)
 	return euis
 }

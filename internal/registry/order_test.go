@@ -2,9 +2,11 @@ package registry
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
@@ -17,7 +19,7 @@ func (c *cluster) ticket() *control.Ticket {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.clock++
-	return &control.Ticket{Call: c.clock, Clocks: map[uint32]uint64{1: c.clock}}
+	return &control.Ticket{Clocks: map[uint32]uint64{1: c.clock}}
 }
 
 // removeOrPut removes meter 1 if join is 0, and otherwise puts that session.
@@ -73,7 +75,7 @@ func TestACallThatWasHeldUpUndoesNothing(t *testing.T) {
 		if rapid.Bool().Draw(t, "new leaders") {
 			now := c.ticket().Clocks[1]
 			c.mu.Lock()
-			c.orders = []*Order{NewOrder(1, now, 3), NewOrder(1, now, 3), NewOrder(1, now, 3)}
+			c.orders = []*Order{NewOrder(1, now), NewOrder(1, now), NewOrder(1, now)}
 			c.mu.Unlock()
 		}
 		current := func() *api.MeterInfo {
@@ -91,39 +93,56 @@ func TestACallThatWasHeldUpUndoesNothing(t *testing.T) {
 	})
 }
 
+func admits(order *Order, now, reading time.Duration, euis ...uint64) bool {
+	encoded, err := (&control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: euis}},
+		Ticket: &control.Ticket{Clocks: map[uint32]uint64{1: uint64(reading)}}}).MarshalVT()
+	return err == nil && order.Admit(uint64(now), encoded) == nil
+}
+
 func TestOrderRefusesOnlyWhatItMust(t *testing.T) {
-	const shards = remembered / 64 // leaves room for a few commands
-	order := NewOrder(1, 100, shards)
-	now := uint64(200)
-	admits := func(call, began, eui uint64) bool {
-		now++
-		encoded, err := (&control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: []uint64{eui}}},
-			Ticket: &control.Ticket{Call: call, Clocks: map[uint32]uint64{1: began}}}).MarshalVT()
-		return err == nil && order.Admit(now, encoded) == nil
-	}
+	order := NewOrder(1, 100)
 	for _, c := range []struct {
-		what             string
-		call, began, eui uint64
-		want             bool
+		what    string
+		reading time.Duration
+		eui     uint64
+		want    bool
 	}{
-		{"a first call", 1, 150, 7, true},
-		{"its repeat", 1, 150, 7, true},
-		{"an older call on another meter", 2, 120, 8, true},
-		{"an older call on the same meter", 2, 120, 7, false},
-		{"a call from before the term", 3, 99, 9, false},
-		{"a ticket from another start of the node", 3, 1 << 40, 9, false},
-		{"a later call on the same meter", 4, 206, 7, true},
+		{"a first call", 150, 7, true},
+		{"its repeat", 150, 7, true},
+		{"an older call on another meter", 120, 8, true},
+		{"an older call on the same meter", 120, 7, false},
+		{"a call from before the term", 99, 9, false},
+		{"a ticket from another start of the node", 1 << 40, 9, false},
+		{"a later call on the same meter", 151, 7, true},
 	} {
-		if admits(c.call, c.began, c.eui) != c.want {
+		if admits(order, 200, c.reading, c.eui) != c.want {
 			t.Errorf("%s: admitted should be %v", c.what, c.want)
 		}
 	}
-	for call := range uint64(20) {
-		if !admits(10+call, now+1, 100+call) {
-			t.Fatal("a fresh call was refused")
+}
+
+// Calls come every 10 ms for five minutes, and take up to 15 s once the queue has built up.
+func TestALongSlowImportIsNeverRefusedAndThenForgotten(t *testing.T) {
+	order, random := NewOrder(1, 0), rand.New(rand.NewPCG(1, 2))
+	now, euis, most := time.Duration(0), make([]uint64, 20), 0
+	for ; now < 5*time.Minute; now += 10 * time.Millisecond {
+		for i := range euis {
+			euis[i] = uint64(now) + uint64(i)
 		}
+		if age := time.Duration(random.Float64() * float64(min(now, 15*time.Second))); !admits(order, now, now-age, euis...) {
+			t.Fatalf("at %v, a call that took %v was refused", now, age)
+		}
+		order.Forget(uint64(now))
+		most = max(most, len(order.young.changed)+len(order.old.changed))
 	}
-	if admits(2, 120, 7) || len(order.changes) > 8 {
-		t.Errorf("with %d changes remembered, a forgotten one was undone", len(order.changes))
+	for range 3 {
+		now += 2 * time.Minute
+		order.Forget(uint64(now))
+	}
+	if left := len(order.young.changed) + len(order.old.changed); most > 130_000 || left > alwaysRemembered {
+		t.Errorf("of 600,000 meters, %d were remembered at once, and %d still are", most, left)
+	}
+	if admits(order, now, time.Minute, euis[0]) || !admits(order, now, now, euis[0]) {
+		t.Error("after forgetting, only a new ticket should be good")
 	}
 }

@@ -30,7 +30,7 @@ func newCluster(shards int) (*cluster, Registry) {
 	for range shards {
 		state := shard.New(frame.Default(), nil, nil)
 		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
-		c.orders = append(c.orders, NewOrder(1, 0, shards))
+		c.orders = append(c.orders, NewOrder(1, 0))
 	}
 	return c, Registry{control.Shards{Count: shards, Execute: c.execute}}
 }
