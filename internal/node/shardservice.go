@@ -98,6 +98,7 @@ func (s *shardService) summarize() {
 	if s.leader != nil {
 		now.worst, s.leader.MaxHeld = s.leader.Worst(), maxHeld(n.layout.get(), n.format)
 		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic/float64(n.shards), delivering/2)
+		s.order.Forget(n.ticketClock())
 		s.diskFull = n.diskFullFor(*s.members.Load())
 	}
 	s.summary.Store(now)
