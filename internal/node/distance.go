@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -16,6 +17,9 @@ const (
 	farFactor         = 4
 	// It takes farTicks of the last windowTicks, which one lost packet on each link does not fill.
 	farTicks, windowTicks = 6, 10
+	// When the whole network slows down, peers' good news is still on its way. So it
+	// counts only if it is known to have been sent this long after the trouble began.
+	newsAfter = 3 * watchEvery
 	// A far node must look well for leastProbation ticks. Having shed its work may
 	// be why it does, so each relapse doubles that, until it has stayed well for calmTicks.
 	leastProbation, mostProbation, calmTicks = 50, 1600, 600
@@ -26,6 +30,7 @@ const (
 type distance struct {
 	worst, held time.Duration // recent peaks, which fade
 	window      uint16        // a bit for each recent tick that looked far
+	slowFor     time.Duration // since the window was empty
 	probation   int           // the length of the last one
 	left        int           // of the probation
 	calm        int           // ticks since it ended
@@ -33,25 +38,35 @@ type distance struct {
 
 func (d *distance) far() bool { return d.left > 0 }
 
-// judge takes this node's round trip, or 0 if it knows none, and how long the
+// judge takes the round trips to the peers, and how long the
 // process itself was held up. It returns the figure for the beacon.
-func (d *distance) judge(trip, held time.Duration, alive map[uint32]*control.Beacon) (roundTripUs uint32) {
+func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, alive map[uint32]*control.Beacon) (roundTripUs uint32) {
+	if len(trips) == 0 {
+		return 0
+	}
+	// The nearer half, so that one slow or dead peer does not count against this node.
+	trip := slices.Sorted(maps.Values(trips))[(len(trips)-1)/2]
 	d.worst, d.held = max(min(trip, time.Second), d.worst*9/10), max(min(held, time.Second), d.held*9/10)
 	// A node that is short of CPU answers slowly too, and its work would only overload its peers.
-	network, slower := trip-farFactor*d.held, false
+	network, slower, proven := trip-farFactor*d.held, false, false
 	if d.far() {
 		network *= 2 // so that one near the limit stays on one side
 	}
-	for _, peer := range alive {
+	for id, peer := range alive {
 		theirs := time.Duration(peer.RoundTripUs) * time.Microsecond
 		near := peer.Open && !peer.Unfit && theirs > 0 && theirs < nearTrip
-		slower = slower || near && network > max(farTrip, farFactor*theirs)
+		if near && network > max(farTrip, farFactor*theirs) {
+			slower, proven = true, proven || d.slowFor >= trips[id]+newsAfter
+		}
 	}
 	if d.window = d.window << 1 % (1 << windowTicks); slower {
 		d.window++
 	}
+	if d.slowFor += watchEvery; d.window == 0 {
+		d.slowFor = 0
+	}
 	switch count := bits.OnesCount16(d.window); {
-	case !d.far() && count >= farTicks:
+	case !d.far() && count >= farTicks && proven:
 		d.probation = min(max(2*d.probation, leastProbation), mostProbation)
 		d.left, d.calm = d.probation, 0
 	case !d.far():
@@ -66,18 +81,13 @@ func (d *distance) judge(trip, held time.Duration, alive map[uint32]*control.Bea
 	return uint32(d.worst.Microseconds())
 }
 
-// roundTrip is the time in which the nearer half of this node's peers answer, so
-// that one slow or dead peer does not count against it. It is 0 if none is known.
-func (n *Node) roundTrip(top *api.Topology) time.Duration {
-	var trips []time.Duration
+// roundTrips leaves out the peers that have never answered.
+func (n *Node) roundTrips(top *api.Topology) map[uint32]time.Duration {
+	trips := map[uint32]time.Duration{}
 	for _, peer := range n.peerIDs(top) {
 		if trip, known := n.mesh.RoundTrip(peer); known {
-			trips = append(trips, trip)
+			trips[peer] = trip
 		}
 	}
-	if len(trips) == 0 {
-		return 0
-	}
-	slices.Sort(trips)
-	return trips[(len(trips)-1)/2]
+	return trips
 }

@@ -27,7 +27,7 @@ func (n *network) run(d, held time.Duration, trip func(a, b int) time.Duration) 
 			}
 			judge := &n.judges[i]
 			was := judge.far()
-			next[i] = &control.Beacon{RoundTripUs: judge.judge(min(links[j], links[k]), held, alive), Unfit: judge.far(), Open: !judge.far()}
+			next[i] = &control.Beacon{RoundTripUs: judge.judge(map[uint32]time.Duration{uint32(j): links[k], uint32(k): links[j]}, held, alive), Unfit: judge.far(), Open: !judge.far()}
 			if judge.far() != was {
 				n.changes[i]++
 			}
@@ -61,7 +61,7 @@ func TestOneSlowNodeStepsAsideOnceAndComesBack(t *testing.T) {
 		random, n := rand.New(rand.NewPCG(seed, 0)), &network{}
 		slow := onFirst(func() time.Duration { return lossy(random) })
 		n.run(time.Second, 0, quick)
-		if n.run(farTicks*watchEvery, 0, slow); !n.judges[0].far() {
+		if n.run(1500*time.Millisecond, 0, slow); !n.judges[0].far() {
 			t.Fatalf("seed %d: the slow node has not noticed", seed)
 		}
 		n.run(time.Minute, 0, slow)
@@ -105,5 +105,15 @@ func TestANodeThatIsSlowOnlyWithItsWorkTriesLessAndLessOften(t *testing.T) {
 	}))
 	if returns := n.changes[0] / 2; returns < 3 || returns > 8 {
 		t.Errorf("it came back %d times in ten minutes", returns)
+	}
+}
+
+func TestOldNewsOfAPeerDoesNotMakeANodeFar(t *testing.T) {
+	var d distance
+	stale := map[uint32]*control.Beacon{2: {Open: true, RoundTripUs: 1000}}
+	for stalled := watchEvery; stalled < 2*time.Second; stalled += watchEvery {
+		if d.judge(map[uint32]time.Duration{2: stalled, 3: stalled}, 0, stale); d.far() {
+			t.Fatalf("far, after %v in which nothing came back", stalled)
+		}
 	}
 }

@@ -70,7 +70,7 @@ func (w *watcher) tick() {
 		w.Logger.Info("ready", "after", w.now().Round(time.Millisecond).String())
 	}
 	w.findGoBetween(top, alive)
-	b.RoundTripUs = w.distance.judge(w.roundTrip(top), held, alive)
+	b.RoundTripUs = w.distance.judge(w.roundTrips(top), held, alive)
 	door := w.door(top, alive, w.view.goBetween.Load() != 0)
 	if w.intake.SetDoor(door); door != w.lastDoor {
 		w.lastDoor = door
