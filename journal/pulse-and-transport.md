@@ -68,7 +68,8 @@ Three alternating runs of 10 s on a quiet machine:
 
 I had expected a short linger with a long pulse to win clearly, as the node reads a socket only once a
 pulse either way. It gains 2 us for 6 ms, and more packets on every station's uplink. The price of the
-longer pulse is delivery: a rebuilt reading takes one more pulse to be checked.
+longer pulse is delivery: a rebuilt reading takes one more pulse to be checked. Most of that came back
+(72 to 58 ms) by waking consumers' streams after the third stroke, where they had woken just before the commit.
 
 A roll call that simply remembers who has spoken since the last stroke has a trap. A node that is late
 once is then counted in the next pulse before it has sent anything, and stays a whole pulse behind for
@@ -83,6 +84,7 @@ Runs of 10 s overstate the cost by about 5 us, because the nodes idle through th
 | 12 shards for 48 | 44 us against 45. I had thought that entries were the main fixed cost |
 | 2 cores for 4, so that fewer threads spin | 44 us, and a p99 of 60 ms |
 | 2 cores for 4, with the 20 ms pulse | 37 us against 43, three times, and a p99 of 65 to 72 ms against 45. So no governor of `GOMAXPROCS` was built |
+| A timer slack of 0.4 ms, since the runtime's monitor thread was 5 to 9% of a node | 41, 39, 41 us against 42, 40, 43, and 1 ms more waiting. Not worth a program that executes itself again |
 | A linger of 20 ms | 47 us |
 | At most one write a millisecond to each peer (commit 0d2ea3b) | The mesh's own share fell from 15% to 10%, and the total not at all: 53 to 58 us against 52 to 54, alternately. p99 rose 2.5 ms |
 
