@@ -20,10 +20,8 @@ type anchor struct {
 	// reads neighbouring memory.
 	table  []vec
 	stride int
-	// silent lists bursts in the window that no equation notices, shortest
-	// first. Adding any of them to a solution gives another.
-	silent []vec
-	// steps has the same sums as silent. See shortest.
+	// steps has the bursts in the window that no equation notices. Adding any of
+	// them to a solution gives another. See withStep.
 	steps []step
 	// chunks[k] is the shortest window that touches chunk k, or never.
 	chunks [frame.MaxChunks]uint8
@@ -52,10 +50,10 @@ func newAnchor(c *code, ln *line, from, next int, table []vec, stride int) ancho
 	if c.roomy() {
 		silent = maxRoomySteps
 	}
-	for ; from+a.size < c.bits && len(a.silent) < min(silent, 128-c.equations); a.size++ {
+	for ; from+a.size < c.bits && len(a.steps) < min(silent, 128-c.equations); a.size++ {
 		bit := ln.bit[from+a.size]
 		if r, kept := b.add(row{c.columns[bit], unit(a.size)}, 0); !kept {
-			a.silent = append(a.silent, r.of)
+			a.steps = withStep(a.steps, ln.step(&a, r.of))
 		}
 		k := c.chunkOf[bit]
 		a.chunks[k] = min(a.chunks[k], uint8(a.size+1))
@@ -73,10 +71,6 @@ func newAnchor(c *code, ln *line, from, next int, table []vec, stride int) ancho
 			nibble[(1<<(i%4)|v)*stride] = nibble[v*stride].Xor(image)
 		}
 	}
-	for _, flips := range a.silent {
-		a.steps = append(a.steps, ln.step(&a, flips))
-	}
-	a.steps = shortest(a.steps)
 	if c.roomy() {
 		a.topFrom, a.tops = max(0, beyond-64), make([]uint64, c.bits)
 		for pos, bit := range ln.bit {

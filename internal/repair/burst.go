@@ -82,6 +82,11 @@ func (s *search) offerSolutions(ln *line, a *anchor, limit int, swaps []swap, od
 	if !ok {
 		return
 	}
+	for i := 0; a != nil && i < len(a.steps); i++ {
+		if a.steps[i].end <= limit {
+			s.free = append(s.free, row{value: a.steps[i].flips})
+		}
+	}
 	free := s.free[:min(len(s.free), maxFree)]
 	// Most solutions keep the base's address, and can be dismissed by their counter
 	// before they are built.
@@ -106,7 +111,7 @@ func (s *search) offerSolutions(ln *line, a *anchor, limit int, swaps []swap, od
 	// In Gray code order, each solution is one step from the last.
 	for n := uint(1); ; n++ {
 		if odds := odds - float32(length(r.value)); counters == nil || odds >= likelyOdds || !r.of.And(moving).IsZero() ||
-			odds+counters.gain(&s.priors, counter)-crowdCosts[counters.meters] >= s.least {
+			odds+counters.gain(&s.priors, counter) >= s.least {
 			s.offerSolution(ln, a, r, swaps, odds)
 		}
 		if n == 1<<len(free) || s.done() {
@@ -129,7 +134,7 @@ func (s *search) counterChange(ln *line, a *anchor, r row, swaps []swap) (change
 }
 
 // eliminate returns one of the solutions, and leaves in s.free the steps that
-// lead to the others. A row's value is the burst, and it names the swaps.
+// lead to the others, apart from a's own. A row's value is the burst, and it names the swaps.
 func (s *search) eliminate(a *anchor, limit int, swaps []swap) (row, bool) {
 	solve := func(v vec) vec {
 		if a == nil {
@@ -156,18 +161,7 @@ func (s *search) eliminate(a *anchor, limit int, swaps []swap) (row, bool) {
 		}
 		r = s.basis.reduce(r)
 	}
-	if length(r.value) > limit {
-		return r, false
-	}
-	if a != nil {
-		for _, v := range a.silent {
-			if length(v) > limit {
-				break
-			}
-			s.free = append(s.free, row{value: v})
-		}
-	}
-	return r, true
+	return r, length(r.value) <= limit
 }
 
 func (s *search) offerSolution(ln *line, a *anchor, r row, swaps []swap, odds float32) {

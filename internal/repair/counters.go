@@ -39,8 +39,7 @@ const (
 // listed reports whether c has the counter of each meter, and there are some.
 func (c *Counters) listed() bool { return c.meters > 0 && int(c.meters) <= len(c.next) }
 
-// gain returns the odds that a counter adds, before they are shared among the
-// meters. c must be listed.
+// gain returns the odds that a counter adds. c must be listed.
 func (c *Counters) gain(p *priors, counter uint8) float32 {
 	best := p.gains[counter-c.next[0]]
 	for _, next := range c.next[1:c.meters] {
@@ -48,7 +47,19 @@ func (c *Counters) gain(p *priors, counter uint8) float32 {
 			best = gain
 		}
 	}
-	return best
+	return best - crowdCosts[c.meters]
+}
+
+// tabulate sets the gain of every counter.
+func (c *Counters) tabulate(gains *[256]float32, p *priors) {
+	for i := range gains {
+		gains[i] = noGain
+	}
+	for _, next := range c.next[:c.meters] {
+		for gap := leastGap; gap < gapLimit; gap++ {
+			gains[next+uint8(gap)] = c.gain(p, next+uint8(gap))
+		}
+	}
 }
 
 // crowdCosts[n] is the cost of a frame being from a given one of n meters.
@@ -68,7 +79,7 @@ func (s *search) worth(data []byte, odds float32) float32 {
 		case s.shown[i] != addr || !c.known:
 		case c.listed():
 			s.work += 60
-			return odds + c.gain(&s.priors, uint8(s.layout.Counter(data))) - crowdCosts[c.meters]
+			return odds + c.gain(&s.priors, uint8(s.layout.Counter(data)))
 		case c.Vacant():
 			return odds + noGain
 		default:

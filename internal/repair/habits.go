@@ -23,7 +23,10 @@ const (
 var gapClasses = [...]struct {
 	from, to int
 	usual    float32
-}{{0, 1, 0.3}, {1, 4, 0.2}, {4, 16, 0.42}, {16, 28, 0.05}, {-4, 0, 0.03}}
+}{{0, 1, 0.3}, {1, 4, 0.2}, {4, 16, 0.42}, {16, gapLimit, 0.05}, {leastGap, 0, 0.03}}
+
+// These match verify.Near.
+const leastGap, gapLimit = -4, 28
 
 var usualKinds = [kindCount]float32{bitBursts: 0.46, headedSymbols: 0.22, alignedSymbols: 0.22, lostTails: 0.04, scatteredBits: 0.06}
 

@@ -141,7 +141,7 @@ func (ln *line) endsWithin(cost float32) []uint16 {
 
 // step returns a burst in a's coordinates as a step.
 func (ln *line) step(a *anchor, flips vec) step {
-	s, counters := step{flips: flips, start: lowest(flips)}, ln.counters[a.from:]
+	s, counters := step{flips: flips}, ln.counters[a.from:]
 	for i := range ones(flips) {
 		s.counter ^= counters[i]
 	}
@@ -161,15 +161,6 @@ func (ln *line) burstCost(first, last int) float32 {
 		cost -= float32(max(0, edgeBonus-min(from, len(ln.bit)-to)))
 	}
 	return cost
-}
-
-// rebate returns the most by which a longer burst within limit costs less than a
-// shorter one with the same start.
-func (ln *line) rebate(a *anchor, limit int) float32 {
-	if !ln.isBits() {
-		return 0
-	}
-	return float32(max(0, edgeBonus-(len(ln.bit)-a.from-limit)))
 }
 
 func (ln *line) isBits() bool { return len(ln.start) > len(ln.bit) }

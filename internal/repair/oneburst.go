@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 )
@@ -11,31 +10,32 @@ import (
 type step struct {
 	flips   vec
 	counter uint8
-	start   int // its first flip
+	// start and end bound the flips, in a list of steps.
+	start, end int
 }
 
-func (a step) xor(b step) step { return step{a.flips.Xor(b.flips), a.counter ^ b.counter, a.start} }
+func (a step) xor(b step) step {
+	return step{flips: a.flips.Xor(b.flips), counter: a.counter ^ b.counter}
+}
 
-// shortest rewrites steps so that no two start or end at the same position, and
-// sorts them by their starts. The sums of steps that lie within any stretch
-// are then just the sums of those steps that do.
-func shortest(steps []step) []step {
-	for again := true; again; {
-		again = false
-		steps = slices.DeleteFunc(steps, func(a step) bool { return a.flips.IsZero() })
-		for i := range steps {
-			for j := range steps {
-				a, b := steps[i].flips, steps[j].flips
-				if i != j && !b.IsZero() && (lowest(a) == lowest(b) && length(a) >= length(b) || length(a) == length(b) && lowest(a) < lowest(b)) {
-					steps[i], again = steps[i].xor(steps[j]), true
-				}
-			}
+// withStep adds to steps, which are sorted by their starts, and rewrites them so
+// that no two start or end at the same position. The sums of steps that lie
+// within any stretch are then just the sums of those steps that do.
+func withStep(steps []step, s step) []step {
+	for !s.flips.IsZero() {
+		s.start, s.end = lowest(s.flips), length(s.flips)
+		at := slices.IndexFunc(steps, func(o step) bool { return o.start == s.start || o.end == s.end })
+		if at < 0 {
+			at, _ = slices.BinarySearchFunc(steps, s.start, func(o step, start int) int { return o.start - start })
+			return slices.Insert(steps, at, s)
 		}
+		// The shorter stays, and the sum is shorter than the other.
+		other := steps[at]
+		if s.end-s.start < other.end-other.start {
+			steps = withStep(slices.Delete(steps, at, at+1), s)
+		}
+		s = s.xor(other)
 	}
-	for i := range steps {
-		steps[i].start = lowest(steps[i].flips)
-	}
-	slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.start, b.start) })
 	return steps
 }
 
@@ -43,12 +43,14 @@ func shortest(steps []step) []step {
 type burstSearch struct {
 	*search
 	ln       *line
-	evidence float32 // less the line's prior
-	counters *Counters
-	within   [maxSteps]step
+	evidence float32       // less the line's prior
+	gains    *[256]float32 // by counter, if the meters at the address are listed
 	// moving is for bursts that may change the address, and staying for the rest.
 	moving, staying bound
 }
+
+// groupedOdds is the least for one burst in one copy of several.
+const groupedOdds = -2
 
 // A bound says which bursts are worth listing.
 type bound struct {
@@ -58,7 +60,15 @@ type bound struct {
 
 // oneBurst offers the single bursts that explain the view's base, lost tails
 // among them.
-func (s *search) oneBurst() { s.oneBurstFrom(0) }
+//
+// It has an allowance of its own. The least worth bounds its work anyway, and to
+// stop early would lose the best bursts at the places that it has not reached.
+func (s *search) oneBurst() {
+	left := s.limit - s.work
+	s.limit = s.work + burstWork
+	s.oneBurstFrom(0)
+	s.limit = s.work + left
+}
 
 // oneBurstFrom is oneBurst for bursts that start at or after a position.
 func (s *search) oneBurstFrom(from int) {
@@ -67,14 +77,20 @@ func (s *search) oneBurstFrom(from int) {
 	if c := s.view.counters; c != nil && c.Vacant() {
 		b.staying.least = likelyOdds
 	} else if c != nil && c.listed() {
-		b.counters, b.staying.least = c, min(likelyOdds, s.least-s.priors.bestGain+crowdCosts[c.meters])
+		c.tabulate(&s.gains, &s.priors)
+		b.gains, b.staying.least = &s.gains, min(likelyOdds, s.least-s.priors.bestGain+crowdCosts[c.meters])
+	}
+	b.run(s.tailLine, from)
+	// Other copies say where a burst is, and swapsAndBurst goes deep there. They
+	// say little of a tail that all have lost.
+	if len(s.copies) > 1 {
+		b.moving.least, b.staying.least = max(b.moving.least, groupedOdds), max(b.staying.least, groupedOdds)
 	}
 	for _, ln := range s.view.lines {
 		if s.priors.cost(ln.kinds) <= s.plan.rarestLine {
 			b.run(ln, from)
 		}
 	}
-	b.run(s.tailLine, from)
 }
 
 func (b *burstSearch) run(ln *line, from int) {
@@ -116,13 +132,18 @@ func (b *burstSearch) solve(a *anchor, limit int) (flips vec, steps []step, ok b
 		return vec{}, nil, false
 	}
 	steps = b.steps[:0]
-	for _, free := range b.free {
-		steps = append(steps, b.ln.step(a, free.value))
+	for _, s := range a.steps {
+		if s.end <= limit {
+			steps = append(steps, s)
+		}
 	}
-	b.steps = shortest(steps)
-	b.work += 20 * len(steps) * len(steps)
+	for _, free := range b.free {
+		steps = withStep(steps, b.ln.step(a, free.value))
+	}
+	b.steps = steps
+	b.work += 10 * len(steps) * len(b.free)
 	for again := true; again; {
-		at := slices.IndexFunc(b.steps, func(s step) bool { return length(s.flips) == length(r.value) })
+		at := slices.IndexFunc(b.steps, func(s step) bool { return s.end == length(r.value) })
 		if again = at >= 0; again {
 			r.value = r.value.Xor(b.steps[at].flips)
 		}
@@ -138,62 +159,72 @@ func (b *burstSearch) list(a *anchor, flips vec, steps []step) {
 	x.counter ^= b.view.counter
 	b.work += 30 + 5*cell
 	for last := false; !last; {
-		first := x
-		first.start = lowest(x.flips)
-		if last = len(steps) == 0 || steps[0].start > first.start; !last {
-			if steps[0].start < first.start {
-				first = steps[0].xor(x)
+		first, start := x, lowest(x.flips)
+		if last = len(steps) == 0 || steps[0].start > start; !last {
+			if steps[0].start < start {
+				first, start = x.xor(steps[0]), steps[0].start
 			} else {
 				x = x.xor(steps[0])
 			}
 			steps = steps[1:]
 		}
-		if first.start >= cell {
+		if start >= cell {
 			return
 		}
-		if limit := b.limitAt(a, first.start); length(first.flips) <= limit {
-			b.listFrom(a, first, steps, limit)
+		if limit := b.limitAt(a, start); length(first.flips) <= limit {
+			b.listFrom(a, start, first, steps, limit)
 		}
 	}
 }
 
-// listFrom offers x, and those of its sums with steps that are within limit.
-func (b *burstSearch) listFrom(a *anchor, x step, steps []step, limit int) {
-	ln, least, counters := b.ln, b.staying.least, b.counters
-	if a.from+x.start < ln.addressEnd {
-		least, counters = b.moving.least, nil
-	}
-	within, n := &b.within, 0
+// listFrom offers x, and those of its sums with steps that are within limit. It
+// takes them by their last step to end, which fixes their length and so their odds.
+func (b *burstSearch) listFrom(a *anchor, start int, x step, steps []step, limit int) {
+	within := b.nearSteps[:0]
 	for _, s := range steps {
-		if length(s.flips) <= limit && n < len(within) {
-			within[n], n = s, n+1
+		if s.end <= limit && len(within) < maxSteps {
+			within = append(within, s)
+			for i := len(within) - 1; i > 0 && within[i-1].end > s.end; i-- {
+				within[i-1], within[i] = s, within[i-1]
+			}
 		}
 	}
-	b.work += 20 + 3<<n
-	// Without a gain of at least this, not even the cheapest would be offered.
-	needed := float32(noGain)
-	if best := b.evidence - ln.costAt(a, x.flips) + ln.rebate(a, limit); counters != nil && best < likelyOdds {
-		needed = max(noGain+1, b.least-best+crowdCosts[counters.meters])
-	}
-	// In Gray code order, each solution is one step from the last.
-	for i := uint(1); ; i++ {
-		if counters == nil {
-			b.consider(a, x.flips, least)
-		} else if gain := counters.gain(&b.priors, x.counter); gain >= needed {
-			b.consider(a, x.flips, min(likelyOdds, b.least-gain+crowdCosts[counters.meters]))
-		}
-		if i == 1<<n || b.done() {
-			return
-		}
-		x = x.xor(within[bits.TrailingZeros(i)])
+	b.work += 10
+	end := length(x.flips)
+	b.listSums(a, start, end, x, nil)
+	for i := 0; i < len(within) && !b.done(); i++ {
+		b.listSums(a, start, max(end, within[i].end), x.xor(within[i]), within[:i])
 	}
 }
 
-// consider offers a burst if its odds are at least least.
-func (b *burstSearch) consider(a *anchor, flips vec, least float32) {
-	b.work += 10
-	if odds := b.evidence - b.ln.costAt(a, flips); odds >= least {
-		b.ln.flip(b.draft(), a, flips)
-		b.offer(odds)
+// listSums offers x and its sums with steps, which all have one start and end.
+func (b *burstSearch) listSums(a *anchor, start, end int, x step, steps []step) {
+	odds, least, gains := b.evidence-b.ln.burstCost(a.from+start, a.from+end-1), b.staying.least, b.gains
+	if a.from+start < b.ln.addressEnd {
+		least, gains = b.moving.least, nil
+	}
+	if b.work += 8; odds < least {
+		return
+	}
+	needed := b.least - odds
+	if gains == nil || odds >= likelyOdds {
+		gains, needed = &b.priors.gains, noGain // any counter will do
+	}
+	b.work += 2 << len(steps)
+	// In Gray code order, each sum is one step from the last.
+	for i, counter := uint(0), x.counter; ; counter ^= steps[bits.TrailingZeros(i)].counter {
+		if gains[counter] >= needed {
+			flips := x.flips
+			for j := range onesOf([]uint64{uint64(i ^ i>>1)}) {
+				flips = flips.Xor(steps[j].flips)
+			}
+			b.ln.flip(b.draft(), a, flips)
+			if b.offer(odds); b.done() {
+				return
+			}
+		}
+		if i++; i == 1<<len(steps) {
+			return
+		}
 	}
 }

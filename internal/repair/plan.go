@@ -4,11 +4,13 @@ package repair
 
 // Work is counted in units of one to two nanoseconds of a server core.
 const (
-	quickWork = 18_000
+	quickWork = 14_000
 	fullWork  = 160_000
 	// tightWork is Full's limit for a frame with few equations. There the
 	// equations run out long before the time does.
-	tightWork = 80_000
+	tightWork = 70_000
+	// burstWork is the limit for one burst in one copy. Only Deep comes near it.
+	burstWork = 200_000
 )
 
 // A plan sets how far an effort goes. Each bit less of worth doubles the wrong

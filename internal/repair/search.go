@@ -40,6 +40,8 @@ type search struct {
 	basis              basis
 	free               []row
 	steps              []step
+	nearSteps          [maxSteps]step
+	gains              [256]float32
 
 	starts     []start
 	pairHashes []byte

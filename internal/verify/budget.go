@@ -14,7 +14,8 @@ const RiskPerTransmission = 1e-15
 // Station identifies whoever a failed trial is charged to.
 type Station = uint64
 
-// A Budget is split into purses, so that nothing starves the clean copies.
+// A Budget is split into purses, so that nothing starves the clean copies. What
+// their purses have no room for goes to the searches.
 const (
 	cleanPurse  = iota // Window guesses for clean copies
 	farPurse           // Far guesses for clean copies
@@ -61,6 +62,7 @@ func NewBudget(now time.Duration, perSecond float64) *Budget {
 	for i, t := range terms {
 		b.tagged[i], b.plain[i] = newPurse(now, t.opening), newPurse(now, t.opening)
 	}
+	b.tagged[cleanPurse].overflow, b.tagged[farPurse].overflow = &b.tagged[searchPurse], &b.tagged[searchPurse]
 	b.SetRate(now, perSecond)
 	return b
 }
@@ -79,9 +81,10 @@ func (b *Budget) Totals() Totals { return b.totals }
 
 // Spare reports whether the searches' purse can afford the longest shots: it is
 // not low, and spends under half of its income. So it still saves for a storm,
-// and in one they stop. It is as of the last call that gave a time.
+// and in one they stop. It is as of the last frame that was tried.
 func (b *Budget) Spare() bool {
 	p := &b.tagged[searchPurse]
+	p.advance(b.tagged[cleanPurse].at)
 	return p.spare > 0 && p.level >= p.opening
 }
 

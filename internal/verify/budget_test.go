@@ -146,3 +146,40 @@ func BenchmarkClean(b *testing.B) {
 		budget.Clean(now, 1, format.Layout(frame.Lean), data, meters)
 	}
 }
+
+func TestLongShotsGetHalfOfTheIncomeAndStopInAStorm(t *testing.T) {
+	l, meters, good, forged := dearLayout(t)
+	const rate = 100 * perSecond
+	income := 0.7 * verify.RiskPerTransmission * rate / 0x1p-44 // trials a second
+	for _, usual := range []float64{0.1, 0.7} {
+		b, longShots, owed := verify.NewBudget(0, rate), 0, 0.0
+		for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
+			station := verify.Station(now / time.Millisecond % 1000)
+			b.Clean(now, station, l, good, meters)
+			for owed += usual * income / 1000; owed >= 1; owed-- {
+				b.Candidate(now, station, l, forged, meters, true, 0)
+			}
+			for b.Spare() {
+				longShots += b.Candidate(now, station, l, forged, meters, true, 0).Failed
+			}
+		}
+		if got, want := float64(longShots)/income/60, max(0, 0.5-usual); got > want+0.01 || got < want-0.01 {
+			t.Errorf("with %v of the income in use, long shots took %.3f", usual, got)
+		}
+	}
+}
+
+func TestSearchesGetWhatCleanCopiesLeaveAndNoMore(t *testing.T) {
+	l, meters, good, forged := dearLayout(t)
+	b := verify.NewBudget(0, perSecond)
+	for now := time.Duration(0); now < time.Hour; now += 20 * time.Millisecond {
+		b.SetRate(now, perSecond)
+		b.Candidate(now, verify.Station(now/time.Millisecond%5000), l, forged, meters, true, 0)
+	}
+	if share := b.Totals().Risk / (verify.RiskPerTransmission * perSecond * time.Hour.Seconds()); share < 0.95 || share > 1 {
+		t.Errorf("searches took %.3f of the income", share)
+	}
+	if !b.Clean(time.Hour, 1, l, good, meters).OK {
+		t.Error("a clean copy was starved")
+	}
+}

@@ -27,6 +27,8 @@ type purse struct {
 	rate    float64 // income a second
 	level   float64
 	at      time.Duration // when level was last brought up to date
+	// overflow, if set, gets the income that comes while this purse is full.
+	overflow *purse
 	// spare is half of the recent income, less all the recent spending.
 	spare float64
 
@@ -50,8 +52,17 @@ func (p *purse) advance(now time.Duration) {
 		return
 	}
 	income, capacity := p.rate*(now-p.at).Seconds(), p.capacity()
-	p.at, p.level = now, min(p.level+income, capacity)
+	if p.overflow != nil {
+		p.overflow.receive(min(income, max(0, p.level+income-capacity)))
+	}
+	p.at = now
+	p.receive(income)
 	p.spare = min(max(p.spare+income/2, -p.rate*spareTime.Seconds()), p.rate*spareTime.Seconds())
+}
+
+func (p *purse) receive(income float64) {
+	capacity := p.capacity()
+	p.level = min(p.level+income, capacity)
 	// Forgiving visits every debtor, so it waits until there is enough to forgive.
 	if p.unforgiven += income; p.unforgiven > capacity/64 {
 		p.forgive(math.Exp(-p.unforgiven/capacity/2), 0x1p-64)

@@ -53,6 +53,13 @@ var models = map[string]Model{
 	"neighbour-bins":  neighbourBins,
 	"collision":       collision,
 	"pulses":          pulses,
+	"fading":          fading,
+	"mixed":           anyOf(bursts(4), symbolBursts(explicitHeader), symbolBursts(aligned), scattered, lostTail),
+}
+
+// anyOf damages each copy by one of the models, so that no kind prevails.
+func anyOf(models ...Model) Model {
+	return func(r *rand.Rand, air Air, mask []byte) { models[r.IntN(len(models))](r, air, mask) }
 }
 
 // Names lists the models in alphabetical order.

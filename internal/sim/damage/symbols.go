@@ -132,3 +132,23 @@ func pulses(r *rand.Rand, air Air, mask []byte) {
 		}
 	}
 }
+
+// fading takes the signal to the noise floor and back, once or twice. Symbols are
+// lost most often in the middle of a fade, and a third of them only by a bin.
+func fading(r *rand.Rand, air Air, mask []byte) {
+	g := explicitHeader(air.SF)
+	n := g.symbols(len(mask))
+	for range 1 + r.IntN(4)/3 {
+		middle, width := r.Float64()*float64(n), 1+4*r.ExpFloat64()
+		for s := range n {
+			if x := (float64(s) - middle) / width; r.Float64() >= 0.7/(1+x*x*x*x) {
+				continue
+			}
+			if r.IntN(3) == 0 {
+				g.flip(mask, s, g.slip(r, 1))
+			} else {
+				g.flip(mask, s, g.wrong(r))
+			}
+		}
+	}
+}
