@@ -83,7 +83,7 @@ func (s *search) offerSolutions(ln *line, a *anchor, limit int, swaps []swap, od
 		return
 	}
 	for i := 0; a != nil && i < len(a.steps); i++ {
-		if a.steps[i].end <= limit {
+		if int(a.steps[i].end) <= limit {
 			s.free = append(s.free, row{value: a.steps[i].flips})
 		}
 	}

@@ -26,12 +26,12 @@ func (c *Counters) Add(next uint32) {
 func (c *Counters) Vacant() bool { return c.known && c.meters == 0 }
 
 // The odds that the registry adds to a solution whose counter cannot be judged
-// here. Its shard will try only one such candidate in eight, so they are worth
-// more for each trial than for each message.
+// here. It is less than the truth, since most of these take a message of their
+// own to another shard, which costs as much CPU as five trials.
 const (
-	blindGain = 2.5
+	blindGain = 2
 	// movedGain is for leaving an address that has a meter.
-	movedGain = 1
+	movedGain = -2
 	// blindOdds is the least that is worth a message to another shard.
 	blindOdds = -11
 )

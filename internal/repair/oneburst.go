@@ -11,7 +11,7 @@ type step struct {
 	flips   vec
 	counter uint8
 	// start and end bound the flips, in a list of steps.
-	start, end int
+	start, end uint8
 }
 
 func (a step) xor(b step) step {
@@ -23,10 +23,10 @@ func (a step) xor(b step) step {
 // within any stretch are then just the sums of those steps that do.
 func withStep(steps []step, s step) []step {
 	for !s.flips.IsZero() {
-		s.start, s.end = lowest(s.flips), length(s.flips)
+		s.start, s.end = uint8(lowest(s.flips)), uint8(length(s.flips))
 		at := slices.IndexFunc(steps, func(o step) bool { return o.start == s.start || o.end == s.end })
 		if at < 0 {
-			at, _ = slices.BinarySearchFunc(steps, s.start, func(o step, start int) int { return o.start - start })
+			at, _ = slices.BinarySearchFunc(steps, s.start, func(o step, start uint8) int { return int(o.start) - int(start) })
 			return slices.Insert(steps, at, s)
 		}
 		// The shorter stays, and the sum is shorter than the other.
@@ -83,7 +83,7 @@ func (s *search) oneBurstFrom(from int) {
 	b.run(s.tailLine, from)
 	// Other copies say where a burst is, and swapsAndBurst goes deep there. They
 	// say little of a tail that all have lost.
-	if len(s.copies) > 1 {
+	if len(s.copies) > 1 && len(s.view.others) == 0 {
 		b.moving.least, b.staying.least = max(b.moving.least, groupedOdds), max(b.staying.least, groupedOdds)
 	}
 	for _, ln := range s.view.lines {
@@ -133,7 +133,7 @@ func (b *burstSearch) solve(a *anchor, limit int) (flips vec, steps []step, ok b
 	}
 	steps = b.steps[:0]
 	for _, s := range a.steps {
-		if s.end <= limit {
+		if int(s.end) <= limit {
 			steps = append(steps, s)
 		}
 	}
@@ -143,7 +143,7 @@ func (b *burstSearch) solve(a *anchor, limit int) (flips vec, steps []step, ok b
 	b.steps = steps
 	b.work += 10 * len(steps) * len(b.free)
 	for again := true; again; {
-		at := slices.IndexFunc(b.steps, func(s step) bool { return s.end == length(r.value) })
+		at := slices.IndexFunc(b.steps, func(s step) bool { return int(s.end) == length(r.value) })
 		if again = at >= 0; again {
 			r.value = r.value.Xor(b.steps[at].flips)
 		}
@@ -160,9 +160,9 @@ func (b *burstSearch) list(a *anchor, flips vec, steps []step) {
 	b.work += 30 + 5*cell
 	for last := false; !last; {
 		first, start := x, lowest(x.flips)
-		if last = len(steps) == 0 || steps[0].start > start; !last {
-			if steps[0].start < start {
-				first, start = x.xor(steps[0]), steps[0].start
+		if last = len(steps) == 0 || int(steps[0].start) > start; !last {
+			if int(steps[0].start) < start {
+				first, start = x.xor(steps[0]), int(steps[0].start)
 			} else {
 				x = x.xor(steps[0])
 			}
@@ -182,7 +182,7 @@ func (b *burstSearch) list(a *anchor, flips vec, steps []step) {
 func (b *burstSearch) listFrom(a *anchor, start int, x step, steps []step, limit int) {
 	within := b.nearSteps[:0]
 	for _, s := range steps {
-		if s.end <= limit && len(within) < maxSteps {
+		if int(s.end) <= limit && len(within) < maxSteps {
 			within = append(within, s)
 			for i := len(within) - 1; i > 0 && within[i-1].end > s.end; i-- {
 				within[i-1], within[i] = s, within[i-1]
@@ -193,7 +193,7 @@ func (b *burstSearch) listFrom(a *anchor, start int, x step, steps []step, limit
 	end := length(x.flips)
 	b.listSums(a, start, end, x, nil)
 	for i := 0; i < len(within) && !b.done(); i++ {
-		b.listSums(a, start, max(end, within[i].end), x.xor(within[i]), within[:i])
+		b.listSums(a, start, max(end, int(within[i].end)), x.xor(within[i]), within[:i])
 	}
 }
 

@@ -130,6 +130,7 @@ func (s *search) deepGroup() {
 		s.least = s.plan.group
 		s.viewGroup()
 		s.swapsAndBurst(s.least+1, true)
+		s.oneBurst()
 		s.swapsAndBurst(s.least+2, false)
 		s.swapsAndBurst(s.least-usualGain, true)
 	}

@@ -101,6 +101,9 @@ func (s *search) best(n int) []offer {
 		return cmp.Or(cmp.Compare(b.worth, a.worth), a.slot-b.slot)
 	})
 	s.ranked = s.ranked[:min(n, len(s.ranked))]
+	if s.plan == &plans[Quick] && s.likely { // the long shots can wait for Full
+		s.ranked = slices.DeleteFunc(s.ranked, func(o offer) bool { return o.worth < 0 && o.odds < likelyOdds })
+	}
 	for _, o := range s.ranked {
 		s.offers[o.slot].given = true
 	}

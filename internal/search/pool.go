@@ -191,7 +191,7 @@ func (p *Pool) Run(ctx context.Context) {
 	})
 	var workers sync.WaitGroup
 	for range p.cfg.Workers {
-		workers.Go((&worker{Pool: p, solver: repair.NewSolver(p.cfg.Format), ctx: ctx, requests: map[int][]*control.Candidate{}}).run)
+		workers.Go((&worker{Pool: p, solver: repair.NewSolver(p.cfg.Format), ctx: ctx}).run)
 	}
 	workers.Wait()
 }

@@ -27,7 +27,9 @@ type worker struct {
 	copies     []repair.Copy
 	reports    []byte
 	candidates [repair.MaxCandidates]control.Candidate
-	requests   map[int][]*control.Candidate
+	waiting    []*control.Candidate
+	owners     []int // of those waiting
+	request    control.Candidates
 }
 
 func (w *worker) run() {
@@ -95,14 +97,31 @@ func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
 		w.copies, w.reports = append(w.copies, c.forRepair()), append(w.reports, c.Report...)
 	}
 	layout := w.voters[0].Report.Layout(w.cfg.Format)
+	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
 	for i, c := range w.solver.Candidates(layout.Profile(), w.copies, w.hints, effort) {
-		sent, owner := &w.candidates[i], shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards)
+		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
-		w.requests[owner] = append(w.requests[owner], sent)
+		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))
 	}
-	for owner, candidates := range w.requests {
-		w.cfg.Try(owner, &control.Candidates{Candidates: candidates, Reports: w.reports}, func(finding []byte) { w.found(t, finding) })
+	if len(w.waiting) > 0 {
+		w.send(func(finding []byte) { w.found(t, finding) })
 	}
-	clear(w.requests)
 	return likely
+}
+
+// send gives each owner its candidates, in their order.
+func (w *worker) send(found func(finding []byte)) {
+	for len(w.waiting) > 0 {
+		owner, left := w.owners[0], 0
+		w.request.Candidates, w.request.Reports = w.request.Candidates[:0], w.reports
+		for i, c := range w.waiting {
+			if w.owners[i] == owner {
+				w.request.Candidates = append(w.request.Candidates, c)
+			} else {
+				w.waiting[left], w.owners[left], left = c, w.owners[i], left+1
+			}
+		}
+		w.waiting, w.owners = w.waiting[:left], w.owners[:left]
+		w.cfg.Try(owner, &w.request, found)
+	}
 }
