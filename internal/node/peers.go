@@ -52,7 +52,34 @@ func (p *peers) dialTCP(ctx context.Context, peer uint32) (net.Conn, error) {
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the topology", peer)
 	}
-	return p.dialer.DialContext(ctx, "tcp", node.Address)
+	// TCP repeats a lost SYN only after a second, for which a mended partition
+	// would go on. So further attempts overlap the first.
+	const tryEvery = 200 * time.Millisecond
+	type attempt struct {
+		conn net.Conn
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended, over := make(chan attempt), make(chan struct{})
+	defer close(over)
+	for {
+		go func() {
+			conn, err := p.dialer.DialContext(ctx, "tcp", node.Address)
+			select {
+			case ended <- attempt{conn, err}:
+			case <-over:
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-ended:
+			return first.conn, first.err
+		case <-time.After(tryEvery):
+		}
+	}
 }
 
 func (p *peers) dial(ctx context.Context, peer uint32, protocol string) (net.Conn, error) {
