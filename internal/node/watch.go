@@ -184,20 +184,20 @@ func (w *watcher) whyUnfit(alive map[uint32]*control.Beacon) string {
 // slowDisk reports whether this node's disk has lately been failing, or far
 // slower than a peer's. A leader's disk is in the way of every acknowledgement,
 // and a follower's only if it is the quicker one. A busy node's syncs also wait
-// for a core, and its leaders would only overload its peers, so it takes longer.
+// for a core, and its leaders would only overload its peers, so it must be slower still.
 func (w *watcher) slowDisk(health replica.Health, busy bool, alive map[uint32]*control.Beacon) bool {
-	const slow, patience, busyPatience, remember = 100 * time.Millisecond, 20, 100, 100
+	const slow, busySlow, patience, remember = 100 * time.Millisecond, time.Second, 20, 100
 	mine := max(health.FsyncLatency, health.UnsyncedFor/4)
 	w.beacon.FsyncUs = uint32(min(mine, time.Hour).Microseconds())
 	slower := false
 	for _, peer := range alive {
 		slower = slower || mine > slow && w.beacon.FsyncUs/8 > peer.FsyncUs
 	}
-	if w.lagging++; !slower {
+	if w.lagging++; !slower || busy && mine < busySlow {
 		w.lagging = 0
 	}
 	w.slow = max(0, w.slow-1)
-	if health.Stalled != nil && len(alive) > 0 || w.lagging >= busyPatience || w.lagging >= patience && !busy {
+	if health.Stalled != nil && len(alive) > 0 || w.lagging >= patience {
 		w.slow = remember
 	}
 	return w.slow > 0

@@ -50,14 +50,17 @@ func TestTheDoorAsksStationsToMoveBeforeItRefusesThem(t *testing.T) {
 func TestOnlyALastingSlownessShedsLeaders(t *testing.T) {
 	peers := map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
 	for _, c := range []struct {
-		slowFor     time.Duration
-		busy, sheds bool
-	}{{time.Second, false, false}, {3 * time.Second, false, true}, {8 * time.Second, true, false}, {12 * time.Second, true, true}} {
+		fsync, slowFor time.Duration
+		busy, sheds    bool
+	}{
+		{time.Second / 3, time.Second, false, false}, {time.Second / 3, 3 * time.Second, false, true},
+		{time.Second / 3, time.Minute, true, false}, {2 * time.Second, 3 * time.Second, true, true},
+	} {
 		w, shed := &watcher{}, false
 		for range 5 {
 			var health replica.Health
 			w.slowDisk(health, c.busy, peers)
-			health.FsyncLatency = 300 * time.Millisecond
+			health.FsyncLatency = c.fsync
 			for range c.slowFor / watchEvery {
 				shed = w.slowDisk(health, c.busy, peers) || shed
 			}
