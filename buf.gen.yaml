@@ -8,4 +8,4 @@ plugins:
     opt: module=fernmoor.example/reweave
   - local: protoc-gen-go-vtproto
     out: .
-    opt: [module=fernmoor.example/reweave, features=marshal+unmarshal+size]
+    opt: [module=fernmoor.example/reweave, features=marshal+unmarshal+size+pool, pool=fernmoor.example/reweave/internal/control.Candidates, pool=fernmoor.example/reweave/internal/control.Candidate]

@@ -11,6 +11,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -488,6 +489,56 @@ func (m *Stray) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Candidates = sync.Pool{
+	New: func() interface{} {
+		return &Candidates{}
+	},
+}
+
+func (m *Candidates) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Candidates {
+			mm.ResetVT()
+		}
+		f0 := m.Candidates[:0]
+		f1 := m.Reports[:0]
+		m.Reset()
+		m.Candidates = f0
+		m.Reports = f1
+	}
+}
+func (m *Candidates) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Candidates.Put(m)
+	}
+}
+func CandidatesFromVTPool() *Candidates {
+	return vtprotoPool_Candidates.Get().(*Candidates)
+}
+
+var vtprotoPool_Candidate = sync.Pool{
+	New: func() interface{} {
+		return &Candidate{}
+	},
+}
+
+func (m *Candidate) ResetVT() {
+	if m != nil {
+		f0 := m.Frame[:0]
+		m.Reset()
+		m.Frame = f0
+	}
+}
+func (m *Candidate) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Candidate.Put(m)
+	}
+}
+func CandidateFromVTPool() *Candidate {
+	return vtprotoPool_Candidate.Get().(*Candidate)
+}
 func (m *Clock) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1265,7 +1316,14 @@ func (m *Candidates) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Candidates = append(m.Candidates, &Candidate{})
+			if len(m.Candidates) == cap(m.Candidates) {
+				m.Candidates = append(m.Candidates, &Candidate{})
+			} else {
+				m.Candidates = m.Candidates[:len(m.Candidates)+1]
+				if m.Candidates[len(m.Candidates)-1] == nil {
+					m.Candidates[len(m.Candidates)-1] = &Candidate{}
+				}
+			}
 			if err := m.Candidates[len(m.Candidates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -183,8 +183,9 @@ func (r request) settle(applied bool, reply func() []byte) {
 }
 
 func (s *shardService) try(now time.Duration, r request) {
-	var candidates control.Candidates
-	if candidates.UnmarshalVT(r.body) != nil || !s.leader.Try(now, &candidates, func(f *shard.Finding) {
+	candidates := control.CandidatesFromVTPool()
+	defer candidates.ReturnToVTPool()
+	if candidates.UnmarshalVT(r.body) != nil || !s.leader.Try(now, candidates, func(f *shard.Finding) {
 		r.settle(f != nil, func() []byte { return f.Append(nil) })
 	}) {
 		r.reply(nil)

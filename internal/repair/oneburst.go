@@ -3,6 +3,7 @@ package repair
 import (
 	"math/bits"
 	"slices"
+	"sort"
 )
 
 // A step is an error pattern in an anchor's coordinates, with what it does to
@@ -96,8 +97,16 @@ func (s *search) oneBurstFrom(from int) {
 func (b *burstSearch) run(ln *line, from int) {
 	b.ln, b.evidence = ln, b.view.evidence-b.priors.cost(ln.kinds)
 	b.moving.ends, b.staying.ends = ln.endsWithin(b.evidence-b.moving.least), ln.endsWithin(b.evidence-b.staying.least)
-	for i := len(ln.anchors) - 1; i >= 0 && ln.anchors[i].next > from && !b.done(); i-- {
+	// What listing leaves at one anchor is the solution at the next, which spares
+	// reading that one's table.
+	x, carried := step{}, false
+	first := sort.Search(len(ln.anchors), func(i int) bool { return ln.anchors[i].next > from })
+	for i := first; i < len(ln.anchors) && !b.done(); i++ {
 		a := &ln.anchors[i]
+		if carried && len(b.unknownPrefix) == 0 {
+			x, carried = b.list(a, x, a.steps)
+			continue
+		}
 		limit := max(b.limitAt(a, 0), b.limitAt(a, a.next-a.from-1))
 		if a.from < ln.addressEnd && ln.addressEnd < a.next {
 			limit = max(limit, b.limitAt(a, ln.addressEnd-1-a.from))
@@ -106,7 +115,9 @@ func (b *burstSearch) run(ln *line, from int) {
 			continue
 		}
 		if flips, steps, ok := b.solve(a, limit); ok {
-			b.list(a, flips, steps)
+			x = ln.step(a, flips)
+			x.counter ^= b.view.counter
+			x, carried = b.list(a, x, steps)
 		}
 	}
 }
@@ -154,13 +165,15 @@ func (b *burstSearch) solve(a *anchor, limit int) (flips vec, steps []step, ok b
 // list offers the solutions that start in a's cell, one start after another.
 // Throughout, x is the solution that ends soonest of those that start no
 // earlier, and steps start no earlier either.
-func (b *burstSearch) list(a *anchor, flips vec, steps []step) {
-	x, cell := b.ln.step(a, flips), a.next-a.from
-	x.counter ^= b.view.counter
-	b.work += 30 + 5*cell
+// It returns x for the next anchor, if there is one.
+func (b *burstSearch) list(a *anchor, x step, steps []step) (step, bool) {
+	cell := a.next - a.from
+	b.work += 10 + 5*cell
 	for last := false; !last; {
 		first, start := x, lowest(x.flips)
-		if last = len(steps) == 0 || int(steps[0].start) > start; !last {
+		if last = len(steps) == 0 || int(steps[0].start) > start; !last && int(steps[0].start) >= cell {
+			start = cell
+		} else if !last {
 			if int(steps[0].start) < start {
 				first, start = x.xor(steps[0]), int(steps[0].start)
 			} else {
@@ -169,12 +182,14 @@ func (b *burstSearch) list(a *anchor, flips vec, steps []step) {
 			steps = steps[1:]
 		}
 		if start >= cell {
-			return
+			x.flips = vec{Lo: x.flips.Lo>>cell | x.flips.Hi<<(64-cell), Hi: x.flips.Hi >> cell}
+			return x, true
 		}
 		if limit := b.limitAt(a, start); length(first.flips) <= limit {
 			b.listFrom(a, start, first, steps, limit)
 		}
 	}
+	return x, false
 }
 
 // listFrom offers x, and those of its sums with steps that are within limit. It
