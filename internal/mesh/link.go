@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,9 +31,10 @@ type link struct {
 	epoch          atomic.Uint32
 	wake, retry    chan struct{}
 
-	mu    sync.Mutex
-	up    bool
-	queue []byte
+	mu        sync.Mutex
+	up        bool
+	queue     []byte
+	unflushed bool // the writer does not know of all that is queued
 }
 
 func startLink(m *Mesh, peer uint32) *link {
@@ -57,6 +57,20 @@ func signal(c chan struct{}) {
 }
 
 func (l *link) send(kind Kind, parts ...[]byte) {
+	l.enqueue(kind, parts...)
+	l.flush()
+}
+
+func (l *link) flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.unflushed {
+		l.unflushed = false
+		signal(l.wake)
+	}
+}
+
+func (l *link) enqueue(kind Kind, parts ...[]byte) {
 	size := 1
 	for _, part := range parts {
 		size += len(part)
@@ -66,9 +80,7 @@ func (l *link) send(kind Kind, parts ...[]byte) {
 	if !l.up || len(l.queue)+size > maxQueued {
 		return
 	}
-	if len(l.queue) == 0 {
-		signal(l.wake)
-	}
+	l.unflushed = true
 	l.queue = append(binary.LittleEndian.AppendUint32(l.queue, uint32(size)), byte(kind))
 	for _, part := range parts {
 		l.queue = append(l.queue, part...)
@@ -124,13 +136,15 @@ func (l *link) use(ctx context.Context, conn net.Conn) {
 			return
 		case <-l.wake:
 		}
-		runtime.Gosched() // lets the other groups of this pulse add to the same write
 		if cap(out) > 4<<20 {
 			out = nil
 		}
 		l.mu.Lock()
-		out, l.queue = l.queue, out[:0]
+		out, l.queue, l.unflushed = l.queue, out[:0], false
 		l.mu.Unlock()
+		if len(out) == 0 {
+			continue
+		}
 		if _, err := conn.Write(out); err != nil {
 			return
 		}

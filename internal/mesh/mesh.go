@@ -93,6 +93,20 @@ func (m *Mesh) Send(to uint32, kind Kind, parts ...[]byte) {
 	}
 }
 
+// Queue is Send, but the message may wait for the next Flush or Send, and share its write.
+func (m *Mesh) Queue(to uint32, kind Kind, parts ...[]byte) {
+	if l := m.link(to); l != nil {
+		l.enqueue(kind, parts...)
+	}
+}
+
+// Flush sends what is queued. It never blocks.
+func (m *Mesh) Flush() {
+	for _, l := range *m.links.Load() {
+		l.flush()
+	}
+}
+
 // Broadcast sends a message to every peer.
 func (m *Mesh) Broadcast(kind Kind, body []byte) {
 	for _, l := range *m.links.Load() {

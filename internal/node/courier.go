@@ -134,7 +134,10 @@ func (n *Node) dispatch(id uint64, p *parcel, to way) {
 	binary.LittleEndian.PutUint64(head[8:], to.term)
 	binary.LittleEndian.PutUint32(head[16:], uint32(p.group))
 	head[20] = byte(p.errand)
-	n.mesh.Send(to.node, kindRequest, head[:], p.body)
+	n.mesh.Queue(to.node, kindRequest, head[:], p.body)
+	if p.errand != errandStore { // reports go with the message that ends their stroke
+		n.mesh.Flush()
+	}
 }
 
 func (c *courier) answered(from uint32, id uint64, served bool, reply []byte) {
@@ -216,5 +219,8 @@ func (r request) answer(served byte, body []byte) {
 	var head [replyHeader]byte
 	binary.LittleEndian.PutUint64(head[:], r.id)
 	head[8] = served
-	r.node.mesh.Send(r.from, kindReply, head[:], body)
+	r.node.mesh.Queue(r.from, kindReply, head[:], body)
+	if served == 0 { // a reply comes from a group's turn, whose round ends in a flush
+		r.node.mesh.Flush()
+	}
 }

@@ -154,7 +154,9 @@ func fetchTopology(ctx context.Context, cred *pki.Credential) *api.Topology {
 // transport is the replica layer's way to its peers.
 type transport struct{ n *Node }
 
-func (t transport) Send(to replica.NodeID, msg []byte) { t.n.mesh.Send(uint32(to), kindReplica, msg) }
+func (t transport) Queue(to replica.NodeID, msg []byte) { t.n.mesh.Queue(uint32(to), kindReplica, msg) }
+
+func (t transport) Flush() { t.n.mesh.Flush() }
 
 func (t transport) Dial(ctx context.Context, to replica.NodeID) (net.Conn, error) {
 	return t.n.peers.dial(ctx, uint32(to), snapshotProtocol)

@@ -311,7 +311,9 @@ func (l link) reach(to replica.NodeID) *node {
 	return l.nodes[to]
 }
 
-func (l link) Send(to replica.NodeID, msg []byte) {
+func (link) Flush() {}
+
+func (l link) Queue(to replica.NodeID, msg []byte) {
 	if n := l.reach(to); n != nil {
 		n.Deliver(l.from, slices.Clone(msg))
 	}

@@ -20,8 +20,9 @@ const tailBytes = 512 << 10
 
 var errStopped = errors.New("the group has stopped")
 
-// Group is this node's replica of one group. One goroutine runs its core and its
-// machine. Checkpoints and snapshots run beside it, and reach in through call.
+// Group is this node's replica of one group. Its core and its machine run in turns,
+// which never overlap: "the group's goroutine" is whichever worker gives the turn.
+// Checkpoints and snapshots run beside it, and reach in through call.
 type Group struct {
 	id      GroupID
 	host    *Host
@@ -29,17 +30,18 @@ type Group struct {
 	logger  *slog.Logger
 	mail    mailbox
 
-	ctx  context.Context
-	stop context.CancelFunc
-	done chan struct{}
+	ctx    context.Context
+	stop   context.CancelFunc
+	halted chan struct{} // closed after the last turn
+	done   chan struct{}
 	// final is what the disk holds, once done is closed.
 	final consensus.Stored
 	// busy is held for as long as there is an Image, or the machine's state is being replaced.
 	busy semaphore
 
-	tickDue, forceDue, rebuildDue atomic.Bool
-	placement                     atomic.Pointer[placement]
-	status                        atomic.Pointer[Status]
+	tickDue, beatDue, forceDue, rebuildDue atomic.Bool
+	placement                              atomic.Pointer[placement]
+	status                                 atomic.Pointer[Status]
 
 	// needs is the oldest record that a restart would read, and retains the
 	// oldest that a lagging member could use. Both are log positions.
@@ -59,6 +61,8 @@ type Group struct {
 	streaming map[NodeID]bool
 	tasks     sync.WaitGroup
 	scratch   []byte
+	letters   []letter
+	jobs      []func()
 }
 
 type placement struct {
@@ -69,10 +73,11 @@ type placement struct {
 func newGroup(h *Host, id GroupID, m Machine) *Group {
 	g := &Group{
 		id: id, host: h, machine: m, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
-		mail: mailbox{bell: make(chan struct{}, 1)}, done: make(chan struct{}), busy: make(semaphore, 1),
+		halted: make(chan struct{}), done: make(chan struct{}), busy: make(semaphore, 1),
 	}
+	g.mail.seat = h.crew.seat(g.takeTurn)
 	g.ctx, g.stop = context.WithCancel(h.ctx)
-	context.AfterFunc(g.ctx, g.mail.ring)
+	context.AfterFunc(g.ctx, g.mail.Wake)
 	g.retains.Store(math.MaxUint64)
 	g.status.Store(&Status{Waiting: "loading from disk"})
 	return g
@@ -114,7 +119,7 @@ func (g *Group) Place(members []NodeID, preferred NodeID) {
 		return
 	}
 	g.placement.Store(&placement{slices.Clone(members), preferred})
-	g.mail.ring()
+	g.mail.Wake()
 }
 
 // Force makes a group that cannot elect a leader go on with the replicas that
@@ -122,13 +127,13 @@ func (g *Group) Place(members []NodeID, preferred NodeID) {
 // is enough. It does nothing to a group with a leader.
 func (g *Group) Force() {
 	g.forceDue.Store(true)
-	g.mail.ring()
+	g.mail.Wake()
 }
 
 // Rebuild discards this replica's data and fetches it again from the others.
 func (g *Group) Rebuild() {
 	g.rebuildDue.Store(true)
-	g.mail.ring()
+	g.mail.Wake()
 }
 
 func (g *Group) run(stored consensus.Stored) {
@@ -144,16 +149,8 @@ func (g *Group) run(stored consensus.Stored) {
 	}
 	g.begin(stored, p)
 	g.loaded.Store(true)
-	var letters []letter
-	var jobs []func()
-	for last := false; !last; {
-		<-g.mail.bell
-		if last = g.ctx.Err() != nil; last {
-			g.core.Halt()
-		}
-		letters, jobs = g.mail.take(letters, jobs, last)
-		g.turn(letters, jobs)
-	}
+	g.mail.open()
+	<-g.halted
 	g.status.Store(&Status{Waiting: "stopped"})
 	g.tasks.Wait()
 	g.busy <- struct{}{} // for good
@@ -168,7 +165,19 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.needs.Store(uint64(needs))
 	opts := consensus.Options{ID: g.host.cfg.ID, Seed: rand.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes}
 	g.core = consensus.New(opts, world{g}, stored, p)
-	g.mail.ring()
+	g.mail.Wake()
+}
+
+// takeTurn returns false once the group has stopped.
+func (g *Group) takeTurn() bool {
+	last := g.ctx.Err() != nil
+	if last {
+		g.core.Halt()
+		defer close(g.halted)
+	}
+	g.letters, g.jobs = g.mail.take(g.letters, g.jobs, last)
+	g.turn(g.letters, g.jobs)
+	return !last
 }
 
 // turn does all that is waiting. Messages come before the tick, so that time
@@ -208,7 +217,7 @@ func (g *Group) tick() {
 	if g.forceDue.Swap(false) {
 		g.core.Force()
 	}
-	g.core.Tick()
+	g.core.Tick(g.beatDue.Swap(false))
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
 	if at, ok := g.core.Retains(); ok {
 		g.retains.Store(uint64(at))
@@ -278,11 +287,11 @@ func (w world) Follow() {
 
 func (w world) Send(to NodeID, m consensus.Message) {
 	w.scratch = m.AppendTo(appendGroup(w.scratch[:0], w.id))
-	w.host.cfg.Transport.Send(to, w.scratch)
+	w.host.cfg.Transport.Queue(to, w.scratch)
 }
 
 func (w world) Write(r *consensus.Record) consensus.Position {
-	return w.host.write(w.id, r, w.mail.bell)
+	return w.host.write(w.id, r, w.mail.seat)
 }
 
 func (w world) Read(at consensus.Position) (consensus.Record, error) {

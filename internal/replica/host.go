@@ -51,10 +51,12 @@ type Health struct {
 
 // Host runs a node's groups over one log. It is safe for concurrent use.
 type Host struct {
-	cfg  Config
-	lock *os.File
-	log  *wal.Log
-	gate *disk.Gate
+	cfg   Config
+	lock  *os.File
+	log   *wal.Log
+	gate  *disk.Gate
+	crew  crew
+	ticks int // the ticker's own
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -144,6 +146,7 @@ func open(cfg Config) (*Host, error) {
 	if h.log, err = wal.Open(h.path(logDir), opts, h.replay); err != nil {
 		return nil, errors.Join(err, h.lock.Close())
 	}
+	h.crew.flush = h.flush
 	h.gate = disk.NewGate(h.log.Slow)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	if err := h.findCheckpoints(); err != nil {
@@ -165,7 +168,7 @@ func parseGrouped[T any](b []byte, parse func([]byte) (T, error)) (id GroupID, b
 	return GroupID(binary.LittleEndian.Uint32(b)), body, err
 }
 
-func (h *Host) write(id GroupID, r *consensus.Record, wake chan<- struct{}) consensus.Position {
+func (h *Host) write(id GroupID, r *consensus.Record, wake wal.Waker) consensus.Position {
 	return consensus.Position(h.log.Append(wake, func(b []byte) []byte { return r.AppendTo(appendGroup(b, id)) }))
 }
 
@@ -254,6 +257,7 @@ func (h *Host) bury(id GroupID, s *consensus.Stored) {
 	r := s.Tombstone()
 	*s = consensus.Stored{}
 	s.Replay(&r, h.write(id, &r, nil))
+	h.log.Flush()
 }
 
 // Deliver takes a message that node from gave to its Transport, and keeps msg. It never blocks.
@@ -278,7 +282,7 @@ func (h *Host) PeerGone(node NodeID) {
 func (h *Host) Shed(on bool) {
 	h.shedding.Store(on)
 	for _, g := range h.running() {
-		g.mail.ring()
+		g.mail.Wake()
 	}
 }
 
@@ -310,6 +314,7 @@ func (h *Host) Close() error {
 	for _, g := range h.running() {
 		<-g.done
 	}
+	h.crew.close()
 	return errors.Join(h.log.Close(), h.lock.Close())
 }
 
@@ -326,9 +331,20 @@ func (h *Host) every(interval time.Duration, f func()) {
 	}
 }
 
+// flush ends a round.
+func (h *Host) flush() {
+	h.cfg.Transport.Flush()
+	h.log.Flush()
+}
+
+// tick has all groups send their heartbeats in the same round.
 func (h *Host) tick() {
+	h.ticks++
 	for _, g := range h.running() {
+		if h.ticks%consensus.HeartbeatEvery == 0 {
+			g.beatDue.Store(true)
+		}
 		g.tickDue.Store(true)
-		g.mail.ring()
+		g.mail.Wake()
 	}
 }

@@ -76,9 +76,12 @@ type Image interface {
 
 // Transport carries a Host's traffic to the other nodes.
 type Transport interface {
-	// Send copies msg and never blocks. It may drop messages, but keeps their
+	// Queue copies msg and never blocks. It may drop messages, but keeps their
 	// order within a connection. The peer passes msg to Host.Deliver.
-	Send(to NodeID, msg []byte)
+	Queue(to NodeID, msg []byte)
+	// Flush sends what is queued, and never blocks. It follows each round of the
+	// groups' turns, so a machine may queue messages of its own for it.
+	Flush()
 	// Dial opens a bulk stream, which the peer passes to Host.ServeStream.
 	Dial(ctx context.Context, to NodeID) (net.Conn, error)
 }

@@ -21,23 +21,15 @@ type letter struct {
 	message consensus.Message
 }
 
-// mailbox holds a group's waiting work. Everything rings one bell, so that a
-// burst costs the group's goroutine a single wake-up.
+// mailbox holds a group's waiting work, and wakes its seat. A burst costs one turn.
 type mailbox struct {
-	bell chan struct{}
+	*seat
 
 	mu          sync.Mutex
 	letters     []letter
 	letterBytes int
 	jobs        []func()
 	closed      bool
-}
-
-func (m *mailbox) ring() {
-	select {
-	case m.bell <- struct{}{}:
-	default:
-	}
 }
 
 // post drops l if the box is full, as the network might have.
@@ -48,7 +40,7 @@ func (m *mailbox) post(l letter, size int) {
 		m.letterBytes += size
 	}
 	m.mu.Unlock()
-	m.ring()
+	m.Wake()
 }
 
 // add queues job unless limit are waiting.
@@ -59,7 +51,7 @@ func (m *mailbox) add(job func(), limit int) bool {
 		m.jobs = append(m.jobs, job)
 	}
 	m.mu.Unlock()
-	m.ring()
+	m.Wake()
 	return ok
 }
 

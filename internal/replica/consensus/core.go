@@ -36,6 +36,8 @@ const (
 	MaxEntry = 4 << 20
 	// TickInterval is how often Tick should be called.
 	TickInterval = 50 * time.Millisecond
+	// HeartbeatEvery is how many ticks lie between two heartbeats.
+	HeartbeatEvery = 2
 )
 
 // ticks counts calls of Tick. A starved or paused process misses ticks, and so
@@ -44,7 +46,6 @@ type ticks int64
 
 const (
 	second           = ticks(time.Second / TickInterval)
-	heartbeatEvery   = 2
 	helloEvery       = 4
 	leaseFor         = 8  // a leader heard this recently is defended against pre-votes
 	electionAfter    = 12 // of silence from the leader
@@ -96,7 +97,9 @@ type Core struct {
 	env  Env
 	rand *rand.Rand
 	raft *raft.RawNode
-	now  ticks
+	// stirred says that Raft may have something to report. Asking it is not cheap.
+	stirred bool
+	now     ticks
 
 	boot     uint64
 	standing Standing
@@ -160,15 +163,21 @@ func (c *Core) restartRaft() {
 	if err != nil {
 		panic(err) // only for a Config that is invalid
 	}
-	c.raft = node
+	c.raft, c.stirred = node, true
 	c.become(raft.StateFollower, 0)
+}
+
+// stir returns Raft, for a call that may change it.
+func (c *Core) stir() *raft.RawNode {
+	c.stirred = true
+	return c.raft
 }
 
 // Propose appends data to the log if the machine leads and there is room.
 // Nothing is sent until Flush.
 func (c *Core) Propose(data []byte) bool {
 	return c.leading && c.successor == 0 && len(data) > 0 && len(data) <= MaxEntry &&
-		c.unsyncedBytes < maxBacklogBytes && c.raft.Propose(data) == nil
+		c.unsyncedBytes < maxBacklogBytes && c.stir().Propose(data) == nil
 }
 
 // Step takes a message from another replica.
@@ -212,7 +221,7 @@ func (c *Core) admit(from NodeID, m *Message) bool {
 
 // step passes m to Raft, which refuses only replies from nodes that are no members.
 func (c *Core) step(from NodeID, m *Message) {
-	_ = c.raft.Step(m.toRaft(from, c.opts.ID))
+	_ = c.stir().Step(m.toRaft(from, c.opts.ID))
 }
 
 func (c *Core) send(to NodeID, m Message) {
@@ -236,8 +245,9 @@ func (c *Core) stamp(m *Message) {
 	}
 }
 
-// Tick advances the core's time by TickInterval.
-func (c *Core) Tick() {
+// Tick advances the core's time by TickInterval. The caller says when a heartbeat
+// is due, so that all its groups can send theirs together.
+func (c *Core) Tick(heartbeat bool) {
 	if c.halted {
 		return
 	}
@@ -246,7 +256,7 @@ func (c *Core) Tick() {
 		c.laggedAt = c.now
 	}
 	if c.role == raft.StateLeader {
-		c.tickLeader()
+		c.tickLeader(heartbeat)
 	} else {
 		c.tickElection()
 		c.tickForce()
@@ -262,7 +272,7 @@ func (c *Core) PeerGone(node NodeID) {
 	c.Flush()
 	c.peer(node).gone = true
 	if c.role == raft.StateLeader {
-		c.raft.ReportUnreachable(uint64(node))
+		c.stir().ReportUnreachable(uint64(node))
 		c.review = true
 	} else if c.leader == node {
 		c.leaderLost()

@@ -35,7 +35,7 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) forgetLeader() {
-	_ = c.raft.ForgetLeader() // cannot fail
+	_ = c.stir().ForgetLeader() // cannot fail
 	c.drain()
 }
 
@@ -54,7 +54,7 @@ func (c *Core) maybeCampaign() {
 	}
 	c.campaignAt = c.now + c.jitter(2)
 	c.grants = map[NodeID]Standing{}
-	_ = c.raft.Campaign() // cannot fail
+	_ = c.stir().Campaign() // cannot fail
 }
 
 func (c *Core) jitter(least ticks) ticks { return least + ticks(c.rand.IntN(3)) }

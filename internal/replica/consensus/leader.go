@@ -30,7 +30,7 @@ type reign struct {
 	nextHandover ticks
 }
 
-func (c *Core) tickLeader() {
+func (c *Core) tickLeader(heartbeat bool) {
 	c.commits[c.now%ticks(len(c.commits))] = c.commit
 	if c.now-c.ledSince >= abdicateAfter && !c.members.majority(c.answering) {
 		c.restartRaft()
@@ -40,8 +40,8 @@ func (c *Core) tickLeader() {
 	if c.members.elects(c.brisk) {
 		c.briskAt = c.now
 	}
-	if c.now%heartbeatEvery == 0 {
-		c.raft.Tick()
+	if heartbeat {
+		c.stir().Tick()
 	}
 	c.review = true
 }
@@ -95,7 +95,7 @@ func (c *Core) dead(id NodeID) bool {
 		return false
 	}
 	p := c.peer(id)
-	return p.gone && c.now-c.ledSince >= heartbeatEvery || c.now-max(p.worked, c.ledSince) >= demoteAfter
+	return p.gone && c.now-c.ledSince >= HeartbeatEvery || c.now-max(p.worked, c.ledSince) >= demoteAfter
 }
 
 // current says whether a member is Trusted, working, and holds what was committed lag ago.
@@ -198,7 +198,7 @@ func (c *Core) handOver() {
 		c.step(to, &Message{Kind: TimeoutNow, Term: c.Term})
 	case to != c.opts.ID && (done && c.progress(to).Match == last || late && c.shedding && c.working(to)):
 		// One that must go does not wait out a slow link: what it has sent arrives first.
-		c.raft.Tick() // the successor learns of the last commit
+		c.stir().Tick() // the successor learns of the last commit
 		c.drain()
 		c.send(to, Message{Kind: TimeoutNow, Term: c.Term})
 		c.restartRaft()
@@ -215,7 +215,7 @@ func (c *Core) SnapshotSent(to NodeID, ok bool) {
 		status = raft.SnapshotFinish
 	}
 	if !c.halted {
-		c.raft.ReportSnapshot(uint64(to), status)
+		c.stir().ReportSnapshot(uint64(to), status)
 		c.Flush()
 	}
 }

@@ -119,13 +119,13 @@ func (c *Core) applyDecree(e *pb.Entry) {
 
 func (c *Core) applyChange(e *pb.Entry) {
 	heir := first(c.members.voters, func(id NodeID) bool { return c.role == raft.StateLeader && c.usable(id) })
-	c.members = newMembership(idOf(e), c.raft.ApplyConfChange(mustUnmarshal(e, new(pb.ConfChangeV2))))
+	c.members = newMembership(idOf(e), c.stir().ApplyConfChange(mustUnmarshal(e, new(pb.ConfChangeV2))))
 	// Who must be heard after a restart depends on knowing that this committed.
 	c.write(c.log.last(), nil)
 	if c.role == raft.StateLeader {
 		c.changing, c.review = false, true
 		if c.members.votes(c.opts.ID) {
-			c.raft.Tick()
+			c.stir().Tick()
 		} else if heir != 0 { // it was elected halfway through its own removal
 			c.send(heir, Message{Kind: TimeoutNow, Term: c.Term})
 		}
@@ -134,7 +134,7 @@ func (c *Core) applyChange(e *pb.Entry) {
 
 // change proposes a membership change; with no steps, the end of a joint one.
 func (c *Core) change(transition pb.ConfChangeTransition, steps ...*pb.ConfChangeSingle) {
-	c.changing = c.raft.ProposeConfChange(&pb.ConfChangeV2{Transition: &transition, Changes: steps}) == nil
+	c.changing = c.stir().ProposeConfChange(&pb.ConfChangeV2{Transition: &transition, Changes: steps}) == nil
 }
 
 func changeStep(kind pb.ConfChangeType, id NodeID) *pb.ConfChangeSingle {

@@ -44,7 +44,8 @@ func (c *Core) backlogged() bool {
 
 // drain handles all that Raft has to report.
 func (c *Core) drain() {
-	for c.raft.HasReady() {
+	for c.stirred && c.raft.HasReady() {
+		c.stirred = false
 		rd := c.raft.Ready()
 		before := c.Promises
 		if rd.HardState != nil {
@@ -67,7 +68,7 @@ func (c *Core) drain() {
 			}
 		}
 	}
-	c.mute = false
+	c.stirred, c.mute = false, false
 }
 
 func (c *Core) become(role raft.StateType, leader NodeID) {
@@ -116,7 +117,9 @@ func (c *Core) store(m *pb.Message, promised bool) {
 	}
 	for _, r := range m.Responses {
 		if r.GetType() == pb.MsgStorageAppendResp {
-			_ = c.raft.Step(r) // local messages are never refused
+			// Raft means this to follow the sync. It is safe now because every reply,
+			// the leader's own too, is held, and evict keeps what is not durable.
+			_ = c.stir().Step(r) // local messages are never refused
 			continue
 		}
 		c.hold(NodeID(r.GetTo()), fromRaft(r))
@@ -223,7 +226,7 @@ func (c *Core) apply(m *pb.Message) {
 		}
 	}
 	for _, r := range m.Responses {
-		_ = c.raft.Step(r) // local messages are never refused
+		_ = c.stir().Step(r) // local messages are never refused
 	}
 }
 

@@ -56,6 +56,7 @@ type life struct {
 	head     consensus.Position
 	unsynced []storedRecord
 	syncing  bool
+	ticks    int
 	busy     bool // with a checkpoint or a snapshot
 	paused   bool
 	deferred []func(*life)
@@ -195,7 +196,8 @@ func (l *life) drop() {
 func (l *life) tick() {
 	l.later(consensus.TickInterval, l.tick)
 	l.core.Shed(l.shedding)
-	l.core.Tick()
+	l.ticks++
+	l.core.Tick(l.ticks%consensus.HeartbeatEvery == 0)
 	if l.bad || *trace {
 		s := l.core.Status()
 		l.bad = l.bad && !s.Trusted

@@ -22,7 +22,7 @@ var ErrReleased = errors.New("the record has been released")
 type Log struct {
 	dir     string
 	opts    Options
-	work    chan struct{}
+	work    bell
 	closing chan struct{}
 	closed  chan struct{}
 	durable atomic.Uint64
@@ -44,7 +44,7 @@ type Log struct {
 type batch struct {
 	buf   []byte
 	cuts  []cut
-	wake  []chan<- struct{}
+	wake  []Waker
 	since time.Time
 	end   uint64
 }
@@ -69,10 +69,13 @@ type Stats struct {
 	LogBytes int64
 }
 
+// Waker is told when a record is durable. Wake must not block.
+type Waker interface{ Wake() }
+
 // Append queues the record that encode appends to its argument, which must not
-// be empty, and returns its position. Once the record is durable, wake gets a
-// value if it has room.
-func (l *Log) Append(wake chan<- struct{}, encode func([]byte) []byte) uint64 {
+// be empty, and returns its position. It may stay queued until Flush or Wait.
+// wake may be nil.
+func (l *Log) Append(wake Waker, encode func([]byte) []byte) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := &l.queued
@@ -92,17 +95,28 @@ func (l *Log) Append(wake chan<- struct{}, encode func([]byte) []byte) uint64 {
 	at := l.head
 	l.head += size
 	b.end = l.head
-	if n := len(b.wake); n == 0 || b.wake[n-1] != wake {
+	if n := len(b.wake); wake != nil && (n == 0 || b.wake[n-1] != wake) {
 		b.wake = append(b.wake, wake)
 	}
 	if offset == 0 {
 		b.since = time.Now()
-		notify(l.work)
 	}
 	return at
 }
 
-func notify(c chan<- struct{}) {
+// Flush has the queued records written, and does not wait for it.
+func (l *Log) Flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queued.buf) > 0 {
+		l.work.Wake()
+	}
+}
+
+// bell has room for one value.
+type bell chan struct{}
+
+func (c bell) Wake() {
 	select {
 	case c <- struct{}{}:
 	default:
@@ -114,12 +128,12 @@ func (l *Log) Durable() uint64 { return l.durable.Load() }
 
 // Wait returns once every record queued before the call is durable.
 func (l *Log) Wait(ctx context.Context) error {
-	wake := make(chan struct{}, 1)
+	wake := make(bell, 1)
 	l.mu.Lock()
 	end := l.head
 	if l.Durable() < end {
 		l.queued.wake = append(l.queued.wake, wake)
-		notify(l.work)
+		l.work.Wake()
 	}
 	l.mu.Unlock()
 	for l.Durable() < end {

@@ -38,6 +38,7 @@ func open(t fataler, dir string) (l *Log, replayed []record) {
 }
 
 func add(l *Log, payload []byte) record {
+	defer l.Flush()
 	return record{l.Append(nil, func(b []byte) []byte { return append(b, payload...) }), payload}
 }
 

@@ -30,7 +30,7 @@ type Options struct {
 // its segment, so replay must be able to tell when records are missing. It may
 // also be given records that had been released.
 func Open(dir string, opts Options, replay func(at uint64, payload []byte) error) (*Log, error) {
-	l := &Log{dir: dir, opts: opts, work: make(chan struct{}, 1), closing: make(chan struct{}), closed: make(chan struct{})}
+	l := &Log{dir: dir, opts: opts, work: make(bell, 1), closing: make(chan struct{}), closed: make(chan struct{})}
 	if err := l.recover(replay); err != nil {
 		return nil, errors.Join(err, l.closeFiles())
 	}

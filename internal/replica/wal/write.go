@@ -17,31 +17,37 @@ const (
 func (l *Log) writeLoop() {
 	defer close(l.closed)
 	var b batch
+	var next time.Time // the earliest for a sync
 	for last := false; !last; {
 		select {
 		case <-l.work:
 		case <-l.closing:
 			last = true
 		}
+		time.Sleep(time.Until(next))
 		if cap(b.buf) > maxIdleBuffer {
 			b.buf = nil
 		}
 		l.mu.Lock()
 		b, l.queued = l.queued, batch{buf: b.buf[:0], cuts: b.cuts[:0], wake: b.wake[:0]}
 		l.writing, l.lastBatch = b.since, uint64(len(b.buf))
+		select {
+		case <-l.work: // for records that are in this batch
+		default:
+		}
 		l.mu.Unlock()
 		began := time.Now()
 		if len(b.buf) > 0 && !l.commit(&b) {
 			return
 		}
 		for _, c := range b.wake {
-			notify(c)
+			c.Wake()
 		}
 		took := time.Since(began)
 		if took >= slowSync {
 			l.opts.Logger.Debug("a sync of the log was slow", "took", took.String(), "bytes", len(b.buf))
 		}
-		time.Sleep(max(l.opts.SyncInterval-took, Linger(took)))
+		next = began.Add(max(l.opts.SyncInterval, took+Linger(took)))
 	}
 }
 
