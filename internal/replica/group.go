@@ -204,6 +204,11 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	if ticked {
 		g.tick()
 	}
+	// Nodes propose at the same moment. A leader that has only proposed leaves its
+	// sync to the round for its peers' entries, or at worst for the first reply.
+	if len(letters) > 0 || ticked || !g.core.Outnumbered() {
+		g.host.syncDue.Store(true)
+	}
 	if g.life.Err() == nil && (g.rebuildDue.Load() || g.core.Superseded()) {
 		g.rebuild()
 	}

@@ -66,6 +66,7 @@ type Host struct {
 	// groups is replaced, never changed, so that Deliver takes no lock.
 	groups   atomic.Pointer[map[GroupID]*Group]
 	shedding atomic.Bool
+	syncDue  atomic.Bool   // at the end of this round
 	oldest   atomic.Uint64 // the lowest position that the log keeps
 
 	mu sync.Mutex
@@ -334,7 +335,9 @@ func (h *Host) every(interval time.Duration, f func()) {
 // flush ends a round.
 func (h *Host) flush() {
 	h.cfg.Transport.Flush()
-	h.log.Flush()
+	if h.syncDue.Swap(false) {
+		h.log.Flush()
+	}
 }
 
 // tick has all groups send their heartbeats in the same round.

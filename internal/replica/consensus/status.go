@@ -34,6 +34,9 @@ type Status struct {
 // Leader returns the known leader, or 0, and whether the machine leads.
 func (c *Core) Leader() (NodeID, bool) { return c.leader, c.leading }
 
+// Outnumbered says whether this replica leads, and the other voters are a majority without it.
+func (c *Core) Outnumbered() bool { return c.leading && len(c.members.voters) == MaxVoters }
+
 // Status describes the replica.
 func (c *Core) Status() Status {
 	last, m := c.log.last(), &c.members
