@@ -222,6 +222,7 @@ func (g *Group) tick() {
 	if g.forceDue.Swap(false) {
 		g.core.Force()
 	}
+	g.core.Slow(g.host.slow.Load())
 	g.core.Tick(g.beatDue.Swap(false))
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
 	if at, ok := g.core.Retains(); ok {

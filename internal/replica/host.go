@@ -66,6 +66,7 @@ type Host struct {
 	// groups is replaced, never changed, so that Deliver takes no lock.
 	groups   atomic.Pointer[map[GroupID]*Group]
 	shedding atomic.Bool
+	slow     atomic.Bool   // the disk, as of the last tick
 	syncDue  atomic.Bool   // at the end of this round
 	oldest   atomic.Uint64 // the lowest position that the log keeps
 
@@ -343,6 +344,7 @@ func (h *Host) flush() {
 // tick has all groups send their heartbeats in the same round.
 func (h *Host) tick() {
 	h.ticks++
+	h.slow.Store(h.log.Slow())
 	for _, g := range h.running() {
 		if h.ticks%consensus.HeartbeatEvery == 0 {
 			g.beatDue.Store(true)

@@ -116,6 +116,7 @@ type Core struct {
 	placed    []NodeID
 	preferred NodeID
 	shedding  bool
+	slow      bool
 
 	receiving  bool   // a snapshot is replacing the machine, so nothing may be applied
 	halted     bool   // for good
@@ -240,7 +241,7 @@ func (c *Core) stamp(m *Message) {
 	if c.stalled() {
 		m.Flags |= flagStalled
 	}
-	if c.lagging() {
+	if c.lagging() || c.slow && m.Kind == HeartbeatReply {
 		m.Flags |= flagLagging
 	}
 }
@@ -252,7 +253,7 @@ func (c *Core) Tick(heartbeat bool) {
 		return
 	}
 	c.Flush()
-	if c.now++; c.lagging() {
+	if c.now++; c.lagging() || c.slow {
 		c.laggedAt = c.now
 	}
 	if c.role == raft.StateLeader {

@@ -58,7 +58,7 @@ const (
 	flagLed                        // a Hello from a replica that has a leader
 	flagOutsider                   // a Hello from a leader whose group lacks the receiver
 	flagForce                      // a Hello that passes on the operator's Force
-	flagLagging                    // a write has been waiting for the sender's disk
+	flagLagging                    // a write has been waiting for the sender's disk; to a leader, also that one would
 )
 
 // Message passes between two replicas of a group. On the wire it is the format

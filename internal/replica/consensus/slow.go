@@ -14,6 +14,9 @@ const (
 	forbearFor = 10 * second
 )
 
+// Slow says whether the node's disk is slow. A group with nothing to write cannot tell.
+func (c *Core) Slow(on bool) { c.slow = on }
+
 // lagging says whether a write has been waiting for this replica's disk for a while.
 func (c *Core) lagging() bool {
 	return len(c.unsynced) > 0 && c.now-c.unsynced[0].since >= laggingAfter

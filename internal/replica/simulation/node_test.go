@@ -196,6 +196,7 @@ func (l *life) drop() {
 func (l *life) tick() {
 	l.later(consensus.TickInterval, l.tick)
 	l.core.Shed(l.shedding)
+	l.core.Slow(l.crawl > 0)
 	l.ticks++
 	l.core.Tick(l.ticks%consensus.HeartbeatEvery == 0)
 	if l.bad || *trace {

@@ -89,6 +89,22 @@ func (w *world) outageOnSlowDisks(slow int, sync time.Duration) (back time.Durat
 	return back
 }
 
+// Promoting the node again would take two more commits of the slow disk.
+func TestIdleGroupDemotesNobodyBesideASlowDisk(t *testing.T) {
+	scenario(t, func(w *world) {
+		slow, lost, _ := w.cast()
+		w.offering = false
+		w.wait(verdictLimit)
+		slow.slowDown(time.Second)
+		w.wait(time.Second)
+		lost.kill()
+		if w.wait(5 * time.Second); w.counts.changes > 0 {
+			w.fail("the voters changed")
+		}
+		w.offering = true
+	})
+}
+
 func spread(times []time.Duration) string {
 	if slices.Sort(times); len(times) == 0 {
 		return "none"
