@@ -32,8 +32,8 @@ const (
 	blindGain = 2
 	// movedGain is for leaving an address that has a meter.
 	movedGain = -2
-	// blindOdds is the least that is worth a message to another shard.
-	blindOdds = -11
+	// blindWorth is the least for one of them, however deep the search.
+	blindWorth = -8.5
 )
 
 // listed reports whether c has the counter of each meter, and there are some.
@@ -86,7 +86,7 @@ func (s *search) worth(data []byte, odds float32) float32 {
 			gain = 3 - crowdCosts[c.meters]
 		}
 	}
-	if odds < blindOdds {
+	if odds+gain < blindWorth {
 		return odds + noGain
 	}
 	return odds + gain

@@ -74,7 +74,8 @@ func (s *search) oneBurst() {
 // oneBurstFrom is oneBurst for bursts that start at or after a position.
 func (s *search) oneBurstFrom(from int) {
 	b := burstSearch{search: s}
-	b.moving.least, b.staying.least = max(blindOdds, s.least-s.movedGain), max(blindOdds, s.least-blindGain)
+	blind := max(blindWorth, s.least)
+	b.moving.least, b.staying.least = blind-s.movedGain, blind-blindGain
 	if c := s.view.counters; c != nil && c.Vacant() {
 		b.staying.least = likelyOdds
 	} else if c != nil && c.listed() {

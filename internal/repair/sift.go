@@ -20,7 +20,6 @@ func (s *search) noise() bool {
 	const burstMarks = 4
 	// A burst that hit the prefix starts within this many bits of the end.
 	const tailBits = 48
-	const noiseOdds = -11
 
 	s.viewCopy(0)
 	unfolded := s.prefixField(1<<frame.PrefixBits - 1<<s.spec.FoldedAddrBits).And(s.known)
@@ -32,8 +31,8 @@ func (s *search) noise() bool {
 	case s.roomy():
 		return marked > burstMarks
 	}
-	s.plan, s.limit, s.least = &plans[Quick], quickWork, noiseOdds+blindGain
+	s.plan, s.limit, s.least = &plans[Quick], quickWork, blindWorth
 	s.oneBurstFrom(s.bits - tailBits)
-	s.fewBits(2, noiseOdds)
+	s.fewBits(2, blindWorth-blindGain)
 	return len(s.offers) == 0
 }
