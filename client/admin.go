@@ -19,21 +19,27 @@ import (
 const metersPerCall = 20_000
 
 // callInOrder makes a call that changes meters under a ticket, so that a try
-// which it has given up on cannot undo a later call.
-func callInOrder[Response any](ctx context.Context, c *Client, method string, request func(ticket []byte) api.Message) (*Response, error) {
-	const leastRounds = 5 // on a busy cluster, one may take all the patience
-	giveUp := time.Now().Add(c.options.Patience)
-	for round := 0; ; round++ {
+// which it has given up on cannot undo a later call. A change of leader voids the
+// tickets in flight, so a repeat runs alone among the calls that share turns: it
+// is then quick, and the load that moved the leader eases.
+func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMutex, method string, request func(ticket []byte) api.Message) (*Response, error) {
+	try := func(turn sync.Locker) (*Response, error) {
+		turn.Lock()
+		defer turn.Unlock()
 		ticket, err := call[api.Ticket](ctx, c, api.Admin_GetTicket_FullMethodName, &api.GetTicketRequest{})
 		if err != nil && status.Code(err) != codes.Unimplemented { // as from a node that is yet to be upgraded
 			return nil, err
 		}
-		response, err := call[Response](ctx, c, method, request(ticket.GetTicket()))
-		if status.Code(err) != codes.Aborted || round >= leastRounds && time.Now().After(giveUp) {
-			return response, err
-		}
-		sleep(ctx, backoff(round, 500*time.Millisecond))
+		return call[Response](ctx, c, method, request(ticket.GetTicket()))
 	}
+	const leastRounds = 10 // on a busy cluster, one may take all the patience
+	response, err := try(turns.RLocker())
+	giveUp := time.Now().Add(c.options.Patience)
+	for round := 0; status.Code(err) == codes.Aborted && (round < leastRounds || time.Now().Before(giveUp)); round++ {
+		sleep(ctx, backoff(round, 500*time.Millisecond))
+		response, err = try(turns)
+	}
+	return response, err
 }
 
 // PutMeters adds or re-keys meters. It is safe to repeat. A meter that was
@@ -48,6 +54,7 @@ func (c *Client) PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutM
 // the count stored so far. With an error come the totals of what was stored.
 func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], progress func(stored int)) (*api.PutMetersResponse, error) {
 	var (
+		turns  sync.RWMutex
 		mu     sync.Mutex
 		total  = &api.PutMetersResponse{}
 		stored int
@@ -55,7 +62,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	calls, callCtx := errgroup.WithContext(ctx)
 	put := func(request encoded, count int) {
 		calls.Go(func() error {
-			r, err := callInOrder[api.PutMetersResponse](callCtx, c, api.Admin_PutMeters_FullMethodName, func(ticket []byte) api.Message {
+			r, err := callInOrder[api.PutMetersResponse](callCtx, c, &turns, api.Admin_PutMeters_FullMethodName, func(ticket []byte) api.Message {
 				return request.with(&api.PutMetersRequest{Ticket: ticket})
 			})
 			if err != nil {
@@ -104,7 +111,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 // RemoveMeters ends every session of some meters, and returns how many had one.
 func (c *Client) RemoveMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
 	for part := range slices.Chunk(devEUIs, metersPerCall) {
-		r, err := callInOrder[api.RemoveMetersResponse](ctx, c, api.Admin_RemoveMeters_FullMethodName, func(ticket []byte) api.Message {
+		r, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), api.Admin_RemoveMeters_FullMethodName, func(ticket []byte) api.Message {
 			return &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket}
 		})
 		if err != nil {

@@ -45,7 +45,7 @@ succeeded and removed the meter. Ordering the two by a number in the session's r
 this, and the row has no room. No server can close the other half, a whole call that starts late,
 without a token from the client. What was built narrows both: after a pause of 0.5 s a node sends no
 command for 250 ms, in which it reads the callers' cancellations, and a cancelled call sends nothing
-more. A call that timed out behind a partition can still take effect later.
+more. The token came later: see [registry.md](registry.md#calls-that-come-late).
 
 ## Smaller findings
 
@@ -71,8 +71,59 @@ because Raft 3.7.0 clones entries, under a TODO to stop doing so: check that at 
 One apparent duplicate was the audit's. It kept 16 bits of a session's id, and 50 meters with 15
 sessions each collide in about one run of twelve. The kept disks held 13,951 readings, all distinct.
 
+## Against the sources
+
+The reading above opened no specification. A second one did.
+
+| opened | read against | result |
+|---|---|---|
+| `PROTOCOL.md`, `lora_pkt_fwd.c` and the CRC status code in Lora-net/sx1302_hal (4b42025) | `internal/semtech`, the agent | Tokens, acks, versions and fields agree. But the agent's own `PULL_ACK` hid a mistyped server; it now warns |
+| The Things Stack (1d21821): UDP front end, scheduler, counter matching | `forward network-server`, meter lists | `last_f_cnt_up` is 0 both before and after counter 0, and the import **closed a new session's first reading**. Fixed. Its rate limit drops before the ack, not after. It sets a gateway's clock from each `tmst`, so a backlog unsettles its duty cycle: documented |
+| ChirpStack (d77207cd): counter check, uplink event | `forward mqtt` | Port 0's **MAC commands were published as `data`**, which ChirpStack leaves empty. Fixed. It does ignore retransmissions |
+| ChirpStack Gateway Bridge (4238596) | `forward network-server` | It and The Things Stack acknowledge an empty `PUSH_DATA` from any gateway, which is now the probe before a new name is registered |
+| `LoRaMacCrypto.c` in Lora-net/LoRaMac-node (dcbcfb32) | `frame` | Block B0 and port 0's key agree |
+| paho.golang 0.24.0 `packets` | `forward mqtt` | Its client is not used, so nothing reconnects or resends unseen. The broker's largest packet was ignored, which would have put all in flight in doubt. Fixed |
+| pgx 5.13.0 `tx.go` | `forward postgres` | The three statements of `BEGIN` go as one simple query, and a commit that rolled back is an error |
+| gRPC 1.85.0 transport | Windows, keepalive | The connection's window does not wait for readers, so one slow shard blocks no other |
+| Raft 3.7.0, `AsyncStorageWrites` | `consensus/ready.go` | One departure: `MsgStorageAppendResp` is stepped before the sync. It holds because the leader's own `MsgAppResp` and all replies wait, and no unsynced entry leaves memory |
+| renameio 2.0.2 | Credential files | `WriteFile` keeps an old file's mode, so a renewed key could be world-readable, and it syncs no directory. Fixed. The log, checkpoints and feeds sync their directories, and stop on a failed sync |
+
+The LoRaWAN and MQTT standards' own texts were not opened, only these implementations.
+
+Three things ran against real code, once, on loopback:
+
+- Semtech's `lora_pkt_fwd`, with the radio calls stubbed, through two agents, a cluster and the forwarder to
+  ChirpStack's Gateway Bridge, with a script as the server behind it. A rebuilt frame arrived in 0.11 s. It,
+  its retransmission, a plain frame, a join and counter 65,537 each got one downlink, which the right
+  gateway sent at exactly `tmst` + 5 s. 100 frames of SF5 noise at once did no harm.
+- The Things Stack's decoder agreed on the MIC and payload of 20,000 random frames of all three profiles.
+- ChirpStack's protobuf type read the three MQTT events strictly.
+
+No whole network server ran. The Things Stack needs modules that could not be had, and ChirpStack is in
+neither Debian nor conda-forge.
+
+## Caveats that became fixes
+
+| was | now |
+|---|---|
+| A late `PutMeters` could undo a re-key for good | [Tickets](registry.md#calls-that-come-late) |
+| Two PostgreSQL tables shared the default name, and each confirmed what the other lacked | A new table is refused under a default name that is in use |
+| A lone survivor could not name a second node, since that needs a commit, which needs a second node | It changes the topology outside the log. Nobody else can be changing it, and the next entry carries the change |
+| One shard with no leader kept a subscription from starting | It starts on the rest after 5 s, and that shard joins later |
+| `set-aside/` was silent and permanent | An alert, and deletion after 30 days |
+| The authority could not be replaced | Three steps. Cross-signing would take two, but existing roots allow no intermediate |
+| Only nodes' certificates were watched, an expired one was logged at debug level, and one could claim to outlive its root | Every connected holder's is watched and logged, and none outlives its root |
+
+Twenty fuzzers ran for 10 s each and found nothing. Of 109 variants of a meter list, a datagram and a
+credential, none was misread without a word, except that a `freq` that is no number becomes 0, by design.
+Imports run one way, and the server has no dead code.
+
 ## Left
 
+- After accept-loss, offsets are used again. A consumer with its own cursors that is not stopped first
+  can skip as many new readings as were lost. Cursors would need to carry the lineage.
+- An export that holds a missed session, imported after the meter has joined again, displaces the newer session.
+- The encoders accept FOpts together with port 0, and the registry a usual header with port 0.
 - Sessions at one address, and one meter's listings, are searched in a line. Tens of thousands of
   either make an import slow.
 - A consumer may open 4,096 streams a connection, each with a goroutine for every shard.

@@ -33,6 +33,31 @@ A session's row outlives it, without its keys, so importing it again cannot reop
 It has an address and keys, but not the profile or the usual header. A call with no profile
 therefore keeps the meter's own. Defaulting to `plain` would have broken each lean meter when it rejoined.
 
+## Calls that come late
+
+A call that timed out could still land, after a later one. That was thought to cost a removal at worst.
+It is worse: a late put of an older session makes that one current, the meter's real session ends 24
+hours later, and putting it again does nothing, since it counts as superseded. A late removal strikes
+a meter that was added again. With the guard below switched off, `TestACallThatWasHeldUpUndoesNothing` fails.
+
+No server can tell a call that lay in a socket from a fresh one, so the client must bring something.
+
+| option | trouble |
+|---|---|
+| The client's wall clock | A slow clock would block re-keys, and a fast one would not protect |
+| A version in each row | The rows have no room, and removing an unknown meter would need a tombstone |
+| A counter in the metadata group | Puts that group in the way of every join |
+| The client names the tries that it gave up on | Fails when the next call comes from another process |
+| A ticket of every node's monotonic clock, checked by the leader alone | Chosen: one more round trip, and no stored format changes |
+
+The first version kept a list of the last 4M meters changed, and compared each command with each.
+Sixteen importers on 23 nodes had more than that in flight: every ticket expired, all failed after 17M of
+259M meters, and the comparison took 29% of a node. Now it is a map, kept for twice as long as calls are taking.
+
+A new leader knows nothing of the last term, so it voids the tickets in flight. With 16 importers of 12M
+meters and three nodes all on 2 cores, leaders moved so often that 13 importers gave up (7 with the guard off, as
+nodes fell silent). Since a repeat runs alone within its import, all 16 finished, in 90 s. One run each.
+
 ## Checked
 
 100 meters join 8 times each, with every event sent twice, the old session's last uplink racing
@@ -42,6 +67,5 @@ the join, and a node killed: each of the 1,600 readings is delivered once (`test
 
 - Rows are never deleted: each join costs 96 bytes and their index entries for good, and a re-key
   handles all of the meter's earlier sessions.
-- Calls carry no version. A put that is held up at a paused node, and then overtaken by a removal,
-  adds the meter again; removing it again mends that. If two new sessions of one meter are put at
-  the same moment, the earlier may stay accepted until the next put.
+- If two new sessions of one meter are put at the same moment, the earlier may stay accepted until the next put.
+- A client that sends no ticket is dated when a node reads its call, which a paused node may do late.
