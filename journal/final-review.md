@@ -116,7 +116,7 @@ neither Debian nor conda-forge.
 
 Twenty fuzzers ran for 10 s each and found nothing. Of 109 variants of a meter list, a datagram and a
 credential, none was misread without a word, except that a `freq` that is no number becomes 0, by design.
-Imports run one way, and the server has no dead code.
+Imports run one way, and `deadcode` finds nothing in the server but one decoder that only tests call.
 
 ## Left
 
