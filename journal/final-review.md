@@ -110,7 +110,7 @@ neither Debian nor conda-forge.
 | Two PostgreSQL tables shared the default name, and each confirmed what the other lacked | A new table is refused under a default name that is in use |
 | A lone survivor could not name a second node, since that needs a commit, which needs a second node | It changes the topology outside the log. Nobody else can be changing it, and the next entry carries the change |
 | One shard with no leader kept a subscription from starting | It starts on the rest after 5 s, and that shard joins later |
-| `set-aside/` was silent and permanent | An alert, and deletion after 30 days |
+| `set-aside/` was silent and permanent | An alert until the operator clears it. Deleting by age was dropped: it may be the only copy, and a stepped clock would do it |
 | The authority could not be replaced | Three steps. Cross-signing would take two, but existing roots allow no intermediate |
 | Only nodes' certificates were watched, an expired one was logged at debug level, and one could claim to outlive its root | Every connected holder's is watched and logged, and none outlives its root |
 

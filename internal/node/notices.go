@@ -14,13 +14,10 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 )
 
-// keepAsideFor bounds how long overruled replicas take up the disk, with the
-// keys of meters that may since have been removed.
-const keepAsideFor = 30 * 24 * time.Hour
-
 func (n *Node) asideDir() string { return filepath.Join(replicaDir(n.Dir), "set-aside") }
 
 // setAside lists the replicas that accepting loss has overruled on this node.
+// They may be the only copy of lost readings, so only the operator deletes them.
 func (n *Node) setAside() (files []fs.FileInfo) {
 	entries, _ := os.ReadDir(n.asideDir()) // there is seldom such a directory
 	for _, entry := range entries {
@@ -39,7 +36,7 @@ func (n *Node) notices() (alerts []string) {
 			bytes += f.Size()
 		}
 		alerts = append(alerts, fmt.Sprintf("Accepting loss overruled %d of its replicas. Their data, %d MB with meters' keys and perhaps lost readings, "+
-			"is in %s. Move it or delete it; the node deletes it after 30 days.", len(files), (bytes+1<<20-1)>>20, n.asideDir()))
+			"is in %s. Move it or delete it.", len(files), (bytes+1<<20-1)>>20, n.asideDir()))
 	}
 	if ending := n.gate.ending(); len(ending) > 0 {
 		first := slices.MinFunc(ending, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
@@ -67,14 +64,9 @@ func (g *gate) ending() (certs []*x509.Certificate) {
 }
 
 // remind logs the notices, for an operator who runs neither status nor
-// Prometheus, and deletes what has been set aside for long enough.
+// Prometheus.
 func (n *Node) remind(ctx context.Context) {
 	every(ctx, time.Hour, func() {
-		for _, f := range n.setAside() {
-			if time.Since(f.ModTime()) > keepAsideFor {
-				n.Logger.Warn("deleting a replica that was set aside", "file", f.Name(), "error", os.Remove(filepath.Join(n.asideDir(), f.Name())))
-			}
-		}
 		for _, notice := range n.notices() {
 			n.Logger.Warn(notice)
 		}

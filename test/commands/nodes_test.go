@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/await"
@@ -115,14 +114,8 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 	s.check(s.Node(3).Start())
 	aside := filepath.Join(s.Dir.NodeData(3), "replicas", "set-aside")
 	await.Until(s, "an alert about what was set aside", func() bool { return strings.Contains(s.alerts(), "overruled 7 of its replicas") })
-	s.Node(3).Kill()
-	longAgo := time.Now().AddDate(0, 0, -31)
-	for _, file := range must(os.ReadDir(aside))[1:] {
-		s.check(os.Chtimes(filepath.Join(aside, file.Name()), longAgo, longAgo))
-	}
-	s.check(s.Node(3).Start())
-	await.Until(s, "old files to be deleted", func() bool { return len(must(os.ReadDir(aside))) <= 1 })
-	if len(must(os.ReadDir(aside))) == 0 {
-		t.Error("a new file was deleted too")
+	s.check(os.RemoveAll(aside))
+	if alerts := s.alerts(); strings.Contains(alerts, "overruled") {
+		t.Errorf("the files are gone, and yet: %s", alerts)
 	}
 }
