@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -113,16 +114,33 @@ func (x *index) add(c *Copy) []*Copy {
 	clear(x.found)
 	c.ticket, x.found = x.next, x.found[:0]
 	x.next, x.count = x.next+1, x.count+1
+	x.point(c, func(last *Copy) { x.found = append(x.found, last) })
+	x.ring[c.ticket%ringSize] = c
+	return x.found
+}
+
+// point makes c the copy that each of its bands leads to, and visits those that
+// they led to before.
+func (x *index) point(c *Copy, visit func(last *Copy)) {
+	const tags = 1 << (32 - ringBits)
 	for at, data := 0, c.Report.Frame(); at+bandBytes <= len(data); at += bandBytes {
-		const tags = 1 << (32 - ringBits)
 		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), cellCount*tags)
 		cell, tag := &x.cells[hash/tags], uint32(hash%tags)
 		last := *cell
 		*cell = tag<<ringBits | uint32(c.ticket%ringSize)
 		if last>>ringBits == tag && x.ring[last%ringSize] != nil {
-			x.found = append(x.found, x.ring[last%ringSize])
+			visit(x.ring[last%ringSize])
 		}
 	}
-	x.ring[c.ticket%ringSize] = c
-	return x.found
+}
+
+// fold forgets c if an earlier copy of its group has the same bytes.
+func (x *index) fold(c *Copy) {
+	for _, twin := range c.group.copies {
+		if twin != c && c.queued == 0 && bytes.Equal(twin.Report.Frame(), c.Report.Frame()) {
+			x.remove(c)
+			x.point(twin, func(*Copy) {})
+			return
+		}
+	}
 }

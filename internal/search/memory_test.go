@@ -49,7 +49,8 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	go pool.Run(ctx)
 
 	data, batch := make([]byte, format.Layout(frame.Strong).Size()), make([]*shard.Suspect, 1000)
-	for n := 0; n < 150_000; {
+	// More copies come than the ring has places.
+	for n := 0; n < 280_000; {
 		for i := range batch {
 			n++
 			r := rand.NewPCG(uint64(n%transmissions), 1)
@@ -70,6 +71,5 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	if bound := pool.Bytes(); used > bound || bound > search.MaxBytes || bound < search.MaxBytes*3/4 {
 		t.Errorf("%d-byte readings, %d transmissions: %d bytes are used, and the pool says %d", readingLen, transmissions, used, bound)
 	}
-	t.Log(used, pool.Bytes())
 	runtime.KeepAlive(solver)
 }

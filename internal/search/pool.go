@@ -39,7 +39,7 @@ type Copy struct {
 	Shard  int
 	Number uint64
 	Report shard.Report
-	// Origin is the node that leads the shard. Suspect is set if it is this one.
+	// Suspect is set if this node leads the shard. Origin is the one that does.
 	Suspect *shard.Suspect
 	Origin  uint32
 
@@ -224,7 +224,7 @@ func (p *Pool) readInbox(now time.Duration) {
 			if c.travels() && c.group.finding == nil {
 				p.strays.push(now+patience, c)
 			} else if c.foreign() && !c.fresh {
-				p.index.remove(c) // its address is sound, so its shard will give it any verdict
+				p.index.fold(c) // its address is sound, so its shard will give it any verdict
 			}
 		}
 		arrivals[i] = nil

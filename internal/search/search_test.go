@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/search"
 	"fernmoor.example/reweave/internal/shard"
 )
 
@@ -212,6 +214,76 @@ func TestABusyNodePutsOffFullSearches(t *testing.T) {
 		r.busy.Store(false)
 		if r.wait(30 * time.Millisecond); r.searches["full"] != copies || r.dropped > 0 {
 			t.Errorf("searches %v and %d dropped, once no longer busy", r.searches, r.dropped)
+		}
+	})
+}
+
+func TestCleanSiblingsTeachThePoolWhatDamageToExpect(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		// One flipped bit in each of three chunks: Quick tries that only where it is common.
+		scattered := func(sent []byte) []byte {
+			heard := slices.Clone(sent)
+			for _, from := range []int{4, 14, 28} {
+				heard[from+r.IntN(9)] ^= 1 << r.IntN(8)
+			}
+			return heard
+		}
+		prompt := func() (n int) {
+			r.busy.Store(true) // so that no Full search runs early
+			defer r.busy.Store(false)
+			for range 20 {
+				h := r.hear(1, scattered(r.send(frame.Lean)))
+				if r.wait(30 * time.Millisecond); h.verdict != nil {
+					n++
+				}
+			}
+			return n
+		}
+		before := prompt()
+		for station := range uint64(150) {
+			sent := r.send(frame.Lean)
+			h := r.hear(station+2, scattered(sent))
+			r.wait(10 * time.Millisecond)
+			h.Explain(&shard.Finding{Frame: sent})
+		}
+		r.wait(time.Second)
+		if after := prompt(); before > 2 || after < 18 {
+			t.Errorf("of 20, %d were prompt before, and %d after", before, after)
+		}
+	})
+}
+
+func TestACrowdOfNoiseDoesNotPushOutACopyThatWaits(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		sent := r.send(frame.Lean)
+		r.hear(1, r.garble(sent, 5, 5+hopeless))
+		pool := r.pools[leaderOf(shardOf(layoutOf(sent), sent))]
+		for range 300 { // 30,000 a second at one node
+			for range 300 {
+				report := shard.AppendReport(nil, &api.Report{Frame: r.random(len(sent)), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 2, 0)
+				pool.Add(&search.Copy{Report: report, Suspect: &shard.Suspect{Foreign: true}})
+			}
+			r.wait(10 * time.Millisecond)
+		}
+		late := r.hear(3, r.garble(sent, 30, 30+hopeless))
+		r.wait(30 * time.Millisecond)
+		if r.recovered(t, sent, late); r.dropped > 0 || pool.Bytes() < search.MaxBytes*3/4 {
+			t.Errorf("%d dropped, and %d bytes", r.dropped, pool.Bytes())
+		}
+	})
+}
+
+func TestAForeignLookingCopyThatIsRepeatedStillHelpsItsSibling(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		for range 10 {
+			sent := r.send(frame.Lean)
+			heard := r.garble(sent, len(sent)-hopeless, len(sent))
+			r.hear(1, heard)
+			r.hear(1, heard)
+			r.wait(100 * time.Millisecond)
+			sibling := r.hear(2, r.garble(sent, 10, 10+hopeless))
+			r.wait(30 * time.Millisecond)
+			r.recovered(t, sent, sibling)
 		}
 	})
 }
