@@ -20,7 +20,7 @@ type rival struct {
 // Candidates implements score.Method. A rival searches once, when all copies are
 // in, which is the cheapest for it in time and trials.
 func (r rival) Candidates(p frame.Profile, copies []repair.Copy, _ repair.Hints, effort repair.Effort) (found []repair.Candidate) {
-	if effort != repair.Full || len(copies) < 2 {
+	if effort == repair.Quick || len(copies) < 2 {
 		return nil
 	}
 	l := r.format.Layout(p)

@@ -57,6 +57,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 			for at := range data {
 				data[at] = byte(r.Uint64())
 			}
+			data[0] = byte(n / transmissions)
 			report := slices.Clone(shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, uint64(n), 0))
 			batch[i] = &shard.Suspect{Held: &shard.Held{Report: report}, Foreign: true}
 			pool.Add(&search.Copy{Report: report, Origin: 1, Suspect: batch[i]})
