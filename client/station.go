@@ -77,11 +77,12 @@ type Station struct {
 
 	mu      sync.Mutex
 	reports map[uint64]*pending
-	// Each report is in one of these, or in flight on a link. Live may hold
-	// reports that have since aged; they are sorted out when sent.
-	live, backlog queue
-	refused       retries
-	spare         queue // for reuse
+	// Each report is in one of these, or in flight on a link. Fresh and late ones
+	// are both live. A queue may hold reports that have since aged; they are
+	// sorted out when sent.
+	fresh, late, backlog queue
+	refused              retries
+	spare                queue // for reuse
 
 	liveThrottle, backlogThrottle throttle
 
@@ -144,9 +145,9 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 	}
 	// From here on the age follows the monotonic clock.
 	heard = now.Add(-max(now.Sub(heard), 0))
-	into, room := &s.live, s.options.MaxPending
-	if isBacklog(heard, now) {
-		into, room = &s.backlog, room-room/4
+	into, room := s.queueFor(heard, now), s.options.MaxPending
+	if into == &s.backlog {
+		room -= room / 4
 	}
 
 	s.mu.Lock()
@@ -178,7 +179,7 @@ func (s *Station) Withdraw(id uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.announce()
-	if s.live.size+s.backlog.size > 0 {
+	if s.liveWaiting()+s.backlog.size > 0 {
 		s.wakeBy(time.Now().Add(s.options.Linger)) // it may have been filling a window
 	}
 	return s.forget(id)
@@ -274,6 +275,22 @@ func (s *Station) wakeBy(at time.Time) {
 		s.alarm.Reset(time.Until(at))
 	}
 }
+
+// queueFor sorts a report by age. In a lasting overload, one queue in order of
+// arrival would make every report too late for repair. So those that have waited
+// longer than a failover takes give way to newer ones.
+func (s *Station) queueFor(heard, now time.Time) *queue {
+	const freshFor = time.Second
+	switch {
+	case now.Sub(heard) <= freshFor:
+		return &s.fresh
+	case isBacklog(heard, now):
+		return &s.backlog
+	}
+	return &s.late
+}
+
+func (s *Station) liveWaiting() int { return s.fresh.size + s.late.size }
 
 func isBacklog(heard, now time.Time) bool {
 	return now.Sub(heard).Milliseconds() > api.BacklogAfterMs

@@ -140,7 +140,7 @@ func (s *Station) receive(l *link) {
 	s.mu.Lock()
 	now := time.Now()
 	l.watchdog.Stop()
-	s.live.prepend(&l.live)
+	s.fresh.prepend(&l.live)
 	s.backlog.prepend(&l.backlog)
 	current := l == s.link
 	if current {
@@ -193,7 +193,7 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	now := time.Now()
 	acked := r.Acked[:0]
 	// Live reports that are merely lingering have their alarm set already.
-	throttled, waiting := s.liveRoom(l) < s.live.size, s.live.size
+	throttled, waiting := s.liveRoom(l) < s.liveWaiting(), s.liveWaiting()
 	for _, id := range r.Acked {
 		if p := s.reports[id]; p != nil {
 			s.relent(l, p, now)
@@ -205,7 +205,7 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 	for _, refusal := range r.Refused {
 		s.refuse(l, refusal, now)
 	}
-	if throttled || s.live.size > waiting {
+	if throttled || s.liveWaiting() > waiting {
 		s.wakeBy(later(now, s.liveThrottle.hold))
 	}
 	if s.backlog.size > 0 {

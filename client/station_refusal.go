@@ -116,13 +116,9 @@ func (r *retries) next() (first *pending) {
 	return first
 }
 
-// requeue makes a refused report ready to go. The caller holds mu, here and below.
+// requeue makes a report ready to go. The caller holds mu, here and below.
 func (s *Station) requeue(p *pending, now time.Time) {
-	if isBacklog(p.heard, now) {
-		s.backlog.push(p)
-	} else {
-		s.live.push(p)
-	}
+	s.queueFor(p.heard, now).push(p)
 }
 
 // relent notes an acknowledgement. That of a report which had been refused

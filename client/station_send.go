@@ -68,13 +68,19 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	for p := s.refused.next(); p != nil && !p.retryAt.After(now); p = s.refused.next() {
 		s.requeue(p, now)
 	}
-	for s.live.head != nil && isBacklog(s.live.head.heard, now) {
-		s.backlog.push(s.live.head)
+	for _, q := range []*queue{&s.fresh, &s.late} {
+		for q.head != nil && s.queueFor(q.head.heard, now) != q {
+			s.requeue(q.head, now)
+		}
+	}
+	live := &s.fresh
+	if live.size == 0 {
+		live = &s.late
 	}
 	idle := l.inFlight() == 0
 	switch {
 	case s.liveRoom(l) > 0 && !now.Before(s.liveThrottle.hold):
-		b.fill(&s.live, &l.live, min(s.liveRoom(l), maxBatch), liveSpread, now)
+		b.fill(live, &l.live, min(s.liveRoom(l), maxBatch), liveSpread, now)
 	case s.backlogRoom(l) > 0 && !now.Before(s.backlogThrottle.hold):
 		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), maxBatch), backlogSpread, now)
 	}
@@ -107,10 +113,10 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	}
 }
 
-func (s *Station) liveRoom(l *link) int { return s.liveThrottle.room(s.live.size, l.live.size) }
+func (s *Station) liveRoom(l *link) int { return s.liveThrottle.room(s.liveWaiting(), l.live.size) }
 
 func (s *Station) backlogRoom(l *link) int {
-	if s.liveRoom(l) < s.live.size {
+	if s.liveRoom(l) < s.liveWaiting() {
 		return 0 // live reports wait for their window, and go first
 	}
 	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), backlogWindow-l.backlog.size)

@@ -108,3 +108,20 @@ func TestAnOverloadedNodeIsKeptBusyAndNotSwamped(t *testing.T) {
 		t.Error("too many resends, or the node stood idle")
 	}
 }
+
+func TestUnderALastingOverloadWhatGetsThroughIsFresh(t *testing.T) {
+	const capacity = 35 // a second, of 50
+	taken, stale := 0, 0
+	scripted(t, time.Minute, func(since time.Duration, id uint64) *api.Refusal {
+		if taken >= int(since.Seconds()*capacity) {
+			return &api.Refusal{Reason: api.RefusalReason_REFUSAL_REASON_OVERLOADED, RetryAfterMs: 200}
+		}
+		if taken++; since < time.Minute && since-time.Duration(id)*20*time.Millisecond > 1500*time.Millisecond {
+			stale++
+		}
+		return nil
+	})
+	if stale > 60*capacity/10 {
+		t.Errorf("%d of the first minute's %d acknowledgements were for stale reports", stale, 60*capacity)
+	}
+}
