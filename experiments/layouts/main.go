@@ -23,7 +23,7 @@ import (
 const normal, storm = 0.12, 0.60
 
 type study struct {
-	Tables []string `arg:"" enum:"splits,marks,models,lengths,hints,risk" help:"Tables to print: ${enum}."`
+	Tables []string `arg:"" enum:"splits,marks,models,lengths,hints,risk,misses" help:"Tables to print: ${enum}."`
 	Lost   int      `default:"20000" help:"Transmissions with no clean copy behind each figure."`
 	Seed   uint64   `default:"1"`
 }
@@ -33,6 +33,7 @@ func main() {
 	kong.Parse(&s)
 	tables := map[string]func(){
 		"splits": s.splits, "marks": s.marks, "models": s.models, "lengths": s.lengths, "hints": s.hints, "risk": s.risk,
+		"misses": s.misses,
 	}
 	for _, name := range s.Tables {
 		tables[name]()

@@ -38,6 +38,7 @@ type trial struct {
 type outcome struct {
 	sent, lost, recovered, byQuick int
 	byCopies, lostByCopies         [4]int // 1, 2, 3 or more
+	missed                         [len(shapes)]int
 	candidates, failed, wrong      int
 	times                          []time.Duration
 
@@ -69,12 +70,13 @@ func (t trial) run() (o outcome) {
 		}
 
 		var spent time.Duration
+		missed := true
 		for _, effort := range []repair.Effort{repair.Quick, repair.Full} {
 			start := time.Now()
 			candidates := solver.Candidates(t.profile, copies, t.hints, effort)
 			spent += time.Since(start)
 			if got, bySender := known.judge(l, candidates, &o); bySender && bytes.Equal(got, sent) {
-				o.recovered++
+				o.recovered, missed = o.recovered+1, false
 				o.byCopies[min(n, 3)]++
 				o.byQuick += int(repair.Full - effort)
 				break
@@ -83,7 +85,9 @@ func (t trial) run() (o outcome) {
 				break
 			}
 		}
-		o.times = append(o.times, spent)
+		if o.times = append(o.times, spent); missed {
+			o.missed[shapeOf(sent, copies)]++
+		}
 		solver.Learn(&t.hints.Habits, t.profile, copies[0], sent) // as a node does where a clean copy follows
 	}
 	slices.Sort(o.times)
