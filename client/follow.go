@@ -45,19 +45,31 @@ func (s Share) Of(shards int) (mine []uint32) {
 // Each shard has a stream of its own on its node's one connection. A stream
 // fails as a whole, so in a shared one a shard with no leader would stop the rest.
 func (c *Client) eachShard(ctx context.Context, share Share, run func(ctx context.Context, shard uint32) error) error {
-	t, err := c.Topology(ctx)
+	count, err := c.shardCount(ctx)
 	if err != nil {
 		return err
 	}
-	mine := share.Of(len(t.Shards))
+	mine := share.Of(count)
 	if len(mine) == 0 {
-		return fmt.Errorf("%d shards have no share %d/%d", len(t.Shards), share.Index+1, share.Count)
+		return fmt.Errorf("%d shards have no share %d/%d", count, share.Index+1, share.Count)
 	}
 	shards, ctx := errgroup.WithContext(ctx)
 	for _, shard := range mine {
 		shards.Go(func() error { return run(ctx, shard) })
 	}
 	return shards.Wait()
+}
+
+// shardCount asks a node only the first time, since the number never changes.
+func (c *Client) shardCount(ctx context.Context) (int, error) {
+	c.mu.Lock()
+	t := c.topology
+	c.mu.Unlock()
+	var err error
+	if t == nil {
+		t, err = c.Topology(ctx)
+	}
+	return len(t.GetShards()), err
 }
 
 // oneAtATime serialises a handler, and never calls it again after it has failed.

@@ -72,13 +72,13 @@ func (f *feeds) run(ctx context.Context) error {
 	streams, reading := errgroup.WithContext(ctx)
 	shards := len(f.handled)
 	opened, caughtUp := newCountdown(2*shards, f.opened), newCountdown(2*shards, f.caughtUp)
-	ownPart := f.part.Of(shards)
+	ownPart, beat := f.part.Of(shards), time.Now()
 	for shard := range uint32(shards) {
 		for _, verdicts := range []bool{false, true} {
 			live := slices.Contains(ownPart, shard) && (!verdicts || !f.verdictsAfter)
 			s := stream{
 				options: client.ReadOptions{Start: client.Newest, Share: client.Share{Index: int(shard), Count: shards}},
-				opened:  sync.OnceFunc(opened), caughtUp: sync.OnceFunc(caughtUp),
+				beat:    beat, opened: sync.OnceFunc(opened), caughtUp: sync.OnceFunc(caughtUp),
 			}
 			if !live || !f.split() {
 				s.options.Stations = f.stations
@@ -136,7 +136,9 @@ func (f *feeds) verdicts(options client.ReadOptions) readFunc {
 func (f *feeds) confirm(ctx context.Context) {
 	cursors := client.Cursors{}
 	for shard := range f.handled {
-		cursors[uint32(shard)] = f.handled[shard].Load()
+		if cursor := f.handled[shard].Load(); cursor > 0 { // a shard that is put off has none yet
+			cursors[uint32(shard)] = cursor
+		}
 	}
 	_ = f.client.Confirm(ctx, f.name, cursors) // the next one covers it
 }

@@ -3,7 +3,6 @@ package play
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sort"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 type stream struct {
 	read    readFunc
 	options client.ReadOptions
+	beat    time.Time // looks are a multiple of lookEvery after it
 	// Both may be called many times.
 	opened, caughtUp func()
 }
@@ -56,9 +56,9 @@ func (s stream) putOff(ctx context.Context, release <-chan struct{}) error {
 	var times timetable
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		// The streams begin together, and should not look together.
-		for at := time.Now().Add(rand.N(lookEvery)); ; at = time.Now().Add(lookEvery) {
-			if err := sleepUntil(ctx, at); err != nil {
+		for {
+			// In step with the run's other streams, so that the requests share packets.
+			if err := sleepUntil(ctx, time.Now().Add(lookEvery-time.Since(s.beat)%lookEvery)); err != nil {
 				return err
 			}
 			b, err := s.look(ctx)
