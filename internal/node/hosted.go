@@ -14,6 +14,10 @@ import (
 // maxInbox bounds the requests that wait for one group, in bytes.
 const maxInbox = 8 << 20
 
+// turnBytes bounds the requests of one turn, to about 10 ms of CPU. The group's
+// goroutine also answers its peers, who elect another leader if it is long silent.
+const turnBytes = 256 << 10
+
 // service is a group's state machine, with what its leader does for requests.
 // serve and flush run on the group's goroutine, and only while it leads.
 type service interface {
@@ -106,7 +110,7 @@ func (h *hosted) enqueue(r request) bool {
 	if h.inboxBytes > maxInbox {
 		return false
 	}
-	h.inbox, h.inboxBytes = append(h.inbox, r), h.inboxBytes+len(r.body)+64
+	h.inbox, h.inboxBytes = append(h.inbox, r), h.inboxBytes+r.size()
 	h.wanted.Store(true)
 	return true
 }
@@ -119,11 +123,7 @@ func (h *hosted) pulse() {
 
 func (h *hosted) turn() {
 	h.scheduled.Store(false)
-	h.mu.Lock()
-	requests := h.inbox
-	h.inbox, h.inboxBytes = nil, 0
-	h.wanted.Store(false)
-	h.mu.Unlock()
+	requests, more := h.take()
 	if h.leading {
 		h.claim()
 	}
@@ -138,7 +138,27 @@ func (h *hosted) turn() {
 	if h.leading && (h.service.flush() || h.claimed == nil) {
 		h.wanted.Store(true)
 	}
+	if more {
+		h.pulse()
+	}
 }
+
+// take removes a turn's worth of requests from the inbox, oldest first.
+func (h *hosted) take() (requests []request, more bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	n := 0
+	for bytes := 0; n < len(h.inbox) && bytes < turnBytes; n++ {
+		bytes += h.inbox[n].size()
+		h.inboxBytes -= h.inbox[n].size()
+	}
+	requests, h.inbox = h.inbox[:n], append([]request(nil), h.inbox[n:]...)
+	more = len(h.inbox) > 0
+	h.wanted.Store(more)
+	return requests, more
+}
+
+func (r request) size() int { return len(r.body) + 64 }
 
 // claim tells the other nodes that this one leads, once the group's status says in which term.
 func (h *hosted) claim() {
