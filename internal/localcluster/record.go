@@ -72,11 +72,11 @@ func (c *Cluster) openRecord(ctx context.Context) error {
 // its version, whichever version this process is.
 func (c *Cluster) create(ctx context.Context) error {
 	config := c.config
+	count := cmp.Or(config.Nodes, max(len(config.Specs), topology.Replicas))
 	c.record = record{
-		Version: recordVersion, Shards: cmp.Or(config.Shards, topology.DefaultShards),
+		Version: recordVersion, Shards: cmp.Or(config.Shards, topology.ShardsFor(count)),
 		ReadingBytes: cmp.Or(config.ReadingBytes, frame.DefaultReadingLen),
 	}
-	count := cmp.Or(config.Nodes, max(len(config.Specs), topology.Replicas))
 	if count < topology.Replicas {
 		return fmt.Errorf("a cluster needs at least %d nodes, not %d", topology.Replicas, count)
 	}

@@ -35,11 +35,15 @@ const (
 	removed  = api.NodeState_NODE_STATE_REMOVED
 )
 
+// ShardsFor returns the default number of shards for a new cluster. With fewer
+// than six a node, one leadership more or less unbalances the nodes.
+func ShardsFor(nodes int) int { return min(max(DefaultShards, 6*nodes), MaxShards) }
+
 // Genesis returns version 1 of a cluster of three or more nodes, all active.
-// With shards 0 it has DefaultShards.
+// With shards 0 it has ShardsFor its nodes.
 func Genesis(nodes []*api.Node, shards, readingBytes int) (*api.Topology, error) {
 	if shards == 0 {
-		shards = DefaultShards
+		shards = ShardsFor(len(nodes))
 	}
 	if shards < 0 || shards > MaxShards {
 		return nil, fmt.Errorf("a cluster has 1 to %d shards, not %d", MaxShards, shards)

@@ -22,7 +22,7 @@ func cluster(t rapid.TB, size, zones int) *api.Topology {
 	for id := range uint32(size) {
 		nodes = append(nodes, node(id+1, zones))
 	}
-	top, err := Genesis(nodes, 0, 40)
+	top, err := Genesis(nodes, DefaultShards, 40)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -261,5 +261,23 @@ func TestRevocationsOfOneIdentityMerge(t *testing.T) {
 	want := &api.Revocation{Identity: "station:00800000a0001234", IssuedUpToUnix: 9}
 	if len(top.Revoked) != 1 || !proto.Equal(top.Revoked[0], want) || top.Version != 3 {
 		t.Errorf("version %d revokes %v", top.Version, top.Revoked)
+	}
+}
+
+func TestALargeNewClusterGivesEachNodeSixShardsToLead(t *testing.T) {
+	for size, each := range map[int]int{3: 16, 6: 8, 12: 6, 24: 6} {
+		top, err := Genesis(cluster(t, size, 1).Nodes, 0, 40)
+		if err != nil {
+			t.Fatal(err)
+		}
+		led := map[uint32]int{}
+		for _, leader := range Leaders(top, func(uint32) bool { return true })[:len(top.Shards)] {
+			led[leader]++
+		}
+		for _, node := range top.Nodes {
+			if led[node.Id] < each-1 || led[node.Id] > each+1 || len(top.Shards) != size*each {
+				t.Fatalf("%d nodes lead %v", size, led)
+			}
+		}
 	}
 }
