@@ -27,6 +27,67 @@ mostly other things, out of 10.9 CPU-seconds:
 So the comparison is not of node counts alone: the larger clusters also have more crowded addresses and more
 readers.
 
+## Second look: the test was not the cause
+
+I expected the 53% to be the test's own doing. Each load machine had the nodes search both feeds for its stations,
+and on one machine with 16 shares that was 15% of a node.
+
+| way to make the reading linear | result |
+|---|---|
+| Test the station before parsing a verdict, and keep more blocks in memory | The search went from 1.81 to 1.86 s of 18, which is nothing. It is cache misses, not parsing. Dropped |
+| Load machines pass records to one another | Not built: a new protocol, and delivery times across unsynchronised clocks |
+| Read the verdicts afterwards, as `--verdicts-after` did | It left the deadlines unchecked, and the readings still searched |
+| Each machine reads its part of the shards whole, notes twice a second where the others end, and audits those afterwards against its notes | Feed serving fell from 2.60 to 0.15 s of 18. The audit is complete, deadlines included. Kept, as `--split-feeds` |
+
+With it, the ratio was still 53%. The runs below are single overloads of 20 or 25 s, with 4 load machines for 6 nodes and
+16 for 23. One of the 24 machines did not start, so I used 23 nodes, with shards in proportion.
+
+| commit | nodes, shards | accepted a second, a node | what it showed |
+|---|---|---|---|
+| 38aface | 6, 48 | 137,000 | |
+| 38aface | 23, 46 | 72,000, and 67,000 when offered only 89,000 | Both **failed the audit**: about 11,000 verdicts late, by up to 18.8 s. 8 to 10M `SHARD_UNAVAILABLE`. Nodes led 0 to 4 shards |
+| 38aface | 6, 48, four clusters at once | 122,000 to 129,000 | My second guess was that my own machines crowd their hosts. That costs 8%, not 47% |
+| bc3e516 | 6, 48, four clusters at once | 143,000 to 157,000 | |
+| bc3e516 | 23, 46 | 84,000 | The limit on held copies was now a node's and not the cluster's. Still 6.4M `SHARD_UNAVAILABLE` |
+| bc3e516 | 23, 46, `--pulse 60ms` | 80,000 | My third guess was the number of packets between 23 nodes. A third of the pulses gained nothing |
+| bc3e516 | 23, 138 | 110,000 | 0.16M `SHARD_UNAVAILABLE` |
+
+(One cluster of each four had five nodes. The bc3e516 runs left out the ordering of calls on meters, since its first
+version made 16 imports at once fail; that was mended in f3380d7.)
+
+### Long turns caused elections
+
+The profiles at 6 and 23 nodes had the same shape, so no function was to blame. The count of elections was the clue:
+34 in one 20 s overload, with no fault. A group served its whole inbox in one turn, up to 8 MB, and sent no heartbeat meanwhile.
+With two shards a node, each has a quarter-second of work waiting, and on a starved machine that outlasts the election timeout.
+Each election stalls a shard, gives some node a third or fourth leadership, and makes held copies wait again.
+
+Three nodes with six shards, sharing two cores of a busy machine, reproduce it. Three overloads of 20 s each:
+
+| a turn serves | elections | slowest verdict | `SHARD_UNAVAILABLE` |
+|---|---|---|---|
+| The whole inbox | 5, 6, 14 | 8.5, 9.1, 9.9 s | 188,000, 364,000, 951,000 |
+| At most 256 KB | 0, 0, 0 | 4.9, 4.9, 5.1 s | 187,000, 105, 89,000 |
+
+Their throughput varied twofold with the machine's other work, and says nothing. Turns are now bounded, and a new cluster
+gets six shards a node. I infer that the elections made the late verdicts at 38aface, and did not prove it.
+
+### What a report costs more at 23 nodes
+
+From profiles at bc3e516, in µs of the node's own CPU for each accepted report.
+
+| | 6 nodes, 48 shards | 23 nodes, 138 shards | why |
+|---|---|---|---|
+| All | 11.8 | 16.2 | |
+| Checking reports and candidates | 2.2 | 3.8 | Eight meters at an address, not two. This follows the fleet, not the nodes |
+| Search | 1.0 | 1.5 | |
+| The mesh | 1.0 | 1.6 | Smaller messages to more peers |
+| Receipts | 0.7 | 1.0 | A batch's answers come at different times |
+| gRPC | 0.5 | 1.2 | Mostly the load machines' looks at the feeds, each with a call for the topology. Those now need none, and share packets |
+
+Of a machine's 4 cores the node gets 1.9. The tunnel takes 0.6 and interrupts 0.26, and the host withholds 0.3 at 6 nodes and
+0.45 at 23, where a node sends 14,000 packets a second and not 10,000.
+
 ## A wrong answer that only scale showed
 
 Three verdicts in 95 million named the wrong meter. No reading was wrong. The test for "a copy of this
