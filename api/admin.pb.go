@@ -1152,7 +1152,7 @@ type ReplicaStatus struct {
 	LastIndex uint64 `protobuf:"varint,10,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The shard's own counts, which replicas share. Absent for metadata.
 	Totals *ShardTotals `protobuf:"bytes,11,opt,name=totals,proto3" json:"totals,omitempty"`
-	// With the first unconfirmed or in-doubt offset of each.
+	// With the count of readings before each one's first unconfirmed or in-doubt one.
 	Consumers []*ConsumerLag `protobuf:"bytes,12,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// Part of a feed is corrupt or missing, and the replica waits to be rebuilt.
 	Damaged       bool `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`

@@ -286,10 +286,12 @@ func (x *Cursor) GetOffset() uint64 {
 
 // Span is the offsets from `from` up to, but not including, `to`.
 type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From  uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	// In Consumer.unconfirmed: how many of them were jumped over, and name no reading.
+	Gap           uint64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *Span) GetFrom() uint64 {
 func (x *Span) GetTo() uint64 {
 	if x != nil {
 		return x.To
+	}
+	return 0
+}
+
+func (x *Span) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
 	}
 	return 0
 }
@@ -1369,11 +1378,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x12GetTopologyRequest\"6\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"@\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"R\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\"\xe9\x01\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
+	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xe9\x01\n" +
 	"\vReadRequest\x12,\n" +
 	"\acursors\x18\x01 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12,\n" +
 	"\x12shards_from_oldest\x18\x02 \x03(\rR\x10shardsFromOldest\x12,\n" +

@@ -37,7 +37,9 @@ const (
 //
 // Feed serves holders of a consumer or admin credential. Each shard has a feed
 // of readings and a feed of verdicts, whose offsets count records from 0 and
-// are the same on every replica.
+// are the same on every replica. None is ever given to a second record: when a
+// shard accepts a loss, its offsets jump to a later era (offset / 2^48), and a
+// cursor among the lost records goes on from there. No batch spans a jump.
 //
 // Streams are served by a node that holds the shard (see Topology), and end
 // with UNAVAILABLE on one that does not, or that is behind or cut off: go on at
@@ -222,7 +224,9 @@ func (c *feedClient) Settle(ctx context.Context, in *SettleRequest, opts ...grpc
 //
 // Feed serves holders of a consumer or admin credential. Each shard has a feed
 // of readings and a feed of verdicts, whose offsets count records from 0 and
-// are the same on every replica.
+// are the same on every replica. None is ever given to a second record: when a
+// shard accepts a loss, its offsets jump to a later era (offset / 2^48), and a
+// cursor among the lost records goes on from there. No batch spans a jump.
 //
 // Streams are served by a node that holds the shard (see Topology), and end
 // with UNAVAILABLE on one that does not, or that is behind or cut off: go on at

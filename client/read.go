@@ -82,7 +82,7 @@ func (p *position) advance(e extent) (bool, error) {
 	if e.records == 0 && (e.shard != p.shard || p.begun && e.next <= p.next) {
 		return false, nil
 	}
-	if e.shard != p.shard || p.known && (e.first() < p.next || e.first() > p.next && !p.sparse) {
+	if e.shard != p.shard || p.known && (e.first() < p.next || e.first() > p.next && !p.sparse && !api.Jumps(p.next, e.first())) {
 		return false, fmt.Errorf("shard %d: offset %d was due, and a node sent offset %d of shard %d", p.shard, p.next, e.first(), e.shard)
 	}
 	p.next, p.known, p.begun = e.next, true, true

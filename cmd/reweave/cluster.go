@@ -163,7 +163,7 @@ func (c *acceptLossCmd) Run(ctx context.Context) error {
 		}
 		if !c.Yes {
 			return errors.New("nothing was done. Starting the missing nodes is safe; going on without them may lose acknowledged reports and repeat readings. To accept that, add --yes. " +
-				"First stop `forward postgres` and any consumer that keeps its own cursors: the lost readings' offsets will be used again, and it would skip them")
+				"Offsets will jump past those of the lost readings, so that consumers can keep their cursors")
 		}
 		forced, err := admin.AcceptLoss(ctx, groups...)
 		if err == nil {

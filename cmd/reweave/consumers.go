@@ -26,7 +26,7 @@ type consumersCmd struct {
 
 func readingsIn(spans []*api.Span) (n uint64) {
 	for _, span := range spans {
-		n += span.To - span.From
+		n += span.To - span.From - span.Gap
 	}
 	return n
 }

@@ -233,6 +233,17 @@ func TestHistories(t *testing.T) {
 			s.readingsAt++
 			s.serve(2)
 		}, []Kind{OffsetSkipped}},
+		{"a jump to a later era", func(s *script) {
+			s.Subscription("s").Readings(s.now, s.serve(1))
+			s.readingsAt = 1<<api.EraShift + 7
+			s.Subscription("s").Readings(s.now, s.serve(2))
+		}, nil},
+		{"a skipped offset in a later era", func(s *script) {
+			s.readingsAt = 1 << api.EraShift
+			s.serve(1)
+			s.readingsAt++
+			s.serve(2)
+		}, []Kind{OffsetSkipped}},
 		{"a skipped verdict offset", func(s *script) {
 			s.verdictReader.Resume(0, 0)
 			s.verdictsAt++

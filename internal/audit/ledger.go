@@ -1,6 +1,10 @@
 package audit
 
-import "sync"
+import (
+	"sync"
+
+	"fernmoor.example/reweave/api"
+)
 
 const offsetsPerPage = 4096
 
@@ -47,7 +51,7 @@ func (s *shardLedger) enter(offset, fingerprint uint64) (fresh, changed bool) {
 }
 
 // cursors follows one consumer through a feed, and checks that it gets each
-// offset once, in order.
+// offset once, in order. Offsets may jump only to a later era.
 type cursors struct {
 	auditor *Auditor
 	name    string
@@ -83,13 +87,13 @@ func advance[R record](c *cursors, shard uint32, records []R, batchNext uint64, 
 		switch offset := r.GetOffset(); {
 		case offset < next:
 			c.auditor.findings.add(onRepeat, "%s got shard %d offset %d again, at cursor %d", c.name, shard, offset, next)
-		case offset > next && !c.Filtered:
+		case offset > next && !c.Filtered && !api.Jumps(next, offset):
 			c.auditor.findings.add(OffsetSkipped, "%s went from cursor %d to offset %d in shard %d", c.name, next, offset, shard)
 		}
 		next = max(next, r.GetOffset()+1)
 	}
 	switch {
-	case batchNext > next && !c.Filtered:
+	case batchNext > next && !c.Filtered && (len(records) > 0 || !api.Jumps(next, batchNext)):
 		c.auditor.findings.add(OffsetSkipped, "%s was moved from cursor %d to %d in shard %d", c.name, next, batchNext, shard)
 	case len(records) == 0 && batchNext < next:
 		c.auditor.findings.add(OffsetRepeated, "%s was moved back from cursor %d to %d in shard %d", c.name, next, batchNext, shard)

@@ -14,7 +14,13 @@ type Subscription struct {
 	auditor *Auditor
 	name    string
 	mu      sync.Mutex
-	shards  map[uint32]*subscribedShard
+	shards  map[shardEra]*subscribedShard
+}
+
+// shardEra is a stretch of a feed whose offsets are consecutive.
+type shardEra struct {
+	shard uint32
+	era   uint64
 }
 
 type subscribedShard struct {
@@ -34,17 +40,18 @@ func (a *Auditor) Subscription(name string) *Subscription {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.subscriptions[name] == nil {
-		a.subscriptions[name] = &Subscription{auditor: a, name: name, shards: map[uint32]*subscribedShard{}}
+		a.subscriptions[name] = &Subscription{auditor: a, name: name, shards: map[shardEra]*subscribedShard{}}
 	}
 	return a.subscriptions[name]
 }
 
 // cover widens a shard's range to take in the given offsets.
 func (s *Subscription) cover(shard uint32, from, to uint64) *subscribedShard {
-	if s.shards[shard] == nil {
-		s.shards[shard] = &subscribedShard{offsets: column[fate]{}, from: from, to: to}
+	key := shardEra{shard, from >> api.EraShift}
+	if s.shards[key] == nil {
+		s.shards[key] = &subscribedShard{offsets: column[fate]{}, from: from, to: to}
 	}
-	c := s.shards[shard]
+	c := s.shards[key]
 	c.from, c.to = min(c.from, from), max(c.to, to)
 	return c
 }
@@ -82,10 +89,10 @@ func (s *Subscription) InDoubt(spans []*api.Span) {
 func (s *Subscription) finish() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for shard, c := range s.shards {
+	for key, c := range s.shards {
 		for offset := c.from; offset < c.to; offset++ {
 			if *c.offsets.at(offset) == 0 {
-				s.auditor.findings.add(OffsetSkipped, "subscription %s passed shard %d offset %d, neither sent nor in doubt", s.name, shard, offset)
+				s.auditor.findings.add(OffsetSkipped, "subscription %s passed shard %d offset %d, neither sent nor in doubt", s.name, key.shard, offset)
 			}
 		}
 	}

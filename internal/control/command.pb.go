@@ -931,7 +931,9 @@ type Result struct {
 	Topology    *api.Topology `protobuf:"bytes,11,opt,name=topology,proto3" json:"topology,omitempty"`
 	VerdictsEnd uint64        `protobuf:"varint,12,opt,name=verdicts_end,json=verdictsEnd,proto3" json:"verdicts_end,omitempty"`
 	// register: a holder number, whose low bits are for the caller to fill.
-	Holder        uint64 `protobuf:"fixed64,13,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder uint64 `protobuf:"fixed64,13,opt,name=holder,proto3" json:"holder,omitempty"`
+	// How many of the offsets from confirmed to end name no reading.
+	Gap           uint64 `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1059,13 @@ func (x *Result) GetHolder() uint64 {
 	return 0
 }
 
+func (x *Result) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
@@ -1121,7 +1130,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xcd\x03\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xdf\x03\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -1136,7 +1145,8 @@ const file_command_proto_rawDesc = "" +
 	" \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\x120\n" +
 	"\btopology\x18\v \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12!\n" +
 	"\fverdicts_end\x18\f \x01(\x04R\vverdictsEnd\x12\x16\n" +
-	"\x06holder\x18\r \x01(\x06R\x06holder*a\n" +
+	"\x06holder\x18\r \x01(\x06R\x06holder\x12\x10\n" +
+	"\x03gap\x18\x0e \x01(\x04R\x03gap*a\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_ADDED\x10\x00\x12\x14\n" +
 	"\x10STANDING_REKEYED\x10\x01\x12\x12\n" +

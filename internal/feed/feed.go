@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/numbering"
 	"fernmoor.example/reweave/internal/replica/disk"
 )
 
@@ -33,6 +34,7 @@ type Feed struct {
 
 	files files
 	end   atomic.Uint64 // open.end(), for readers that poll
+	forks atomic.Pointer[numbering.Forks]
 
 	// These belong to the appender, which writes past the open block's length
 	// with no lock. A lock would wait for each record's stores to reach memory.

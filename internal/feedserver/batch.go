@@ -35,8 +35,12 @@ func (b *batch) MarshalToSizedBufferVT(buf []byte) (int, error) {
 func (b *batch) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
 
 // sendBatch sends the next records that lie before limit. If there are none,
-// it sends a batch only if one is due.
+// it sends a batch only if one is due, or the offset has jumped.
 func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bool, err error) {
+	jumped, err := f.crossFork()
+	if err != nil {
+		return false, err
+	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
 	b.records = b.records[:0]
@@ -57,7 +61,7 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 			return false, status.Error(codes.Internal, err.Error())
 		}
 	}
-	if len(b.records) == 0 && !due {
+	if len(b.records) == 0 && !due && !jumped {
 		return false, nil
 	}
 	if f.feed == f.Verdicts {

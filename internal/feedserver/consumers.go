@@ -55,7 +55,7 @@ func (s *Server) consumer(ctx context.Context, name string, partial bool, comman
 	consumer := &api.Consumer{Name: name}
 	for number, result := range results {
 		if ok(result) {
-			consumer.Unconfirmed = append(consumer.Unconfirmed, &api.Span{Shard: uint32(number), From: result.Confirmed, To: result.End})
+			consumer.Unconfirmed = append(consumer.Unconfirmed, &api.Span{Shard: uint32(number), From: result.Confirmed, To: result.End, Gap: result.Gap})
 			consumer.Holder = max(consumer.Holder, result.Holder)
 			consumer.InDoubt = append(consumer.InDoubt, inDoubt(number, result)...)
 		}

@@ -28,8 +28,8 @@ type follower struct {
 	*Replica
 	server   *Server
 	number   int
-	feed     *feed.Feed
-	reader   *feed.Reader
+	feed     feed.Numbered
+	reader   feed.NumberedReader
 	offset   uint64
 	atOldest bool // and the client has not been told which offset that is
 	stations *stationSet

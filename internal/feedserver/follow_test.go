@@ -29,7 +29,7 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 	must(image.Save(io.Discard))
 	must(image.Saved())
 	s := New(Config{Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
-		return &Replica{Readings: records, InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
+		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
 	}})
 	fromOldest := func() *follower {
 		f, err := s.newFollower(0, false)

@@ -34,7 +34,7 @@ type Config struct {
 
 // Replica is one stream's hold on a shard's feeds.
 type Replica struct {
-	Readings, Verdicts *feed.Feed
+	Readings, Verdicts feed.Numbered
 	// InTouch reports whether it hears a leader, and is nearly caught up.
 	InTouch func() bool
 	// Replaced reports whether the feeds have been emptied or dropped since.

@@ -114,7 +114,7 @@ func scanBack(ctx context.Context, f *feed.Feed, visit func(offset uint64, recor
 			}
 			run.End = min(run.End, end)
 			for offset, record := range run.All() {
-				if !visit(offset, record) {
+				if !visit(f.Numbered().Forks().Offset(offset), record) {
 					return true, nil
 				}
 			}
@@ -138,7 +138,7 @@ func (s *shardService) recentRecoveries() (recovered []*api.Reading) {
 			break
 		}
 		for offset, record := range run.All() {
-			if reading, err := new(shard.Decoder).Reading(offset, bytes.Clone(record)); err == nil && reading.Recovered {
+			if reading, err := new(shard.Decoder).Reading(s.readings.Numbered().Forks().Offset(offset), bytes.Clone(record)); err == nil && reading.Recovered {
 				reading.Payload = nil
 				recovered = append(recovered, reading)
 			}

@@ -58,7 +58,7 @@ func (n *Node) feedsOf(number uint32) (*feedserver.Replica, error) {
 	}
 	generation := s.generation.Load()
 	return &feedserver.Replica{
-		Readings: s.readings, Verdicts: s.verdicts, Failed: s.checkFeed,
+		Readings: s.readings.Numbered(), Verdicts: s.verdicts.Numbered(), Failed: s.checkFeed,
 		InTouch:  func() bool { return s.group.Status().Current },
 		Replaced: func() bool { return generation != s.generation.Load() || n.hosted[number].Load() != s.hosted },
 	}, nil

@@ -42,6 +42,7 @@ func (im *shardImage) Save(w io.Writer) error {
 
 func (s *shardService) Load(r io.Reader) error {
 	s.appliedAt = s.node.now()
+	defer s.renumber()
 	return inOrder(
 		func() error { return s.readings.Load(r) },
 		func() error { return s.verdicts.Load(r) },
@@ -68,9 +69,10 @@ func (s *shardService) Receive(r io.Reader) (func(), error) {
 		func() (err error) { installVerdicts, err = s.verdicts.Receive(r); return err },
 		func() error { return state.Read(r) })
 	return func() {
+		s.state, s.appliedAt = state, s.node.now()
+		s.renumber()
 		installReadings()
 		installVerdicts()
-		s.state, s.appliedAt = state, s.node.now()
 	}, err
 }
 
@@ -89,5 +91,6 @@ func (s *shardService) Reset() error {
 	s.damagedUntil.Store(0)
 	s.state, s.appliedAt = s.newState(), s.node.now()
 	s.summary.Store(&summary{})
+	defer s.renumber()
 	return errors.Join(s.readings.Reset(), s.verdicts.Reset(), s.tables.Reset())
 }

@@ -113,6 +113,7 @@ func (s *shardService) Apply(entry []byte) {
 	if err := s.state.Apply(entry, s.leader); err != nil {
 		panic(fmt.Sprintf("shard %d: %v", s.number, err))
 	}
+	s.renumber()
 	s.readings.Publish()
 	s.verdicts.Publish()
 	if s.appliedAt = s.node.now(); s.leader != nil {
@@ -132,6 +133,7 @@ func (s *shardService) Lead() {
 		},
 	})
 	s.order = registry.NewOrder(n.id, n.ticketClock())
+	s.proposeFork()
 	s.summarize()
 	s.lead()
 }

@@ -60,8 +60,10 @@ func (c *cursor) proof() proof { return proof{row(c.u32()), c.u32(), usual(c.tak
 // read, after which the replica must not go on.
 func (s *State) Apply(entry []byte, l *Leader) error {
 	c := cursor{data: entry}
-	if version := c.u8(); version != entryVersion {
-		return fmt.Errorf("a log entry has format version %d, and this release reads %d", version, entryVersion)
+	if version := c.u8(); version == forkEntryVersion {
+		return s.applyFork(&c, l)
+	} else if version != entryVersion {
+		return fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, forkEntryVersion)
 	}
 	s.clock = max(s.clock, time.Duration(c.u64()))
 	s.endExpired()
@@ -135,7 +137,7 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 		if command.UnmarshalVT(c.large()) != nil {
 			return false
 		}
-		if result := s.execute(&command); l != nil {
+		if result := s.executeInOffsets(&command); l != nil {
 			l.executed(result)
 		}
 	default:

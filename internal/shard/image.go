@@ -20,9 +20,11 @@ import (
 //
 // The head holds, in this order: the clock, the needed offset,
 // the tickets, the totals, and counted lists of the expiries, consumers and held copies.
+// Versions 3 and 4 are 1 and 2 with forks: see forkedImage.
 type Image struct {
 	head                []byte
 	sessions, directory *tableImage
+	forked              byte // added to the version
 }
 
 const wholeVersion, checkpointVersion = 1, 2
@@ -77,7 +79,8 @@ func (s *State) Capture() *Image {
 			head = append(appendWords(append(head, byte(h.reason)), uint64(h.Since)), h.Report...)
 		}
 	}
-	return &Image{head, s.sessions.capture(), s.directory.capture()}
+	head, forked := s.appendForks(head)
+	return &Image{head, s.sessions.capture(), s.directory.capture(), forked}
 }
 
 // Release ends the image's use.
@@ -88,7 +91,7 @@ func (im *Image) Release() {
 
 // Write encodes the whole image.
 func (im *Image) Write(w io.Writer) error {
-	if _, err := w.Write(appendLarge([]byte{wholeVersion}, im.head)); err != nil {
+	if _, err := w.Write(appendLarge([]byte{wholeVersion + im.forked}, im.head)); err != nil {
 		return err
 	}
 	if err := im.sessions.writeRows(w, 0); err != nil {
@@ -119,7 +122,7 @@ func (im *Image) Save(w io.Writer, to Ledger) error {
 	}
 	im.sessions.saved() // even if this checkpoint fails, the next can build on them
 	im.directory.saved()
-	if _, err := w.Write(appendLarge([]byte{checkpointVersion}, im.head)); err != nil {
+	if _, err := w.Write(appendLarge([]byte{checkpointVersion + im.forked}, im.head)); err != nil {
 		return err
 	}
 	return binary.Write(w, le, mark)
@@ -146,15 +149,22 @@ func (s *State) Load(r io.Reader, from Ledger) error {
 	if _, err := io.ReadFull(r, start[:]); err != nil {
 		return err
 	}
-	version := start[0]
+	version, forked := start[0], start[0] > forkedImage
+	if forked {
+		version -= forkedImage
+	}
 	if version != wholeVersion && (version != checkpointVersion || from == nil) {
-		return fmt.Errorf("%w: a shard's state has format version %d", errors.ErrUnsupported, version)
+		return fmt.Errorf("%w: a shard's state has format version %d", errors.ErrUnsupported, start[0])
 	}
 	var head bytes.Buffer
 	if _, err := io.CopyN(&head, r, int64(le.Uint32(start[1:]))); err != nil {
 		return err
 	}
-	err := s.readHead(&cursor{data: head.Bytes()})
+	c := &cursor{data: head.Bytes()}
+	err := s.readHead(c)
+	if err == nil && forked {
+		err = s.readForks(c)
+	}
 	if err == nil && version == checkpointVersion {
 		err = s.readLedger(r, from)
 	} else if err == nil {

@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/numbering"
 	"fernmoor.example/reweave/internal/repair"
 )
 
@@ -38,6 +39,8 @@ type State struct {
 	needed    uint64 // readings before it are confirmed by all, for good
 	tickets   uint64 // how many holder numbers have been given out
 	totals    totals
+
+	readingForks, verdictForks numbering.Forks
 
 	record, phy, payload []byte // scratch
 	warmed               byte   // keeps the compiler from dropping the reads that only warm the cache

@@ -127,7 +127,7 @@ func (f *forwarder) session(ctx context.Context, initial client.Cursors) error {
 	received := make(chan *api.ReadingBatch, queuedBatches)
 	all, ctx := errgroup.WithContext(ctx)
 	all.Go(func() error { return f.read(ctx, cursors, received) })
-	all.Go(func() error { return f.write(ctx, conn, received) })
+	all.Go(func() error { return f.write(ctx, conn, maps.Clone(cursors), received) })
 	all.Go(func() error {
 		for ticks := time.Tick(confirmEvery); ; {
 			select {
@@ -160,10 +160,10 @@ func (f *forwarder) read(ctx context.Context, cursors client.Cursors, into chan<
 		// A second forwarder may have stored and confirmed what this one had yet to read.
 		return databaseError{err}
 	}
-	return fmt.Errorf("the cursors in %s are from an old backup, or from before the cluster accepted a loss: %w", f.table.cursors.Sanitize(), err)
+	return fmt.Errorf("the cursors in %s are from an old backup, or of a history that the cluster gave up: %w", f.table.cursors.Sanitize(), err)
 }
 
-func (f *forwarder) write(ctx context.Context, conn *pgx.Conn, received <-chan *api.ReadingBatch) error {
+func (f *forwarder) write(ctx context.Context, conn *pgx.Conn, read client.Cursors, received <-chan *api.ReadingBatch) error {
 	for pace := time.Tick(commitEvery); ; {
 		var group []*api.ReadingBatch
 		select {
@@ -173,7 +173,7 @@ func (f *forwarder) write(ctx context.Context, conn *pgx.Conn, received <-chan *
 			return ctx.Err()
 		}
 		storing, cancel := context.WithTimeout(ctx, patience)
-		count, err := f.table.store(storing, conn, group)
+		count, err := f.table.store(storing, conn, read, group)
 		cancel()
 		if err != nil {
 			return databaseError{err}

@@ -168,8 +168,10 @@ func columnsOf(cursors client.Cursors) (shards []uint32, offsets []uint64) {
 	return shards, offsets
 }
 
-// store commits the readings that the table lacks, and counts them.
-func (t *Table) store(ctx context.Context, conn *pgx.Conn, batches []*api.ReadingBatch) (count int, err error) {
+// store commits the readings that the table lacks, and counts them. read is
+// the cursor after the last reading before these batches, and moves on with them.
+// Offsets may jump, so only it can tell whether the table has all that came before.
+func (t *Table) store(ctx context.Context, conn *pgx.Conn, read client.Cursors, batches []*api.ReadingBatch) (count int, err error) {
 	moved := client.Cursors{}
 	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
 		stored, err := t.lockCursors(ctx, tx)
@@ -179,12 +181,13 @@ func (t *Table) store(ctx context.Context, conn *pgx.Conn, batches []*api.Readin
 		var rows [][]any
 		for _, batch := range batches {
 			for _, r := range batch.Readings {
-				if next, known := stored[batch.Shard]; !known || r.Offset > next {
+				if next, known := stored[batch.Shard]; !known || read[batch.Shard] > next {
 					return errRewound
-				} else if r.Offset == next {
+				} else if r.Offset >= next {
 					rows = append(rows, row(batch.Shard, r))
-					stored[batch.Shard], moved[batch.Shard] = next+1, next+1
+					stored[batch.Shard], moved[batch.Shard] = r.Offset+1, r.Offset+1
 				}
+				read[batch.Shard] = r.Offset + 1
 			}
 		}
 		if count = len(rows); count == 0 {

@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A term's high half is its lineage: 12 bits that count the Forces, and 20
+// A term's high half is its lineage: 12 bits for eraMark and a count of the Forces, and 20
 // random ones that keep apart two made on either side of a partition.
 const (
 	lineageShift = 32
@@ -66,7 +66,7 @@ func (c *Core) tickForce() {
 	if better != 0 || c.leader != 0 || c.receiving || last.Index == 0 && !slices.Contains(c.placed, c.opts.ID) {
 		return
 	}
-	lineage := (Lineage(c.Term)>>lineageSalt+1)<<lineageSalt | c.rand.Uint64N(1<<lineageSalt)
+	lineage := ((Lineage(c.Term)>>lineageSalt+1)|eraMark)<<lineageSalt | c.rand.Uint64N(1<<lineageSalt)
 	id := EntryID{lineage<<lineageShift + 1, last.Index + 1}
 	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
 	c.write(last, []*pb.Entry{decree(id, []NodeID{c.opts.ID}, others)})

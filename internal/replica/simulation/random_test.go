@@ -82,7 +82,8 @@ func forcedRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*w
 			force(w.node(w.members[0]))
 		}
 		w.settle()
-		w.counts.forces = int(consensus.Lineage(w.node(w.members[0]).status().Term) >> 20)
+		era, _ := consensus.Era(w.node(w.members[0]).status().Lineage)
+		w.counts.forces = int(era)
 	})
 }
 

@@ -1,0 +1,75 @@
+// Package numbering gives a feed's records the offsets that consumers see.
+//
+// A record's position counts the records before it, and is what a shard stores.
+// Its offset is the same until the shard accepts a loss. The positions of the
+// lost records are then used again, but a consumer may hold their offsets, so
+// the offsets jump:
+//
+//	position  0  1  2 | 3     4       5
+//	offset    0  1  2 | base  base+1  base+2
+//	lost              | 3     4
+//
+// A cursor of 3, 4 or 5 has had all that came before the fork, and goes on at base.
+package numbering
+
+import "fernmoor.example/reweave/api"
+
+// Fork says that the records from position At on have offsets from Base on.
+type Fork struct{ At, Base uint64 }
+
+// Forks is a feed's numbering, and is never changed in place. Bases rise, by far
+// more than positions do, and positions never fall. With none, offsets are positions.
+type Forks []Fork
+
+const (
+	saltShift = 27
+	// maxLost is the most records that a cursor may have had beyond a fork.
+	maxLost = 1 << 38
+)
+
+// Base returns an era's first offset. The salt, of 20 bits, puts it somewhere in
+// the era's lower half. A survivor that missed one accepted loss begins the same
+// era again at the next, and the cursors of the two histories must not be confused.
+func Base(era, salt uint64) uint64 { return era<<api.EraShift + salt<<saltShift }
+
+// Last returns the newest fork, or a zero one.
+func (f Forks) Last() Fork {
+	if len(f) == 0 {
+		return Fork{}
+	}
+	return f[len(f)-1]
+}
+
+// Offset returns the offset that the record at a position has, or will have.
+func (f Forks) Offset(position uint64) uint64 {
+	for f.Last().At > position {
+		f = f[:len(f)-1]
+	}
+	return f.Last().Base + position - f.Last().At
+}
+
+// Position returns the position of the first record that a cursor has not had.
+// It reports false for a cursor of a history that this feed never shared, which
+// tells nothing about what its holder has had.
+func (f Forks) Position(cursor uint64) (position uint64, known bool) {
+	n := len(f)
+	for f[:n].Last().Base > cursor {
+		n--
+	}
+	position = f[:n].Last().At + cursor - f[:n].Last().Base
+	if n < len(f) && position > f[n].At {
+		return f[n].At, position-f[n].At <= maxLost
+	}
+	return position, true
+}
+
+// Consecutive returns how many of the positions from one up to another have
+// consecutive offsets.
+func (f Forks) Consecutive(from, to uint64) uint64 {
+	for _, fork := range f {
+		if fork.At > from {
+			to = min(to, fork.At)
+		}
+	}
+	return to - from
+}
