@@ -98,7 +98,7 @@ func (g *Group) readCheckpoint(f *os.File) (consensus.Point, error) {
 		return consensus.Point{}, err
 	}
 	g.checkpointBytes.Store(info.Size())
-	r := &frameReader{r: newBlockReader(f)}
+	r := &frameReader{r: direct.NewReader(f)}
 	p, err := r.point()
 	if err != nil {
 		return p, err

@@ -52,7 +52,7 @@ func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
 }
 
 // The race detector finds turns that overlap, and a lost Wake hangs.
-func TestEveryWakeIsFollowedByATurn(t *testing.T) {
+func TestEveryWakeIsFollowedByATurn(*testing.T) {
 	c := &crew{flush: func() {}}
 	defer c.close()
 	var callers sync.WaitGroup

@@ -97,7 +97,8 @@ func (h header) readRecord(r io.Reader, offset, room int64, buf []byte) ([]byte,
 // scan visits the records of a segment of size bytes up to the first that is
 // unreadable, and returns the position at which it stopped.
 func (h header) scan(f io.ReaderAt, size int64, visit func(at uint64, payload []byte) error) (uint64, error) {
-	r := bufio.NewReaderSize(io.NewSectionReader(f, headerSize, size-headerSize), 256<<10)
+	const readBytes = 2 << 20 // a disk that is short of operations takes no longer for a large one
+	r := bufio.NewReaderSize(io.NewSectionReader(f, headerSize, size-headerSize), int(min(size, readBytes)))
 	var payload []byte
 	for offset := int64(headerSize); ; offset += recordPrefix + int64(len(payload)) {
 		at := h.start + uint64(offset)
