@@ -65,5 +65,5 @@ failed, on a processor that other benchmarks were using too; its cause was not e
 `SHARD_UNAVAILABLE` cannot simply close the window, or one dead shard would hold up the rest. Each
 such refusal takes back one acknowledgement's growth instead.
 
-Live reports go oldest first. Newest first would get more of them through in time under a lasting
-overload, but would split a transmission's copies further apart, and was not tried.
+Live reports go oldest first, but those that have waited a second [give way](failover.md). Strictly newest
+first would split a transmission's copies further apart, and was not tried.
