@@ -54,6 +54,7 @@ type Auditor struct {
 	unresolved, owed                  atomic.Int64
 	delivered, deliveredRecovered     atomic.Int64
 	verdictCount                      atomic.Int64
+	lossAccepted                      atomic.Bool
 
 	mu            sync.Mutex
 	excused       []period

@@ -233,12 +233,23 @@ func TestHistories(t *testing.T) {
 			s.readingsAt++
 			s.serve(2)
 		}, []Kind{OffsetSkipped}},
-		{"a jump to a later era", func(s *script) {
+		{"a reader's jump with no loss accepted", func(s *script) {
+			s.serve(1)
+			s.readingsAt = 1 << api.EraShift
+			s.serve(2)
+		}, []Kind{OffsetSkipped}},
+		{"a subscription's jump with no loss accepted", func(s *script) {
 			s.Subscription("s").Readings(s.now, s.serve(1))
+			s.Subscription("s").Readings(s.now, &api.ReadingBatch{NextOffset: 1 << api.EraShift})
+		}, []Kind{OffsetSkipped}},
+		{"a jump after an accepted loss", func(s *script) {
+			s.Subscription("s").Readings(s.now, s.serve(1))
+			s.LossAccepted()
 			s.readingsAt = 1<<api.EraShift + 7
 			s.Subscription("s").Readings(s.now, s.serve(2))
 		}, nil},
 		{"a skipped offset in a later era", func(s *script) {
+			s.LossAccepted()
 			s.readingsAt = 1 << api.EraShift
 			s.serve(1)
 			s.readingsAt++

@@ -50,8 +50,16 @@ func (s *shardLedger) enter(offset, fingerprint uint64) (fresh, changed bool) {
 	return before != now, before != now && before != 0
 }
 
+// LossAccepted records that an operator is about to accept a loss. From then on,
+// offsets may jump to a later era. It excuses nothing else.
+func (a *Auditor) LossAccepted() { a.lossAccepted.Store(true) }
+
+func (a *Auditor) mayJump(cursor, offset uint64) bool {
+	return a.lossAccepted.Load() && api.Jumps(cursor, offset)
+}
+
 // cursors follows one consumer through a feed, and checks that it gets each
-// offset once, in order. Offsets may jump only to a later era.
+// offset once, in order. Only an accepted loss lets offsets jump.
 type cursors struct {
 	auditor *Auditor
 	name    string
@@ -87,13 +95,13 @@ func advance[R record](c *cursors, shard uint32, records []R, batchNext uint64, 
 		switch offset := r.GetOffset(); {
 		case offset < next:
 			c.auditor.findings.add(onRepeat, "%s got shard %d offset %d again, at cursor %d", c.name, shard, offset, next)
-		case offset > next && !c.Filtered && !api.Jumps(next, offset):
+		case offset > next && !c.Filtered && !c.auditor.mayJump(next, offset):
 			c.auditor.findings.add(OffsetSkipped, "%s went from cursor %d to offset %d in shard %d", c.name, next, offset, shard)
 		}
 		next = max(next, r.GetOffset()+1)
 	}
 	switch {
-	case batchNext > next && !c.Filtered && (len(records) > 0 || !api.Jumps(next, batchNext)):
+	case batchNext > next && !c.Filtered && (len(records) > 0 || !c.auditor.mayJump(next, batchNext)):
 		c.auditor.findings.add(OffsetSkipped, "%s was moved from cursor %d to %d in shard %d", c.name, next, batchNext, shard)
 	case len(records) == 0 && batchNext < next:
 		c.auditor.findings.add(OffsetRepeated, "%s was moved back from cursor %d to %d in shard %d", c.name, next, batchNext, shard)

@@ -49,6 +49,11 @@ func (a *Auditor) Subscription(name string) *Subscription {
 func (s *Subscription) cover(shard uint32, from, to uint64) *subscribedShard {
 	key := shardEra{shard, from >> api.EraShift}
 	if s.shards[key] == nil {
+		for other := range s.shards {
+			if other.shard == shard && !s.auditor.lossAccepted.Load() {
+				s.auditor.findings.add(OffsetSkipped, "subscription %s went from era %d to %d in shard %d", s.name, other.era, key.era, shard)
+			}
+		}
 		s.shards[key] = &subscribedShard{offsets: column[fate]{}, from: from, to: to}
 	}
 	c := s.shards[key]

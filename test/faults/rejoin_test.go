@@ -234,6 +234,7 @@ func TestAcceptLoss(t *testing.T) {
 			b.start()
 			second = s.hear(m.send(2))
 			r.requireWaitFor(c)
+			r.history.LossAccepted()
 			r.command(os.Getenv(binaryVariable), "cluster", "accept-loss", "--yes", "--credential", r.dir.Admin())
 		})
 		r.wantVerdict(clean, second, s.hear(first))
