@@ -23,7 +23,6 @@ import (
 
 // These describe the stored cluster, and are as frozen as it is.
 const (
-	golden  = "testdata/v1"
 	shards  = 3
 	gateway = 0x00800000a0001234
 
@@ -33,6 +32,16 @@ const (
 	// Each session has sent the counters below this one, except skipped.
 	nextCounter, skipped = 20, 4
 )
+
+// versions are the directories of golden files.
+var versions = []string{"testdata/v1", "testdata/v2"}
+
+func inEachVersion(t *testing.T, test func(t *testing.T, golden string)) {
+	t.Parallel()
+	for _, golden := range versions {
+		t.Run(filepath.Base(golden), func(t *testing.T) { test(t, golden) })
+	}
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {

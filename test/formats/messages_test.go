@@ -69,6 +69,9 @@ func schemaText() string {
 
 func fieldType(f protoreflect.FieldDescriptor) string {
 	name := f.Kind().String()
+	if f.IsMap() {
+		return fmt.Sprintf("map<%s, %s>", fieldType(f.MapKey()), fieldType(f.MapValue()))
+	}
 	if f.Message() != nil {
 		name = string(f.Message().FullName())
 	} else if f.Enum() != nil {
@@ -82,7 +85,9 @@ func fieldType(f protoreflect.FieldDescriptor) string {
 	return name
 }
 
-func TestTheSchemaOnlyGrows(t *testing.T) {
+func TestTheSchemaOnlyGrows(t *testing.T) { inEachVersion(t, theSchemaOnlyGrows) }
+
+func theSchemaOnlyGrows(t *testing.T, golden string) {
 	today := slices.Collect(strings.Lines(schemaText()))
 	for line := range strings.Lines(string(must(os.ReadFile(filepath.Join(golden, "schema.txt"))))) {
 		if !slices.Contains(today, line) {
@@ -127,7 +132,9 @@ func sampleVectors() []byte {
 
 func fill(m protoreflect.Message) protoreflect.Message {
 	for _, f := range each(m.Descriptor().Fields()) {
-		if f.IsList() {
+		if f.IsMap() {
+			m.Mutable(f).Map().Set(sample(f.MapKey()).MapKey(), sample(f.MapValue()))
+		} else if f.IsList() {
 			m.Mutable(f).List().Append(sample(f))
 		} else {
 			m.Set(f, sample(f))
@@ -152,7 +159,9 @@ func sample(f protoreflect.FieldDescriptor) protoreflect.Value {
 	}[f.Kind()])
 }
 
-func TestMessagesKeepTheirBytes(t *testing.T) {
+func TestMessagesKeepTheirBytes(t *testing.T) { inEachVersion(t, messagesKeepTheirBytes) }
+
+func messagesKeepTheirBytes(t *testing.T, golden string) {
 	for line := range bytes.Lines(must(os.ReadFile(filepath.Join(golden, "messages.jsonl")))) {
 		var v vector
 		if err := json.Unmarshal(line, &v); err != nil {

@@ -25,7 +25,7 @@ import (
 
 // openStored starts this release on a copy of the stored cluster, whose three
 // nodes were killed at once.
-func openStored(t *testing.T) *site {
+func openStored(t *testing.T, golden string) *site {
 	t.Parallel()
 	dir := t.TempDir()
 	archive := must(zip.OpenReader(filepath.Join(golden, "test-cluster.zip")))
@@ -75,8 +75,10 @@ func delivered(totals []*api.ShardTotals) (readings int) {
 	return readings
 }
 
-func TestTheStoredClusterOpensWhole(t *testing.T) {
-	s := openStored(t)
+func TestTheStoredClusterOpensWhole(t *testing.T) { inEachVersion(t, theStoredClusterOpensWhole) }
+
+func theStoredClusterOpensWhole(t *testing.T, golden string) {
+	s := openStored(t, golden)
 	before := s.storedTotals()
 	for name, got := range s.answers(before) {
 		want := got.ProtoReflect().New().Interface()
@@ -121,8 +123,10 @@ func TestTheStoredClusterOpensWhole(t *testing.T) {
 	}
 }
 
-func TestNoDeliveredCounterReopens(t *testing.T) {
-	s := openStored(t)
+func TestNoDeliveredCounterReopens(t *testing.T) { inEachVersion(t, noDeliveredCounterReopens) }
+
+func noDeliveredCounterReopens(t *testing.T, golden string) {
+	s := openStored(t, golden)
 	before := s.storedTotals()
 	all := slices.Concat(sessionsOf(0), sessionsOf(1))
 	var repeats, fresh []*api.Report

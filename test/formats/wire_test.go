@@ -70,7 +70,7 @@ func wantReport() *api.Report {
 }
 
 func TestAStationOfVersion1IsServed(t *testing.T) {
-	s := openStored(t)
+	s := openStored(t, versions[0])
 	conn := s.dial(s.Node(1).Address, s.credential("station.pem").ClientTLS("reweave-station/1"))
 	receive := func() (*api.Receipt, []byte) {
 		receipt, wire := new(api.Receipt), s.next(conn, binary.BigEndian)
@@ -183,7 +183,7 @@ func (n *impostor) ask(group uint32, errand byte, body []byte, wanted func(reply
 }
 
 func TestANodeOfVersion1IsUnderstood(t *testing.T) {
-	s := openStored(t)
+	s := openStored(t, versions[0])
 	n := s.replaceNode3()
 	n.until("a replication message", func(m meshMessage) bool {
 		if m.kind == 1 && (len(m.body) < 5 || le.Uint32(m.body) > shards || m.body[4] != 1) {
