@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/ledger"
 	"fernmoor.example/reweave/internal/verify"
 )
 
@@ -72,4 +74,31 @@ func BenchmarkCleanReports(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(3*rounds*readings), "ns/report")
 		})
 	}
+}
+
+// BenchmarkLoad times the start of one of 48 shards of 27M meters, with its
+// ledger at its shortest and at its longest.
+func BenchmarkLoad(b *testing.B) {
+	const meters, readings = 27_000_000 / 48, 50_000
+	r, dir := newRig(b), b.TempDir()
+	for from := uint64(0); from < meters; from += 2500 {
+		r.register(from, from+2500)
+	}
+	tables, random := ledger.New(dir), rand.New(rand.NewPCG(1, 2))
+	checkpoint := r.save(tables)
+	whole := tables.Bytes()
+	load := func(b *testing.B) {
+		for b.Loop() {
+			r.must(New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(dir)))
+		}
+		b.ReportMetric(float64(tables.Bytes())/1e6, "MB")
+	}
+	b.Run("whole", load)
+	for tables.Bytes()+32*readings < whole*3/2 {
+		for range readings {
+			r.state.sessions.editVolatile(row(random.IntN(meters)))
+		}
+		checkpoint = r.save(tables)
+	}
+	b.Run("with-changes", load)
 }

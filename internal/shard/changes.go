@@ -22,6 +22,15 @@ func (t *table) stretchesOf(c change) []stretch {
 	return t.entire[:]
 }
 
+// storedBytes returns the size of a change with its bytes.
+func (t *table) storedBytes(c change) int {
+	bytes := 4
+	for _, s := range t.stretchesOf(c) {
+		bytes += s.to - s.from
+	}
+	return bytes
+}
+
 // changes is a set, with a bit for each. It covers the rows that a table had at
 // its last image, and later ones will be saved whole anyway.
 type changes []uint64
@@ -75,10 +84,7 @@ func (im *tableImage) unsavedPart() (p part, bytes int64) {
 			if int(c.row()) >= p.firstRow {
 				break
 			}
-			p.changes, bytes = append(p.changes, c), bytes+4
-			for _, s := range im.of.stretchesOf(c) {
-				bytes += int64(s.to - s.from)
-			}
+			p.changes, bytes = append(p.changes, c), bytes+int64(im.of.storedBytes(c))
 		}
 	}
 	return p, bytes + int64((im.rows-p.firstRow)*im.of.width)
@@ -107,19 +113,23 @@ func (t *table) readPart(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	var head [4]byte
+	buf, least := make([]byte, t.storedBytes(0)), t.storedBytes(1)
 	for range count {
-		if _, err := io.ReadFull(r, head[:]); err != nil {
+		if _, err := io.ReadFull(r, buf[:least]); err != nil {
 			return err
 		}
-		c := change(le.Uint32(head[:]))
+		c := change(le.Uint32(buf))
 		if int(c.row()) >= t.rows {
 			return ErrMalformed
 		}
-		for _, s := range t.stretchesOf(c) {
-			if _, err := io.ReadFull(r, t.at(c.row())[s.from:s.to]); err != nil {
+		if c&1 == 0 {
+			if _, err := io.ReadFull(r, buf[least:]); err != nil {
 				return err
 			}
+		}
+		data, stored := t.at(c.row()), buf[4:]
+		for _, s := range t.stretchesOf(c) {
+			stored = stored[copy(data[s.from:s.to], stored):]
 		}
 	}
 	return nil
