@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/verify"
 )
 
 // Refused is a report that Admit did not take, by its place in the batch.
@@ -19,10 +20,12 @@ const taken = api.RefusalReason_REFUSAL_REASON_UNSPECIFIED
 
 // unknown is an intact report whose tag has yet to be checked.
 type unknown struct {
-	index  int
-	report Report
-	layout *frame.Layout
-	addr   frame.DevAddr
+	index     int
+	report    Report
+	layout    *frame.Layout
+	addr      frame.DevAddr
+	likeliest session // of those at addr, if any
+	row       row     // of likeliest
 }
 
 // Admit takes reports that lie end to end. It calls done once those that it
@@ -39,6 +42,14 @@ func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool,
 		count++
 	}
 	l.state.warmed += l.state.sessions.warm(l.addrs)
+	for i := range l.unknown {
+		l.choose(&l.unknown[i])
+	}
+	for i := range l.unknown {
+		if m := l.unknown[i].likeliest; m != nil {
+			l.state.warmed += m[sessionBytes-1]
+		}
+	}
 	for _, u := range l.unknown {
 		if reason := l.verify(now, u); reason != taken {
 			refused = append(refused, Refused{u.index, reason})
@@ -67,7 +78,7 @@ func (l *Leader) sort(index int, r Report) api.RefusalReason {
 	}
 	if sound && layout.Intact(data) {
 		addr := layout.Addr(data)
-		l.unknown, l.addrs = append(l.unknown, unknown{index, r, layout, addr}), append(l.addrs, uint64(addr))
+		l.unknown, l.addrs = append(l.unknown, unknown{index: index, report: r, layout: layout, addr: addr}), append(l.addrs, uint64(addr))
 		return taken
 	}
 	if r.crc() == api.RadioCRC_RADIO_CRC_GOOD { // as it was sent, and no data uplink
@@ -120,8 +131,30 @@ func (l *Leader) registered(addr frame.NwkAddr) bool {
 // before a frame may be called wrong. With fewer, the station tries again.
 const fewestFarGuesses = 8
 
+// choose finds the session that would be tried first. That is nearly always the
+// sender, so at a crowded address the others' keys are never fetched.
+func (l *Leader) choose(u *unknown) {
+	var counter verify.Counter
+	found := 0
+	for r := range l.state.sessions.find(uint64(u.addr)) {
+		if found++; found == 2 {
+			counter = verify.CounterOf(u.layout, u.report.Frame())
+		}
+		if m := session(l.state.sessions.at(r)); found == 1 || counter.Distance(m.next()) < counter.Distance(u.likeliest.next()) {
+			u.likeliest, u.row = m, r
+		}
+	}
+}
+
 func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
-	meters := l.metersAt(u.addr, 0)
+	if m := u.likeliest; m != nil && !m.is(flagEnded) {
+		l.keys = append(l.keys[:0], m.keys(m.usual()))
+		if result := l.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &l.keys[0], Next: m.next()}); result.OK {
+			l.entry = append(proof{u.row, result.FCnt, m.usual()}.append(l.op(opClean)), u.report...)
+			return taken
+		}
+	}
+	meters := l.metersAt(u.addr, func(row, uint32) bool { return true })
 	if len(meters) == 0 {
 		l.holdStranger(u.report, api.Reason_REASON_UNKNOWN_METER)
 		return taken

@@ -109,12 +109,12 @@ func (l *Leader) op(code byte) []byte {
 // Full returns how many entries are closed, and wait for Flush.
 func (l *Leader) Full() int { return len(l.full) }
 
-// metersAt returns the live sessions at an address, from a row on. They are
+// metersAt returns the live sessions at an address that are wanted, by their row and next counter. They are
 // valid until the next call.
-func (l *Leader) metersAt(addr frame.DevAddr, from row) []verify.Meter {
+func (l *Leader) metersAt(addr frame.DevAddr, wanted func(r row, next uint32) bool) []verify.Meter {
 	l.rows, l.keys, l.meters = l.rows[:0], l.keys[:0], l.meters[:0]
 	for r := range l.state.sessions.find(uint64(addr)) {
-		if m := session(l.state.sessions.at(r)); r >= from && !m.is(flagEnded) {
+		if m := session(l.state.sessions.at(r)); wanted(r, m.next()) && !m.is(flagEnded) {
 			l.rows, l.keys = append(l.rows, r), append(l.keys, m.keys(m.usual()))
 			l.meters = append(l.meters, verify.Meter{Next: m.next()})
 		}
@@ -140,7 +140,6 @@ func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*
 		newest = r
 	}
 	l.addrs = l.addrs[:0]
-	var meters []verify.Meter
 	for i, c := range request.Candidates {
 		layout := layoutOf(l.state.format, c.Frame, api.RadioCRC_RADIO_CRC_ABSENT)
 		if newest == nil || layout == nil {
@@ -149,9 +148,13 @@ func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*
 		if i == len(l.addrs) { // the first is often right, so later ones are fetched in growing runs
 			l.warmCandidates(request.Candidates[i:min(4*i+2, len(request.Candidates))])
 		}
-		if i == 0 || l.addrs[i] != l.addrs[i-1] { // most share one
-			meters = l.metersAt(frame.DevAddr(l.addrs[i]), 0)
-		}
+		var counter verify.Counter
+		meters := l.metersAt(frame.DevAddr(l.addrs[i]), func(_ row, next uint32) bool {
+			if !c.Likely && counter == (verify.Counter{}) {
+				counter = verify.CounterOf(layout, c.Frame)
+			}
+			return c.Likely || counter.IsNear(next)
+		})
 		if len(meters) == 0 {
 			continue
 		}

@@ -125,9 +125,6 @@ type Decoder struct {
 // Verdicts returns the verdicts decoded so far.
 func (d *Decoder) Verdicts() []*api.Verdict { return d.verdicts.Verdicts }
 
-// Readings returns the readings decoded so far.
-func (d *Decoder) Readings() []*api.Reading { return d.readings.Readings }
-
 // Verdict decodes a report's verdict.
 func (d *Decoder) Verdict(offset uint64, r Report, f *Finding) {
 	_ = d.verdicts.UnmarshalVT(AppendVerdict(nil, offset, r, f)) // which is always well formed

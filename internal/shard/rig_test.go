@@ -172,5 +172,5 @@ func (r *rig) delivered() []*api.Reading {
 		_, err := d.Reading(uint64(offset), record)
 		r.must(err)
 	}
-	return d.Readings()
+	return d.readings.Readings
 }

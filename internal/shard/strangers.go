@@ -45,7 +45,7 @@ func (l *Leader) retryStrangers(now time.Duration, before uint64) {
 			continue
 		}
 		layout, data := s.Report.Layout(l.state.format), s.Report.Frame()
-		if meters := l.metersAt(layout.Addr(data), s.newFrom); len(meters) > 0 {
+		if meters := l.metersAt(layout.Addr(data), func(r row, _ uint32) bool { return r >= s.newFrom }); len(meters) > 0 {
 			if result := l.Budget.Clean(now, s.Report.Station(), layout, data, meters); result.OK {
 				l.entry = le.AppendUint64(l.proof(result).append(l.op(opCleanHeld)), s.Number)
 			}

@@ -76,7 +76,9 @@ func (l *Leader) countersAt(addr frame.NwkAddr) repair.Counters {
 		if sessions == 0 {
 			continue
 		}
-		for r := range l.state.sessions.find(uint64(addr.WithPrefix(prefix))) {
+		key := uint64(addr.WithPrefix(prefix))
+		l.state.warmed += l.state.sessions.warm([]uint64{key})
+		for r := range l.state.sessions.find(key) {
 			if m := session(l.state.sessions.at(r)); !m.is(flagEnded) {
 				counters.Add(m.next())
 			}

@@ -124,7 +124,7 @@ func (t *table) find(key uint64) iter.Seq[row] {
 	}
 }
 
-// warm reads the cells for each key, and then the rows that they name. The
+// warm reads the cells for each key, and then the start of the rows that they name. The
 // reads do not depend on one another, so their cache misses overlap, where
 // look-ups one by one would wait for each.
 func (t *table) warm(keys []uint64) (sum byte) {
@@ -145,8 +145,7 @@ func (t *table) warm(keys []uint64) (sum byte) {
 		}
 	}
 	for _, r := range rows {
-		data := t.at(r)
-		sum += data[0] + data[len(data)-1]
+		sum += t.at(r)[0]
 	}
 	return sum
 }

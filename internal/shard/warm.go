@@ -67,6 +67,11 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 			sum++
 		}
 	}
+	for _, addr := range addrs {
+		if first := *l.suspects.chain(addr); first != nil {
+			sum += byte(first.addr)
+		}
+	}
 	for _, h := range held {
 		if h != nil {
 			sum += h.Report[0] + h.Report[len(h.Report)-1]

@@ -107,6 +107,18 @@ func (b *Budget) Clean(now time.Duration, from Station, l *frame.Layout, data []
 	return r
 }
 
+// Foretaste makes the trial that Clean would make first, given only the meter
+// with the least Distance, and only if any station could pay for it. It charges
+// nothing, so after a failure the caller must call Clean, which makes the same
+// trial again and counts it.
+func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, likeliest Meter) Result {
+	p, cost := b.purseFor(l, cleanPurse)
+	if p.advance(now); (p.level-p.mostOwed)/2 < cost {
+		return Result{}
+	}
+	return Try(l, data, []Meter{likeliest}, Window, 1)
+}
+
 // Candidate finds the sender of a frame that repair proposed, charging the
 // station whose copy set off the search. Rank is the candidate's place in its
 // list, from 0. A likely candidate gets the whole Window, and any other only
@@ -131,12 +143,18 @@ type payer struct {
 
 // payer returns a claim that leaves at least reserve in the purse.
 func (b *Budget) payer(now time.Duration, from Station, l *frame.Layout, which int, reserve float64) payer {
-	p := payer{totals: &b.totals, purse: &b.tagged[which], station: from, layout: l, cost: trialRisk(l)}
-	if l.Profile() == frame.Plain {
-		p.purse, p.cost = &b.plain[which], plainTrialCost
-	}
+	p := payer{totals: &b.totals, station: from, layout: l}
+	p.purse, p.cost = b.purseFor(l, which)
 	p.allowance = int(min(p.purse.available(now, from, reserve)/p.cost, math.MaxInt32))
 	return p
+}
+
+// purseFor also returns the cost of one trial.
+func (b *Budget) purseFor(l *frame.Layout, which int) (*purse, float64) {
+	if l.Profile() == frame.Plain {
+		return &b.plain[which], plainTrialCost
+	}
+	return &b.tagged[which], trialRisk(l)
 }
 
 func trialRisk(l *frame.Layout) float64 { return 1 / float64(uint64(1)<<l.TagBits()) }

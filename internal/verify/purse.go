@@ -33,6 +33,7 @@ type purse struct {
 	spare float64
 
 	debts      map[Station]float64
+	mostOwed   float64 // no debt is larger
 	unforgiven float64 // income since debts were last reduced
 }
 
@@ -72,6 +73,7 @@ func (p *purse) receive(income float64) {
 
 // forgive scales every debt by keep, and drops those that end up below least.
 func (p *purse) forgive(keep, least float64) {
+	p.mostOwed *= keep
 	for station, debt := range p.debts {
 		if debt *= keep; debt < least {
 			delete(p.debts, station)
@@ -91,6 +93,7 @@ func (p *purse) available(now time.Duration, station Station, reserve float64) f
 func (p *purse) spend(station Station, risk float64) {
 	p.level, p.spare = p.level-risk, p.spare-risk
 	p.debts[station] += risk
+	p.mostOwed = max(p.mostOwed, p.debts[station])
 	for least := risk; len(p.debts) > maxDebtors; least *= 2 {
 		p.forgive(1, least)
 	}

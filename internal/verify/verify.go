@@ -55,10 +55,7 @@ type Result struct {
 // Try looks for the sender of an intact frame among the meters at its address,
 // likeliest guess first across all of them. At most allowance trials fail.
 func Try(l *frame.Layout, data []byte, meters []Meter, reach Reach, allowance int) Result {
-	t := trials{
-		layout: l, data: data, meters: meters, allowance: allowance,
-		low: int64(l.Counter(data)), wrap: 1 << l.CounterBits(),
-	}
+	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: allowance}
 	if reach == Far {
 		t.far()
 	} else {
@@ -69,11 +66,11 @@ func Try(l *frame.Layout, data []byte, meters []Meter, reach Reach, allowance in
 
 type trials struct {
 	Result
+	Counter
 	layout    *frame.Layout
 	data      []byte
 	meters    []Meter
 	allowance int
-	low, wrap int64 // the counter is low modulo wrap
 }
 
 // try makes one trial, if fcnt is a counter at all, and reports whether the
@@ -91,10 +88,30 @@ func (t *trials) try(meter int, fcnt int64) bool {
 	return t.OK || t.Starved
 }
 
-// guess returns the meter's counter in the Window.
-func (t *trials) guess(m Meter) int64 {
-	start := max(0, int64(m.Next)-Behind)
-	return start + (t.low-start)&(t.wrap-1)
+// Counter is what an intact frame says of its counter: that it is low, modulo wrap.
+type Counter struct{ low, wrap int64 }
+
+// CounterOf returns an intact frame's.
+func CounterOf(l *frame.Layout, data []byte) Counter {
+	return Counter{int64(l.Counter(data)), 1 << l.CounterBits()}
+}
+
+// guess returns a meter's counter in the Window.
+func (c Counter) guess(next uint32) int64 {
+	start := max(0, int64(next)-Behind)
+	return start + (c.low-start)&(c.wrap-1)
+}
+
+// IsNear reports whether Near may try a meter with this Next.
+func (c Counter) IsNear(next uint32) bool {
+	gap := c.guess(next) - int64(next)
+	return gap >= -nearBehind && gap < nearAhead
+}
+
+// Distance ranks a meter by its Next. The least is tried first, and of equals the earlier.
+func (c Counter) Distance(next uint32) int {
+	gap := int(c.guess(next) - int64(next))
+	return max(gap, -4*gap-3) // frames are lost more often than they come late
 }
 
 // window tries the meters in order of how far the guess is from the expected
@@ -103,16 +120,13 @@ func (t *trials) window(reach Reach) {
 	type choice struct{ distance, meter int }
 	choices := make([]choice, 0, 16)
 	for i, m := range t.meters {
-		gap := int(t.guess(m) - int64(m.Next))
-		if reach == Near && (gap < -nearBehind || gap >= nearAhead || m.Session.Profile != t.layout.Profile()) {
-			continue
+		if reach != Near || t.IsNear(m.Next) && m.Session.Profile == t.layout.Profile() {
+			choices = append(choices, choice{t.Distance(m.Next), i})
 		}
-		// Frames are lost more often than they come late.
-		choices = append(choices, choice{max(gap, -4*gap-3), i})
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.distance - b.distance })
 	for _, c := range choices {
-		if t.try(c.meter, t.guess(t.meters[c.meter])) {
+		if t.try(c.meter, t.guess(t.meters[c.meter].Next)) {
 			return
 		}
 	}
@@ -125,7 +139,7 @@ func (t *trials) far() {
 	}
 	for n := int64(1); n <= ahead && len(t.meters) > 0; n++ {
 		for i, m := range t.meters {
-			guess := t.guess(m)
+			guess := t.guess(m.Next)
 			if t.try(i, guess+n*t.wrap) {
 				return
 			}
