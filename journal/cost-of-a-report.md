@@ -43,6 +43,17 @@ stolen time tips either over.
 | AES with its round keys on the stack (`internal/aes128`) | `Verify` 538 to 221 ns, `Decrypt` 463 to 171 ns, and 2 KB less garbage a reading |
 | Checkpoints of changed rows | Below |
 
+Those figures are from single profiles on a busy machine. Whole nodes, in turn on a machine that ran nothing else
+(6M meters, 9 s, data on disk), before the checkpoints changed:
+
+| µs a report, three runs | 90,000 reports a second | 385,000 |
+|---|---|---|
+| 6faf4f1 | 52.5, 50.0, 48.0 | 24.5, 23.1, 22.8 |
+| 534099f | 46.4, 50.9, 42.0 | 21.8, 21.9, 20.6 |
+
+So about 7%, and at the lower rate that is within the runs' spread. Halving this part cannot halve a node:
+the rest is stations' sockets, replication and the search.
+
 I wanted no assembly, so I first tried to keep `crypto/aes` off the heap. `NewCipher` is over the inliner's
 budget, and with a profile to inline it, its block still escaped. The assembly is 40 lines of AES-NI, which
 a test compares with the standard library; other processors use the library.
@@ -61,14 +72,38 @@ checkpoints about one row in eight changes, and in only 27 of its bytes.
 | Changed rows, whole | 84, 84 | |
 | **Changed rows, and of most only the bytes that a reading changes** | 31, 31 | Chosen: 10 for the changes, and 21 for a whole copy whenever they reach half of it |
 
-The ledger is a node's own affair. Snapshots still carry version 1, so old and new nodes work together.
+Counted with `strace` on one node over 30 s (4.5M meters, 45,000 reports a second, which has Fernmoor's
+ratio), checkpoints fell from 237 bytes a report to 8, with no whole copy in that time. Verdicts were 121 to 135,
+readings 52 to 55, and the log 136. `/proc/PID/io` is no use here: it gave three times as much.
+
+The ledger is a node's own affair, and snapshots still carry version 1. I upgraded a cluster of d3a9ffb under
+load, one node at a time, wiping a new node among old ones and an old one among new. The audit of 1.85M reports
+was clean.
 
 My first rule began a new file once the additions passed half of the *first* copy. After an import every
 shard then wrote itself out again, which a profile showed at once. New rows repeat nothing, so the limit is
 now set by the tables' present size.
 
-What it costs: one more sync for each checkpoint; up to half as much again to store and load; and a removed
+What it costs: one more sync for each checkpoint; up to half as much again to store, which takes a shard of
+560,000 meters 0.35 s to load against 0.21 (`BenchmarkLoad`, on a busy core), so the log is kept shorter; no way back to the
+last release on the same disk; and a removed
 meter's keys, or a flipped bit, stay on disk until the next whole copy, about 25 minutes at Fernmoor's load.
+
+## Crowded addresses
+
+With 270M meters, eight share an address. My benchmark put that at 0.9 µs a report at first and 0.4 after the
+changes above (`BenchmarkCleanReports`: 1,551 and 2,476 ns, then 1,200 and 1,574), and I took it for settled.
+Profiles of 6 and 23 nodes showed 1.5 µs, a third of the gap between them. The benchmark's one shard keeps its
+stations' debts and its branches warm, and it has no candidates.
+
+The leader fetched two cache lines and both keys of all eight, sorted them, and looked up the station's debt,
+to make one trial that nearly always succeeds. Now it reads only each row's counter, tries the likeliest, and does the
+rest only if that fails. A long shot from the search fetches only the meters whose counters are near. The trials
+made and counted are the same. In the benchmark, admitting fell from 2.0 to 1.4 times the cost of applying; its
+total moved by less than its noise.
+
+What is left is eight misses for the counters. A byte of each counter beside its index cell would spare most of
+them, for about 0.1 µs and 47 MB. It is not built.
 
 ## What did not help, or was not worth it
 
@@ -77,6 +112,6 @@ meter's keys, or a flipped bit, stay on disk until the next whole copy, about 25
 | Compress the feeds | `experiments/feedpack`, on a shard's real segments. S2 over 1 MB takes verdicts to 44% for 1.0 ns a byte, and over one block to 60%; zstd to 39% for 4 ns. Readings stay at 82 to 87%. That is 0.4 µs more a report on three replicas, to save 72 bytes of writes. The missed targets are of CPU, so it is not built. It is the way to halve a day's verdicts if disks matter more |
 | Log a further copy as a reference to the first | On paper. Every replica needs the frame to write the verdict. Taking it from the reading feed makes applying depend on a disk and on trimming; a replicated ring of frames adds two cache misses on each follower, and belongs in every snapshot |
 | Only the leader decrypts | On paper: 40 bytes more in the log and on two links, and a new entry version, to save two calls of 171 ns |
-| Crowded addresses | I expected them to explain much of the loss at 24 nodes. Eight meters to an address cost 0.9 µs a report more than one, and now 0.4 (`BenchmarkCleanReports`: 1,551 and 2,476 ns before, 1,200 and 1,574 after), of about 18 |
+| Huge pages for the whole heap | Advised and collapsed on one node of three at a time: no difference that I could see on a busy machine, and about 40 MB more |
 | Huge pages or `fallocate` for feed writes | No steady gain at 1 MB: 188 to 230 µs a MB, against 227 to 286 |
 | Measuring with the data in `tmpfs` | Misleading: its page faults were a quarter of a saturated node's profile |

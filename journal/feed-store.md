@@ -29,7 +29,7 @@ sends only the blocks that the receiver lacks.
 
 I estimated 0.1 to 0.2 us a report for buffered writes. On 4-core virtual machines at 300,000 reports a
 second, `pwrite` of feeds was 1.5 of 11.8 CPU-seconds, and of checkpoints 0.9 more: each fresh page of
-cache is a fault in the hypervisor. Feeds now use direct writes of 256 KB, and keep their newest blocks
+cache is a fault in the hypervisor. Feeds now use direct writes ([of 1 MB](cost-of-a-report.md)), and keep their newest blocks
 in memory for readers that follow. In the next profile feed writes were no longer among the 120
 dearest functions. The buffered version is in commit 01ff598.
 
