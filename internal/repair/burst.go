@@ -30,6 +30,9 @@ const (
 	agreeingCost = 10 // anywhere else: they agree on a wrong value
 )
 
+// mostSwaps is how many swaps leave equations enough for a burst as well.
+func (c *code) mostSwaps() int { return c.reach() * 2 / 3 }
+
 // swapsAndBurst offers what swaps explain together with one burst that no copy
 // has right. A swap is cut in two at the burst, because bursts in two copies
 // that overlap show as one run of disagreement, with a different copy right on
@@ -39,7 +42,7 @@ func (s *search) swapsAndBurst(least float32, overlapsOnly bool) {
 		if s.done() {
 			return
 		}
-		if !s.common(s.priors.cost(ln.kinds)) || !s.findSwaps(ln, byRun, s.reach()-overlapCost-int(least)) {
+		if !s.common(s.priors.cost(ln.kinds)) || !s.findSwaps(ln, byRun, s.mostSwaps()) {
 			continue
 		}
 		for i := 0; i < len(ln.anchors) && !s.done(); i++ {

@@ -75,7 +75,10 @@ func (s *search) full(effort Effort) {
 	if len(s.copies) > 1 {
 		// Long shots on one copy seldom fit the others, so they go last.
 		s.least, least = groupWorth, groupWorth-usualGain
-		s.fullGroup(least)
+		if tangled := s.fullGroup(least); tangled {
+			s.alone(4, s.oneBurst) // some copy may be a stranger, or wrecked
+			return
+		}
 	}
 	s.alone(4, s.oneBurst)
 	if s.roomy() {
@@ -106,11 +109,17 @@ func (s *search) scattered(few, more int, least float32) {
 
 // fullGroup goes deeper by stages, so that a flood of long shots at one place
 // cannot use up the work before a good solution at another is reached.
-func (s *search) fullGroup(least float32) {
+//
+// It reports whether three or more copies disagree in so many places, with no
+// majority, that no other view of them will help.
+func (s *search) fullGroup(least float32) (tangled bool) {
 	const firstOdds = -3
 	s.splice(fullSplices)
 	s.viewGroup()
 	s.allSwaps(least / 2)
+	if len(s.copies) > 2 && !s.done() && !s.findSwaps(s.bitLine, byRun, s.mostSwaps()) {
+		return true
+	}
 	s.swapsAndBurst(firstOdds, false)
 	if len(s.copies) > 2 && !s.done() {
 		s.viewCopies(s.vote())
@@ -122,6 +131,7 @@ func (s *search) fullGroup(least float32) {
 		s.allSwaps(firstOdds)
 		s.swapsAndBurst(firstOdds, false)
 	}
+	return false
 }
 
 // deepGroup lists a group's longest shots.
