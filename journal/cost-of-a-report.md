@@ -78,7 +78,11 @@ readings 52 to 55, and the log 136. `/proc/PID/io` is no use here: it gave three
 
 The ledger is a node's own affair, and snapshots still carry version 1. I upgraded a cluster of d3a9ffb under
 load, one node at a time, wiping a new node among old ones and an old one among new. The audit of 1.85M reports
-was clean.
+was clean. That release, started on version 2's data, stops and leaves the checkpoints, tables and feeds as they were.
+
+One run of `benchmarks/rejoin` at 27M meters, on a machine at a load of 60: restart 4.9 s, rebuild 11.8 s, 3.8 GB
+resident, import 64 s. Its ledgers were fresh, so that restart is not the worst case. Importing 9M there took 10.3 and
+11.5 s, against 9.7 and 8.3 at d3a9ffb; I did not find out which change that is from.
 
 My first rule began a new file once the additions passed half of the *first* copy. After an import every
 shard then wrote itself out again, which a profile showed at once. New rows repeat nothing, so the limit is
