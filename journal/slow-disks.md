@@ -30,7 +30,7 @@ There were eight, and the election was the worst.
 | A disk with a 2 s old write counted as stalled, and a leader fenced nobody while a needed disk was stalled | The restarted node stayed out, though it was the cure | Stalled means no sync has finished for 2 s. A leader that cannot commit anyway fences regardless |
 | Hand-overs and the dead node's demotion | An election, or two commits and then two more to promote it | For 10 s after a slow disk becomes needed, neither is begun |
 | Feeds were refused during a membership change | Milliseconds on a sound disk, but seconds here, and on all three nodes | A replica serves its feeds whenever it is caught up |
-| The node's other writes were ahead of the log's in the disk's queue | 96 feeds write at about the same moments, and a checkpoint has eight syncs | Feeds take turns, one at a time and in 1 MB writes while the disk is slow. Checkpoints are put off, or abandoned, until the log is twice its target |
+| The node's other writes were ahead of the log's in the disk's queue | 96 feeds write at about the same moments, and a checkpoint has eight syncs | Feeds take turns, one at a time and in larger writes while the disk is slow. Checkpoints are put off, or abandoned, until the log is twice its target |
 
 Admission's limits were suspects too, and were innocent: they only refuse.
 
@@ -46,6 +46,32 @@ A log of each slow sync showed a floor of 1.05 s, which is five operations, with
 
 The same run then gave 8.9 and 8.0 s, with the node ready 1.4 s after its start. The peaks that remain, of about 2 s,
 are ext4's own commit every 5 s, whose 4 KB blocks this cap counts one by one.
+
+## Later runs
+
+| run | worst verdict | ready after the start |
+|---|---|---|
+| `TestSlowDiskBesideCrash`, written apart from the fix; d3a9ffb gave 51 s and 16.7 s | 6.5, 9.7, 6.4, 6.8, 7.2 and 6.6 s with the disk slow first; 6.0 s with the crash first | 2.1, 6.9, 10.3, 3.2 and 3.0 s; 2.9 s. One run's was not kept |
+| The same with all three disks slow, once | 8.1 s, but acknowledgements took up to 37 s | 25 s, of which 21 went on reading its log at 6 reads a second |
+| The loop device at 5 operations a second, crash first | 7.1 s | 3.7 s |
+| The same, with the node paused for 12 s | **10.4 s**, then 7.0 s | |
+
+The 10.3 s return was the metadata group's doing. It seldom writes, so it did not know of the slow disk, demoted the
+dead node, and needed two slow commits to promote it. Groups are now told of the node's disk, and the run after gave 3.2 s.
+The log is also read in 2 MB pieces now; I did not time that.
+
+The 10.4 s run, at half the operations of the original fault, had no record of its syncs, and did not repeat with one. The
+9.7 s run, whose acknowledgements took up to 20 s, is unexplained too. My guess for both is writes that were under way when the
+cap fell, or a vote queued behind the stations' backlog: batches of 12 to 17 MB then took 4 to 5 s.
+
+The simulation's figures before any change, as the worst of each set of runs, were 10.9 s (one disk at 0.5 s), 18.3 s (one
+at 1 s) and 18.7 s (all at 0.5 s), leaving out the runs that never elected. Today's are in docs/replication.md.
+
+## What stays open
+
+A slow disk that is not needed is sent everything, and falls behind if the log's bytes exceed what it can write. If another node
+then dies, commits wait until it has caught up, however long that is. The only cure is to slow all intake to the slowest disk,
+which would make one bad disk an outage. It is stated as a condition instead.
 
 ## Options not taken
 
