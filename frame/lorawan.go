@@ -5,12 +5,12 @@ package frame
 //	MHDR 1 | DevAddr 4 | FCtrl 1 | FCnt 2 | FOpts 0-15 | FPort 0-1 | FRMPayload | MIC 4
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"fernmoor.example/reweave/internal/aes128"
 )
 
 const (
@@ -116,7 +116,7 @@ func parseMessage(msg []byte, fcnt uint32) Uplink {
 	return u
 }
 
-type block = aes128.Block
+type block = [aes.BlockSize]byte
 
 // uplinkBlock returns the block that LoRaWAN derives both its key stream
 // (kind 0x01) and the start of its MIC input (kind 0x49) from.
@@ -127,17 +127,24 @@ func uplinkBlock(kind byte, addr DevAddr, fcnt uint32, last byte) (b block) {
 	return b
 }
 
+func (k *Key) cipher() cipher.Block {
+	c, err := aes.NewCipher(k[:])
+	if err != nil {
+		panic(err) // only a wrong key length fails, and the type fixes it
+	}
+	return c
+}
+
 // crypt encrypts or decrypts a payload in place.
 func crypt(s *Session, port uint8, fcnt uint32, payload []byte) {
 	key := &s.AppSKey
 	if port == 0 {
 		key = &s.NwkSKey
 	}
-	var c aes128.Cipher
-	c.SetKey((*block)(key))
+	c, stream := key.cipher(), new(block)
 	for i := byte(1); len(payload) > 0; i++ {
-		stream := uplinkBlock(0x01, s.Addr, fcnt, i)
-		c.Encrypt(&stream)
+		*stream = uplinkBlock(0x01, s.Addr, fcnt, i)
+		c.Encrypt(stream[:], stream[:])
 		payload = payload[subtle.XORBytes(payload, payload, stream[:]):]
 	}
 }
@@ -146,14 +153,14 @@ func crypt(s *Session, port uint8, fcnt uint32, payload []byte) {
 // of msg. It is written out because the input always has a whole first block
 // and a non-empty rest, and a hash.Hash per meter would cost more than the MAC.
 func messageMAC(s *Session, fcnt uint32, msg []byte) block {
-	var c aes128.Cipher
-	c.SetKey((*block)(&s.NwkSKey))
-	state, subkey := new(uplinkBlock(0x49, s.Addr, fcnt, byte(len(msg)))), new(block)
-	c.Encrypt(subkey)
+	c := s.NwkSKey.cipher()
+	scratch := &[2]block{uplinkBlock(0x49, s.Addr, fcnt, byte(len(msg)))}
+	state, subkey := &scratch[0], &scratch[1]
+	c.Encrypt(subkey[:], subkey[:])
 	double(subkey)
 	var n int
 	for len(msg) > 0 {
-		c.Encrypt(state)
+		c.Encrypt(state[:], state[:])
 		n = subtle.XORBytes(state[:], state[:], msg)
 		msg = msg[n:]
 	}
@@ -162,7 +169,7 @@ func messageMAC(s *Session, fcnt uint32, msg []byte) block {
 		double(subkey)
 	}
 	subtle.XORBytes(state[:], state[:], subkey[:])
-	c.Encrypt(state)
+	c.Encrypt(state[:], state[:])
 	return *state
 }
 

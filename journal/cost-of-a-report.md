@@ -40,7 +40,7 @@ stolen time tips either over.
 | `Append` takes no lock, and an entry's records are published together. The lock was never contended, but its fence waited for each record's stores to reach cold memory | `Append`: 0.73 to 0.39 s, with the checksum |
 | Readers use blocks in place, and protobuf is written straight from the records. Verdict streams wake on every fourth beat, unless they are busy or are for confirmed repeats | Serving, without TLS and the socket: 0.90 to 0.38 s |
 | Writes of 1 MB. A direct write cost about the same at any size: 450 to 960 µs a MB at 256 KB, and 190 to 290 at 1 MB. The blocks stay readable until their memory is needed, so a reader that is a beat late no longer goes to the disk | 0.54 to 0.14–0.31 s, for about 65 MB more memory |
-| AES with its round keys on the stack (`internal/aes128`) | `Verify` 538 to 221 ns, `Decrypt` 463 to 171 ns, and 2 KB less garbage a reading |
+| AES with its round keys on the stack, since taken out (commit 534099f) | `Verify` 538 to 221 ns, `Decrypt` 463 to 171 ns, and 2 KB less garbage a reading |
 | Checkpoints of changed rows | Below |
 
 Those figures are from single profiles on a busy machine. Whole nodes, in turn on a machine that ran nothing else
@@ -54,9 +54,10 @@ Those figures are from single profiles on a busy machine. Whole nodes, in turn o
 So about 7%, and at the lower rate that is within the runs' spread. Halving this part cannot halve a node:
 the rest is stations' sockets, replication and the search.
 
-I wanted no assembly, so I first tried to keep `crypto/aes` off the heap. `NewCipher` is over the inliner's
-budget, and with a profile to inline it, its block still escaped. The assembly is 40 lines of AES-NI, which
-a test compares with the standard library; other processors use the library.
+I first tried to keep `crypto/aes` off the heap. `NewCipher` is over the inliner's budget, and with a profile
+to inline it, its block still escaped. So I wrote 40 lines of AES-NI assembly, which is in the figures above.
+It was then taken out: it saves about 1 µs a report, and promise 1 should rest on the standard library's cipher,
+not on one of our own.
 
 ## Checkpoints of changed rows
 
