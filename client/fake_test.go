@@ -162,12 +162,3 @@ func (j *journal[T]) all() []T {
 	defer j.mu.Unlock()
 	return append([]T(nil), j.items...)
 }
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for ctx := deadline(t); !done(); {
-		if !sleep(ctx, time.Millisecond) {
-			t.Fatal("never happened: ", what)
-		}
-	}
-}

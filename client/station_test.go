@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -106,7 +107,7 @@ func TestStationMovesWithoutResending(t *testing.T) {
 		}
 		s := startStation(t, StationOptions{Transport: transport, Linger: -1}, nodes...)
 		var sent uint64
-		eventually(t, "a move", func() bool {
+		await.Until(t, "a move", func() bool {
 			s.offer(sent, sent+1, time.Time{})
 			sent++
 			return len(s.servers.all()) == 2

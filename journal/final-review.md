@@ -120,8 +120,8 @@ Imports run one way, and `deadcode` finds nothing in the server but one decoder 
 
 ## Left
 
-- After accept-loss, offsets are used again. A consumer with its own cursors that is not stopped first
-  can skip as many new readings as were lost. Cursors would need to carry the lineage.
+- After accept-loss, offsets were used again, and a consumer with its own cursors could skip new
+  readings. This was mended afterwards: see [offsets-after-loss.md](offsets-after-loss.md).
 - An export that holds a missed session, imported after the meter has joined again, displaces the newer session.
 - The encoders accept FOpts together with port 0, and the registry a usual header with port 0.
 - Sessions at one address, and one meter's listings, are searched in a line. Tens of thousands of

@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"fernmoor.example/reweave/internal/await"
 )
 
 func shell(t *testing.T, script string, cpus ...int) *Process {
@@ -24,15 +26,6 @@ func shell(t *testing.T, script string, cpus ...int) *Process {
 	return p
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("it never came true that %s", what)
-		}
-	}
-}
-
 // state is the kernel's letter for a process, or "" if it is gone.
 func state(pid int) string {
 	proc, _ := procfs.NewProc(pid)
@@ -42,7 +35,7 @@ func state(pid int) string {
 
 func TestUsageOutlivesARestart(t *testing.T) {
 	p := shell(t, "while :; do :; done")
-	eventually(t, "it used the CPU", func() bool { return p.Usage().CPU >= 100*time.Millisecond })
+	await.Until(t, "it used the CPU", func() bool { return p.Usage().CPU >= 100*time.Millisecond })
 	p.Kill()
 	dead := p.Usage()
 	if p.Running() || p.Crash() != nil || dead.CPU < 100*time.Millisecond || dead.Resident != 0 || dead.PeakResident == 0 {
@@ -61,11 +54,11 @@ func TestUsageOutlivesARestart(t *testing.T) {
 
 func TestAPausedProcessStops(t *testing.T) {
 	p := shell(t, "trap 'exit 0' TERM; echo ready; while :; do sleep 0.01; done")
-	eventually(t, "it was ready", func() bool { return p.LogTail() == "ready" })
+	await.Until(t, "it was ready", func() bool { return p.LogTail() == "ready" })
 	if err := p.Pause(); err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "it was paused", func() bool { return state(p.PID()) == "T" })
+	await.Until(t, "it was paused", func() bool { return state(p.PID()) == "T" })
 	if err := p.Stop(t.Context()); err != nil || p.Running() {
 		t.Errorf("stop: %v, running %v", err, p.Running())
 	}
@@ -73,7 +66,7 @@ func TestAPausedProcessStops(t *testing.T) {
 
 func TestStopKillsWhatWillNotEnd(t *testing.T) {
 	p := shell(t, "trap '' TERM; echo ready; exec sleep 60")
-	eventually(t, "it was ready", func() bool { return p.LogTail() == "ready" })
+	await.Until(t, "it was ready", func() bool { return p.LogTail() == "ready" })
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	if err := p.Stop(ctx); err == nil || p.Running() {
@@ -83,7 +76,7 @@ func TestStopKillsWhatWillNotEnd(t *testing.T) {
 
 func TestACrashShowsThePanic(t *testing.T) {
 	p := shell(t, "echo 'panic: boom'; seq 100; exit 2")
-	eventually(t, "it ended", func() bool { return !p.Running() })
+	await.Until(t, "it ended", func() bool { return !p.Running() })
 	if err := p.Crash(); err == nil || !strings.Contains(err.Error(), "exit status 2:\npanic: boom") {
 		t.Errorf("got %v", err)
 	}
@@ -123,5 +116,5 @@ func TestAChildDiesWithItsParent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "the child died", func() bool { return state(pid) == "" || state(pid) == "Z" })
+	await.Until(t, "the child died", func() bool { return state(pid) == "" || state(pid) == "Z" })
 }

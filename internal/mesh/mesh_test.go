@@ -6,7 +6,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"time"
+
+	"fernmoor.example/reweave/internal/await"
 )
 
 // peer is one of two meshes, 1 and 2, on loopback.
@@ -52,18 +53,10 @@ func (p *peer) accept(from uint32) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("never: ", what)
-		}
-	}
-}
-
 func TestMessagesKeepTheirOrderAndADeathIsNoticed(t *testing.T) {
 	peers := pair(t)
 	a, b := peers[0], peers[1]
-	eventually(t, "alive both ways", func() bool { return a.Alive(2) && b.Alive(1) })
+	await.Until(t, "alive both ways", func() bool { return a.Alive(2) && b.Alive(1) })
 	for i := range 1000 {
 		a.Send(2, 1, []byte("n"), []byte(strconv.Itoa(i)))
 	}
@@ -77,7 +70,7 @@ func TestMessagesKeepTheirOrderAndADeathIsNoticed(t *testing.T) {
 		t.Fatal("a living peer was called gone")
 	}
 	b.kill()
-	eventually(t, "the death is noticed", func() bool { return a.gone.Load() && !a.Alive(2) && a.Epoch(2) != epoch })
+	await.Until(t, "the death is noticed", func() bool { return a.gone.Load() && !a.Alive(2) && a.Epoch(2) != epoch })
 }
 
 func TestTheRoundTripGrowsWhileNoAnswerComes(t *testing.T) {
@@ -86,14 +79,14 @@ func TestTheRoundTripGrowsWhileNoAnswerComes(t *testing.T) {
 	if _, known := a.RoundTrip(3); known {
 		t.Error("a stranger has a round trip")
 	}
-	eventually(t, "a short round trip", func() bool {
+	await.Until(t, "a short round trip", func() bool {
 		trip, known := a.RoundTrip(2)
 		return known && trip < pingEvery && a.Silence(2) < pingEvery
 	})
 	for range cap(b.got) + 1 { // nobody takes these, so b stops reading
 		a.Send(2, 1)
 	}
-	eventually(t, "a long one", func() bool {
+	await.Until(t, "a long one", func() bool {
 		trip, _ := a.RoundTrip(2)
 		return trip > 2*pingEvery
 	})

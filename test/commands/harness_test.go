@@ -7,11 +7,13 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +24,7 @@ import (
 	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/topology"
 )
 
 var program string
@@ -32,6 +35,10 @@ func TestMain(m *testing.M) {
 	program = filepath.Join(dir, "reweave")
 	if out, err := exec.Command("go", "build", "-o", program, "../../cmd/reweave").CombinedOutput(); err != nil {
 		log.Panicf("%v\n%s", err, out)
+	}
+	// These tests mostly wait, so more of them than there are cores may run at once.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(5, runtime.GOMAXPROCS(0)))); err != nil {
+		log.Panic(err)
 	}
 	m.Run()
 }
@@ -56,6 +63,11 @@ func newSite(t *testing.T) *site { return newSiteOf(t, 3) }
 
 func newSiteOf(t *testing.T, nodes int) *site {
 	t.Parallel()
+	return newSiteAlone(t, nodes)
+}
+
+// newSiteAlone is for a test that no other may run beside.
+func newSiteAlone(t *testing.T, nodes int) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}
@@ -74,7 +86,25 @@ func newSiteOf(t *testing.T, nodes int) *site {
 		s.Close()
 	})
 	s.admin = s.client(s.Admin)
+	s.awaitLeaders()
 	return s
+}
+
+// awaitLeaders waits until each group's first node leads it. Until then leaders
+// move, and a call that is repeated for that does not count what its first try did.
+func (s *site) awaitLeaders() {
+	groups := topology.Groups(must(s.admin.Topology(s.ctx)))
+	await.Until(s, "leaders to stop moving", func() bool {
+		settled := 0
+		for _, node := range must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes {
+			for _, r := range node.Replicas {
+				if r.Leader == groups[r.Group].Nodes[0] {
+					settled++
+				}
+			}
+		}
+		return settled == 3*len(groups)
+	})
 }
 
 func (s *site) check(err error) {

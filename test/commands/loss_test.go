@@ -77,11 +77,18 @@ func TestNoConsumerSkipsWhatComesAfterAnAcceptedLoss(t *testing.T) {
 			return nil
 		})
 	}()
+	judged := map[string]bool{}
+	resent := func(l line) (again bool) { // a report has a verdict for each time that it was stored
+		if report := fmt.Sprint(l.DevEUI, l.FCnt); l.Station != "" {
+			again, judged[report] = judged[report], true
+		}
+		return again
+	}
 	expect := func(command, want string) {
 		t.Helper()
 		var got []line
 		await.Until(s, command, func() bool { // a replica may be a moment behind
-			got = append(got, s.lines("tail --no-follow "+command)...)
+			got = append(got, slices.DeleteFunc(s.lines("tail --no-follow "+command), resent)...)
 			return len(got) >= 30*strings.Count(want, ":")
 		})
 		if counters(got) != want {

@@ -114,6 +114,7 @@ func TestAcceptLossRestartsAClusterThatLostTwoDisks(t *testing.T) {
 	s.check(s.Node(3).Start())
 	aside := filepath.Join(s.Dir.NodeData(3), "replicas", "set-aside")
 	await.Until(s, "an alert about what was set aside", func() bool { return strings.Contains(s.alerts(), "overruled 7 of its replicas") })
+	s.check(s.Node(3).WaitReady(s.ctx)) // the alert counts a file that is still being written
 	s.check(os.RemoveAll(aside))
 	if alerts := s.alerts(); strings.Contains(alerts, "overruled") {
 		t.Errorf("the files are gone, and yet: %s", alerts)

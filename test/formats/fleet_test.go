@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/localcluster/clustertest"
 )
@@ -132,15 +133,6 @@ func (s *site) check(err error) {
 	}
 }
 
-func (s *site) eventually(what string, done func() bool) {
-	s.Helper()
-	for !done() {
-		if time.Sleep(20 * time.Millisecond); s.ctx.Err() != nil {
-			s.Fatal("never happened: ", what)
-		}
-	}
-}
-
 func (s *site) path(name string) string { return filepath.Join(string(s.Dir), name) }
 
 func (s *site) credential(name string) *client.Credential {
@@ -185,7 +177,7 @@ func (s *site) agent() (*localcluster.Process, string) {
 
 // totals gives each shard's counts, once its replicas agree. They may be a moment old.
 func (s *site) totals() (all []*api.ShardTotals) {
-	s.eventually("the replicas agree", func() bool {
+	await.Until(s, "the replicas agree", func() bool {
 		all = make([]*api.ShardTotals, shards)
 		for _, node := range must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes {
 			if node.Error != "" {

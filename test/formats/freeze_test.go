@@ -24,6 +24,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/semtech/semtechtest"
@@ -49,7 +50,7 @@ func TestFreeze(t *testing.T) {
 	s.live(0)
 	s.tail()
 	s.fillLog()
-	s.eventually("round 0 is resolved", func() bool { return held(s.totals()) == 0 })
+	await.Until(s, "round 0 is resolved", func() bool { return held(s.totals()) == 0 })
 	s.live(1)
 	totals := s.totals()
 	s.check(os.Mkdir(s.path("answers"), 0o700))
@@ -140,7 +141,7 @@ func (s *site) live(round int) {
 		s.offer(reports...) // further copies, which also fill the verdicts' first block
 	}
 	s.offer(newSession(9, 0, 0).report(0), &api.Report{Id: 1, Frame: []byte("noise")})
-	s.eventually("the damaged copies are repaired", func() bool {
+	await.Until(s, "the damaged copies are repaired", func() bool {
 		totals := s.totals()
 		return held(totals) == 0 && delivered(totals) == (round+1)*len(reports)
 	})
@@ -150,7 +151,7 @@ func (s *site) live(round int) {
 	}}))
 	s.leaveInDoubt(consumerOf(round))
 	s.offer(hopeless...)
-	s.eventually("the hopeless copies are held", func() bool { return int(held(s.totals())) == len(hopeless) })
+	await.Until(s, "the hopeless copies are held", func() bool { return int(held(s.totals())) == len(hopeless) })
 }
 
 // leaveInDoubt lets one holder confirm ten readings a shard, and a second take over.
@@ -185,7 +186,7 @@ func (s *site) fillLog() {
 		s.put(slices.Repeat(sessionsOf(0)[2:12], 300)...)
 	}
 	for _, n := range s.Nodes() {
-		s.eventually("checkpoints and sealed blocks are on disk", func() bool {
+		await.Until(s, "checkpoints and sealed blocks are on disk", func() bool {
 			count := func(pattern string) int { return len(must(filepath.Glob(filepath.Join(n.Data, pattern)))) }
 			return count("replicas/checkpoints/[0-9]") == shards+1 && count("feeds/*/readings/*") > 0 && count("feeds/*/verdicts/*") > 0
 		})

@@ -20,6 +20,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/localcluster"
 )
 
@@ -87,7 +88,7 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 		}
 	}
 
-	s.eventually("the held copies get their verdicts", func() bool {
+	await.Until(s, "the held copies get their verdicts", func() bool {
 		totals := s.totals()
 		return delivered(totals) > 0 && held(totals) == 0
 	})
@@ -147,9 +148,9 @@ func noDeliveredCounterReopens(t *testing.T, golden string) {
 	// The spool repeats one of the fresh readings, and adds the next.
 	want[string(spooled().payload(nextCounter+1))] = true
 	s.agent()
-	s.eventually("the spool empties", func() bool { return len(must(filepath.Glob(s.path("spool/*.spool*")))) == 0 })
+	await.Until(s, "the spool empties", func() bool { return len(must(filepath.Glob(s.path("spool/*.spool*")))) == 0 })
 
-	s.eventually("the fresh readings come", func() bool { return delivered(s.totals()) >= delivered(before)+len(want) })
+	await.Until(s, "the fresh readings come", func() bool { return delivered(s.totals()) >= delivered(before)+len(want) })
 	for shard, t := range s.totals() {
 		for _, r := range s.readings(shard, t.ReadingsClean+t.ReadingsRecovered)[delivered(before[shard:shard+1]):] {
 			if !want[string(r.Payload)] {

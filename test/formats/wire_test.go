@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -48,7 +49,7 @@ func (s *site) next(conn net.Conn, order binary.ByteOrder) []byte {
 // awaitReading returns the reading with a session's next counter.
 func (s *site) awaitReading(of session) *api.Reading {
 	var found []*api.Reading
-	s.eventually("the reading comes", func() bool {
+	await.Until(s, "the reading comes", func() bool {
 		found = must(s.admin.Explain(s.ctx, &api.ExplainRequest{DevEui: of.eui, Fcnt: nextCounter})).Readings
 		return len(found) > 0
 	})
