@@ -98,17 +98,24 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, err
 	}
 	var counts [control.Standing_STANDING_SUPERSEDED + 1]uint32
-	current := slices.DeleteFunc(r.Meters, func(m *api.Meter) bool {
-		home := homes[g.homeOf(m.DevEui)]
+	var overtaken []*control.SessionRef
+	for _, ref := range refs {
+		home := homes[g.homeOf(ref.DevEui)]
 		standing := home.Standings[0]
 		home.Standings = home.Standings[1:]
-		counts[standing]++
-		return standing == control.Standing_STANDING_SUPERSEDED
-	})
-	earlier := allRefs(homes)
-	if err := g.putSessions(ctx, current, earlier); err != nil {
+		if counts[standing]++; standing == control.Standing_STANDING_SUPERSEDED {
+			overtaken = append(overtaken, ref)
+		}
+	}
+	needed, err := g.withoutStored(ctx, r.Meters, overtaken)
+	if err != nil {
 		return nil, err
 	}
+	earlier := allRefs(homes)
+	if err := g.putSessions(ctx, needed, earlier); err != nil {
+		return nil, err
+	}
+	earlier = append(earlier, overtaken...)
 	_, err = g.inSessionShards(ctx, earlier, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
 	})
@@ -118,11 +125,32 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	}, err
 }
 
-// putSessions gives a meter with no profile that of its last earlier session.
+// withoutStored leaves out the overtaken sessions that their shards have, since
+// putting one again would revive it. One that they lack was listed by a call that
+// then failed, and is still owed its grace.
+func (g Registry) withoutStored(ctx context.Context, meters []*api.Meter, overtaken []*control.SessionRef) ([]*api.Meter, error) {
+	stored := map[uint64]bool{}
+	err := g.describe(ctx, overtaken, func(_ uint64, session *api.SessionInfo) { stored[session.Session] = true })
+	return slices.DeleteFunc(meters, func(m *api.Meter) bool { return len(stored) > 0 && stored[shard.SessionID(m)] }), err
+}
+
+// putSessions gives a meter with no profile that of its last earlier session,
+// which may be in the same call.
 func (g Registry) putSessions(ctx context.Context, meters []*api.Meter, earlier []*control.SessionRef) error {
-	last := map[uint64]*api.SessionInfo{}
+	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has an earlier session
+	for _, ref := range earlier {
+		last[ref.DevEui] = nil
+	}
 	if err := g.describe(ctx, earlier, func(eui uint64, session *api.SessionInfo) { last[eui] = session }); err != nil {
 		return err
+	}
+	inherited := map[*api.Meter]*api.SessionInfo{}
+	for _, m := range meters {
+		if was, rekeyed := last[m.DevEui]; rekeyed && m.Profile == api.Profile_PROFILE_UNSPECIFIED {
+			inherited[m] = was
+		} else if rekeyed {
+			last[m.DevEui] = &api.SessionInfo{Profile: m.Profile, Fport: m.Fport, Confirmed: m.Confirmed, Adr: m.Adr}
+		}
 	}
 	_, err := control.Scatter(ctx, g.Shards, meters, func(m *api.Meter) int { return g.shardOf(m.DevAddr) }, func(meters []*api.Meter) *control.Command {
 		put := &control.Put{Meters: meters, KeepSettings: make([]bool, len(meters))}
@@ -130,8 +158,8 @@ func (g Registry) putSessions(ctx context.Context, meters []*api.Meter, earlier 
 			if put.KeepSettings[i] = m.Profile == api.Profile_PROFILE_UNSPECIFIED; !put.KeepSettings[i] {
 				continue
 			}
-			if m.Profile = api.Profile_PROFILE_PLAIN; last[m.DevEui] != nil {
-				was := last[m.DevEui]
+			m.Profile = api.Profile_PROFILE_PLAIN
+			if was := inherited[m]; was != nil {
 				m.Profile, m.Fport, m.Confirmed, m.Adr = was.Profile, was.Fport, was.Confirmed, was.Adr
 			}
 		}

@@ -56,7 +56,7 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 }
 
 func joined(eui uint64, join uint32) *api.Meter {
-	return &api.Meter{DevEui: eui, DevAddr: uint32(eui)<<8 | join, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16)}
+	return &api.Meter{DevEui: eui, DevAddr: uint32(eui)<<12 | join, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16)}
 }
 
 func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
@@ -73,15 +73,18 @@ func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
 		var current *api.Meter
 		t.Repeat(map[string]func(*rapid.T){
 			"join": func(t *rapid.T) {
-				joins++
-				profile := api.Profile_PROFILE_STRONG
-				if current != nil {
-					profile = api.Profile_PROFILE_UNSPECIFIED // it keeps its own
-				}
+				before, registered := joins, current != nil
+				joins += uint32(rapid.IntRange(1, 3).Draw(t, "sessions in the call"))
 				twice(t, func() error {
-					current = joined(1, joins)
-					current.Profile = profile
-					_, err := g.PutMeters(t.Context(), &api.PutMetersRequest{Meters: []*api.Meter{current}})
+					var sessions []*api.Meter
+					for join := before + 1; join <= joins; join++ {
+						current = joined(1, join)
+						sessions = append(sessions, current)
+					}
+					if !registered { // otherwise it keeps its profile
+						sessions[0].Profile = api.Profile_PROFILE_STRONG
+					}
+					_, err := g.PutMeters(t.Context(), &api.PutMetersRequest{Meters: sessions})
 					return err
 				})
 			},

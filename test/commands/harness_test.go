@@ -63,11 +63,6 @@ func newSite(t *testing.T) *site { return newSiteOf(t, 3) }
 
 func newSiteOf(t *testing.T, nodes int) *site {
 	t.Parallel()
-	return newSiteAlone(t, nodes)
-}
-
-// newSiteAlone is for a test that no other may run beside.
-func newSiteAlone(t *testing.T, nodes int) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}

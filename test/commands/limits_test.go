@@ -15,7 +15,7 @@ import (
 )
 
 func TestMetersThatHaveJoinedOftenDoNotStopTheirShard(t *testing.T) {
-	s := newSiteAlone(t, 3) // load may move a leader, and a repeated call keeps only a meter's last session
+	s := newSite(t)
 	// All these sessions are at addresses of one shard.
 	var crowd []*api.Meter
 	for number := 2; len(crowd) < 800; number++ {
