@@ -41,6 +41,7 @@ A log of each slow sync showed a floor of 1.05 s, which is five operations, with
 
 - A new segment was only reserved, so every sync also went through the file system's journal. Two spare
   segments are now filled with zeros while the disk is quick, and the floor is 0.42 s: a write and a flush.
+  The price is that a log which is still growing to its target is written twice.
 - Feeds that had queued for a turn before the disk turned slow still made their small writes.
 - A batch that ran into a new segment took two syncs. The log now moves on between batches.
 

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// Prepare keeps minSpares files ready, and Release keeps at most maxSpares.
-	minSpares, maxSpares = 2, 4
+	// Prepare keeps minSpares files ready, and Release keeps at most maxSpares. The gap
+	// holds what one checkpoint frees, so that a steady log deletes and fills no files.
+	minSpares, maxSpares = 2, 6
 	// fillBytes at a time do not hold up the log's own syncs for long.
 	fillBytes = 1 << 20
 )
