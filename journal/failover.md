@@ -4,7 +4,7 @@ On [separate machines](separate-machines.md), two faults missed the 1.5 s for a 
 a bad network was not failed over at all. No timer was shortened to fix them. The time went on waits
 in series, and on moving stations that need not move.
 
-Figures are the longest wait of any station, on the rig of `test/faults` with 48 shards and about 9,000
+Figures are the longest wait of any station, mostly on the rig of `test/faults` with 48 shards and about 9,000
 reports a second. The three nodes and all stations shared 4 cores of a busy machine, with data in memory,
 so handshakes took longer than on separate machines. "Before" is d3a9ffb.
 
@@ -96,8 +96,20 @@ admission allows, and with 10% loss as well the groups lose their leaders.
 
 The waits of over 7 s were the client's growing retry times, which had been [cut](station-client.md) after that run.
 Seven repeats, with up to 90,000 reports waiting, were all clear 2 to 3.75 s after the mending. Up to 1 s of that
-was TCP waiting to repeat a SYN, so attempts to reach a peer now overlap. I also tried putting off, rather than
+was TCP waiting to repeat a SYN, so attempts to reach a peer now overlap, and four more took 1.5 to 2.25 s. I also tried putting off, rather than
 dropping, a second hastening within a second: the worst of 300 outages on the fake clock went from 1.04 to 1.01 s, and I left it out.
+
+## On the final code
+
+| `TestFailover` and `TestLossyNode` | ms |
+|---|---|
+| One link cut | 549, 608, 636 |
+| Hears neither peers nor stations | 962, 971, 972 |
+| Cut off from its peers | 658, 659, 686 |
+| A slow, lossy node | 1,409 in the first 3 s, then 68 |
+
+Of ten pauses in `experiments/clients`, nine took 1.04 to 1.14 s and one 1.96 s. That one was on a disk shared
+with other work, at a load of about 50; its cause was not established.
 
 ## Fresh reports first
 
