@@ -54,6 +54,60 @@ Lateness in our own queues could not show that, since the searches were getting 
 says when it is busy, and all Full searches then share the ration. They do not stop altogether, because
 a slow disk also makes intake busy.
 
+### Sooner
+
+The second of waiting made the delivery p99 1.05 s in a total storm. We had never looked at the lags.
+Full searches for each transmission in a storm, by how long they wait after the first copy:
+
+| wait, ms | 0 | 30 | 100 | 200 | 400 | 1,000 | 3,000 |
+|---|---|---|---|---|---|---|---|
+| searches | 0.360 | 0.262 | 0.179 | 0.146 | 0.127 | 0.118 | 0.115 |
+
+So 400 ms costs 8% more than a second, and no wait that fits the 100 ms target saves much. Running Full at
+once triples its tag trials, which the budget cannot pay, whatever it costs in CPU. That leaves making
+the late readings fewer than 1% of all, which is 2.7 points of the lost ones. Two things were late:
+
+| | before | now |
+|---|---|---|
+| Found only by Full | about 5 points | 1.7: Quick goes deeper than Full did (see `counters-and-habits.md`) |
+| Found only at the rendezvous | 1.5 to 2, by estimate | prompt: a stray leaves as soon as Quick has no likely candidate |
+
+Early strays are about three times as many, most of them needless, and took about 1% of a node. With 27
+million meters at 30,000 readings a second, the p99 went from 1,069 to 87 ms (534099f against ec040db), and was 67 to 79 ms
+later. With a node killed in a 12 s run it is 215 ms.
+`strong` still leaves 8 points to Full, so its p99 in such a storm is the 400 ms wait.
+
+Early Full searches on `lean` now count tenfold against their ration. At the old rate, and the new depth,
+they would have spent a trial for each transmission, nearly all for nothing.
+
+### An even rendezvous
+
+Rendezvous hashing dealt the 48 channels 19 / 14 / 15 to three nodes, and 0 to 4 each to 24. Dealing them in
+turn is exact. The price is that a death moves most channels, but held strays were already sent again
+when their gatherer changed. Hashing by content would be even for any channel plan, and needs several messages
+a stray.
+
+Our guess that this caused the busiest node's 17% was wrong. On one quiet machine the old code's busiest
+node was 2% over the mean in a total storm, and so is the new one's. The 17% was from a single run on three
+virtual machines, and we have not explained it.
+
+## Memory
+
+The limits allowed 120 MB on paper, and more in truth: queues kept groups alive after the index had
+dropped them, and a group that kept gaining copies kept all its old ones. Now only the index holds
+copies, queues hold their numbers, and a test fills both parts with the dearest copies and reads the heap.
+
+The worst copy costs 600 bytes and a usual one about 340, so the limit is only 45,000, where a storm with noise
+and a node down brings about 28,000 a second. It works because most copies are of no use after 400 ms, and
+the index forgets by kind before it forgets by age. Recovery in that storm was 64.2%, against 64.5% with
+no noise and no kill.
+
+Dropping a repeated foreign copy first made its twin impossible to find, since the index's cells led to the
+newer one. We saw that on rereading, and no measurement had shown it.
+
+The limit on held copies was for the whole cluster, so 24 nodes had no more room than three. It now
+follows from the number of replicas on a node.
+
 ## A wrong verdict
 
 On 12 machines, one report in 35 million got the verdict of another meter's reading. The meters shared

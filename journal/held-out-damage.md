@@ -23,4 +23,5 @@ separate places are too many to locate in the time allowed, though the check bit
 solve them. `collision` (48 / 57) points the same way. That is where to look for the next gain.
 
 **Limit.** `pulses` uses the same interleaver code as the other symbol models, so it cannot reveal a
-mistake there. It is also no longer held out: further tuning needs a new one.
+mistake there. It is also no longer held out: later tuning was checked on two new ones
+(`counters-and-habits.md`).

@@ -24,6 +24,22 @@ changed. The order is now exact. Clean copies borrow from the searches' bucket b
 And long shots must leave a reserve there that grows with their rank, because at that density each costs
 five times the trials, and noise alone would otherwise take the whole bucket, first come first served.
 
+### Spending what is spare
+
+A normal day used a thirteenth of the searches' income, and each doubling of the trials buys a point there.
+So a third effort, Deep, runs while there is some to spare. The question was what "spare" means.
+
+| option | why not, or why |
+|---|---|
+| The bucket is above its opening balance | Rejected on paper. The level then stays near the opening, below the debt of any busy station, which would be starved |
+| The bucket is ahead of a plan that saves half of the income | Written (commit 4ddb968), and dropped on paper. A quiet spell lets Deep run through the start of a storm, which makes late readings just when they count, and flatters short runs |
+| Spending over about the last second is under half of the income (chosen) | A short run behaves like a long one, and a storm gets no Deep |
+
+`sim score` put the deeper solver at 2.4 trials a transmission in a storm, inside the 3.15. The cluster spent
+3.9. By our estimate most of the gap is copies with a damaged address whose reading is out already: their shard
+cannot know, and searches them as hopeless. Going shallower would have cost about 0.3 points. Instead the
+two buckets for clean copies, which are full nearly always, now overflow into the searches' bucket.
+
 ## Between stations
 
 | option | why not, or why |

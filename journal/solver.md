@@ -91,3 +91,5 @@ five points in silence. Now Quick uses what all share, and Full what 95% share.
 - Signal quality only orders the copies. We have no data on how it predicts the length of a burst.
 - The priors were written with the two fixed models in view, though broader than either. The model
   `pulses` played no part in any choice.
+
+Later work on the list of candidates, which replaces the limits above, is in `counters-and-habits.md`.
