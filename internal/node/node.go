@@ -68,6 +68,7 @@ type Node struct {
 	risk     riskTotals
 	ready    atomic.Bool
 	unfit    atomic.Bool // to lead
+	far      atomic.Bool // its network is much slower than its peers'
 	yielding atomic.Bool // its leadership, until a damaged replica is rebuilt
 	stopping atomic.Bool
 }

@@ -30,6 +30,10 @@ func (n *Node) setAside() (files []fs.FileInfo) {
 
 // notices are the alerts about what harms nothing yet.
 func (n *Node) notices() (alerts []string) {
+	if n.far.Load() {
+		alerts = append(alerts, "Its network is much slower than the other nodes', so they have taken its shards and stations. "+
+			"It takes them back when its round trips recover.")
+	}
 	if files := n.setAside(); len(files) > 0 {
 		var bytes int64
 		for _, f := range files {

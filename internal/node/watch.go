@@ -71,6 +71,7 @@ func (w *watcher) tick() {
 	}
 	w.findGoBetween(top, alive)
 	b.RoundTripUs = w.distance.judge(w.roundTrips(top), held, alive)
+	w.far.Store(w.distance.far())
 	door := w.door(top, alive, w.view.goBetween.Load() != 0)
 	if w.intake.SetDoor(door); door != w.lastDoor {
 		w.lastDoor = door
