@@ -57,7 +57,10 @@ Reading the code gave a second way: a process that stalled for 500 ms woke to fi
 
 Now a count that is still changing strands nobody, and neither does the process's own stall. A node in
 doubt first asks its stations to move, and refuses only 600 ms later. With the last two of those changes,
-four runs under the same load had no refusal, which is too few to prove much.
+four runs under the same load had no refusal, which is too few to prove much. On the final code, no door shut in three more, but
+**one of them failed** with 18 `OVERLOADED` refusals, 0.4 s before a restarted node was ready. Acknowledgements took up to 1.65 s
+in that run. So the second guess was probably partly right: while every group elects anew on a starved machine,
+more reports gather than the least limit of 2,048. That is not fixed.
 
 That made a node cut off from its peers slower to leave, at up to 1,587 ms. It filled up and said
 `OVERLOADED`; stations carried that retry time and a halved window to their new node, and took the refusals for
