@@ -59,6 +59,15 @@ At 900,000 reports a second offered, a node had given up its shards for a "slow 
 includes the wait for a core, and handing over only overloads the other two. A leader's disk is not even needed while both
 followers are sound. A busy node now counts its disk as slow only above a second a sync.
 
-Rounds did not make that load level. In 12 s runs on a machine whose host was short of CPU, the 3 s intervals while the load lasted took
-380,000 to 853,000 reports a second after the change and 508,000 to 648,000 before it, in the quietest run of each; the noisiest
-gave 273,000 and 165,000 at their lowest. Those runs say more about the host than about the change, and the question is open.
+Three alternating pairs of 21 s, at about 950,000 reports a second offered to three nodes of 4 cores. The later commit has other
+changes than these. Figures are thousands acknowledged a second, in the 3 s intervals after the first.
+
+| pair | 4b6d7cf | eee81f7 |
+|---|---|---|
+| 1, on a host short of CPU | 528 to 921; a node gave up its shards | 511 to 866 |
+| 2 | 825 to 959 | 827 to 919 |
+| 3 | 923 to 1,001 | 864 to 954 |
+
+No node gave up its shards on the later commit, and no verdict took over 8.6 s on either. But throughput is level only while the host is, and
+the later commit took about 3% fewer in the two quiet pairs. I did not find out why. An earlier set of runs, on a host far shorter of CPU,
+swung from 165,000 to 853,000 and showed nothing.
