@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"fernmoor.example/reweave/internal/replica/disk"
@@ -133,6 +135,11 @@ func (l *Log) retry(write func() error) bool {
 		err := write()
 		if err == nil && !failed {
 			return true
+		}
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) {
+			// Waiting does not mend these. A node that has gone is replaced at once,
+			// and holds no file open on a disk that must be checked.
+			panic(fmt.Errorf("the disk has failed: %w", err))
 		}
 		l.mu.Lock()
 		l.stats.Stalled = err
