@@ -52,6 +52,9 @@ real stations are not in step and it would flatter the server.
 
 ## What is left
 
+With many shares, the nodes' search of the feeds for each became a cost of its own; [scaling-out.md](scaling-out.md) has the cure.
+In overload, a machine of 8 cores is 0.1 to 4 s late at 260,000 reports a second, and 3 ms late at 100,000.
+
 The goal of 15 µs a report was missed: 600,000 a second needs about 13 cores.
 
 The auditor must catch a duplicate however late, so its memory grows with the run, by about 31 bytes a
