@@ -3,8 +3,9 @@
 One machine cannot lose power, slow one disk or step one clock, and its loopback hides the network.
 These runs were made from the docs alone, without the server's source. Every run is listed.
 
-Nothing was ever wrong, lost or delivered twice. Two runs failed the audit for lateness: a slow disk
-beside a dead node, and the last minute of the soak. Failover, the soak's waits and overload miss targets.
+Nothing was ever wrong, lost or delivered twice. On the first release, two runs failed the audit for lateness: a slow disk
+beside a dead node, and the last minute of the soak. Failover, the soak's waits and overload missed targets.
+[The last section](#the-check-after-the-fixes-dec1867) has the check after the fixes, which found no violation.
 
 ## The machines
 
@@ -171,3 +172,67 @@ that outage. The same two failovers were again over 1.5 s: the cut link at 1,558
 
 A slow disk together with a power loss was not repeated, and is not fixed. Machines for a second soak and a
 second growth run could not be had.
+
+## Bringing the failures to one machine
+
+What only separate machines had shown, CI could not guard. So each failure first became a fault test.
+
+| need | options | chosen |
+|---|---|---|
+| A slow disk | A cgroup's cap on one loop device; on the lower of two stacked ones | The second. On one device each journal block counts as an operation: a sync took 0.1 to 1.2 s when idle, and one waited 51 s under load, far harsher than the machines. Stacked, requests are merged first, and an append takes a steady three operations |
+| Delay | netem; an nftables queue; a TUN device | The last. The kernel had neither of the others |
+| Power loss | SIGKILL; shutting ext4 down without a flush | The second, which drops unsynced writes |
+
+| test | before the fixes | after (two runs) |
+|---|---|---|
+| `TestSlowDiskBesideCrash/slow-first` | 9,469 late verdicts, the worst after 51 s | Worst verdict 6.6 and 7.0 s |
+| `TestSlowDiskBesideCrash/crash-first` | 9 late, the worst after 16.7 s | 6.0 and 6.3 s |
+| `TestFailover/unhearing` | 1,493 to 2,253 ms, with 300 stations | 937 to 977 ms, with 60 |
+| `TestFailover/one-link-cut` | 1,277 to 1,477 ms, with 300 stations: no failure | 531 to 680 ms, with 60 |
+| `TestLossyNode` | 2,656 ms, long after the onset | 96 and 559 ms |
+
+The timetable below was rehearsed on one machine, with all nodes and the load on 4 busy cores. Three rehearsals failed.
+
+| commit | failure | cause, and what changed |
+|---|---|---|
+| d0243cc | 65 late verdicts, the worst after 11.1 s | Damage to a node's feeds lay unseen for 79 s, until a move read them. It discarded four replicas, and a second node was killed before the last was rebuilt. That is the stated wait after two failures. The timetable now damages a disk after the moves, so this overlap was not tried on separate machines |
+| 24b6a32 | `OUT_OF_RANGE` in the last reading of a node's verdicts | Probably history that a full disk had cut short, passed on in a snapshot, as the docs allow. The full disk got a run of its own |
+| bc3e516 | The load could not outrun the nodes | They shared their cores |
+
+The first also showed a hole in the check: with a removed node still running, the status listed no node as answering,
+and so no node was read afresh. That now fails the run. A check on separate machines was planned halfway
+through the fixes, but two starts were refused for lack of machines.
+
+## The check after the fixes (dec1867)
+
+Three clusters side by side, each of three 4-core machines, with a load machine of 4 or 8 cores. Every run is a storm on a new cluster, with
+a new seed. Numbered runs have 17,000 reports a second from 600 stations. Only periods with no majority were excused.
+
+| run | seed | reports | faults | excused | result | worst acknowledgement, verdict |
+|---|---|---|---|---|---|---|
+| 5 | 2750515990 | 6.9M | Five cut links; five nodes that hear nobody; a lossy node | | Passed | 1.9 s, 6.4 s |
+| 6 | 204151689 | 7.0M | A slow disk and a power loss, three times in each order | | Passed | 14.1 s, 9.8 s |
+| 7 | 3090714354 | 4.0M | Kills and pauses; empty, old and corrupt disks; a rolling restart; a node added beside a kill; one drained and removed | | Passed, with no refusal | 1.0 s, 6.2 s |
+| 8 | 1633626934 | 6.4M | Two-way and one-way partitions; two lossy nodes; clocks 5 h ahead and 18 h behind, with a pause and a power loss; a three-way partition | 12.7 s | Passed | 14.0 s, 16.7 s |
+| 9 | 2491118818 | 6.4M | Power loss of each node, one returning empty; a slow disk and a power loss, five times | | Passed | 13.1 s, 9.7 s |
+| 10 | 67009118 | 2.2M | A rolling upgrade from d3a9ffb, with that release's clients and audit; two kills and an empty disk on the way | | **Failed**, with no violation: see below | 0.3 s, 6.1 s |
+| 11 | 1228324884 | 1.1M | One disk full for 14 s | | Passed, with no refusal | 0.1 s, 5.6 s |
+| 12 | 92216580 | 5.2M | Power loss of all: plain, with a disk then empty, twice running, and with all clocks 30 h behind; a slow disk and a power loss, twice | 3.2, 3.2, 5.2 and 3.2 s | Passed | 18.7 s, 11.9 s |
+| 13 | 724711271 | 2.2M | As run 10 | | Passed, with no refusal | 0.3 s, 6.2 s |
+| `TestReaderCrashesAndResumes` | 2644132047 | 73,000 | A kill, a pause and an empty disk | | Passed | 1.0 s, 6.2 s |
+| `TestSubscriberCrashes` | 109427926 | 73,000 | The same | | Passed | 1.0 s, 6.2 s |
+| `TestFencing` | 505511468 | 84,000 | The same | | Passed | 1.0 s, 6.2 s |
+| `TestRetention` | 1255110063 | 0.8M | None, on disks of 300 MB | | Passed | 0.1 s, 4.1 s |
+| `TestStalledConsumerFillsDisks` | 145287050 | 1.7M | The same disks fill | | Passed | 13.0 s, 5.9 s |
+| `TestOverload` | 91331889 | 4.2M | Each node has one core, shared with two busy loops | | Passed | 52.3 s, 5.6 s |
+
+In run 10 my timetable killed the nodes 3 s into the last node's fresh reading, which then timed out. Run 13 is the same with the nodes left
+running. [testing.md](../docs/testing.md#failover-times) has the failover times.
+
+| finding | detail |
+|---|---|
+| A slow disk beside a power loss leaves almost no margin | The slowest verdicts of the 13 cases, in seconds: 9.8, 9.7, 9.2, 9.0, 8.8, 8.4, 8.3, 7.4, 7.4, 7.3, 7.2, 6.8, 6.6. The four worst had the slow disk first. More cases would probably pass 10. The restarted node was ready in 1.8 to 8.0 s |
+| Stations were slow to return after two total outages | All nodes were ready 6.5 s after the first. About a quarter of the traffic then had no answer for 12 s more, with no refusal and nothing in the nodes' logs. I suspect the client's reconnection, and did not find the cause |
+| Overload keeps the deadline, and makes stations wait | Capacity was 60,000 reports a second. With 185,000 offered, 75,000 were acknowledged. Of the transmissions with no clean copy, 6% were delivered within 10 s and 13% later |
+
+Not tried this time: replacing a destroyed machine, `accept-loss`, three slow disks, delay and loss on all nodes, and more than four nodes.
