@@ -90,7 +90,14 @@ Runs of 10 s overstate the cost by about 5 us, because the nodes idle through th
 
 ## Where it stands
 
-Half of JetStream's CPU was not reached; Reweave costs about the same as JetStream. A quarter of a
-node is the `write` of receipts, which on loopback also pays for waking the receiver. Repair is an
-eighth, applying entries a tenth, and peers' traffic a sixth. Nothing left is large enough to give a
-factor of two. Acknowledging less often would, at the price of the latency target.
+With the three strokes, [groups run in rounds](rounds.md) and [a cheaper report](cost-of-a-report.md), three
+alternating runs of 40 s gave 34 us, against 47 to 49 for d3a9ffb and 50 for JetStream. Half was not reached at the default.
+
+Reading stations and writing their receipts is now two fifths of a node, and over half of that is the kernel's TCP,
+which on loopback also pays for waking the receiver. It is all cache misses on 600 cold connections: no function is over 1.2%.
+Only fewer messages would cut it, and those cost waiting. A pulse of 80 ms takes 22 us, which is under half of JetStream's
+at a p99 (114 ms) that is still below JetStream's (132 to 408). The default keeps the 50 ms.
+
+I worked through two more ideas and built neither. Writing a receipt in the same pass as the next read would find the
+connection warm, but adds 12 ms. Stations that send in step with the pulse would hide their linger, but only on a network
+with no jitter, which real uplinks are not.
