@@ -232,7 +232,7 @@ running. [testing.md](../docs/testing.md#failover-times) has the failover times.
 | finding | detail |
 |---|---|
 | A slow disk beside a power loss leaves almost no margin | The slowest verdicts of the 13 cases, in seconds: 9.8, 9.7, 9.2, 9.0, 8.8, 8.4, 8.3, 7.4, 7.4, 7.3, 7.2, 6.8, 6.6. The four worst had the slow disk first. More cases would probably pass 10. The restarted node was ready in 1.8 to 8.0 s |
-| Stations were slow to return after two total outages | All nodes were ready 6.5 s after the first. About a quarter of the traffic then had no answer for 12 s more, with no refusal and nothing in the nodes' logs. I suspect the client's reconnection, and did not find the cause |
+| Stations were slow to return after two total outages | All nodes were ready 6.5 s after the first. About a quarter of the traffic then had no answer for 12 s more, with no refusal and nothing in the nodes' logs. That is about 15 s from the second outage, which is Go's default for the first TCP keep-alive. A station whose handshake the kernel had acknowledged before the power went has nothing to resend, and would learn of the restart only then. That is from reading the client, and is neither reproduced nor fixed |
 | Overload keeps the deadline, and makes stations wait | Capacity was 60,000 reports a second. With 185,000 offered, 75,000 were acknowledged. Of the transmissions with no clean copy, 6% were delivered within 10 s and 13% later |
 
 Not tried this time: replacing a destroyed machine, `accept-loss`, three slow disks, delay and loss on all nodes, and more than four nodes.
