@@ -124,7 +124,7 @@ func (x *index) add(c *Copy) []*Copy {
 func (x *index) point(c *Copy, visit func(last *Copy)) {
 	const tags = 1 << (32 - ringBits)
 	for at, data := 0, c.Report.Frame(); at+bandBytes <= len(data); at += bandBytes {
-		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), cellCount*tags)
+		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), int64(cellCount*tags))
 		cell, tag := &x.cells[hash/tags], uint32(hash%tags)
 		last := *cell
 		*cell = tag<<ringBits | uint32(c.ticket%ringSize)

@@ -18,9 +18,9 @@ func mix(x uint64) uint64 {
 }
 
 // Spread maps a key evenly onto 0 to n-1.
-func Spread(key uint64, n int) int {
+func Spread[N int | int64](key uint64, n N) N {
 	index, _ := bits.Mul64(mix(key), uint64(n))
-	return int(index)
+	return N(index)
 }
 
 // OfAddr returns the shard, of n, that holds the sessions at an address.
