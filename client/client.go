@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/topology"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // DefaultPatience outlasts any failover, and the restart of a whole cluster.

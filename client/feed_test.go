@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/topology"
 )
 
 const fakeShards = 6

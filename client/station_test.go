@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/await"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/pki"
 )
 

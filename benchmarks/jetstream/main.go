@@ -20,8 +20,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/play"
-	"fernmoor.example/reweave/internal/sim"
+	"fernmoor.example/reweave/internal/lab/play"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 type cli struct {

@@ -12,9 +12,9 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/audit"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/play"
 )
 
 // stations is the play.Sink that publishes to the brokers. It batches as

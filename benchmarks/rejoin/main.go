@@ -17,9 +17,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/localcluster"
-	"fernmoor.example/reweave/internal/play"
-	"fernmoor.example/reweave/internal/sim"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/play"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 type cli struct {

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/provision"
-	"fernmoor.example/reweave/internal/topology"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/provision"
 )
 
 type clusterCmd struct {

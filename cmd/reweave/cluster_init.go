@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/node"
-	"fernmoor.example/reweave/internal/provision"
+	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/server/node"
 )
 
 type clusterInitCmd struct {

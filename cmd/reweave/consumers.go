@@ -13,7 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/tail"
+	"fernmoor.example/reweave/internal/ops/tail"
 )
 
 type consumersCmd struct {

@@ -11,9 +11,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/provision"
-	"fernmoor.example/reweave/internal/topology"
 )
 
 type credentialCmd struct {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/demo"
+	"fernmoor.example/reweave/internal/lab/demo"
 )
 
 type demoCmd struct {

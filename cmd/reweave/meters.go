@@ -12,8 +12,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/explain"
-	"fernmoor.example/reweave/internal/meterlist"
+	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
 type metersCmd struct {

@@ -15,7 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/meterlist"
+	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
 type metersImportCmd struct {

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"fernmoor.example/reweave/internal/node"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/server/node"
 )
 
 type serveCmd struct {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/sim"
-	"fernmoor.example/reweave/internal/sim/score"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/score"
 )
 
 type simCmd struct {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/localcluster"
-	"fernmoor.example/reweave/internal/play"
-	"fernmoor.example/reweave/internal/sim"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/play"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 type simRunCmd struct {

@@ -13,8 +13,8 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/semtech"
 	"fernmoor.example/reweave/internal/station"
+	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 // triageFlags are shared, so that inspect shows what station would do.

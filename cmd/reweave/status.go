@@ -10,9 +10,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/dashboard"
-	"fernmoor.example/reweave/internal/explain"
-	"fernmoor.example/reweave/internal/health"
+	"fernmoor.example/reweave/internal/ops/dashboard"
+	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/ops/health"
 )
 
 // reporting holds what status and explain share.

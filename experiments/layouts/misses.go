@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/repair"
+	"fernmoor.example/reweave/internal/core/repair"
 )
 
 // shapes sorts the transmissions that are not recovered.

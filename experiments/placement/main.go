@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/topology"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 type layout [topology.DefaultShards][]uint32

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/sim"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 // The energy model is an assumption, not a measurement of any meter.

@@ -14,9 +14,9 @@ import (
 	"github.com/alecthomas/kong"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/sim"
-	"fernmoor.example/reweave/internal/sim/damage"
-	"fernmoor.example/reweave/internal/sim/score"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/damage"
+	"fernmoor.example/reweave/internal/lab/sim/score"
 )
 
 var (

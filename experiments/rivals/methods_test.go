@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/sim"
-	"fernmoor.example/reweave/internal/sim/score"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/score"
 )
 
 // Each rival must recover the damage that it is meant for, or the comparison is unfair.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/repair"
-	"fernmoor.example/reweave/internal/sim"
-	"fernmoor.example/reweave/internal/sim/score"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/score"
 )
 
 // A method is one row of the comparison. Reweave's own has no propose.

@@ -17,10 +17,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/localcluster"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/sim"
 )
 
 const consumerName = "ops"

@@ -15,8 +15,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/localcluster"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
 const faultRate = 2000 // readings a second

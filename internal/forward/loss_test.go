@@ -9,9 +9,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/provision"
 )
 
 func TestPostgresGoesOnThroughAnAcceptedLoss(t *testing.T) {

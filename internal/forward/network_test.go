@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/localcluster"
-	"fernmoor.example/reweave/internal/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // gateway is a packet forwarder with its agent.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/localcluster"
-	"fernmoor.example/reweave/internal/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // keepUp offers Fernmoor's 30,000 readings a second, and measures how far the

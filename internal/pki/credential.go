@@ -16,7 +16,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"fernmoor.example/reweave/internal/replica/disk"
+	"fernmoor.example/reweave/internal/store/disk"
 )
 
 // Credential is all that a holder needs to join a cluster. Its file is PEM,

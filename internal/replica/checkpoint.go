@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"fernmoor.example/reweave/internal/direct"
 	"fernmoor.example/reweave/internal/replica/consensus"
-	"fernmoor.example/reweave/internal/replica/disk"
+	"fernmoor.example/reweave/internal/store/direct"
+	"fernmoor.example/reweave/internal/store/disk"
 )
 
 const retryInterval = 500 * time.Millisecond

@@ -7,9 +7,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"fernmoor.example/reweave/internal/direct"
 	"fernmoor.example/reweave/internal/replica/consensus"
-	"fernmoor.example/reweave/internal/replica/disk"
+	"fernmoor.example/reweave/internal/store/direct"
+	"fernmoor.example/reweave/internal/store/disk"
 )
 
 // A state file is a stream of frames, padded with zeros. It goes to and from the

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/replica/consensus"
-	"fernmoor.example/reweave/internal/replica/disk"
 	"fernmoor.example/reweave/internal/replica/wal"
+	"fernmoor.example/reweave/internal/store/disk"
 )
 
 // A Host's directory holds these three.

@@ -16,8 +16,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // fakeUplink holds what it is offered until the test answers.

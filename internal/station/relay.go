@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"fernmoor.example/reweave/internal/semtech"
+	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 // relay is the way between the packet forwarder and the network server. Like

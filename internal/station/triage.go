@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/semtech"
+	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 // Prefix is a range of addresses, written as 26000000/7.

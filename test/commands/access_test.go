@@ -19,7 +19,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/pki"
 )
 

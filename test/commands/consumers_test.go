@@ -10,7 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 func TestTailKeepsItsPlace(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/topology"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 // Each request is sent long after its ticket was taken, as if it had lain in a

@@ -10,8 +10,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/shard"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 func TestMetersThatHaveJoinedOftenDoNotStopTheirShard(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 // lose makes the cluster forget what it acknowledges while meanwhile runs: node

@@ -15,7 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
+	"fernmoor.example/reweave/internal/lab/await"
 )
 
 // session follows the formula in docs/meters.md.

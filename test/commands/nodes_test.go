@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/localcluster"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
 func TestInitMakesAClusterThatStarts(t *testing.T) {

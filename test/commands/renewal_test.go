@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/localcluster"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 func TestTheAuthorityIsRotatedWithTheDataKept(t *testing.T) {

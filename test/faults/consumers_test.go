@@ -17,7 +17,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/audit"
+	"fernmoor.example/reweave/internal/lab/audit"
 )
 
 // underNodeFaults runs a consumer over and over while nodes fail in turn. Each

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/audit"
-	"fernmoor.example/reweave/internal/topology"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/audit"
 )
 
 // onDevices has the shards and the load of the checks on separate machines.

@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/audit"
+	"fernmoor.example/reweave/internal/lab/audit"
 )
 
 var (

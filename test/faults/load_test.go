@@ -12,10 +12,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/audit"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/play"
+	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/play"
-	"fernmoor.example/reweave/internal/sim"
 )
 
 // load is a rig's stations, and the storm that they hear.

@@ -11,9 +11,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/audit"
-	"fernmoor.example/reweave/internal/play"
-	"fernmoor.example/reweave/internal/sim"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/play"
+	"fernmoor.example/reweave/internal/lab/sim"
 )
 
 // meter is a hand-made meter, beside the storm's fleet.

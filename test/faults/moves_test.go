@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/audit"
-	"fernmoor.example/reweave/internal/topology"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/audit"
 )
 
 func (r *rig) nextAddress() string { return r.address(uint32(len(r.nodes) + 1)) }

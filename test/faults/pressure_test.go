@@ -13,10 +13,10 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/audit"
-	"fernmoor.example/reweave/internal/localcluster"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/play"
 )
 
 // requireStormUndisturbed checks that the ordinary stations noticed nothing.

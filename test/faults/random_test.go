@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/audit"
+	"fernmoor.example/reweave/internal/lab/audit"
 )
 
 // TestRandomSingleFaults draws one fault after another, so the deadline holds

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/audit"
-	"fernmoor.example/reweave/internal/provision"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/ops/provision"
 )
 
 // TestBadDisk spoils each node's disk in turn, so that by the end every reading

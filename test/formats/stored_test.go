@@ -20,8 +20,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/await"
-	"fernmoor.example/reweave/internal/localcluster"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
 // openStored starts this release on a copy of the stored cluster, whose three

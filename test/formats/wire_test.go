@@ -20,8 +20,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/await"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 

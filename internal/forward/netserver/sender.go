@@ -10,7 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/semtech"
+	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/semtech"
+	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
-	"fernmoor.example/reweave/internal/semtech/semtechtest"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 func start(t *testing.T) (*Server, *semtechtest.NetworkServer) {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"fernmoor.example/reweave/internal/replica/disk"
+	"fernmoor.example/reweave/internal/store/disk"
 )
 
 const suffix = ".log"

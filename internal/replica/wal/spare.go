@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"fernmoor.example/reweave/internal/replica/disk"
+	"fernmoor.example/reweave/internal/store/disk"
 )
 
 const (

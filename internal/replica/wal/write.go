@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernmoor.example/reweave/internal/replica/disk"
+	"fernmoor.example/reweave/internal/store/disk"
 )
 
 const (

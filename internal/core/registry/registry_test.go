@@ -1,0 +1,132 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// cluster is shards in memory, which stop answering after `left` commands.
+type cluster struct {
+	mu      sync.Mutex
+	states  []*shard.State
+	leaders []*shard.Leader
+	orders  []*Order
+	clock   uint64
+	left    int
+}
+
+func newCluster(shards int) (*cluster, Registry) {
+	c := &cluster{left: -1}
+	for range shards {
+		state := shard.New(frame.Default(), nil, nil)
+		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
+		c.orders = append(c.orders, NewOrder(1, 0))
+	}
+	return c, Registry{control.Shards{Count: shards, Execute: c.execute}}
+}
+
+func (c *cluster) execute(_ context.Context, number int, command *control.Command) (result *control.Result, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.left == 0 {
+		return nil, errors.New("no leader")
+	}
+	c.left--
+	encoded, err := command.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	c.clock++
+	if refusal := c.orders[number].Admit(c.clock, encoded); refusal != nil {
+		return nil, errors.New(refusal.Error)
+	}
+	c.leaders[number].Execute(encoded, func(r *control.Result) { result = r })
+	err = c.states[number].Apply(c.leaders[number].Flush(time.Second), c.leaders[number])
+	return result, err
+}
+
+func joined(eui uint64, join uint32) *api.Meter {
+	return &api.Meter{DevEui: eui, DevAddr: uint32(eui)<<12 | join, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16)}
+}
+
+func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c, g := newCluster(3)
+		twice := func(t *rapid.T, call func() error) {
+			c.left = rapid.IntRange(0, 6).Draw(t, "commands before the failure")
+			_ = call()
+			if c.left = -1; call() != nil {
+				t.Fatal("the repeat failed")
+			}
+		}
+		var joins uint32
+		var current *api.Meter
+		t.Repeat(map[string]func(*rapid.T){
+			"join": func(t *rapid.T) {
+				before, registered := joins, current != nil
+				joins += uint32(rapid.IntRange(1, 3).Draw(t, "sessions in the call"))
+				twice(t, func() error {
+					var sessions []*api.Meter
+					for join := before + 1; join <= joins; join++ {
+						current = joined(1, join)
+						sessions = append(sessions, current)
+					}
+					if !registered { // otherwise it keeps its profile
+						sessions[0].Profile = api.Profile_PROFILE_STRONG
+					}
+					_, err := g.PutMeters(t.Context(), &api.PutMetersRequest{Meters: sessions})
+					return err
+				})
+			},
+			"remove": func(t *rapid.T) {
+				current = nil
+				twice(t, func() error {
+					_, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}})
+					return err
+				})
+			},
+			"": func(t *rapid.T) {
+				info, _ := g.GetMeter(t.Context(), &api.GetMeterRequest{DevEui: 1})
+				if len(info.GetSessions()) != int(joins) {
+					t.Fatalf("after %d joins: %v", joins, info)
+				}
+				for _, s := range info.GetSessions() {
+					isCurrent := current != nil && s.DevAddr == current.DevAddr
+					if (s.State == api.SessionState_SESSION_STATE_CURRENT) != isCurrent || s.Profile != api.Profile_PROFILE_STRONG ||
+						current == nil && s.State != api.SessionState_SESSION_STATE_ENDED {
+						t.Fatalf("the current session should be %v: %v", current, info)
+					}
+				}
+			},
+		})
+	})
+}
+
+func TestTheLargestCallFitsOneShard(t *testing.T) {
+	c, g := newCluster(1)
+	var euis []uint64
+	for join := range uint32(2) {
+		request := &api.PutMetersRequest{}
+		euis = nil
+		for eui := range uint64(api.MaxMetersPerCall) {
+			request.Meters, euis = append(request.Meters, joined(eui, join)), append(euis, eui)
+		}
+		if r, err := g.PutMeters(t.Context(), request); err != nil || [2]uint32{r.Added, r.Rekeyed}[join] != api.MaxMetersPerCall {
+			t.Fatalf("join %d: %v, %v", join, r, err)
+		}
+	}
+	r, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: euis})
+	if left := c.states[0].Totals().Sessions; err != nil || r.Removed != api.MaxMetersPerCall || left != 0 {
+		t.Fatalf("%v, %v, and %d sessions are left", r, err, left)
+	}
+}

@@ -1,0 +1,148 @@
+package search
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+const maxEchoes = 64
+
+// group is the copies that seem to be of one transmission. A wrong grouping
+// wastes time and nothing else, since the tag judges every candidate.
+type group struct {
+	copies  []*Copy // oldest first
+	finding []byte  // once a candidate has held
+
+	news  bool // it has gained a fresh copy since its last Full search
+	fulls uint8
+	// habits are those of its last Quick search. Full must use the same, since it
+	// leaves out what Quick would find with them.
+	habits *repair.Habits
+}
+
+// known returns the group's finding, or that of a copy's own shard.
+func (g *group) known() []byte {
+	found := g.finding
+	for i := 0; found == nil && i < len(g.copies); i++ {
+		found = g.copies[i].finding()
+	}
+	return found
+}
+
+// worthSearching is false for a foreign frame by itself, and for strays that
+// all come from one node, which has searched them already.
+func (g *group) worthSearching() bool {
+	return slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.travels() || c.Origin != g.copies[0].Origin }) && g.known() == nil
+}
+
+// take adds a copy, and reports whether it is fresh.
+func (g *group) take(c *Copy) bool {
+	c.group, c.votes, c.fresh = g, true, true
+	voters := 0
+	for _, v := range g.copies {
+		if v.votes && bytes.Equal(v.Report.Frame(), c.Report.Frame()) {
+			repeat := v.Report.Station() == c.Report.Station()
+			// Otherwise this node has taken over the copy's shard, and with it the search.
+			if v.Suspect != nil || c.Suspect == nil {
+				c.votes, c.fresh = c.votes && !repeat, false
+			} else if repeat {
+				v.votes = false
+			}
+		}
+		if v.votes {
+			voters++
+		}
+	}
+	if voters >= repair.MaxCopies {
+		c.votes, c.fresh = false, false
+	}
+	if c.votes || len(g.copies)-voters < maxEchoes {
+		g.copies = append(g.copies, c)
+	}
+	return c.fresh
+}
+
+// drop takes out a copy that is being forgotten.
+func (g *group) drop(c *Copy) {
+	if at := slices.Index(g.copies, c); at >= 0 {
+		g.copies = slices.Delete(g.copies, at, at+1)
+	}
+}
+
+// place puts a copy in a group, joins the groups that it links, and queues a
+// search if there is anything new to go on. p.mu must be held.
+func (p *Pool) place(c *Copy, now time.Duration) {
+	var g *group
+	news := false
+	for _, other := range p.index.add(c) {
+		theirs := other.group
+		if theirs == g || !repair.Similar(other.Report.Frame(), c.Report.Frame()) {
+			continue
+		}
+		switch {
+		case g == nil:
+			g = theirs
+			p.settled(g)
+		case g.finding != nil:
+			p.settle(theirs, g.finding)
+		case p.settled(theirs):
+			p.settle(g, theirs.finding)
+		default:
+			for _, moved := range theirs.copies {
+				news = g.take(moved) || news
+			}
+			g.fulls = max(g.fulls, theirs.fulls)
+			*theirs = group{}
+		}
+	}
+	if g == nil {
+		g = &group{}
+	}
+	if g.finding != nil {
+		c.group = g
+		p.resolve([]*Copy{c}, g.finding)
+	} else if g.take(c) || news {
+		g.news = true
+		p.schedule.add(g, quickLane, now)
+	}
+}
+
+// settled reports whether a group's transmission is known. If one shard has
+// just found it, this is where the copies in other shards are told.
+func (p *Pool) settled(g *group) bool {
+	if found := g.known(); found != nil {
+		p.settle(g, found)
+	}
+	return g.finding != nil
+}
+
+// settle ends a group's search, and tells its copies' shards.
+func (p *Pool) settle(g *group, finding []byte) {
+	if g.finding == nil {
+		g.finding = finding
+		p.resolve(g.copies, finding)
+	}
+}
+
+func (p *Pool) resolve(copies []*Copy, finding []byte) {
+	if !slices.ContainsFunc(copies, func(c *Copy) bool { return c.finding() == nil }) {
+		return
+	}
+	resolutions := map[int]*control.Resolution{}
+	for _, c := range copies {
+		if c.finding() != nil {
+			continue
+		}
+		if resolutions[c.Shard] == nil {
+			resolutions[c.Shard] = &control.Resolution{Finding: finding}
+		}
+		resolutions[c.Shard].Held = append(resolutions[c.Shard].Held, c.Number)
+	}
+	for number, resolution := range resolutions {
+		p.cfg.Resolve(number, resolution)
+	}
+}

@@ -1,0 +1,146 @@
+package search
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/hugepage"
+)
+
+const (
+	bandBytes = 4
+	ringBits  = 18
+	ringSize  = 1 << ringBits
+	cellCount = 1 << 21
+
+	indexBytes = 8*ringSize + 4*cellCount
+)
+
+// A sweep drops some kind of copy once it is old enough.
+type sweep struct {
+	// The age is `crowded` instead while the index is full.
+	age, crowded time.Duration
+	drops        func(*Copy) bool
+}
+
+// sweeps are in the order in which they make room, from the least loss.
+var sweeps = [...]sweep{
+	// The longest wait lets a retransmission meet the copies of the first try.
+	{30 * time.Second, 10 * time.Second, always},
+	// The rest are kept for the uplinks' lag, or until nearly all siblings have come.
+	{3500 * time.Millisecond, patience, func(c *Copy) bool { return c.group.known() != nil || c.foreign() && !c.group.worthSearching() }},
+	// Nobody tells a gatherer when a stray is explained, and most are.
+	{shard.HoldFor, 1500 * time.Millisecond, func(c *Copy) bool { return !c.group.worthSearching() }},
+	{30 * time.Second, 0, always},
+}
+
+func always(*Copy) bool { return true }
+
+// A ticket names a copy in the index, without keeping it in memory.
+type ticket uint32
+
+// index finds the recent copies that share a band, four aligned bytes, with a
+// frame. Two damaged copies of one transmission nearly always do; strangers
+// almost never. A cell keeps only the last copy that hashed to it, so a look-up
+// costs one probe a band whatever stations send.
+//
+// Only the index keeps copies alive, and their groups through them, so its
+// limit bounds the pool's memory.
+type index struct {
+	ring []*Copy
+	// Copies before `old` are forgotten. Each sweep has seen those before its mark.
+	old, next    ticket
+	marks        [len(sweeps)]ticket
+	count, limit int
+	// A cell holds some bits of a band's hash above its copy's place in the ring.
+	cells   []uint32
+	found   []*Copy
+	dropped func() // a search, with the copy that stood for it
+}
+
+func newIndex(limit int, dropped func()) index {
+	return index{ring: make([]*Copy, ringSize), cells: hugepage.Make[uint32](cellCount), limit: limit, dropped: dropped}
+}
+
+// at returns a copy, or nil if it is forgotten.
+func (x *index) at(t ticket) *Copy {
+	if t-x.old >= x.next-x.old {
+		return nil
+	}
+	return x.ring[t%ringSize]
+}
+
+func (x *index) remove(c *Copy) {
+	c.group.drop(c)
+	x.ring[c.ticket%ringSize] = nil
+	x.count--
+}
+
+// forget drops copies that are of no more use, and leaves room for one.
+func (x *index) forget(now time.Duration) {
+	for i, s := range sweeps {
+		mark := &x.marks[i]
+		if x.next-*mark > x.next-x.old {
+			*mark = x.old
+		}
+		for ; *mark != x.next; *mark++ {
+			c := x.ring[*mark%ringSize]
+			if c == nil {
+				continue
+			}
+			full := x.count >= x.limit || x.next-*mark == ringSize && i == len(sweeps)-1
+			if age := now - c.arrived; age < s.crowded || age < s.age && !full {
+				break
+			}
+			if s.drops(c) {
+				if c.queued != 0 && c.group.news && c.group.worthSearching() {
+					x.dropped()
+				}
+				x.remove(c)
+			}
+		}
+	}
+	x.old = x.marks[len(sweeps)-1]
+}
+
+// add stores c, and returns the copies that it may be a sibling of. They are
+// valid until the next call.
+func (x *index) add(c *Copy) []*Copy {
+	if x.count >= x.limit || x.next-x.old == ringSize {
+		x.forget(c.arrived)
+	}
+	clear(x.found)
+	c.ticket, x.found = x.next, x.found[:0]
+	x.next, x.count = x.next+1, x.count+1
+	x.point(c, func(last *Copy) { x.found = append(x.found, last) })
+	x.ring[c.ticket%ringSize] = c
+	return x.found
+}
+
+// point makes c the copy that each of its bands leads to, and visits those that
+// they led to before.
+func (x *index) point(c *Copy, visit func(last *Copy)) {
+	const tags = 1 << (32 - ringBits)
+	for at, data := 0, c.Report.Frame(); at+bandBytes <= len(data); at += bandBytes {
+		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), int64(cellCount*tags))
+		cell, tag := &x.cells[hash/tags], uint32(hash%tags)
+		last := *cell
+		*cell = tag<<ringBits | uint32(c.ticket%ringSize)
+		if last>>ringBits == tag && x.ring[last%ringSize] != nil {
+			visit(x.ring[last%ringSize])
+		}
+	}
+}
+
+// fold forgets c if an earlier copy of its group has the same bytes.
+func (x *index) fold(c *Copy) {
+	for _, twin := range c.group.copies {
+		if twin != c && c.queued == 0 && bytes.Equal(twin.Report.Frame(), c.Report.Frame()) {
+			x.remove(c)
+			x.point(twin, func(*Copy) {})
+			return
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package search_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+func liveHeap() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc)
+}
+
+// The dearest copies are those that only the pool keeps alive, each with a group
+// and a finding of its own. Groups that keep gaining copies must not keep old ones.
+func TestAFloodStaysWithinMaxBytes(t *testing.T) {
+	for _, readingLen := range []int{40, frame.MaxReadingLen} {
+		for _, transmissions := range []int{1 << 30, 5000} {
+			synctest.Test(t, func(t *testing.T) { flood(t, readingLen, transmissions) })
+		}
+	}
+}
+
+func flood(t *testing.T, readingLen, transmissions int) {
+	format, _ := frame.NewFormat(readingLen)
+	solver := repair.NewSolver(format) // the tables are not the pool's
+	before := liveHeap()
+	pool := search.New(search.Config{
+		Format: format, Shards: shards, Node: 1, Workers: 1,
+		Try: func(int, *control.Candidates, func([]byte)) {}, Resolve: func(int, *control.Resolution) {},
+		Gatherer: func(uint64) uint32 { return 1 }, Busy: func() bool { return false },
+		Searched: func(string, time.Duration) {}, Dropped: func() {},
+	})
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go pool.Run(ctx)
+
+	data, batch := make([]byte, format.Layout(frame.Strong).Size()), make([]*shard.Suspect, 1000)
+	// More copies come than the ring has places.
+	for n := 0; n < 280_000; {
+		for i := range batch {
+			n++
+			r := rand.NewPCG(uint64(n%transmissions), 1)
+			for at := range data {
+				data[at] = byte(r.Uint64())
+			}
+			data[0] = byte(n / transmissions)
+			report := slices.Clone(shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, uint64(n), 0))
+			batch[i] = &shard.Suspect{Held: &shard.Held{Report: report}, Foreign: true}
+			pool.Add(&search.Copy{Report: report, Origin: 1, Suspect: batch[i]})
+		}
+		pool.Pulse()
+		synctest.Wait()
+		for i := 0; i < len(batch) && n < transmissions; i++ {
+			batch[i].Explain(&shard.Finding{Frame: data, Repeat: data[:readingLen+13]})
+		}
+	}
+	used := liveHeap() - before
+	if bound := pool.Bytes(); used > bound || bound > search.MaxBytes || bound < search.MaxBytes*3/4 {
+		t.Errorf("%d-byte readings, %d transmissions: %d bytes are used, and the pool says %d", readingLen, transmissions, used, bound)
+	}
+	runtime.KeepAlive(solver)
+}

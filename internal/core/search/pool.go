@@ -1,0 +1,247 @@
+// Package search groups damaged copies by their content, and runs repair on
+// each group, off the clean path and within a budget of CPU.
+//
+// All of it is soft state. The copies are durable in their shards, which give
+// up on them in time whatever happens here, and a candidate counts for nothing
+// until the shard that owns its address has checked the tag.
+package search
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// patience is how long dear work waits for a sibling to make it needless. Nine
+// in ten of those that will come have come by then.
+const patience = 400 * time.Millisecond
+
+// MaxBytes bounds a pool's memory, with everything that its copies keep alive.
+const MaxBytes = 40_000_000
+
+const fixedBytes = indexBytes + (int(laneCount)+2)*queueBytes
+
+// copyBytes is the most that a copy keeps alive: itself, a group, the shard's
+// records of it, and a finding.
+func copyBytes(f *frame.Format) int {
+	const records, framesEach = 385, 3
+	return records + framesEach*f.Layout(frame.Strong).Size()*9/8 // the allocator rounds up
+}
+
+// Copy is a held copy of some shard.
+type Copy struct {
+	Shard  int
+	Number uint64
+	Report shard.Report
+	// Suspect is set if this node leads the shard. Origin is the one that does.
+	Suspect *shard.Suspect
+	Origin  uint32
+
+	arrived time.Duration
+	group   *group
+	ticket  ticket
+	sentTo  uint32 // the node that has it as a stray; no node is 0
+	// A copy with a vote is searched. One without is a report sent again, or one
+	// too many, and only shares the verdict. A fresh one brought new bytes.
+	votes, fresh bool
+	queued       uint8 // a bit for each lane in which it stands for its group
+}
+
+// Config connects a Pool to its node. No function may block.
+type Config struct {
+	Format  *frame.Format
+	Shards  int
+	Node    uint32
+	Workers int
+	// Try sends candidates to a shard's leader, and calls found if one holds.
+	// It must not keep the candidates.
+	Try func(shard int, candidates *control.Candidates, found func(finding []byte))
+	// Resolve tells a shard what some of its copies were.
+	Resolve func(shard int, resolution *control.Resolution)
+	// Gatherer returns the node that gathers a radio channel's strays, taking the
+	// living nodes in turn. SendStray passes one to it.
+	Gatherer  func(channel uint64) uint32
+	SendStray func(to uint32, stray *control.Stray)
+	// Busy reports whether the node needs its CPU for acknowledging reports.
+	Busy func() bool
+	// Searched and Dropped feed the metrics.
+	Searched func(effort string, cpu time.Duration)
+	Dropped  func()
+}
+
+// Pool is one node's damaged copies and the workers that repair them. It is
+// safe for concurrent use.
+type Pool struct {
+	cfg       Config
+	start     time.Time
+	addresses atomic.Pointer[repair.Hints]
+	habits    atomic.Pointer[repair.Habits]
+	// room is how many copies fit in MaxBytes, and copies how many there are,
+	// arrivals included.
+	room   int
+	copies atomic.Int64
+
+	// Shards hand over copies and findings under a lock of their own, so that
+	// they never wait for grouping.
+	inboxMu  sync.Mutex
+	arrivals []*Copy
+	findings []finding
+	roused   bool // a worker has been woken for these arrivals
+
+	mu       sync.Mutex
+	work     sync.Cond
+	index    index
+	schedule schedule
+	strays   queue
+	lessons  lessons
+}
+
+// finding is a shard's word that one of a group's candidates held.
+type finding struct {
+	copy    ticket
+	encoded []byte
+}
+
+// New returns an empty pool. Run starts its workers.
+func New(cfg Config) *Pool {
+	p := &Pool{cfg: cfg, start: time.Now(), room: (MaxBytes - fixedBytes) / copyBytes(cfg.Format)}
+	p.work.L, p.index = &p.mu, newIndex(p.room-p.room/inboxShare, cfg.Dropped)
+	p.schedule.init(cfg, &p.index)
+	p.addresses.Store(&repair.Hints{})
+	p.habits.Store(&repair.Habits{})
+	return p
+}
+
+// inboxShare is the part of the room that is kept for arrivals.
+const inboxShare = 8
+
+// Bytes returns a bound on the pool's memory now, which is at most MaxBytes.
+func (p *Pool) Bytes() int { return fixedBytes + int(p.copies.Load())*copyBytes(p.cfg.Format) }
+
+func (p *Pool) now() time.Duration { return time.Since(p.start) }
+
+// SetHints says what is known of the fleet's addresses.
+func (p *Pool) SetHints(hints repair.Hints) { p.addresses.Store(&hints) }
+
+func (p *Pool) hintsWith(habits *repair.Habits) repair.Hints {
+	hints := *p.addresses.Load()
+	hints.Habits = *habits
+	return hints
+}
+
+// NoiseTest returns a function, for one goroutine, that tells foreign frames
+// from damaged ones.
+func (p *Pool) NoiseTest() func(shard.Report, *frame.Layout) bool {
+	solver := repair.NewSolver(p.cfg.Format)
+	return func(r shard.Report, l *frame.Layout) bool {
+		return solver.Noise(l.Profile(), repairCopy(r), p.hintsWith(p.habits.Load()))
+	}
+}
+
+func repairCopy(r shard.Report) repair.Copy {
+	return repair.Copy{Frame: r.Frame(), Marks: r.Marks(), SF: r.SF(), RSSI: float32(r.RSSI()), SNR: r.SNR()}
+}
+
+func (c *Copy) forRepair() repair.Copy {
+	one := repairCopy(c.Report)
+	if c.Suspect != nil {
+		one.Counters = c.Suspect.Counters
+	}
+	return one
+}
+
+// Add takes a copy of a lean or strong frame. Work on it starts at the next
+// Pulse, or at once if it is a stray, which has waited for one already.
+func (p *Pool) Add(c *Copy) {
+	p.inboxMu.Lock()
+	defer p.inboxMu.Unlock()
+	// A new leader brings all its held copies at once. If they outrun the
+	// workers, foreign ones are left out first.
+	crowded := len(p.arrivals) > p.room/inboxShare/2
+	if crowded && c.foreign() {
+		return
+	}
+	if int(p.copies.Load()) >= p.room {
+		p.cfg.Dropped()
+		return
+	}
+	p.copies.Add(1)
+	p.arrivals = append(p.arrivals, c)
+	if c.Suspect == nil && !p.roused || len(p.arrivals)%256 == 0 {
+		p.roused = true
+		p.work.Signal()
+	}
+}
+
+// Pulse wakes the workers. It never waits for them.
+func (p *Pool) Pulse() { p.work.Signal() }
+
+// Run works until ctx ends.
+func (p *Pool) Run(ctx context.Context) {
+	context.AfterFunc(ctx, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.work.Broadcast()
+	})
+	var workers sync.WaitGroup
+	for range p.cfg.Workers {
+		workers.Go((&worker{Pool: p, solver: repair.NewSolver(p.cfg.Format), ctx: ctx}).run)
+	}
+	workers.Wait()
+}
+
+// found notes a finding for a copy's group. Work on it starts at the next Pulse.
+func (p *Pool) found(t ticket, encoded []byte) {
+	p.inboxMu.Lock()
+	defer p.inboxMu.Unlock()
+	p.findings = append(p.findings, finding{t, encoded})
+}
+
+// readInbox settles what has been found, and groups the new copies. p.mu must
+// be held.
+func (p *Pool) readInbox(now time.Duration) {
+	p.inboxMu.Lock()
+	arrivals, findings := p.arrivals, p.findings
+	p.arrivals, p.findings, p.roused = nil, nil, false
+	p.inboxMu.Unlock()
+	for _, f := range findings {
+		if c := p.index.at(f.copy); c != nil {
+			p.settle(c.group, f.encoded)
+		}
+	}
+	before := p.index.count
+	p.index.forget(now)
+	for i, c := range arrivals {
+		if c.arrived = now; c.finding() == nil {
+			p.place(c, now)
+			p.lessons.consider(c, now)
+			if c.travels() && c.group.finding == nil {
+				p.strays.push(now+patience, c)
+			} else if c.foreign() && !c.fresh {
+				p.index.fold(c) // its address is sound, so its shard will give it any verdict
+			}
+		}
+		arrivals[i] = nil
+		p.copies.Add(int64(p.index.count - before - 1))
+		before = p.index.count
+	}
+	if p.index.count != before {
+		p.copies.Add(int64(p.index.count - before))
+	}
+}
+
+func (c *Copy) foreign() bool { return c.Suspect != nil && c.Suspect.Foreign }
+
+// finding returns what the copy's own shard has found it to be, if anything.
+func (c *Copy) finding() []byte {
+	if c.Suspect == nil {
+		return nil
+	}
+	return c.Suspect.Finding()
+}

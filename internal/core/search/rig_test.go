@@ -1,0 +1,207 @@
+package search_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+const shards, nodes = 12, 3
+
+var (
+	format = frame.Default()
+	hints  = repair.HintsFor(&repair.Prefixes{0x13: 1})
+)
+
+// rig is three real pools on a fake clock. Its shards know what was sent, which
+// stands in for the tag.
+type rig struct {
+	*rand.Rand
+	pools [nodes]*search.Pool
+	noise func(shard.Report, *frame.Layout) bool
+	// cost is how long each search holds its worker, by effort.
+	cost map[string]time.Duration
+	busy atomic.Bool
+
+	mu        sync.Mutex
+	gatherer  uint32
+	sent      map[string]bool
+	delivered map[string]time.Time
+	held      []*held
+	searches  map[string]int
+	strays    int
+	dropped   int
+}
+
+type held struct {
+	*shard.Suspect
+	shard   int
+	verdict []byte // the frame that it was found to be
+}
+
+func leaderOf(number int) uint32 { return uint32(number % nodes) }
+
+func shardOf(l *frame.Layout, data []byte) int { return shard.OfAddr(l.NwkAddr(data), shards) }
+
+func run(t *testing.T, test func(t *testing.T, r *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &rig{
+			Rand: rand.New(rand.NewPCG(1, 0)), cost: map[string]time.Duration{},
+			sent: map[string]bool{}, delivered: map[string]time.Time{}, searches: map[string]int{},
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		for node := range uint32(nodes) {
+			pool := search.New(r.config(node))
+			pool.SetHints(hints)
+			r.pools[node], r.noise = pool, pool.NoiseTest()
+			running.Go(func() { pool.Run(ctx) })
+		}
+		test(t, r)
+		stop()
+		running.Wait()
+	})
+}
+
+func (r *rig) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *rig) config(node uint32) search.Config {
+	return search.Config{
+		Format: format, Shards: shards, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Busy: r.busy.Load,
+		Gatherer: func(uint64) (to uint32) {
+			r.locked(func() { to = r.gatherer + 1 })
+			return to
+		},
+		SendStray: func(to uint32, s *control.Stray) {
+			r.locked(func() { r.strays++ })
+			r.pools[to-1].Add(&search.Copy{Shard: int(s.Shard), Number: s.Held, Report: s.Report, Origin: node + 1})
+		},
+		Searched: func(effort string, _ time.Duration) {
+			var cost time.Duration
+			r.locked(func() { r.searches[effort], cost = r.searches[effort]+1, r.cost[effort] })
+			time.Sleep(cost)
+		},
+		Dropped: func() { r.locked(func() { r.dropped++ }) },
+	}
+}
+
+func layoutOf(data []byte) *frame.Layout {
+	p, _ := format.Classify(len(data), false)
+	return format.Layout(p)
+}
+
+func (r *rig) try(number int, request *control.Candidates, found func([]byte)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range request.Candidates {
+		if r.sent[string(c.Frame)] && shardOf(layoutOf(c.Frame), c.Frame) == number {
+			if r.delivered[string(c.Frame)].IsZero() {
+				r.delivered[string(c.Frame)] = time.Now()
+			}
+			found((&shard.Finding{Frame: c.Frame}).Append(nil))
+		}
+	}
+}
+
+func (r *rig) resolve(number int, resolution *control.Resolution) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f, err := shard.ParseFinding(resolution.Finding)
+	for _, n := range resolution.Held {
+		if h := r.held[n]; err == nil && h.shard == number {
+			h.verdict = f.Frame
+		}
+	}
+}
+
+// wait lets time pass, with the pulses that a node gives its pool.
+func (r *rig) wait(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		for _, pool := range r.pools {
+			pool.Pulse()
+		}
+	}
+	synctest.Wait()
+}
+
+func (r *rig) random(n int) []byte {
+	data := make([]byte, n)
+	for i := range data {
+		data[i] = byte(r.Uint32())
+	}
+	return data
+}
+
+func (r *rig) sendFrom(p frame.Profile, addr frame.DevAddr) []byte {
+	s := &frame.Session{Addr: addr, NwkSKey: frame.Key(r.random(16)), Profile: p}
+	data, _, _ := format.Encode(nil, s, frame.Uplink{Payload: r.random(format.ReadingLen())})
+	r.locked(func() { r.sent[string(data)] = true })
+	return data
+}
+
+func (r *rig) send(p frame.Profile) []byte {
+	return r.sendFrom(p, hints.AddrBits|frame.DevAddr(r.Uint32N(1<<25)))
+}
+
+// garble returns data with every byte from from to to wrong.
+func (r *rig) garble(data []byte, from, to int) []byte {
+	data = slices.Clone(data)
+	for i := from; i < to; i++ {
+		data[i] ^= byte(1 + r.IntN(255))
+	}
+	return data
+}
+
+// misaddressed garbles the start of a frame, so that it goes to another node.
+func (r *rig) misaddressed(data []byte, to int) []byte {
+	for l := layoutOf(data); ; {
+		if heard := r.garble(data, 0, to); leaderOf(shardOf(l, heard)) != leaderOf(shardOf(l, data)) {
+			return heard
+		}
+	}
+}
+
+// hear holds a station's copy in the shard that its address names.
+func (r *rig) hear(station uint64, data []byte) *held {
+	l := layoutOf(data)
+	report := shard.Report(shard.AppendReport(nil, &api.Report{
+		Frame: data, Marks: uint32(l.Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 9, FrequencyHz: 868_100_000,
+	}, station, 0))
+	h := &held{Suspect: &shard.Suspect{Held: &shard.Held{Report: report}, Foreign: r.noise(report, l)}, shard: shardOf(l, data)}
+	r.locked(func() { h.Number, r.held = uint64(len(r.held)), append(r.held, h) })
+	node := leaderOf(h.shard)
+	r.pools[node].Add(&search.Copy{Shard: h.shard, Number: h.Number, Report: report, Origin: node + 1, Suspect: h.Suspect})
+	return h
+}
+
+// recovered fails the test unless sent was delivered, and each copy is known to
+// be of it.
+func (r *rig) recovered(t *testing.T, sent []byte, copies ...*held) {
+	t.Helper()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.delivered[string(sent)].IsZero() {
+		t.Errorf("%x was not delivered", sent)
+	}
+	for i, h := range copies {
+		if !slices.Equal(h.verdict, sent) {
+			t.Errorf("copy %d of %x was taken for %x", i, sent, h.verdict)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+// A lane is a queue of groups that wait for the same kind of search. A lane is
+// served only while those before it have nothing due, so under overload the
+// last ones grow late and are shed.
+type lane int
+
+const (
+	quickLane lane = iota
+	goodLane       // Full searches that succeed often
+	poorLane       // and those on one copy with few checks, or from no known meter
+	// eagerLane runs a few of those searches without waiting. Most would prove
+	// needless, so they are rationed: a quiet node is prompt, and a busy one
+	// wastes little.
+	eagerLane
+	laneCount
+)
+
+var lanes = [laneCount]struct {
+	effort repair.Effort
+	wait   time.Duration
+}{
+	quickLane: {repair.Quick, 0},
+	goodLane:  {repair.Full, patience},
+	poorLane:  {repair.Full, patience},
+	eagerLane: {repair.Full, 20 * time.Millisecond},
+}
+
+const (
+	// maxFulls is how many Full searches a group gets. At about 400 µs each, and
+	// 40 µs for each voter's Quick one, that keeps any transmission under 2 ms.
+	maxFulls = 3
+	// A search this late is shed. Its reading would be near the 10 s deadline.
+	maxLate = 7 * time.Second
+	// eagerRate is each worker's eager searches a second: about 2% of its time.
+	eagerRate = 100
+	// leanEagerPrice is what one on a lean frame counts for, since it wastes tag
+	// trials as well as time.
+	leanEagerPrice = 10
+)
+
+// job is one search of a group.
+type job struct {
+	copy   *Copy // of the group
+	effort repair.Effort
+	late   time.Duration
+	likely bool // once done: it gave a candidate that will probably hold
+}
+
+// schedule decides which group is searched next, and how hard.
+type schedule struct {
+	cfg    Config
+	index  *index
+	queues [laneCount]queue
+	eager  *rate.Limiter
+}
+
+func (s *schedule) init(cfg Config, x *index) {
+	s.cfg, s.index, s.eager = cfg, x, rate.NewLimiter(rate.Limit(eagerRate*cfg.Workers), eagerRate)
+}
+
+func (s *schedule) add(g *group, l lane, now time.Duration) {
+	if slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.queued&(1<<l) != 0 }) || !g.worthSearching() {
+		return
+	}
+	if newest := g.copies[len(g.copies)-1]; s.queues[l].push(now+lanes[l].wait, newest) {
+		newest.queued |= 1 << l
+	} else {
+		s.cfg.Dropped()
+	}
+}
+
+// after queues the Full search that follows a Quick one.
+func (s *schedule) after(j job, now time.Duration) {
+	g := j.copy.group
+	named := slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Counters.Vacant() })
+	strong := j.copy.Report.Layout(s.cfg.Format).Profile() == frame.Strong
+	if named && (strong || slices.ContainsFunc(g.copies[1:], func(c *Copy) bool { return c.fresh })) {
+		s.add(g, goodLane, now)
+	} else {
+		s.add(g, poorLane, now)
+	}
+	// A group that was eager every time would spend its budget before its last
+	// copies came.
+	price := 1
+	if !strong {
+		price = leanEagerPrice
+	}
+	if named && !j.likely && g.fulls < maxFulls-1 && !s.cfg.Busy() && s.eager.AllowN(time.Now(), price) {
+		s.add(g, eagerLane, now)
+	}
+}
+
+// next returns the most pressing search that is due. While the node is busy,
+// all Full searches together get only the eager ones' ration.
+func (s *schedule) next(now time.Duration) (job, bool) {
+	busy := s.cfg.Busy()
+	for l := range laneCount {
+		effort := lanes[l].effort
+		rationed := busy && effort == repair.Full
+		for t, late, ok := s.queues[l].peek(now); ok; t, late, ok = s.queues[l].peek(now) {
+			c := s.index.at(t)
+			if c == nil {
+				s.queues[l].drop()
+				continue
+			}
+			// An eager search that is late is in another lane too.
+			g := c.group
+			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.fulls < maxFulls) &&
+				(l != eagerLane || late < patience)
+			if wanted && late <= maxLate && rationed && !s.eager.Allow() {
+				break
+			}
+			s.queues[l].drop()
+			if c.queued &^= 1 << l; wanted && late > maxLate {
+				s.cfg.Dropped()
+			} else if wanted {
+				if effort == repair.Full {
+					g.fulls, g.news = g.fulls+1, false
+					if !busy && slices.ContainsFunc(g.copies, (*Copy).spare) {
+						effort = repair.Deep
+					}
+				}
+				return job{copy: c, effort: effort, late: late}, true
+			}
+		}
+	}
+	return job{}, false
+}
+
+func (c *Copy) spare() bool { return c.Suspect != nil && c.Suspect.Spare }

@@ -1,0 +1,55 @@
+package search
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// A stray is an unexplained copy that is passed to the node that gathers its
+// radio channel. Every copy of a transmission has the same channel whatever
+// became of its address, so that is where copies from different shards meet,
+// with no clocks.
+
+// channelOf numbers a report's frequency and spreading factor. Channel plans
+// have blocks of eight frequencies, 200 kHz apart, so a block's channels get
+// consecutive numbers, and taking them in turn spreads each spreading factor
+// evenly over the nodes. A hash of only 48 keys would not.
+func channelOf(r shard.Report) uint64 {
+	const spacing, block = 200_000, 8
+	return uint64(r.SF())*block + (uint64(r.Frequency())+spacing/4)/spacing
+}
+
+// travels reports whether this node sends a copy on as a stray.
+func (c *Copy) travels() bool { return c.Suspect != nil && !c.Suspect.Foreign }
+
+// sendStray sends a copy to its gatherer, unless that has it already.
+func (p *Pool) sendStray(c *Copy) {
+	to := p.cfg.Gatherer(channelOf(c.Report))
+	if to != p.cfg.Node && to != c.sentTo {
+		p.cfg.SendStray(to, &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report})
+	}
+	c.sentTo = to
+}
+
+// sendEarly sends the copies of a group that Quick has probably not solved. Most
+// will be explained by a clean copy, but a message is cheap beside the wait.
+func (p *Pool) sendEarly(g *group) {
+	for _, c := range g.copies {
+		if c.fresh && c.travels() && c.sentTo == 0 {
+			p.sendStray(c)
+		}
+	}
+}
+
+// sendStrays sends the copies that have stayed unexplained, and again if their
+// gatherer changes while they are held.
+func (p *Pool) sendStrays(now time.Duration) {
+	for c := range p.strays.due(now, &p.index) {
+		if !p.settled(c.group) && now-c.arrived <= shard.HoldFor {
+			p.sendStray(c)
+			p.strays.push(now+patience, c)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package search
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// A worker lets other goroutines have its core after this long.
+const yieldEvery = 200 * time.Microsecond
+
+var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair.Deep: "deep"}
+
+type worker struct {
+	*Pool
+	ctx    context.Context
+	solver *repair.Solver
+
+	// Scratch for one search.
+	hints      repair.Hints
+	voters     []*Copy
+	copies     []repair.Copy
+	reports    []byte
+	candidates [repair.MaxCandidates]control.Candidate
+	waiting    []*control.Candidate
+	owners     []int // of those waiting
+	request    control.Candidates
+}
+
+func (w *worker) run() {
+	var done job
+	for worked := time.Duration(0); ; {
+		j, ok := w.next(done)
+		if !ok {
+			return
+		}
+		began := w.now()
+		j.likely = w.search(j.copy.ticket, j.effort)
+		took := w.now() - began
+		w.cfg.Searched(effortNames[j.effort], took)
+		if worked, done = worked+took, j; worked > yieldEvery {
+			worked = 0
+			runtime.Gosched()
+		}
+	}
+}
+
+// next waits for a search to follow the one just done, and notes its copies in
+// w.voters.
+func (w *worker) next(done job) (job, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	clear(w.voters)
+	if done.copy != nil && done.effort == repair.Quick && done.copy.group.worthSearching() {
+		w.schedule.after(done, w.now())
+		if !done.likely && !w.cfg.Busy() {
+			w.sendEarly(done.copy.group)
+		}
+	}
+	for w.ctx.Err() == nil {
+		now := w.now()
+		w.readInbox(now)
+		w.sendStrays(now)
+		w.learn(w.solver, now)
+		j, ok := w.schedule.next(now)
+		if !ok {
+			w.work.Wait()
+			continue
+		}
+		if j.late > 5*time.Millisecond {
+			w.work.Signal() // one worker is not keeping up
+		}
+		g := j.copy.group
+		if j.effort == repair.Quick || g.habits == nil {
+			g.habits = w.habits.Load()
+		}
+		w.hints = w.hintsWith(g.habits)
+		w.voters = slices.DeleteFunc(append(w.voters[:0], g.copies...), func(c *Copy) bool { return !c.votes })
+		if len(w.voters) == 0 { // only echoes are left
+			w.voters = append(w.voters, j.copy)
+		}
+		return j, true
+	}
+	return job{}, false
+}
+
+// search sends each candidate to the shard that owns its address, and reports
+// whether the best is likely to hold.
+func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
+	w.copies, w.reports = w.copies[:0], w.reports[:0]
+	for _, c := range w.voters {
+		w.copies, w.reports = append(w.copies, c.forRepair()), append(w.reports, c.Report...)
+	}
+	layout := w.voters[0].Report.Layout(w.cfg.Format)
+	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
+	for i, c := range w.solver.Candidates(layout.Profile(), w.copies, w.hints, effort) {
+		sent := &w.candidates[i]
+		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
+		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))
+	}
+	if len(w.waiting) > 0 {
+		w.send(func(finding []byte) { w.found(t, finding) })
+	}
+	return likely
+}
+
+// send gives each owner its candidates, in their order.
+func (w *worker) send(found func(finding []byte)) {
+	for len(w.waiting) > 0 {
+		owner, left := w.owners[0], 0
+		w.request.Candidates, w.request.Reports = w.request.Candidates[:0], w.reports
+		for i, c := range w.waiting {
+			if w.owners[i] == owner {
+				w.request.Candidates = append(w.request.Candidates, c)
+			} else {
+				w.waiting[left], w.owners[left], left = c, w.owners[i], left+1
+			}
+		}
+		w.waiting, w.owners = w.waiting[:left], w.owners[:left]
+		w.cfg.Try(owner, &w.request, found)
+	}
+}

@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"bytes"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// Refused is a report that Admit did not take, by its place in the batch.
+type Refused struct {
+	Index  int
+	Reason api.RefusalReason
+}
+
+const taken = api.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+
+// unknown is an intact report whose tag has yet to be checked.
+type unknown struct {
+	index     int
+	report    Report
+	layout    *frame.Layout
+	addr      frame.DevAddr
+	likeliest session // of those at addr, if any
+	row       row     // of likeliest
+}
+
+// Admit takes reports that lie end to end. It calls done once those that it
+// did not refuse are stored, or with false if the term ends first.
+func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool, refused []Refused)) {
+	var refused []Refused
+	count := 0
+	l.unknown, l.addrs = l.unknown[:0], l.addrs[:0]
+	l.warmReports(reports)
+	for r := range Reports(reports) {
+		if reason := l.sort(count, r); reason != taken {
+			refused = append(refused, Refused{count, reason})
+		}
+		count++
+	}
+	l.state.warmed += l.state.sessions.warm(l.addrs)
+	for i := range l.unknown {
+		l.choose(&l.unknown[i])
+	}
+	for i := range l.unknown {
+		if m := l.unknown[i].likeliest; m != nil {
+			l.state.warmed += m[sessionBytes-1]
+		}
+	}
+	for _, u := range l.unknown {
+		if reason := l.verify(now, u); reason != taken {
+			refused = append(refused, Refused{u.index, reason})
+		}
+	}
+	clear(l.unknown)
+	if len(refused) == count {
+		done(true, refused)
+		return
+	}
+	l.waiting = append(l.waiting, func(stored bool) { done(stored, refused) })
+}
+
+// sort deals with a report, unless that needs the meter table.
+func (l *Leader) sort(index int, r Report) api.RefusalReason {
+	layout, data := r.Layout(l.state.format), r.Frame()
+	if layout == nil {
+		l.judge(r, &Finding{Reason: api.Reason_REASON_NOISE})
+		return taken
+	}
+	nwkAddr, sound := layout.NwkAddr(data), r.crc() != api.RadioCRC_RADIO_CRC_BAD
+	if f, ok := l.recent.match(nwkAddr, func(verified []byte) bool { return bytes.Equal(verified, data) }); ok && sound {
+		f.Frame = nil
+		l.judge(r, &f)
+		return taken
+	}
+	if sound && layout.Intact(data) {
+		addr := layout.Addr(data)
+		l.unknown, l.addrs = append(l.unknown, unknown{index: index, report: r, layout: layout, addr: addr}), append(l.addrs, uint64(addr))
+		return taken
+	}
+	if r.crc() == api.RadioCRC_RADIO_CRC_GOOD { // as it was sent, and no data uplink
+		l.judge(r, &Finding{Reason: api.Reason_REASON_NOISE})
+		return taken
+	}
+	if f, ok := l.sibling(layout, data); ok {
+		l.judge(r, &f)
+		return taken
+	}
+	// The second half of the room is for the stations that have taken little of it.
+	if held := l.heldCount(); held >= l.MaxHeld || held >= l.MaxHeld/2 && l.heldFrom[r.Station()] >= l.MaxHeld/8 {
+		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
+	}
+	reason := api.Reason_REASON_NOISE
+	if l.registered(nwkAddr) && (layout.Profile() == frame.Plain || l.state.totals.sessions < l.SparseBelow || !l.Noise(r, layout)) {
+		reason = api.Reason_REASON_TOO_DAMAGED
+	}
+	l.hold(r, reason)
+	return taken
+}
+
+// hold stores a report whose verdict has the given reason if nothing explains it.
+func (l *Leader) hold(r Report, reason api.Reason) {
+	l.entry = append(append(l.op(opHold), byte(reason)), r...)
+	l.holding++
+	l.heldFrom[r.Station()]++
+}
+
+func (l *Leader) heldCount() int { return int(l.state.totals.held) + l.holding }
+
+// sibling returns the finding for the recent frame that data is a copy of.
+func (l *Leader) sibling(layout *frame.Layout, data []byte) (Finding, bool) {
+	return l.recent.match(layout.NwkAddr(data), func(verified []byte) bool { return repair.CopyOf(layout, data, verified) })
+}
+
+// registered reports whether a meter has this address under a prefix in use.
+func (l *Leader) registered(addr frame.NwkAddr) bool {
+	for prefix, sessions := range &l.state.prefixes {
+		if sessions > 0 {
+			for range l.state.sessions.find(uint64(addr.WithPrefix(prefix))) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// fewestFarGuesses is how many counters beyond the window must have been tried
+// before a frame may be called wrong. With fewer, the station tries again.
+const fewestFarGuesses = 8
+
+// choose finds the session that would be tried first. That is nearly always the
+// sender, so at a crowded address the others' keys are never fetched.
+func (l *Leader) choose(u *unknown) {
+	var counter verify.Counter
+	found := 0
+	for r := range l.state.sessions.find(uint64(u.addr)) {
+		if found++; found == 2 {
+			counter = verify.CounterOf(u.layout, u.report.Frame())
+		}
+		if m := session(l.state.sessions.at(r)); found == 1 || counter.Distance(m.next()) < counter.Distance(u.likeliest.next()) {
+			u.likeliest, u.row = m, r
+		}
+	}
+}
+
+func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
+	if m := u.likeliest; m != nil && !m.is(flagEnded) {
+		l.keys = append(l.keys[:0], m.keys(m.usual()))
+		if result := l.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &l.keys[0], Next: m.next()}); result.OK {
+			l.entry = append(proof{u.row, result.FCnt, m.usual()}.append(l.op(opClean)), u.report...)
+			return taken
+		}
+	}
+	meters := l.metersAt(u.addr, func(row, uint32) bool { return true })
+	if len(meters) == 0 {
+		l.holdStranger(u.report, api.Reason_REASON_UNKNOWN_METER)
+		return taken
+	}
+	switch result := l.Budget.Clean(now, u.report.Station(), u.layout, u.report.Frame(), meters); {
+	case result.OK:
+		l.entry = append(l.proof(result).append(l.op(opClean)), u.report...)
+	case result.Starved && result.Failed < len(meters)+fewestFarGuesses:
+		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
+	default:
+		l.holdStranger(u.report, api.Reason_REASON_BAD_TAG)
+	}
+	return taken
+}
+
+// judge gives a report a verdict that no later entry could change.
+func (l *Leader) judge(r Report, f *Finding) { l.entry = f.Append(append(l.op(opJudged), r...)) }

@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+func TestACrowdedAddressCostsTheTrialsThatTryingAllWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(t)
+		var live []meter
+		var all []verify.Meter
+		for i := range rapid.Uint64Range(1, 9).Draw(t, "meters") {
+			m := newMeter(i, frame.Lean, rapid.Uint32Range(0, 300).Draw(t, "next"))
+			m.session.Addr, m.DevAddr = 0x26000000, 0x26000000
+			if r.put(m); i%3 == 1 {
+				r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
+			} else {
+				live, all = append(live, m), append(all, verify.Meter{Session: &m.session, Next: m.NextFcnt})
+			}
+		}
+		sender := rapid.SampledFrom(live).Draw(t, "sender")
+		fcnt := sender.NextFcnt + rapid.Uint32Range(0, 100).Draw(t, "lost")
+		report := r.heard(sender, fcnt, 0)
+		if v := r.offer(report); v.GetDevEui() != sender.DevEui || v.GetFcnt() != fcnt || len(r.readings) != 1 {
+			t.Fatalf("meter %d sent counter %d, and the verdict is %v", sender.DevEui, fcnt, v)
+		}
+		want := verify.Try(frame.Default().Layout(frame.Lean), report.Frame, all, verify.Window, len(all))
+		if got := r.leader.Budget.Totals().FailedTrials; got != uint64(want.Failed) {
+			t.Fatalf("%d failed trials were counted, of %d", got, want.Failed)
+		}
+	})
+}

@@ -1,0 +1,196 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/ledger"
+)
+
+// failing takes some writes, and then fails.
+type failing struct{ left int }
+
+func (f *failing) Write(p []byte) (int, error) {
+	if f.left--; f.left < 0 {
+		return 0, io.ErrClosedPipe
+	}
+	return len(p), nil
+}
+
+// register adds the meters numbered from `from` up to `to`, to both tables.
+func (r *rig) register(from, to uint64) {
+	put, enrol := &control.Put{}, &control.SessionRefs{}
+	for eui := from; eui < to; eui++ {
+		m := newMeter(eui, frame.Lean, 0)
+		put.Meters, enrol.Refs = append(put.Meters, m.Meter), append(enrol.Refs, m.refs().Refs...)
+	}
+	r.execute(&control.Command{Op: &control.Command_Put{Put: put}})
+	r.execute(&control.Command{Op: &control.Command_Enrol{Enrol: enrol}})
+}
+
+func (r *rig) save(to *ledger.Ledger) []byte {
+	var checkpoint bytes.Buffer
+	image := r.state.Capture()
+	defer image.Release()
+	r.must(image.Save(&checkpoint, to))
+	r.must(to.Prune())
+	return checkpoint.Bytes()
+}
+
+func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		dir, err := os.MkdirTemp(t.TempDir(), "")
+		r, meters := newRig(rt), uint64(600)
+		r.must(err)
+		defer os.RemoveAll(dir)
+		tables := ledger.New(dir)
+		r.register(0, meters)
+		change := func() {
+			for range rapid.IntRange(0, 6).Draw(rt, "changes") {
+				m := newMeter(rapid.Uint64Range(0, meters-1).Draw(rt, "meter"), frame.Lean, 0)
+				switch rapid.IntRange(0, 6).Draw(rt, "change") {
+				case 0:
+					more := rapid.Uint64Range(1, 70).Draw(rt, "more")
+					r.register(meters, meters+more)
+					meters += more
+				case 1:
+					r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
+				case 2:
+					r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
+				case 3:
+					r.execute(&control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: []uint64{m.DevEui}}}})
+				case 4:
+					m.Profile = api.Profile_PROFILE_STRONG
+					r.put(m)
+				default:
+					for range 2 { // the second may look like a reset
+						r.offer(r.heard(m, rapid.Uint32Range(0, 100).Draw(rt, "counter"), rapid.Byte().Draw(rt, "salt")))
+					}
+				}
+			}
+		}
+		durable, want := r.save(tables), imageBytes(rt, r.state)
+		for range 8 {
+			change()
+			switch rapid.IntRange(0, 5).Draw(rt, "step") {
+			case 0: // a checkpoint that fails, in the ledger or after it
+				image := r.state.Capture()
+				_ = image.Save(&failing{rapid.IntRange(0, 8).Draw(rt, "writes")}, tables)
+				image.Release()
+			case 1: // a snapshot is installed
+				r.elect()
+			case 2: // a restart
+				tables, r.state = ledger.New(dir), New(frame.Default(), &r.readings, &r.verdicts)
+				r.must(r.state.Load(bytes.NewReader(durable), tables))
+				r.lead()
+			default:
+				var checkpoint, whole bytes.Buffer
+				image := r.state.Capture()
+				r.must(image.Write(&whole))
+				change()
+				r.must(image.Save(&checkpoint, tables))
+				image.Release()
+				r.must(tables.Prune())
+				durable, want = checkpoint.Bytes(), whole.Bytes()
+			}
+			loaded := New(frame.Default(), nil, nil)
+			if r.must(loaded.Load(bytes.NewReader(durable), ledger.New(dir))); !bytes.Equal(imageBytes(rt, loaded), want) {
+				rt.Fatal("the checkpoint does not give the state that was saved")
+			}
+		}
+	})
+}
+
+// twoParts returns a checkpoint whose ledger has a whole copy and then changes.
+func twoParts(t *testing.T) (checkpoint []byte, dir, file string) {
+	r, dir := newRig(t), t.TempDir()
+	tables := ledger.New(dir)
+	r.register(0, 1000)
+	r.save(tables)
+	whole := tables.Bytes()
+	for eui := range uint64(100) {
+		r.offer(r.heard(newMeter(eui, frame.Lean, 0), 5, 0))
+	}
+	checkpoint, file = r.save(tables), filepath.Join(dir, "0000000000000001")
+	if info, err := os.Stat(file); err != nil || info.Size() != whole+4096 {
+		t.Fatalf("100 readings should add one block to %d bytes: %v, %v", whole, info, err)
+	}
+	return checkpoint, dir, file
+}
+
+func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
+	checkpoint, dir, file := twoParts(t)
+	sound, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		data, at := bytes.Clone(sound), rapid.IntRange(0, len(sound)-1).Draw(t, "at")
+		if rapid.Bool().Draw(t, "from the end") {
+			at = len(sound) - 1 - at
+		}
+		if data[at] ^= rapid.ByteRange(1, 255).Draw(t, "flips"); rapid.Bool().Draw(t, "cut") {
+			data = data[:at]
+		}
+		if err := os.WriteFile(file, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(dir)); err == nil || errors.Is(err, errors.ErrUnsupported) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}
+
+func FuzzPart(f *testing.F) {
+	f.Add(append(le.AppendUint32(append(le.AppendUint32(nil, 1), make([]byte, sessionBytes)...), 1), make([]byte, 4+sessionBytes)...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		sessions := &New(frame.Default(), nil, nil).sessions
+		if sessions.readPart(bytes.NewReader(data)) == nil && sessions.rows*sessionBytes > len(data) {
+			t.Fatal("it has more rows than were stored")
+		}
+	})
+}
+
+var freezeInto = flag.String("freeze", "", "write a checkpoint with changes in its ledger to a new `directory`")
+
+// A small cluster's ledgers are always whole, so test/formats has no changes in any.
+func TestTheGoldenChangesLoad(t *testing.T) {
+	r := newRig(t)
+	if dir := *freezeInto; dir != "" {
+		r.must(os.Mkdir(dir, 0o755))
+		tables := ledger.New(filepath.Join(dir, "tables"))
+		r.register(0, 300)
+		r.save(tables)
+		r.register(300, 303)
+		for eui := range uint64(10) {
+			r.offer(r.heard(newMeter(eui, frame.Lean, 0), 1, 0))
+			r.offer(r.heard(newMeter(eui, frame.Lean, 0), uint32(10*eui+2), 0))
+		}
+		r.save(tables)
+		r.execute(&control.Command{Op: &control.Command_End{End: newMeter(3, frame.Lean, 0).refs()}})
+		r.execute(&control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: []uint64{3}}}})
+		r.must(os.WriteFile(filepath.Join(dir, "checkpoint"), r.save(tables), 0o644))
+		r.must(os.WriteFile(filepath.Join(dir, "whole"), imageBytes(t, r.state), 0o644))
+	}
+	read := func(name string) []byte {
+		data, err := os.ReadFile(filepath.Join("testdata/v2", name))
+		r.must(err)
+		return data
+	}
+	got, want := New(frame.Default(), nil, nil), New(frame.Default(), nil, nil)
+	r.must(got.Load(bytes.NewReader(read("checkpoint")), ledger.New("testdata/v2/tables")))
+	r.must(want.Read(bytes.NewReader(read("whole"))))
+	if got.totals.sessions != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
+		t.Fatal("the checkpoint does not give the state that was saved")
+	}
+}

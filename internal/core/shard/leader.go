@@ -1,0 +1,237 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// Settings are what a Leader needs from its node.
+type Settings struct {
+	// Budget outlives the leadership, so that elections cannot renew it.
+	Budget *verify.Budget
+	// MaxHeld is how many copies may wait before damaged reports are refused.
+	MaxHeld int
+	// RecentBytes is the memory for frames that were verified lately.
+	RecentBytes int
+	// With fewer sessions than SparseBelow, a foreign frame seldom shows a
+	// registered address, so such an address outweighs Noise.
+	SparseBelow uint64
+	// Noise tells a foreign frame from a damaged one.
+	Noise func(Report, *frame.Layout) bool
+	// Search is given each held copy that no recent frame explains.
+	Search func(*Suspect)
+	// Released hears how long each held copy waited.
+	Released func(time.Duration)
+}
+
+// Leader turns requests into log entries for one term of leadership. The
+// caller proposes each entry that Flush returns, passes each to State.Apply
+// once it commits, and calls Resign when the term ends. Times are readings of
+// the node's monotonic clock.
+type Leader struct {
+	Settings
+	state *State
+	skew  time.Duration // the shard's clock less the node's
+	since time.Duration // when the term began, on the shard's clock
+
+	full     [][]byte // entries that come before entry
+	entry    []byte
+	spare    []byte         // memory for the next entry
+	heldFrom map[uint64]int // by station, those not applied yet included
+	holding  int            // opHolds that are not applied yet
+	// Callbacks wait in the order of their operations.
+	waiting    []func(stored bool)   // on entry
+	inFlight   [][]func(stored bool) // on each entry that Flush returned
+	recoveries []func(*Finding)
+	commands   []func(*control.Result)
+
+	givenUp  uint64 // the last opGiveUp's number
+	recent   recent
+	suspects lineup
+	worst    worst
+
+	strangers []stranger // by number
+	newFrom   []row      // for each stranger whose opHold is not applied yet
+
+	// Scratch for one address's meters.
+	rows   []row
+	keys   []frame.Session
+	meters []verify.Meter
+
+	// Scratch for one batch.
+	unknown []unknown
+	addrs   []uint64
+}
+
+// NewLeader takes over a State that has applied every earlier entry, the last
+// of them at appliedAt. It resumes the search for each held copy.
+func NewLeader(s *State, appliedAt, now time.Duration, settings Settings) *Leader {
+	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: newLineup(settings.MaxHeld)}
+	l.heldFrom = map[uint64]int{}
+	l.since = now + l.skew
+	l.recent = newRecent(settings.RecentBytes)
+	for _, h := range s.held {
+		if h != nil {
+			l.holding++
+			l.heldFrom[h.Report.Station()]++
+			l.watch(h)
+		}
+	}
+	return l
+}
+
+// An entry is closed once it has entryTarget bytes, so none is longer than that
+// and one operation, of which a command is the longest.
+const (
+	entryTarget = 256 << 10
+	// MaxCommand is the size of the largest command.
+	MaxCommand = 2 << 20
+)
+
+// op starts an operation in the next entry.
+func (l *Leader) op(code byte) []byte {
+	if len(l.entry) >= entryTarget {
+		l.full, l.entry = append(l.full, l.entry), nil
+	}
+	if l.entry == nil {
+		l.entry, l.spare = append(l.spare[:0], make([]byte, entryHeader)...), nil
+	}
+	return append(l.entry, code)
+}
+
+// Full returns how many entries are closed, and wait for Flush.
+func (l *Leader) Full() int { return len(l.full) }
+
+// metersAt returns the live sessions at an address that are wanted, by their row and next counter. They are
+// valid until the next call.
+func (l *Leader) metersAt(addr frame.DevAddr, wanted func(r row, next uint32) bool) []verify.Meter {
+	l.rows, l.keys, l.meters = l.rows[:0], l.keys[:0], l.meters[:0]
+	for r := range l.state.sessions.find(uint64(addr)) {
+		if m := session(l.state.sessions.at(r)); wanted(r, m.next()) && !m.is(flagEnded) {
+			l.rows, l.keys = append(l.rows, r), append(l.keys, m.keys(m.usual()))
+			l.meters = append(l.meters, verify.Meter{Next: m.next()})
+		}
+	}
+	for i := range l.meters {
+		l.meters[i].Session = &l.keys[i]
+	}
+	return l.meters
+}
+
+// proof records a trial that succeeded on the meters of the last metersAt.
+func (l *Leader) proof(result verify.Result) proof {
+	r := l.rows[result.Meter]
+	return proof{r, result.FCnt, session(l.state.sessions.at(r)).usual()}
+}
+
+// Try checks repair's candidates in order, and delivers the first whose tag
+// holds. It reports false at once if none does. Otherwise it calls done when
+// the outcome is stored, or with nil if the term ends first.
+func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*Finding)) bool {
+	var newest Report
+	for r := range Reports(request.Reports) {
+		newest = r
+	}
+	l.addrs = l.addrs[:0]
+	for i, c := range request.Candidates {
+		layout := layoutOf(l.state.format, c.Frame, api.RadioCRC_RADIO_CRC_ABSENT)
+		if newest == nil || layout == nil {
+			return false
+		}
+		if i == len(l.addrs) { // the first is often right, so later ones are fetched in growing runs
+			l.warmCandidates(request.Candidates[i:min(4*i+2, len(request.Candidates))])
+		}
+		var counter verify.Counter
+		meters := l.metersAt(frame.DevAddr(l.addrs[i]), func(_ row, next uint32) bool {
+			if !c.Likely && counter == (verify.Counter{}) {
+				counter = verify.CounterOf(layout, c.Frame)
+			}
+			return c.Likely || counter.IsNear(next)
+		})
+		if len(meters) == 0 {
+			continue
+		}
+		if result := l.Budget.Candidate(now, newest.Station(), layout, c.Frame, meters, c.Likely, i); result.OK {
+			l.entry = appendLarge(appendSmall(l.proof(result).append(l.op(opRecovered)), c.Frame), request.Reports)
+			l.recoveries = append(l.recoveries, done)
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Leader) recovered(f Finding) { pop(&l.recoveries)(&f) }
+
+// Execute runs an encoded control.Command. It calls done with the result, or
+// with nil if the term ends first.
+func (l *Leader) Execute(command []byte, done func(*control.Result)) {
+	if len(command) > MaxCommand {
+		done(failure(codes.InvalidArgument, "the request is too large"))
+		return
+	}
+	l.entry = appendLarge(l.op(opCommand), command)
+	l.commands = append(l.commands, done)
+}
+
+func (l *Leader) executed(result *control.Result) { pop(&l.commands)(result) }
+
+// Flush returns the next entry, or nil if there is nothing to do. Call it
+// until then, and often, since it is also what gives up on held copies.
+func (l *Leader) Flush(now time.Duration) []byte {
+	clock := now + l.skew
+	l.giveUp(clock)
+	var entry []byte
+	var waiting []func(stored bool)
+	switch {
+	case len(l.full) > 0:
+		entry = pop(&l.full)
+	case l.entry != nil:
+		entry, waiting, l.entry, l.waiting = l.entry, l.waiting, nil, nil
+	default:
+		return nil
+	}
+	entry[0] = entryVersion
+	le.PutUint64(entry[1:], uint64(clock))
+	l.inFlight = append(l.inFlight, waiting)
+	return entry
+}
+
+// Recycle takes back an entry that the caller no longer needs.
+func (l *Leader) Recycle(entry []byte) {
+	if cap(entry) <= entryTarget {
+		l.spare = entry
+	}
+}
+
+func (l *Leader) entryApplied() {
+	for _, done := range pop(&l.inFlight) {
+		done(true)
+	}
+}
+
+// Resign fails every request that waits. Some may still be stored.
+func (l *Leader) Resign() {
+	for _, done := range append(slices.Concat(l.inFlight...), l.waiting...) {
+		done(false)
+	}
+	for _, done := range l.recoveries {
+		done(nil)
+	}
+	for _, done := range l.commands {
+		done(nil)
+	}
+}
+
+func pop[T any](queue *[]T) T {
+	var zero T
+	first := (*queue)[0]
+	(*queue)[0], *queue = zero, (*queue)[1:]
+	return first
+}

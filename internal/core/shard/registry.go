@@ -1,0 +1,146 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+// Grace is how long a session is accepted after a newer one replaces it, for
+// the frames that stations still hold.
+const Grace = 24 * time.Hour
+
+// expiry is a superseded session's end, on the shard's clock.
+type expiry struct {
+	session row
+	at      time.Duration
+}
+
+var errFull = failure(codes.ResourceExhausted, "a shard holds at most 16,777,215 sessions, and this one is full")
+
+// lookUp returns the session that matches a reference.
+func (s *State) lookUp(ref *control.SessionRef) (row, bool) {
+	for r := range s.sessions.find(uint64(ref.DevAddr)) {
+		if m := session(s.sessions.at(r)); m.eui() == ref.DevEui && ShortID(m.id()) == ref.ShortId {
+			return r, true
+		}
+	}
+	return 0, false
+}
+
+func (s *State) put(put *control.Put) *control.Result {
+	if s.sessions.rows+len(put.Meters) > maxRows {
+		return errFull
+	}
+	for i, m := range put.Meters {
+		target := session(s.sessions.edit(s.findOrAdd(m)))
+		if target.is(flagEnded) || i >= len(put.KeepSettings) || !put.KeepSettings[i] {
+			target.configure(m)
+		}
+		if target.is(flagEnded) {
+			target[flagsAt] &^= flagEnded
+			s.totals.sessions++
+			s.prefixes[target.addr().Prefix()]++
+		}
+		target.rekey(m)
+	}
+	return &control.Result{}
+}
+
+// findOrAdd returns a session's row. A new one has ended, until put revives it.
+func (s *State) findOrAdd(m *api.Meter) row {
+	id := SessionID(m)
+	for r := range s.sessions.find(uint64(m.DevAddr)) {
+		if known := session(s.sessions.at(r)); known.id() == id && known.eui() == m.DevEui {
+			return r
+		}
+	}
+	var fresh [sessionBytes]byte
+	session(fresh[:]).init(m, id)
+	session(fresh[:]).end()
+	return s.sessions.add(fresh[:])
+}
+
+func (s *State) supersede(refs []*control.SessionRef) *control.Result {
+	for _, ref := range refs {
+		if r, ok := s.lookUp(ref); ok && !session(s.sessions.at(r)).is(flagEnded|flagSuperseded) {
+			s.sessions.edit(r)[flagsAt] |= flagSuperseded
+			s.expiries = append(s.expiries, expiry{r, s.clock + Grace})
+		}
+	}
+	return &control.Result{}
+}
+
+func (s *State) end(refs []*control.SessionRef) *control.Result {
+	early := map[row]bool{}
+	for _, ref := range refs {
+		if r, ok := s.lookUp(ref); ok {
+			if session(s.sessions.at(r)).is(flagSuperseded) {
+				early[r] = true
+			}
+			s.endSession(r)
+		}
+	}
+	if len(early) > 0 { // if added again, they must not meet their old expiry
+		s.expiries = slices.DeleteFunc(slices.Clone(s.expiries), func(e expiry) bool { return early[e.session] })
+	}
+	return &control.Result{}
+}
+
+func (s *State) endSession(r row) {
+	if m := session(s.sessions.at(r)); !m.is(flagEnded) {
+		s.prefixes[m.addr().Prefix()]--
+		session(s.sessions.edit(r)).end()
+		s.totals.sessions--
+	}
+}
+
+func (s *State) endExpired() {
+	for len(s.expiries) > 0 && s.expiries[0].at <= s.clock {
+		s.endSession(s.expiries[0].session)
+		s.expiries = s.expiries[1:]
+	}
+}
+
+func (s *State) describe(refs []*control.SessionRef) *control.Result {
+	result := &control.Result{}
+	for _, ref := range refs {
+		r, ok := s.lookUp(ref)
+		if !ok {
+			continue
+		}
+		m := session(s.sessions.at(r))
+		header := m.keys(m.usual()).Usual
+		info := &api.SessionInfo{
+			Session: m.id(), DevAddr: uint32(m.addr()), Profile: apiProfile(m.profile()), NextFcnt: m.next(),
+			State: api.SessionState_SESSION_STATE_CURRENT, CounterReset: m.is(flagReset),
+			Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
+		}
+		if m.is(flagEnded) {
+			info.State = api.SessionState_SESSION_STATE_ENDED
+		} else if m.is(flagSuperseded) {
+			info.State = api.SessionState_SESSION_STATE_SUPERSEDED
+		}
+		result.Sessions = append(result.Sessions, info)
+	}
+	return result
+}
+
+func apiProfile(p frame.Profile) api.Profile { return api.Profile_PROFILE_PLAIN + api.Profile(p) }
+
+// Prefixes returns how many live sessions have each address prefix.
+func (s *State) Prefixes() repair.Prefixes { return s.prefixes }
+
+func (s *State) countPrefixes() {
+	for r := range row(s.sessions.rows) {
+		if m := session(s.sessions.at(r)); !m.is(flagEnded) {
+			s.prefixes[m.addr().Prefix()]++
+		}
+	}
+}

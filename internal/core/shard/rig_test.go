@@ -1,0 +1,176 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+type memoryFeed [][]byte
+
+func (f *memoryFeed) Append(record []byte) { *f = append(*f, slices.Clone(record)) }
+
+// rig is one shard whose entries commit as soon as they are flushed.
+type rig struct {
+	t                  rapid.TB
+	state              *State
+	leader             *Leader
+	readings, verdicts memoryFeed
+	log                [][]byte
+	now, appliedAt     time.Duration
+	suspects           []*Suspect
+	reports            uint64
+}
+
+func newRig(t rapid.TB) *rig {
+	r := &rig{t: t}
+	r.state = New(frame.Default(), &r.readings, &r.verdicts)
+	r.elect()
+	return r
+}
+
+func (r *rig) must(err error) {
+	if err != nil {
+		r.t.Helper()
+		r.t.Fatal(err)
+	}
+}
+
+// elect starts a new term, on a state that has been through an image.
+func (r *rig) elect() {
+	if r.leader != nil {
+		r.leader.Resign()
+	}
+	image := imageBytes(r.t, r.state)
+	r.state = New(frame.Default(), &r.readings, &r.verdicts)
+	r.must(r.state.Read(bytes.NewReader(image)))
+	r.lead()
+}
+
+func (r *rig) lead() {
+	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
+		Budget: verify.NewBudget(r.now, 1000), MaxHeld: 1000, Released: func(time.Duration) {},
+		Noise:  func(Report, *frame.Layout) bool { return false },
+		Search: func(s *Suspect) { r.suspects = append(r.suspects, s) },
+	})
+}
+
+func imageBytes(t rapid.TB, s *State) []byte {
+	var buf bytes.Buffer
+	image := s.Capture()
+	defer image.Release()
+	if err := image.Write(&buf); err != nil {
+		t.Fatal(err)
+	}
+	return buf.Bytes()
+}
+
+func (r *rig) commit() {
+	for entry := r.leader.Flush(r.now); entry != nil; entry = r.leader.Flush(r.now) {
+		r.log, r.appliedAt = append(r.log, entry), r.now
+		r.must(r.state.Apply(entry, r.leader))
+	}
+}
+
+func (r *rig) wait(d time.Duration) {
+	r.now += d
+	r.commit()
+}
+
+func (r *rig) execute(command *control.Command) {
+	encoded, err := command.MarshalVT()
+	r.must(err)
+	r.leader.Execute(encoded, func(*control.Result) {})
+	r.commit()
+}
+
+type meter struct {
+	*api.Meter
+	session frame.Session
+}
+
+func newMeter(eui uint64, profile frame.Profile, next uint32) meter {
+	s := frame.Session{Addr: 0x26000000 + frame.DevAddr(eui), NwkSKey: frame.Key{byte(eui), 1}, AppSKey: frame.Key{byte(eui), 2}, Profile: profile, Usual: frame.Header{Port: 7}}
+	return meter{&api.Meter{
+		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: apiProfile(profile), Fport: 7, NextFcnt: next,
+	}, s}
+}
+
+func (m meter) refs() *control.SessionRefs {
+	return &control.SessionRefs{Refs: []*control.SessionRef{{DevEui: m.DevEui, DevAddr: m.DevAddr, ShortId: ShortID(SessionID(m.Meter))}}}
+}
+
+func (r *rig) put(m meter) {
+	r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}})
+}
+
+func payload(fcnt uint32, salt byte) []byte {
+	return bytes.Repeat(append(le.AppendUint32(nil, fcnt), salt), frame.DefaultReadingLen/5)
+}
+
+// heard returns a clean report of a transmission.
+func (r *rig) heard(m meter, fcnt uint32, salt byte) *api.Report {
+	data, profile, err := frame.Default().Encode(nil, &m.session, frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: payload(fcnt, salt)})
+	r.must(err)
+	report := &api.Report{Frame: data, DataRate: 9}
+	if profile == frame.Plain {
+		report.Crc = api.RadioCRC_RADIO_CRC_GOOD
+	}
+	return report
+}
+
+func damaged(report *api.Report) *api.Report {
+	report.Frame = slices.Clone(report.Frame)
+	report.Frame[20] ^= 0x5a
+	if report.Crc == api.RadioCRC_RADIO_CRC_GOOD {
+		report.Crc = api.RadioCRC_RADIO_CRC_BAD
+	}
+	return report
+}
+
+// admit adds a report to the next entry.
+func (r *rig) admit(report *api.Report) {
+	r.reports++
+	report.Id = r.reports
+	r.leader.Admit(r.now, AppendReport(nil, report, 1, 0), func(_ bool, refused []Refused) {
+		if len(refused) > 0 {
+			r.t.Fatalf("report %d was refused: %v", report.Id, refused)
+		}
+	})
+}
+
+// offer stores a report, and returns its verdict if it has one yet.
+func (r *rig) offer(report *api.Report) *api.Verdict {
+	r.admit(report)
+	r.commit()
+	return r.verdictOf(report)
+}
+
+func (r *rig) verdictOf(report *api.Report) *api.Verdict {
+	var d Decoder
+	for offset, record := range r.verdicts {
+		stored, finding, err := ParseVerdict(record)
+		r.must(err)
+		if stored.ID() == report.Id {
+			d.Verdict(uint64(offset), stored, &finding)
+			return d.Verdicts()[0]
+		}
+	}
+	return nil
+}
+
+func (r *rig) delivered() []*api.Reading {
+	var d Decoder
+	for offset, record := range r.readings {
+		_, err := d.Reading(uint64(offset), record)
+		r.must(err)
+	}
+	return d.readings.Readings
+}

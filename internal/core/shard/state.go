@@ -1,0 +1,84 @@
+// Package shard is what one shard knows and decides: its meters' sessions and
+// counters, the damaged copies that it holds, and its consumers' positions.
+//
+// State is a deterministic machine with no I/O and no clock: the same entries
+// give the same state and the same feeds on every replica. Leader runs beside
+// one of them, checks tags, and writes the entries. It has no I/O either, and
+// is told the time.
+package shard
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/store/numbering"
+)
+
+// Feed takes the records that a State puts out. It must copy them.
+type Feed interface{ Append(record []byte) }
+
+// State is a shard's replicated state. It is not safe for concurrent use.
+type State struct {
+	format             *frame.Format
+	readings, verdicts Feed
+
+	// clock is the last entry's. It runs at the pace of some leader's monotonic
+	// clock, and never back, so deadlines survive failover and stepped clocks.
+	clock     time.Duration
+	sessions  table
+	directory table
+	expiries  []expiry // by time; entries are never changed in place
+	prefixes  repair.Prefixes
+	// held[i] has the number firstHeld+i, and is nil once it has its verdict.
+	// held[0] is never nil.
+	held      []*Held
+	firstHeld uint64
+	consumers []*consumer
+	needed    uint64 // readings before it are confirmed by all, for good
+	tickets   uint64 // how many holder numbers have been given out
+	totals    totals
+
+	readingForks, verdictForks numbering.Forks
+
+	record, phy, payload []byte // scratch
+	warmed               byte   // keeps the compiler from dropping the reads that only warm the cache
+}
+
+// Held is a damaged copy, or a stranger, that is stored and has no verdict yet.
+type Held struct {
+	Number uint64
+	Report Report
+	Since  time.Duration // on the shard's clock
+	reason api.Reason    // its verdict, if nothing explains it in time
+}
+
+const reasonCount = int(api.Reason_REASON_COUNTER_RESET) + 1
+
+type totals struct {
+	sessions, held, clean, recovered, verdicts uint64
+	airtime, airtimeRecovered, airtimePlain    uint64 // microseconds
+	unrecoverable                              [reasonCount]uint64
+}
+
+// New returns an empty shard that writes to two empty feeds.
+func New(format *frame.Format, readings, verdicts Feed) *State {
+	return &State{
+		format: format, readings: readings, verdicts: verdicts,
+		sessions:  table{width: sessionBytes, key: sessionKey, volatile: sessionVolatile, entire: [1]stretch{{0, sessionBytes}}},
+		directory: table{width: listingBytes, key: listingKey, entire: [1]stretch{{0, listingBytes}}},
+	}
+}
+
+func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }
+
+// Totals returns the shard's counts.
+func (s *State) Totals() *api.ShardTotals {
+	t := s.totals
+	return &api.ShardTotals{
+		Sessions: t.sessions, Held: t.held, ReadingsClean: t.clean, ReadingsRecovered: t.recovered,
+		Verdicts: t.verdicts, Unrecoverable: t.unrecoverable[:],
+		AirtimeUs: t.airtime, AirtimeRecoveredUs: t.airtimeRecovered, AirtimeAsPlainUs: t.airtimePlain,
+	}
+}

@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+const (
+	// HoldFor is how long a damaged copy waits for its siblings: the uplinks'
+	// 3 s of lag, and a failover. The rest of promise 4's 10 s is for faults.
+	HoldFor = 4 * time.Second
+	// A new leader searches for resumeFor before it gives up on any copy, unless
+	// the copy has been held for holdAtMost.
+	resumeFor  = time.Second
+	holdAtMost = 6 * time.Second
+)
+
+// Suspect is a held copy that the leader wants explained.
+type Suspect struct {
+	*Held
+	// Foreign says that it is too unlike the fleet's frames to be searched alone.
+	Foreign bool
+	// Spare says that the risk budget could afford the longest shots when it came.
+	Spare bool
+	// Counters are those of the meters at the address that it shows, unless it is Foreign.
+	Counters repair.Counters
+	finding  atomic.Pointer[[]byte]
+
+	addr frame.NwkAddr
+	next *Suspect // in its lineup
+}
+
+// Finding returns the encoded finding once the leader has found the copy's
+// transmission, and nil until then. It is safe to call from any goroutine.
+func (s *Suspect) Finding() []byte {
+	if f := s.finding.Load(); f != nil {
+		return *f
+	}
+	return nil
+}
+
+// Explain sets what Finding returns.
+func (s *Suspect) Explain(f *Finding) { s.finding.Store(new(f.Append(nil))) }
+
+// watch explains a copy that has just been stored, or starts looking.
+func (l *Leader) watch(h *Held) {
+	if l.holding--; h.intact() {
+		l.watchStranger(h)
+		return
+	}
+	layout, data := h.Report.Layout(l.state.format), h.Report.Frame()
+	if f, ok := l.sibling(layout, data); ok {
+		l.Resolve(h.Number, &f)
+		return
+	}
+	s := &Suspect{Held: h, addr: layout.NwkAddr(data)}
+	l.suspects.add(s)
+	if layout.Profile() != frame.Plain {
+		s.Foreign = h.reason == api.Reason_REASON_NOISE && l.Noise(h.Report, layout)
+		if !s.Foreign {
+			s.Counters, s.Spare = l.countersAt(s.addr), l.Budget.Spare()
+		}
+		l.Search(s)
+	}
+}
+
+// countersAt returns the next counters at an address, under every prefix in use.
+func (l *Leader) countersAt(addr frame.NwkAddr) repair.Counters {
+	counters := repair.NoMeters()
+	for prefix, sessions := range &l.state.prefixes {
+		if sessions == 0 {
+			continue
+		}
+		key := uint64(addr.WithPrefix(prefix))
+		l.state.warmed += l.state.sessions.warm([]uint64{key})
+		for r := range l.state.sessions.find(key) {
+			if m := session(l.state.sessions.at(r)); !m.is(flagEnded) {
+				counters.Add(m.next())
+			}
+		}
+	}
+	return counters
+}
+
+// verified explains the copies that wait for a frame, and remembers it for
+// those to come. For them, a confirmed frame's standard form is a repeat.
+func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool) {
+	addr := m.addr().NwkAddr()
+	for s := *l.suspects.chain(addr); s != nil; s = s.next {
+		if s.addr == addr && s.Finding() == nil && l.isOf(s.Held, &f) {
+			s.Explain(&f)
+			l.Resolve(s.Number, &f)
+		}
+	}
+	if delivered {
+		l.worst.note(m)
+	} else if _, known := l.recent.match(addr, func(verified []byte) bool { return bytes.Equal(verified, f.Frame) }); known {
+		return
+	}
+	f.Repeat = confirmed
+	l.recent.add(addr, &f)
+}
+
+// Resolve gives a held copy the verdict of the transmission that it is of.
+func (l *Leader) Resolve(number uint64, f *Finding) {
+	if h := l.state.heldCopy(number); h != nil && l.isOf(h, f) {
+		l.entry = f.Append(le.AppendUint64(l.op(opResolve), number))
+	}
+}
+
+func (l *Leader) isOf(h *Held, f *Finding) bool {
+	return repair.CopyOf(h.Report.Layout(l.state.format), h.Report.Frame(), f.Frame)
+}
+
+func (l *Leader) released(h *Held) {
+	l.Released(l.state.clock - h.Since)
+	station := h.Report.Station()
+	if l.heldFrom[station]--; l.heldFrom[station] == 0 {
+		delete(l.heldFrom, station)
+	}
+	l.suspects.remove(h.Report.Layout(l.state.format).NwkAddr(h.Report.Frame()), h)
+}
+
+// giveUp ends the wait of the copies whose time has run out.
+func (l *Leader) giveUp(clock time.Duration) {
+	heldBy := clock - HoldFor
+	if clock < l.since+resumeFor {
+		heldBy = clock - holdAtMost
+	}
+	s, before := l.state, l.givenUp
+	for _, h := range s.held[max(before, s.firstHeld)-s.firstHeld:] {
+		if h == nil {
+			continue
+		}
+		if h.Since > heldBy {
+			break
+		}
+		before = h.Number + 1
+	}
+	if before > l.givenUp {
+		l.retryStrangers(clock-l.skew, before)
+		l.entry, l.givenUp = le.AppendUint64(l.op(opGiveUp), before), before
+	}
+}

@@ -1,0 +1,168 @@
+package play
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/audit"
+)
+
+// feeds is a registered consumer. It gives both feeds to the auditor from their
+// present ends on, and confirms the readings, so that retention is at work.
+//
+// Each shard of each feed is read either live, or once the load is over.
+type feeds struct {
+	client  *client.Client
+	name    string
+	auditor *audit.Auditor
+	// stations, if any, limits the feeds to what those stations reported.
+	stations []uint64
+	// part, if set, is the shards that are read live. They are read whole, so
+	// that the shares together are one ordinary consumer.
+	part          client.Share
+	verdictsAfter bool
+
+	handled []atomic.Uint64 // each shard's readings cursor
+	// opened is closed once it is fixed where every stream begins. Nothing may
+	// be played before that.
+	opened chan struct{}
+	// release is closed to read what was put off, and caughtUp once all of that
+	// has been read to its end.
+	release, caughtUp chan struct{}
+}
+
+func (r *run) newFeeds(c *client.Client, name string) *feeds {
+	f := &feeds{
+		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, handled: make([]atomic.Uint64, r.shards),
+		opened: make(chan struct{}), release: make(chan struct{}), caughtUp: make(chan struct{}),
+	}
+	if share := r.Traffic.share; share.Of > 1 { // or the nodes would send both feeds whole to every share
+		for _, station := range r.Traffic.Stations {
+			f.stations = append(f.stations, StationEUI(station))
+		}
+		if r.SplitFeeds {
+			f.part = client.Share{Index: share.Index, Count: share.Of}
+		}
+	}
+	return f
+}
+
+// split reports whether some readings are put off, as well as their verdicts.
+func (f *feeds) split() bool { return f.part.Count > 1 }
+
+// run reads until ctx ends, and then returns nil.
+func (f *feeds) run(ctx context.Context) error {
+	if _, err := f.client.Register(ctx, f.name); err != nil {
+		return fmt.Errorf("register the consumer: %w", err)
+	}
+	defer func() {
+		// Left behind, it would hold up retention. With no majority it must stay.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		defer cancel()
+		_, _ = f.client.Unregister(ctx, f.name)
+	}()
+	streams, reading := errgroup.WithContext(ctx)
+	shards := len(f.handled)
+	opened, caughtUp := newCountdown(2*shards, f.opened), newCountdown(2*shards, f.caughtUp)
+	ownPart, beat := f.part.Of(shards), time.Now()
+	for shard := range uint32(shards) {
+		for _, verdicts := range []bool{false, true} {
+			live := slices.Contains(ownPart, shard) && (!verdicts || !f.verdictsAfter)
+			s := stream{
+				options: client.ReadOptions{Start: client.Newest, Share: client.Share{Index: int(shard), Count: shards}},
+				beat:    beat, opened: sync.OnceFunc(opened), caughtUp: sync.OnceFunc(caughtUp),
+			}
+			if !live || !f.split() {
+				s.options.Stations = f.stations
+			}
+			if s.read = f.readings(s.options); verdicts {
+				s.read = f.verdicts(s.options)
+			}
+			streams.Go(func() error {
+				if live {
+					return s.follow(reading)
+				}
+				return s.putOff(reading, f.release)
+			})
+		}
+	}
+	streams.Go(func() error {
+		every(reading, time.Second, func() { f.confirm(reading) })
+		return nil
+	})
+	if err := streams.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("read the feeds: %w", err)
+	}
+	return nil
+}
+
+func (f *feeds) readings(options client.ReadOptions) readFunc {
+	reader := f.auditor.Reader(f.name)
+	reader.Filtered = options.Stations != nil
+	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
+		return f.client.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
+			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
+				inTurn(times, b.Readings, b.NextOffset, func(at time.Time, readings []*api.Reading, next uint64) {
+					reader.Readings(at, &api.ReadingBatch{Shard: b.Shard, Readings: readings, NextOffset: next})
+				})
+				f.handled[b.Shard].Store(b.NextOffset)
+			}})
+		})
+	}
+}
+
+func (f *feeds) verdicts(options client.ReadOptions) readFunc {
+	reader := f.auditor.VerdictReader(f.name)
+	reader.Filtered = options.Stations != nil
+	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
+		return f.client.ReadVerdicts(ctx, options, func(b *api.VerdictBatch) error {
+			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
+				inTurn(times, b.Verdicts, b.NextOffset, func(at time.Time, verdicts []*api.Verdict, next uint64) {
+					reader.Verdicts(at, &api.VerdictBatch{Shard: b.Shard, Verdicts: verdicts, NextOffset: next})
+				})
+			}})
+		})
+	}
+}
+
+func (f *feeds) confirm(ctx context.Context) {
+	cursors := client.Cursors{}
+	for shard := range f.handled {
+		if cursor := f.handled[shard].Load(); cursor > 0 { // a shard that is put off has none yet
+			cursors[uint32(shard)] = cursor
+		}
+	}
+	_ = f.client.Confirm(ctx, f.name, cursors) // the next one covers it
+}
+
+// newCountdown returns a function whose nth call closes done.
+func newCountdown(n int, done chan<- struct{}) func() {
+	var calls atomic.Int64
+	return func() {
+		if calls.Add(1) == int64(n) {
+			close(done)
+		}
+	}
+}
+
+// every calls do at each interval until ctx ends.
+func every(ctx context.Context, interval time.Duration, do func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}

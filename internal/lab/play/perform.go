@@ -1,0 +1,275 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// play connects the consumer and the stations, performs, and fills in the result.
+func (r *run) play(ctx context.Context) error {
+	if r.Auditor == nil {
+		r.Auditor = audit.New(audit.Config{Audited: r.audited()})
+	}
+	if len(r.Station.Servers) == 0 {
+		r.Station.Servers = r.servers
+	}
+	identity := pki.Identity{Role: pki.Consumer, Name: "sim"}
+	credential, err := r.Authority.Issue(identity, r.servers, pki.DefaultValidity)
+	if err != nil {
+		return err
+	}
+	consumer, err := client.New(credential, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer consumer.Close()
+	feeds := r.newFeeds(consumer, fmt.Sprintf("%s/%d", identity.Name, r.Traffic.share.Index+1))
+	// Never touched, so it takes no memory itself. It keeps the collector from
+	// running many times a second while the heap is small.
+	ballast := make([]byte, r.Traffic.garbage)
+	defer runtime.KeepAlive(ballast)
+	stations := &stations{Auditor: r.Auditor, traffic: r.Traffic}
+	tally := newTally(r.Traffic.repeatsWithin)
+
+	group, ctx := errgroup.WithContext(ctx)
+	reading, stopReading := context.WithCancel(ctx)
+	group.Go(func() error { return feeds.run(reading) })
+	group.Go(func() error {
+		defer stopReading()
+		defer stations.close()
+		if err := stations.connect(ctx, r.Authority, r.Station); err != nil {
+			return err
+		}
+		select {
+		case <-feeds.opened:
+		case <-time.After(client.DefaultPatience):
+			return errors.New("some shard's feeds could not be opened")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		r.Logf("Connected %d stations and a consumer.", len(r.Traffic.Stations))
+		live := liveFeeds{readings: !feeds.split(), verdicts: !feeds.split() && !r.VerdictsAfter}
+		if err := r.perform(ctx, stations, tally, live); err != nil || live == bothFeeds {
+			return err
+		}
+		close(feeds.release)
+		select {
+		case <-feeds.caughtUp:
+		case <-time.After(2*r.Traffic.Length + 10*time.Minute):
+			return errors.New("the feeds that were put off could not be read to their ends")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		return r.drain(ctx, stations, bothFeeds)
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+
+	res, fleet := &r.result, r.Traffic.fleet
+	res.Result = r.Auditor.Finish()
+	tally.finish()
+	res.IdealSplice, res.RecoveredShare = tally.idealSplice, ratio(res.Recovered, res.NoCleanCopy)
+	today := ratio(tally.airtime(fleet.Format.Layout(frame.Plain)), float64(res.Readings-res.NoCleanCopy))
+	res.AirtimePerReading = ratio(ratio(tally.airtime(fleet.Layout()), float64(res.Delivered)), today)
+	res.RefusalsByReason, res.Reconnects = stations.refusals, stations.reconnects.Load()
+	for _, n := range res.Nodes {
+		res.ServerCPUSeconds += n.CPUSeconds
+		res.FailedTagTrials += n.FailedTagTrials
+		res.NodeRSSMaxMB = max(res.NodeRSSMaxMB, n.RSSMaxMB)
+	}
+	if r.Traffic.share.Of <= 1 {
+		res.CPUMicrosPerReport = ratio(1e6*res.ServerCPUSeconds, float64(res.Acked))
+	}
+	if r.Local != nil {
+		res.Crashed = r.Local.Crashes()
+	}
+	return nil
+}
+
+// audited picks the meters whose history the run knows. Nobody else uses a
+// local cluster, so there any other reading or verdict is a fault.
+func (r *run) audited() func(uint64) bool {
+	t := r.Traffic
+	if r.Local != nil {
+		return nil
+	}
+	from, to := t.share.Meters(t.meters)
+	return func(eui uint64) bool {
+		meter, ok := t.fleet.Meter(frame.EUI64(eui))
+		return ok && (t.share.Of <= 1 || meter >= from && meter < to)
+	}
+}
+
+// perform plays the log, and measures until the cluster owes nothing.
+func (r *run) perform(ctx context.Context, stations *stations, tally *tally, live liveFeeds) error {
+	start, err := r.awaitStart(ctx)
+	if err != nil {
+		return err
+	}
+	nodes, err := watchNodes(ctx, r.admin, r.Local)
+	if err != nil {
+		return err
+	}
+	cpuBefore := ownCPU()
+
+	var timeline timeline
+	var watchers errgroup.Group
+	watching, stopWatching := context.WithCancel(ctx)
+	watchers.Go(func() error {
+		every(watching, time.Second, func() { _ = nodes.sample(watching) }) // a fault may hide the nodes for a time
+		return nil
+	})
+	watchers.Go(func() error {
+		_ = sleepUntil(watching, start)
+		every(watching, r.Interval, func() {
+			if p := timeline.add(time.Since(start), r.Auditor.Progress(), r.Auditor.Interval(), nodes.nodes()); r.OnPoint != nil {
+				r.OnPoint(p)
+			}
+		})
+		return nil
+	})
+	err = r.offer(ctx, start, stations, tally)
+	if err == nil {
+		err = r.drain(ctx, stations, live)
+	}
+	stopWatching()
+	if err := errors.Join(err, watchers.Wait()); err != nil {
+		return err
+	}
+
+	res := &r.result
+	res.PlaySeconds, res.PlayerCPUSeconds = time.Since(start).Seconds(), (ownCPU() - cpuBefore).Seconds()
+	_ = nodes.sample(ctx) // as above
+	res.Nodes, res.Timeline = nodes.nodes(), timeline.points
+	if r.KillAt != nil {
+		killed := start.Add(*r.KillAt)
+		res.FailoverMs = float64(r.Auditor.WorstAck(killed.Add(-time.Second), killed.Add(5*time.Second))) / float64(time.Millisecond)
+	}
+	return nil
+}
+
+// awaitStart returns shortly before the log begins, with the time when it does.
+func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
+	const warmUp = 3 * lead
+	wait := warmUp
+	if !r.StartAt.IsZero() {
+		if wait = time.Until(r.StartAt); wait < 0 {
+			return time.Time{}, fmt.Errorf("ready only %v after the start time", -wait.Round(time.Millisecond))
+		}
+	}
+	start := time.Now().Add(wait) // on the monotonic clock
+	return start, sleepUntil(ctx, start.Add(-warmUp))
+}
+
+const noticeablyLateMs = 25
+
+// offer returns once the last report has been offered and the faults are over.
+func (r *run) offer(ctx context.Context, start time.Time, stations *stations, tally *tally) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		late := Schedule(ctx, func(yield func(sim.Transmission) bool) {
+			for t := range r.Traffic.Log {
+				if tally.add(t); !t.Noise {
+					t.FCnt = r.cast.counter(t.Meter, t.FCnt)
+				}
+				if !yield(t) {
+					return
+				}
+			}
+		}, r.cast.speaking, start, stations)
+		r.result.PlayerLateP99Ms, r.result.PlayerLateMaxMs = float64(late.ValueAtQuantile(99))/1000, float64(late.Max())/1000
+		if ms := r.result.PlayerLateP99Ms; ms > noticeablyLateMs && ctx.Err() == nil {
+			r.Logf("This machine was short of CPU: the player itself was %.0f ms late at p99, which is part of every wait.", ms)
+		}
+		return ctx.Err()
+	})
+	after := func(d time.Duration, do func() error) {
+		group.Go(func() error {
+			if err := sleepUntil(ctx, start.Add(d)); err != nil {
+				return err
+			}
+			return do()
+		})
+	}
+	// Not before the start, by when every share has read the old roster.
+	after(0, func() error { return r.cast.roster.after(r.Traffic).store(ctx, r.admin) })
+	if r.KillAt != nil {
+		after(*r.KillAt, func() error {
+			victim := r.Local.Nodes()[0]
+			victim.Kill()
+			r.result.KilledNode = victim.ID
+			r.Logf("Killed node %d with SIGKILL.", victim.ID)
+			return nil
+		})
+	}
+	if r.During != nil {
+		after(0, func() error { return r.During(ctx, start, r.cast.speaking) })
+	}
+	return group.Wait()
+}
+
+// liveFeeds says which feeds are being read in all their shards.
+type liveFeeds struct{ readings, verdicts bool }
+
+var bothFeeds = liveFeeds{readings: true, verdicts: true}
+
+// drain waits until the live feeds owe nothing, or until nothing has changed for
+// well over the deadline. What is owed then counts as lost.
+func (r *run) drain(ctx context.Context, stations *stations, live liveFeeds) error {
+	const poll, patience = 50 * time.Millisecond, audit.Deadline * 3 / 2
+	quiet := 500 * time.Millisecond // for a duplicate to show
+	if !live.verdicts {
+		quiet = audit.Deadline / 2 // for the nodes to finish with the copies that they hold
+	}
+	var last audit.Pending
+	for began, changed := time.Now(), time.Now(); ; {
+		owed := r.Auditor.Pending()
+		if owed.Unacked -= stations.abandoned.Load(); !live.verdicts {
+			owed.Unresolved = 0
+		}
+		if !live.readings {
+			owed.Readings = 0
+		}
+		if owed != last {
+			if owed.Unacked > 0 && owed.Unacked < last.Unacked && time.Since(began) > r.Drain {
+				r.Logf("The stations give up %d reports, %v after the last was due.", owed.Unacked, r.Drain)
+				stations.giveUp()
+			}
+			last, changed = owed, time.Now()
+		}
+		if still := time.Since(changed); still > patience || owed.None() && still > quiet {
+			return nil
+		}
+		if err := sleepUntil(ctx, time.Now().Add(poll)); err != nil {
+			return err
+		}
+	}
+}
+
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-time.After(time.Until(t)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func ownCPU() time.Duration {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on bad arguments
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}

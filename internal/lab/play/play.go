@@ -1,0 +1,171 @@
+// Package play plays reception logs to a real cluster, and audits what comes back.
+//
+// Each station of the log is a client with its own credential and TLS
+// connection. Load is open-loop: a report is offered at its time whatever the
+// cluster is doing, and every wait counts from that time. The cluster sees only
+// what stations would send, never the damage masks or the truth.
+package play
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// Config describes a run. It needs Traffic, and either Local or both Admin and Authority.
+type Config struct {
+	Traffic Traffic
+
+	Local     *localcluster.Cluster
+	Admin     *client.Credential
+	Authority *pki.Authority // issues the stations' and the consumer's credentials
+
+	// Station gives each station's servers (by default all nodes), transport,
+	// linger and queue. Its callbacks and position are replaced.
+	Station client.StationOptions
+	// Auditor records the history. By default it is a new one, which covers the
+	// share's meters, or everything if the cluster is Local.
+	Auditor *audit.Auditor
+
+	// StartAt is when the log begins; by default, once all is ready. Shares need it.
+	StartAt time.Time
+	// KillAt, if set, is when to kill the first Local node.
+	KillAt *time.Duration
+	// During runs beside the log, which begins at start. The run waits for it
+	// before it waits for what the cluster still owes.
+	During func(ctx context.Context, start time.Time, fleet sim.Fleet) error
+
+	// Drain is how long the stations go on after the last report is due, if they
+	// are still getting answers. They then give up the rest. By default 30 s.
+	Drain time.Duration
+	// VerdictsAfter reads the verdicts only once the nodes' CPU has been measured,
+	// as if no auditor were listening.
+	VerdictsAfter bool
+	// SplitFeeds has a share read only its part of the shards during the load, and
+	// its own stations' records in the other shards afterwards. Otherwise the nodes
+	// search both feeds once for every share, which no operator asks of them.
+	//
+	// With either, what is read afterwards counts as up to 0.5 s later than it was.
+	SplitFeeds bool
+
+	// Interval is the length of a Point of the timeline, 1 s by default.
+	Interval time.Duration
+	OnPoint  func(Point)
+	// Logf is told of each step, in a sentence for people.
+	Logf func(format string, args ...any)
+}
+
+// run is the state of one Run or Register.
+type run struct {
+	Config
+	admin   *client.Client
+	servers []string
+	shards  int
+	cast    *cast
+	result  Result
+}
+
+// Register stores the traffic's meters and plays nothing, so that shares which
+// run later can be sure of their start time.
+func Register(ctx context.Context, config Config) (Result, error) {
+	r, err := prepare(ctx, config)
+	if err != nil {
+		return Result{}, err
+	}
+	defer r.admin.Close()
+	if r.Traffic.generator == nil {
+		return r.result, r.cast.roster.after(r.Traffic).store(ctx, r.admin)
+	}
+	return r.result, r.cast.roster.store(ctx, r.admin)
+}
+
+// Run registers the meters that the cluster lacks, plays the traffic, and waits
+// until the cluster owes nothing or has stopped paying. An error means that there
+// is no result; for broken promises, see Result.Err.
+func Run(ctx context.Context, config Config) (Result, error) {
+	switch t := config.Traffic; {
+	case t.share.Of > maxShares:
+		return Result{}, fmt.Errorf("there can be %d shares at most", maxShares)
+	case t.share.Of > 1 && config.StartAt.IsZero():
+		return Result{}, errors.New("shares need a common start time")
+	case config.KillAt != nil && config.Local == nil:
+		return Result{}, errors.New("only a node that the run itself started can be killed")
+	case config.KillAt != nil && (*config.KillAt < 0 || *config.KillAt > t.Length+audit.Deadline):
+		return Result{}, fmt.Errorf("a kill at %v lies outside the run, whose last report is due at %v", *config.KillAt, t.Length.Round(time.Millisecond))
+	}
+	r, err := prepare(ctx, config)
+	if err != nil {
+		return Result{}, err
+	}
+	defer r.admin.Close()
+	err = r.play(ctx)
+	return r.result, err
+}
+
+// prepare registers the meters. The caller closes the run's admin client.
+func prepare(ctx context.Context, config Config) (_ *run, err error) {
+	r := &run{Config: config}
+	if r.Local != nil {
+		r.Admin, r.Authority = r.Local.Admin, r.Local.Authority
+	}
+	if !r.Authority.Signed(r.Admin) {
+		return nil, errors.New("the authority and the credential are of different clusters")
+	}
+	if r.Logf == nil {
+		r.Logf = func(string, ...any) {}
+	}
+	r.Interval, r.Drain = cmp.Or(r.Interval, time.Second), cmp.Or(r.Drain, 30*time.Second)
+	if r.admin, err = client.New(r.Admin, client.Options{}); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			r.admin.Close()
+		}
+	}()
+
+	layout, err := r.admin.Topology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := r.Traffic
+	if want := t.fleet.Format.ReadingLen(); int(layout.ReadingBytes) != want {
+		return nil, fmt.Errorf("the cluster takes readings of %d bytes, not %d", layout.ReadingBytes, want)
+	}
+	r.servers, r.shards = topology.Addresses(layout), len(layout.Shards)
+	roster, held, err := loadRoster(ctx, r.admin, t)
+	if err != nil {
+		return nil, err
+	}
+	if r.cast, err = newCast(t, roster); err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	told := began
+	registered, err := r.cast.register(ctx, r.admin, held, func(stored, of int) {
+		if time.Since(told) > 5*time.Second {
+			told = time.Now()
+			r.Logf("Registered %d of %d meters.", stored, of)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.result = Result{
+		Profile: t.fleet.Profile, FrameBytes: t.fleet.Layout().OnAirSize(), Meters: roster.meters, Stations: len(t.Stations),
+		Registered: registered, RegisterSeconds: time.Since(began).Seconds(),
+	}
+	if registered > 0 {
+		r.Logf("Registered %d meters in %.1f s.", registered, r.result.RegisterSeconds)
+	}
+	return r, nil
+}

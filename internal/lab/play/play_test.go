@@ -1,0 +1,167 @@
+package play
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/score"
+)
+
+func smallCluster(t *testing.T) (*localcluster.Cluster, *client.Client) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{Shards: 6})
+	admin, err := client.New(cluster.Admin, client.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(admin.Close)
+	return cluster, admin
+}
+
+func brief(s *sim.Scenario) { s.Rate, s.Duration, s.MaxLag = 500, time.Second, 100*time.Millisecond }
+
+// calm traffic has no copy to hold, so a run of it ends at once.
+func calm(s *sim.Scenario) {
+	brief(s)
+	s.Damaged, s.Duration, s.Meters = 0, 400*time.Millisecond, 100
+}
+
+func TestALogPlaysThroughAKill(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	fleet, _, log := scenario(t, frame.Strong, func(s *sim.Scenario) { brief(s); s.Noise = 0.1 })
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 20_000), Local: cluster, KillAt: new(500 * time.Millisecond)})
+	if err != nil || r.Err() != nil {
+		t.Fatal(err, r.Err())
+	}
+	var reports int64
+	for _, sent := range log {
+		for _, c := range sent.Copies {
+			reports += int64(1 + c.Repeat)
+		}
+	}
+	alone := score.Log(fleet, log)
+	for name, pair := range map[string][2]int64{
+		"reports":       {r.Reports, reports},
+		"acked":         {r.Acked, reports},
+		"readings":      {r.Readings, int64(alone.Readings)},
+		"no clean copy": {r.NoCleanCopy, int64(alone.NoCleanCopy)},
+		"ideal splice":  {r.IdealSplice, int64(alone.IdealSplice)},
+		"delivered":     {r.Delivered, r.Readings - r.NoCleanCopy + r.Recovered + r.RecoveredLate},
+		"registered":    {int64(r.Registered), 20_000},
+	} {
+		if pair[0] != pair[1] {
+			t.Errorf("%s: got %d, want %d", name, pair[0], pair[1])
+		}
+	}
+	if r.Recovered < r.IdealSplice/2 || r.IdealSplice == 0 {
+		t.Errorf("recovered %d, where ideal splicing gives %d", r.Recovered, r.IdealSplice)
+	}
+	if cluster.Node(r.KilledNode).Running() || r.FailoverMs == 0 || r.Reconnects == 0 || len(r.Nodes) != 3 {
+		t.Errorf("the kill does not show: %+v", r)
+	}
+}
+
+func TestOneClusterServesManyRuns(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	running := Config{Admin: cluster.Admin, Authority: cluster.Authority}
+	play := func(name string, config Config, registered int) Result {
+		r, err := Run(t.Context(), config)
+		if err != nil || r.Err() != nil || r.Delivered != r.Readings || r.Readings == 0 || r.Registered != registered {
+			t.Errorf("%s: %v, %v; delivered %d of %d; registered %d, want %d", name, err, r.Err(), r.Delivered, r.Readings, r.Registered, registered)
+		}
+		return r
+	}
+	generated := func(profile frame.Profile, seed uint64, share sim.Share) Config {
+		fleet, s, _ := scenario(t, profile, calm)
+		s.Seed, s.Share = seed, share
+		config := running
+		var err error
+		if config.Traffic, err = FromScenario(fleet, s); err != nil {
+			t.Fatal(err)
+		}
+		return config
+	}
+
+	// The second share finds the first one's roster, and must not trust it.
+	for index := range 2 {
+		if r, err := Register(t.Context(), generated(frame.Lean, 1, sim.Share{Index: index, Of: 2})); err != nil || r.Registered != 50 {
+			t.Fatalf("share %d registered %d: %v", index, r.Registered, err)
+		}
+	}
+	whole := play("another seed", generated(frame.Lean, 2, sim.Share{}), 0)
+
+	var shares [2]Result
+	var playing sync.WaitGroup
+	start := time.Now().Add(5 * time.Second)
+	for index := range shares {
+		config := generated(frame.Lean, 2, sim.Share{Index: index, Of: 2})
+		config.StartAt, config.SplitFeeds = start, index == 1 // each way of reading is complete by itself
+		playing.Go(func() { shares[index] = play("a share", config, 0) })
+	}
+	playing.Wait()
+	if sum := shares[0].Reports + shares[1].Reports; sum != whole.Reports {
+		t.Errorf("the shares have %d reports, and the whole %d", sum, whole.Reports)
+	}
+
+	fleet, _, log := scenario(t, frame.Lean, calm)
+	// A meter that reboots is owed a verdict, but no reading.
+	rebooted := log[slices.IndexFunc(log, func(t sim.Transmission) bool { return t.FCnt > 1000 })]
+	rebooted.At, rebooted.FCnt = log[len(log)-1].At, 0
+	logged := running
+	logged.Traffic = FromLog(fleet, append(slices.Clone(log), rebooted), 0)
+	if r, err := Run(t.Context(), logged); err != nil || r.Err() != nil || r.Delivered != r.Readings-1 {
+		t.Errorf("a reboot: %v, %v; delivered %d of %d", err, r.Err(), r.Delivered, r.Readings)
+	}
+	logged.Traffic = FromLog(fleet, log, 0)
+	play("a log", logged, 100)
+	play("the same log again", logged, 100)
+	play("a scenario after a log", generated(frame.Lean, 1, sim.Share{}), 100)
+	play("another profile", generated(frame.Plain, 1, sim.Share{}), 100)
+}
+
+func TestLostReadingsFailTheRun(t *testing.T) {
+	cluster, admin := smallCluster(t)
+	fleet, _, log := scenario(t, frame.Lean, calm)
+	again := log[0]
+	again.At, again.FCnt = 3*time.Second, again.FCnt+50
+	log = append(log, again)
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 0), Local: cluster,
+		During: func(ctx context.Context, _ time.Time, fleet sim.Fleet) error {
+			_, err := admin.RemoveMeters(ctx, uint64(fleet.EUI(again.Meter)))
+			return err
+		}})
+	if err != nil || r.Err() == nil || r.CleanMissed == 0 {
+		t.Fatalf("%v, %v, with %d clean copies missed", err, r.Err(), r.CleanMissed)
+	}
+
+	// Without its roster, the cluster looks like one that is in use.
+	if _, err := admin.RemoveMeters(t.Context(), rosterEUI); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 0), Local: cluster}); err == nil || !strings.Contains(err.Error(), "no simulation sent") {
+		t.Errorf("a run on a cluster in use: %v", err)
+	}
+}
+
+func TestStationsGiveUpOnAClusterThatCannotKeepUp(t *testing.T) {
+	t.Parallel()
+	slow := func(uint32) []string { return []string{"--station-rate", "5"} }
+	cluster := clustertest.Start(t, localcluster.Config{Shards: 6, ServeFlags: slow})
+	fleet, _, log := scenario(t, frame.Lean, func(s *sim.Scenario) { calm(s); s.Meters, s.Stations, s.Rate = 5000, 2, 5000 })
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 0), Local: cluster, Drain: time.Second, VerdictsAfter: true})
+	if err != nil || r.Err() != nil {
+		t.Fatal(err, r.Err())
+	}
+	if given := r.RefusalsByReason["GIVEN_UP"]; given == 0 || r.Acked == 0 || r.Acked+given != r.Reports || r.Verdicts < r.Acked {
+		t.Errorf("of %d reports, %d were acknowledged, %d given up and %d resolved", r.Reports, r.Acked, given, r.Verdicts)
+	}
+}

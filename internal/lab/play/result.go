@@ -1,0 +1,104 @@
+package play
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/audit"
+)
+
+// Result is what a run measured. A ratio with nothing to count is 0.
+type Result struct {
+	Profile    frame.Profile `json:"profile"`
+	FrameBytes int           `json:"frame_bytes"`
+	Meters     int           `json:"meters"`
+	Stations   int           `json:"stations"`
+	// Registered counts the meters that this run had to store.
+	Registered      int     `json:"registered"`
+	RegisterSeconds float64 `json:"register_s"`
+	// PlaySeconds runs from the start of the log until nothing more was owed.
+	PlaySeconds float64 `json:"play_s"`
+
+	audit.Result
+	// RecoveredShare is the main figure: Recovered as a share of NoCleanCopy.
+	RecoveredShare float64 `json:"recovered_share"`
+	IdealSplice    int64   `json:"ideal_splice"`
+	// AirtimePerReading is airtime sent over readings delivered. It is relative
+	// to today's: plain frames, with damaged copies dropped.
+	AirtimePerReading float64          `json:"airtime_per_reading"`
+	FailedTagTrials   uint64           `json:"failed_tag_trials"`
+	RefusalsByReason  map[string]int64 `json:"refusals_by_reason"`
+	Reconnects        int64            `json:"reconnects"`
+
+	// FailoverMs is the longest wait for an acknowledgement among the reports
+	// offered from 1 s before the kill to 5 s after it.
+	KilledNode uint32  `json:"killed_node,omitzero"`
+	FailoverMs float64 `json:"failover_ms,omitzero"`
+	// Crashed describes the local nodes that ended by themselves.
+	Crashed []string `json:"crashed,omitzero"`
+
+	// These cover the whole cluster, also in a run of one share.
+	ServerCPUSeconds float64   `json:"server_cpu_s"`
+	NodeRSSMaxMB     float64   `json:"node_rss_max_mb"`
+	Nodes            []NodeUse `json:"nodes"`
+	// CPUMicrosPerReport is ServerCPUSeconds over Acked. One share has none.
+	CPUMicrosPerReport float64 `json:"cpu_us_per_report,omitzero"`
+
+	// How long after its scheduled time the player handed a report to its station.
+	// That is part of every wait above, so if it is large the player was the limit.
+	PlayerLateP99Ms  float64 `json:"player_late_p99_ms"`
+	PlayerLateMaxMs  float64 `json:"player_late_max_ms"`
+	PlayerCPUSeconds float64 `json:"player_cpu_s"`
+
+	Timeline []Point `json:"timeline,omitzero"`
+}
+
+// Err returns nil if every promise was kept and no node crashed.
+func (r Result) Err() error {
+	err := r.Result.Err()
+	for _, crash := range r.Crashed {
+		err = errors.Join(err, errors.New(crash))
+	}
+	return err
+}
+
+func ratio[T int64 | float64](part, whole T) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}
+
+// WriteText writes the result for people.
+func (r Result) WriteText(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	line := func(format string, args ...any) { fmt.Fprintf(w, format+"\n", args...) }
+	line("profile\t%s, %d bytes on air", r.Profile, r.FrameBytes)
+	line("fleet\t%d meters, %d stations", r.Meters, r.Stations)
+	line("reports\t%d, of which %d acknowledged and %d refused at least once", r.Reports, r.Acked, r.Refused)
+	line("readings\t%d, of which %d delivered", r.Readings, r.Delivered)
+	line("with no clean copy\t%d (%.1f%%)", r.NoCleanCopy, 100*ratio(r.NoCleanCopy, r.Readings))
+	line("  recovered within 10 s\t%d (%.1f%%)", r.Recovered, 100*r.RecoveredShare)
+	line("  ideal splicing\t%d (%.1f%%)", r.IdealSplice, 100*ratio(r.IdealSplice, r.NoCleanCopy))
+	line("airtime per delivered reading\t%.3f of today's", r.AirtimePerReading)
+	line("wrong, duplicate\t%d, %d", r.Wrong, r.Duplicates)
+	line("clean yet missed, unresolved\t%d, %d", r.CleanMissed, r.AckedUnresolved)
+	line("failed tag trials\t%d", r.FailedTagTrials)
+	line("acknowledgement, ms\tp50 %.1f, p99 %.1f, p99.9 %.1f, longest %.1f", r.AckP50Ms, r.AckP99Ms, r.AckP999Ms, r.AckMaxMs)
+	line("delivery, ms\tp50 %.1f, p99 %.1f, p99.9 %.1f, longest %.1f", r.DeliverP50Ms, r.DeliverP99Ms, r.DeliverP999Ms, r.DeliverMaxMs)
+	line("verdict, ms\tp99 %.1f, longest %.1f", r.ResolveP99Ms, r.ResolveMaxMs)
+	if r.KilledNode != 0 {
+		line("node %d killed\tacknowledgements waited up to %.0f ms", r.KilledNode, r.FailoverMs)
+	}
+	for _, n := range r.Nodes {
+		line("node %d\t%.1f CPU-s, at most %.0f MB", n.ID, n.CPUSeconds, n.RSSMaxMB)
+	}
+	if r.CPUMicrosPerReport > 0 {
+		line("CPU of all nodes\t%.1f µs a report", r.CPUMicrosPerReport)
+	}
+	line("the player itself\t%.1f CPU-s; late by %.1f ms at p99, %.1f at most", r.PlayerCPUSeconds, r.PlayerLateP99Ms, r.PlayerLateMaxMs)
+	return w.Flush()
+}

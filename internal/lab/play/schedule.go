@@ -1,0 +1,215 @@
+package play
+
+import (
+	"context"
+	"iter"
+	"math"
+	"runtime"
+	"sync"
+	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+const (
+	// tick is the schedule's resolution. A report is offered at the first tick
+	// after its time, and that wait counts against the service like any other.
+	tick = time.Millisecond
+	// lead is how long before its time a transmission is encoded.
+	lead = 100 * time.Millisecond
+	// chunkSize keeps the encoding of one chunk well under a tick.
+	chunkSize   = 64
+	chunksAhead = 1024
+)
+
+// Sink takes the reports of a Schedule, from several goroutines at once.
+type Sink interface {
+	// Sent is told what a meter sent, ahead of its copies.
+	Sent(audit.Transmission) audit.Origin
+	// Offer is given a copy when it is due. It must not block or keep the report,
+	// whose id it may set.
+	Offer(station uint32, report *api.Report, origin audit.Origin, due time.Time)
+}
+
+// Schedule plays a log in real time, in an open loop: nothing that the sink does
+// moves a later report's time. It returns how late it was itself, in microseconds.
+func Schedule(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, start time.Time, sink Sink) *hdr.Histogram {
+	chunks := make(chan []sim.Transmission, chunksAhead)
+	var running sync.WaitGroup
+	// Half of the cores, since the sockets and the feeds cost more than this.
+	workers := make([]*worker, min(1+runtime.GOMAXPROCS(0)/2, 8))
+	for i := range workers {
+		w := &worker{fleet: fleet, start: start, sink: sink, wheel: map[int64]*bucket{}, late: newLateness()}
+		workers[i] = w
+		running.Go(func() { w.run(ctx, chunks) })
+	}
+	send := func(chunk []sim.Transmission) bool {
+		select {
+		case chunks <- chunk:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	chunk := make([]sim.Transmission, 0, chunkSize)
+	for t := range log {
+		if chunk = append(chunk, t); len(chunk) == chunkSize {
+			if !send(chunk) {
+				break
+			}
+			chunk = make([]sim.Transmission, 0, chunkSize)
+		}
+	}
+	if len(chunk) > 0 {
+		send(chunk)
+	}
+	close(chunks)
+	running.Wait()
+	late := newLateness()
+	for _, w := range workers {
+		late.Merge(w.late)
+	}
+	return late
+}
+
+func newLateness() *hdr.Histogram { return hdr.New(1, time.Hour.Microseconds(), 2) }
+
+// A worker encodes whole chunks of the log, and offers their copies itself, so
+// workers share nothing but the sink.
+type worker struct {
+	fleet sim.Fleet
+	start time.Time
+	sink  Sink
+	late  *hdr.Histogram
+
+	wheel  map[int64]*bucket // by tick; none is before cursor
+	cursor int64
+	spare  []*bucket
+
+	sent, payload, phy, heard []byte
+	report                    api.Report
+}
+
+// A bucket holds the copies that are due at one tick. They hold no pointers, so
+// the seconds' worth that wait cost the garbage collector nothing.
+type bucket struct {
+	copies []waiting
+	frames []byte // one after another, all of the layout's size
+}
+
+type waiting struct {
+	due                  time.Duration
+	station              uint32
+	origin               audit.Origin
+	frequency, tmst      uint32
+	repeat               int32
+	rssi, snrQuarter     int16
+	marks                frame.Marks
+	spreadingFactor, crc uint8
+}
+
+func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
+	var next []sim.Transmission
+	for open := true; ctx.Err() == nil; {
+		now := time.Since(w.start)
+		for ; time.Duration(w.cursor)*tick <= now; w.cursor++ {
+			w.offer(w.cursor)
+		}
+		if next == nil && open {
+			select {
+			case next, open = <-chunks:
+			default:
+			}
+		}
+		switch {
+		case next != nil && next[0].At < now+lead:
+			for i := range next {
+				w.encode(&next[i])
+			}
+			next = nil
+		case !open && len(w.wheel) == 0:
+			return
+		default:
+			time.Sleep(min(time.Duration(w.cursor)*tick-time.Since(w.start), lead/4))
+		}
+	}
+}
+
+func (w *worker) encode(t *sim.Transmission) {
+	if len(t.Copies) == 0 {
+		return
+	}
+	layout := w.fleet.Layout()
+	w.sent = w.fleet.AppendFrame(w.sent[:0], t)
+	origin := audit.Noise
+	if !t.Noise {
+		s := w.fleet.Session(t.Meter)
+		w.payload = w.fleet.AppendReading(w.payload[:0], t.Meter, t.FCnt)
+		// Every usual header with a reading makes a valid uplink.
+		w.phy, _ = frame.AppendPHYPayload(w.phy[:0], &s, frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: w.payload})
+		origin = w.sink.Sent(audit.Transmission{
+			DevEUI: uint64(w.fleet.EUI(t.Meter)), FCnt: t.FCnt, Payload: w.payload, Frame: w.sent, PHYPayload: w.phy,
+		})
+	}
+	for _, c := range t.Copies {
+		w.heard = c.AppendHeard(w.heard[:0], w.sent)
+		crc := api.RadioCRC_RADIO_CRC_ABSENT
+		if w.fleet.Profile == frame.Plain {
+			if crc = api.RadioCRC_RADIO_CRC_BAD; c.Clean() {
+				crc = api.RadioCRC_RADIO_CRC_GOOD
+			}
+		}
+		due := t.At + c.Lag
+		b := w.bucket(max(int64((due+tick-1)/tick), w.cursor))
+		b.frames = append(b.frames, w.heard...)
+		b.copies = append(b.copies, waiting{
+			due: due, station: c.Station, origin: origin, repeat: int32(c.Repeat),
+			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(crc), marks: layout.Marks(w.heard),
+			rssi: int16(math.Round(float64(c.RSSI))), snrQuarter: int16(math.Round(4 * float64(c.SNR))),
+			// Each concentrator's counter began at a time of its own.
+			tmst: uint32((t.At + c.ClockErr).Microseconds()) + c.Station*0x9e3779b1,
+		})
+	}
+}
+
+func (w *worker) bucket(at int64) *bucket {
+	b := w.wheel[at]
+	if b != nil {
+		return b
+	}
+	if last := len(w.spare) - 1; last >= 0 {
+		b, w.spare = w.spare[last], w.spare[:last]
+	} else {
+		b = new(bucket)
+	}
+	w.wheel[at] = b
+	return b
+}
+
+func (w *worker) offer(at int64) {
+	b := w.wheel[at]
+	if b == nil {
+		return
+	}
+	size, r := w.fleet.Layout().Size(), &w.report
+	for i, c := range b.copies {
+		r.Frame, r.Marks, r.Crc = b.frames[i*size:][:size], uint32(c.marks), api.RadioCRC(c.crc)
+		r.FrequencyHz, r.DataRate, r.Tmst = c.frequency, uint32(c.spreadingFactor), c.tmst
+		r.RssiDbm, r.SnrQuarterDb = int32(c.rssi), int32(c.snrQuarter)
+		for range 1 + c.repeat {
+			w.sink.Offer(c.station, r, c.origin, w.start.Add(c.due))
+		}
+	}
+	done := time.Since(w.start)
+	for _, c := range b.copies {
+		_ = w.late.RecordValue(min(done-c.due, time.Hour).Microseconds()) // it is in range
+	}
+	delete(w.wheel, at)
+	b.copies, b.frames = b.copies[:0], b.frames[:0]
+	w.spare = append(w.spare, b)
+}

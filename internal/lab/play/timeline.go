@@ -1,0 +1,57 @@
+package play
+
+import (
+	"fmt"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/audit"
+)
+
+// Point describes one interval of a run. The waits are those that ended in it.
+type Point struct {
+	Seconds       float64 `json:"t_s"` // the interval's end, from the start of the log
+	OfferedPerS   float64 `json:"offered_per_s"`
+	AckedPerS     float64 `json:"acked_per_s"`
+	RefusalsPerS  float64 `json:"refusals_per_s"`
+	DeliveredPerS float64 `json:"delivered_per_s"`
+	RebuiltPerS   float64 `json:"rebuilt_per_s"`
+	AckP99Ms      float64 `json:"ack_p99_ms"`
+	AckMaxMs      float64 `json:"ack_max_ms"`
+	DeliverP99Ms  float64 `json:"deliver_p99_ms"`
+	DeliverMaxMs  float64 `json:"deliver_max_ms"`
+	// In order of node id.
+	NodeCores []float64 `json:"node_cores"`
+	NodeRSSMB []float64 `json:"node_rss_mb"`
+}
+
+func (p Point) String() string {
+	return fmt.Sprintf("%5.0f s  offered %7.0f/s  acknowledged %7.0f/s  refused %6.0f/s  delivered %6.0f/s  p99 %.0f and %.0f ms  cores %.1f  MB %.0f",
+		p.Seconds, p.OfferedPerS, p.AckedPerS, p.RefusalsPerS, p.DeliveredPerS, p.AckP99Ms, p.DeliverP99Ms, p.NodeCores, p.NodeRSSMB)
+}
+
+// timeline turns running totals into Points.
+type timeline struct {
+	points []Point
+	at     time.Duration
+	counts audit.Result
+	cpu    map[uint32]float64
+}
+
+func (t *timeline) add(at time.Duration, counts audit.Result, waits audit.Interval, nodes []NodeUse) Point {
+	seconds, before := (at - t.at).Seconds(), t.counts
+	rate := func(now, before int64) float64 { return float64(now-before) / seconds }
+	p := Point{
+		Seconds:     at.Seconds(),
+		OfferedPerS: rate(counts.Reports, before.Reports), AckedPerS: rate(counts.Acked, before.Acked),
+		RefusalsPerS: rate(counts.Refusals, before.Refusals), DeliveredPerS: rate(counts.Delivered, before.Delivered),
+		RebuiltPerS: rate(counts.DeliveredRebuilt, before.DeliveredRebuilt),
+		AckP99Ms:    waits.AckP99Ms, AckMaxMs: waits.AckMaxMs, DeliverP99Ms: waits.DeliverP99Ms, DeliverMaxMs: waits.DeliverMaxMs,
+	}
+	cpu := map[uint32]float64{}
+	for _, n := range nodes {
+		cpu[n.ID] = n.CPUSeconds
+		p.NodeCores, p.NodeRSSMB = append(p.NodeCores, (n.CPUSeconds-t.cpu[n.ID])/seconds), append(p.NodeRSSMB, n.RSSMB)
+	}
+	t.points, t.at, t.counts, t.cpu = append(t.points, p), at, counts, cpu
+	return p
+}

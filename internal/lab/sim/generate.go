@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/sim/damage"
+)
+
+// Generator makes the log of a Scenario. It is safe for concurrent use.
+type Generator struct {
+	scenario Scenario
+	model    damage.Model
+	region   region
+	stations []station
+	order    shuffle // the order in which meters take turns
+}
+
+// NewGenerator checks the scenario and lays out its region.
+func NewGenerator(s Scenario) (*Generator, error) {
+	if err := s.validate(); err != nil {
+		return nil, err
+	}
+	model, err := damage.ByName(s.Model)
+	if err != nil {
+		return nil, err
+	}
+	r := regionRand(s.Seed)
+	g := &Generator{
+		scenario: s,
+		model:    model,
+		region:   newRegion(r, s.Stations),
+		order:    newShuffle(uint64(s.Meters), streamOrder.draw(s.Seed, 0)),
+	}
+	g.stations = newStations(r, s, g.region)
+	return g, nil
+}
+
+// FirstCounter is the lowest counter that the meter has in this log, so a player
+// can register the fleet without reading the log first. One meter in five starts
+// beside a point where a short counter wraps, and one in fifty is new.
+func (g *Generator) FirstCounter(meter uint32) uint32 { return FirstCounter(g.scenario.Seed, meter) }
+
+// FirstCounter is Generator.FirstCounter for any scenario with this seed.
+func FirstCounter(seed uint64, meter uint32) uint32 {
+	h := streamFirstCounter.draw(seed, uint64(meter))
+	beside, anywhere := uint32(h>>8%16), uint32(h>>16%400_000)
+	switch kind := h % 100; {
+	case kind < 2:
+		return 1 + beside
+	case kind < 12:
+		return 1<<8 - 8 + beside
+	case kind < 22:
+		return (1+anywhere%4)<<16 - 8 + beside
+	default:
+		return 1 + anywhere
+	}
+}
+
+// Stations lists, in order, the stations that hear the meters of the scenario's
+// share. A meter that collides with one of another share is heard where that one
+// is, so with collisions it is all of them.
+func (g *Generator) Stations() []uint32 {
+	near := g.region.near
+	if from, to := g.scenario.Share.Meters(g.scenario.Meters); from == to {
+		return nil
+	} else if g.scenario.Collide == 0 {
+		near = near[g.home(from) : g.home(to-1)+1]
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(near...))))
+}
+
+func (g *Generator) home(meter uint32) int {
+	return g.region.home((float64(meter) + 0.5) / float64(g.scenario.Meters))
+}
+
+// Stormy reports whether a station lies in the scenario's regional storm.
+func (g *Generator) Stormy(station uint32) bool { return g.stations[station].stormy }
+
+// An emission is a transmission before any station has heard it.
+type emission struct {
+	Transmission
+	seed      uint64 // drives its reception
+	neighbour uint32 // the meter whose place and spreading factor it has
+	channel   uint64 // picks its frequency
+	attempt   int
+}
+
+// retryAfter is how long a meter waits for an acknowledgement before it sends
+// again. Being constant, it keeps the queue of retransmissions in time order.
+const retryAfter = 6 * time.Second
+
+// All yields the log in time order. The caller may keep what it is given.
+func (g *Generator) All() iter.Seq[Transmission] {
+	return func(yield func(Transmission) bool) {
+		source := rand.NewPCG(0, 0)
+		r := rand.New(source)
+		var retries []emission
+		send := func(e emission) bool {
+			source.Seed(e.seed, mix(e.seed+uint64(e.attempt)))
+			t := g.receive(r, e)
+			if !e.Noise && e.attempt < maxRetransmissions && r.Float64() < g.scenario.Retransmit {
+				e.At, e.channel, e.attempt = e.At+retryAfter, r.Uint64(), e.attempt+1
+				retries = append(retries, e)
+			}
+			return yield(t)
+		}
+		retryBefore := func(now time.Duration) bool {
+			for len(retries) > 0 && retries[0].At < now {
+				e := retries[0]
+				if retries = retries[1:]; !send(e) {
+					return false
+				}
+			}
+			return true
+		}
+		for e := range g.emissions() {
+			if !retryBefore(e.At) || !send(e) {
+				return
+			}
+		}
+		retryBefore(g.scenario.Duration)
+	}
+}
+
+// emissions yields the first attempts and the noise of the scenario's share, as a
+// Poisson process. Every share walks the whole process, which is the cheap part.
+func (g *Generator) emissions() iter.Seq[emission] {
+	return func(yield func(emission) bool) {
+		s := g.scenario
+		r := rand.New(rand.NewPCG(streamArrivals.draw(s.Seed, 0), 0))
+		from, to := s.Share.Meters(s.Meters)
+		var seconds float64
+		var readings uint64
+		var last emission
+		for n := uint64(0); ; n++ {
+			e := emission{seed: streamReception.draw(s.Seed, n)}
+			if e.Noise = r.Float64() < s.Noise; !e.Noise {
+				e.Meter = uint32(g.order.at(readings % uint64(s.Meters)))
+				e.FCnt = g.FirstCounter(e.Meter) + uint32(readings/uint64(s.Meters))
+				readings++
+			}
+			seconds += r.ExpFloat64() * (1 - s.Noise) / s.rateAt(seconds)
+			if seconds >= s.Duration.Seconds() {
+				return
+			}
+			e.At, e.neighbour, e.channel = time.Duration(seconds*1e6)*time.Microsecond, e.Meter, r.Uint64()
+			if e.Noise {
+				e.neighbour = r.Uint32N(uint32(s.Meters))
+			} else if n > 0 && r.Float64() < s.Collide {
+				e.At, e.neighbour, e.channel = last.At, last.neighbour, last.channel
+			}
+			last = e
+			owner := e.Meter
+			if e.Noise {
+				owner = e.neighbour
+			}
+			if owner >= from && owner < to && !yield(e) {
+				return
+			}
+		}
+	}
+}
+
+func (s Scenario) rateAt(seconds float64) float64 {
+	if second := int64(seconds) % 10; second >= 2 && second < 7 {
+		return s.Rate * s.Burst
+	}
+	return s.Rate
+}

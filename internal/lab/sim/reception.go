@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/sim/damage"
+)
+
+// heardBy is the fixed distribution of copies a packet, in steps of 5%.
+var heardBy = [20]int{1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7, 8}
+
+// channels are the eight uplink frequencies of a usual EU868 plan.
+var channels = [8]uint32{868_100_000, 868_300_000, 868_500_000, 867_100_000, 867_300_000, 867_500_000, 867_700_000, 867_900_000}
+
+// station holds the habits of one station's uplink and clock.
+type station struct {
+	lag      time.Duration // its usual lag
+	clockErr time.Duration
+	repeats  float64 // chance that it sends a report again
+	stormy   bool
+}
+
+func newStations(r *rand.Rand, s Scenario, g region) []station {
+	stations := make([]station, s.Stations)
+	for i := range stations {
+		st := station{lag: scale(80*time.Millisecond, math.Exp(r.NormFloat64())), repeats: 0.002}
+		switch clock := r.Float64(); {
+		case clock < 0.70: // GPS
+		case clock < 0.97: // NTP
+			st.clockErr = scale(20*time.Millisecond, r.NormFloat64())
+		default:
+			st.clockErr = scale(time.Second, r.NormFloat64())
+		}
+		if r.Float64() < s.Skewed {
+			st.lag = scale(s.MaxLag, 0.6+0.4*r.Float64())
+			st.clockErr = [...]time.Duration{-time.Second, time.Second, 30 * time.Minute}[r.IntN(3)]
+			st.repeats = 0.1
+		}
+		stations[i] = st
+	}
+	if n := int(math.Round(s.StormStations * float64(s.Stations))); n > 0 {
+		for _, i := range g.nearest(r.IntN(s.Stations), n) {
+			stations[i].stormy = true
+		}
+	}
+	return stations
+}
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+
+// receive decides which stations hear an emission, and how.
+func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
+	s := &g.scenario
+	t := e.Transmission
+	t.FreqHz = channels[e.channel%uint64(len(channels))]
+	t.SF = 7 + int(streamRadio.draw(s.Seed, uint64(e.neighbour))%6)
+
+	n := heardBy[r.IntN(len(heardBy))]
+	var explosion [][]byte
+	if !t.Noise && r.Float64()*s.Rate < s.Exploding {
+		explosion = damage.Explosion(r, s.FrameBytes)
+		n = len(explosion)
+	}
+	near := g.region.near[g.home(e.neighbour)]
+	n = min(n, len(near))
+	air := damage.Air{SF: t.SF, Seed: r.Uint64()}
+	t.Copies = make([]Copy, 0, n)
+	for rank, id := range near {
+		missing := n - len(t.Copies)
+		if missing == 0 {
+			break
+		}
+		if len(near)-rank > missing && r.IntN(4) == 0 { // this one did not hear it
+			continue
+		}
+		c := g.report(r, id, rank, t.SF)
+		damaged := s.Damaged
+		if g.stations[id].stormy && t.At >= s.StormFrom {
+			damaged = stormDamaged
+		}
+		if explosion != nil {
+			c.Flip = explosion[len(t.Copies)]
+		} else if r.Float64() < damaged {
+			c.Flip = g.model.Mask(r, air, s.FrameBytes)
+		}
+		t.Copies = append(t.Copies, c)
+	}
+	return t
+}
+
+// report draws all of a copy but its damage. Signal quality falls with the
+// station's rank by distance, down to what the spreading factor can still
+// demodulate. It is drawn apart from the damage, so it cannot give the mask away.
+func (g *Generator) report(r *rand.Rand, id uint32, rank, sf int) Copy {
+	const noiseFloor = -117 // dBm in 125 kHz
+	st := &g.stations[id]
+	lag := scale(st.lag, 1+0.25*r.ExpFloat64())
+	if r.IntN(50) == 0 {
+		lag = scale(g.scenario.MaxLag, r.Float64())
+	}
+	limit := -7.5 - 2.5*float64(sf-7)
+	snr := limit + math.Abs(10/float64(1+rank)+4*r.NormFloat64())
+	c := Copy{
+		Station:  id,
+		Lag:      min(lag, g.scenario.MaxLag).Truncate(time.Millisecond),
+		ClockErr: st.clockErr.Truncate(time.Microsecond) + time.Duration(r.IntN(7)-3)*time.Microsecond,
+		RSSI:     float32(noiseFloor + int(max(snr, 0)) + r.IntN(7)),
+		SNR:      float32(int(snr*4)) / 4,
+	}
+	if r.Float64() < st.repeats {
+		c.Repeat = 1 + r.IntN(2)
+	}
+	return c
+}

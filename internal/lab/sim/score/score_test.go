@@ -1,0 +1,98 @@
+package score
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+func fleetOf(p frame.Profile) sim.Fleet {
+	return sim.Fleet{Seed: 7, Format: frame.Default(), Profile: p}
+}
+
+func stormLog(t *testing.T, fleet sim.Fleet) []sim.Transmission {
+	t.Helper()
+	s, _ := sim.NewScenario("storm", fleet.Layout().OnAirSize())
+	s.Seed, s.Rate, s.Meters, s.Noise, s.Retransmit = fleet.Seed, 200, 500, 0.1, 0.1
+	g, err := sim.NewGenerator(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.Collect(g.All())
+}
+
+func TestCountsOfAWrittenOutLog(t *testing.T) {
+	fleet := fleetOf(frame.Strong)
+	hit := func(station uint32, from, to int) sim.Copy {
+		c := sim.Copy{Station: station, Flip: make([]byte, 64)}
+		for i := from; i < to; i++ {
+			c.Flip[i] = byte(i*37 | 1)
+		}
+		return c
+	}
+	line := func(meter, fcnt uint32, copies ...sim.Copy) sim.Transmission {
+		return sim.Transmission{Meter: meter, FCnt: fcnt, SF: 7, Copies: copies}
+	}
+	r := Log(fleet, []sim.Transmission{
+		line(1, 0, sim.Copy{}),                          // clean, and a new meter's first frame
+		line(2, 256, hit(1, 10, 14), hit(2, 42, 46)),    // splices
+		line(3, 65536, hit(1, 5, 60)),                   // hopeless
+		line(4, 9, hit(1, 8, 24)),                       // too damaged alone
+		line(4, 9, hit(1, 40, 56)),                      // but its retransmission completes it
+		line(5, 9),                                      // unheard
+		line(200_000_000, 9, hit(1, 0, 64), sim.Copy{}), // beyond the assumed fleet
+		{Noise: true, SF: 7, Copies: []sim.Copy{{}}},
+	})
+	got := []int{r.Readings, r.NoCleanCopy, r.Recovered, r.IdealSplice, r.Wrong, r.CleanMissed, r.NoiseLines}
+	if want := []int{5, 3, 2, 2, 0, 0, 1}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if want := share(frame.Airtime(64, 7), frame.Airtime(55, 7)) * 2 / 4; math.Abs(r.AirtimePerReading-want) > 1e-9 {
+		t.Errorf("airtime %v, want %v", r.AirtimePerReading, want)
+	}
+}
+
+func TestStormIsScoredTheSameEachTime(t *testing.T) {
+	for _, p := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
+		fleet := fleetOf(p)
+		log := stormLog(t, fleet)
+		r := Log(fleet, log)
+		if r.Wrong != 0 || r.CleanMissed != 0 || (r.Recovered == 0) != (p == frame.Plain) {
+			t.Errorf("%+v", r)
+		}
+		for i := range log {
+			if !log[i].Noise { // whose bytes depend on its time
+				log[i].At += time.Hour
+			}
+		}
+		if again := Log(fleet, log); again.Recovered != r.Recovered || again.FailedTagTrials != r.FailedTagTrials {
+			t.Errorf("first %+v, then %+v", r, again)
+		}
+	}
+}
+
+// forger proposes a valid frame that was never sent.
+type forger struct{ frame []byte }
+
+func (f forger) Candidates(frame.Profile, []repair.Copy, repair.Hints, repair.Effort) []repair.Candidate {
+	return []repair.Candidate{{Frame: f.frame, Likely: true}}
+}
+
+func (forger) Learn(*repair.Habits, frame.Profile, repair.Copy, []byte) {}
+
+func (forger) Noise(frame.Profile, repair.Copy, repair.Hints) bool { return false }
+
+func TestAWrongDeliveryIsCaught(t *testing.T) {
+	fleet := fleetOf(frame.Lean)
+	const absent = 20_000_000 // registered, though not in the log
+	forged := fleet.AppendFrame(nil, &sim.Transmission{Meter: absent, FCnt: sim.FirstCounter(fleet.Seed, absent)})
+	r := With(fleet, stormLog(t, fleet), func() Method { return forger{forged} })
+	if r.Wrong < r.NoCleanCopy || r.Recovered != 0 || r.Err() == nil {
+		t.Fatalf("%+v", r)
+	}
+}

@@ -1,0 +1,152 @@
+package dashboard
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+const (
+	fakeShards = 24
+	fakeMeter  = 0x70b3d57ed0000001
+	markup     = `<img src=x onerror="document.title='run'">`
+)
+
+// fakeCluster is three nodes whose counts grow with the clock. Each shard
+// delivers 1,000 clean and 50 recovered readings a second, and each station
+// reports 50 copies, 60% of them damaged in the storm and 12% elsewhere.
+type fakeCluster struct {
+	started time.Time
+	sites   []sim.Site
+	stormy  []bool
+	reading *api.Reading
+
+	mu   sync.Mutex
+	down []uint32
+}
+
+func newFakeCluster(t testing.TB, stations, stormy int) *fakeCluster {
+	c := &fakeCluster{started: time.Now(), sites: sim.Sites(1, stations), reading: recoveredReading(t)}
+	distances := make([]float64, stations)
+	for i, s := range c.sites {
+		distances[i] = math.Hypot(s.Lat-c.sites[0].Lat, (s.Lon-c.sites[0].Lon)*0.6)
+	}
+	edge := slices.Sorted(slices.Values(distances))[stormy]
+	for _, d := range distances {
+		c.stormy = append(c.stormy, d < edge)
+	}
+	return c
+}
+
+// recoveredReading has two copies. Bytes 12 and 13 are wrong in both.
+func recoveredReading(t testing.TB) *api.Reading {
+	payload := make([]byte, frame.DefaultReadingLen)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
+	session := &frame.Session{Addr: 0x26012345, Profile: frame.Strong}
+	sent, _, err := frame.Default().Encode(nil, session, frame.Uplink{FCnt: 7, Payload: payload})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &api.Reading{DevEui: fakeMeter, Session: 9, Fcnt: 7, Recovered: true, Profile: api.Profile_PROFILE_STRONG,
+		Payload: payload, RebuiltFrame: sent, TimeUnixMs: 1_800_000_000_000}
+	for i, damaged := range [][]int{{9, 10, 11, 12, 13, 42, 43}, {12, 13, 14, 15, 16, 17}} {
+		heard := slices.Clone(sent)
+		for _, at := range damaged {
+			heard[at] ^= byte(37*at+i) | 1
+		}
+		r.Receptions = append(r.Receptions, &api.Reception{Station: uint64(0xa000 + i), Report: &api.Report{
+			Frame: heard, Marks: uint32(frame.Default().Layout(frame.Strong).Marks(heard)), RssiDbm: -118, SnrQuarterDb: -30, DataRate: 9}})
+	}
+	return r
+}
+
+func (c *fakeCluster) setDown(nodes ...uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.down = nodes
+}
+
+func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	grown := func(rate float64) uint64 { return uint64(rate * (1000 + seconds)) }
+	all := &api.Placement{Nodes: []uint32{1, 2, 3}}
+	up := slices.DeleteFunc(slices.Clone(all.Nodes), func(id uint32) bool { return slices.Contains(c.down, id) })
+	s := &api.ClusterStatus{Topology: &api.Topology{ReadingBytes: frame.DefaultReadingLen,
+		Metadata: all, Shards: slices.Repeat([]*api.Placement{all}, fakeShards)}}
+	for _, id := range all.Nodes {
+		s.Topology.Nodes = append(s.Topology.Nodes, &api.Node{Id: id, Address: "127.0.0.1:1", Zone: markup})
+		if !slices.Contains(up, id) {
+			s.Nodes = append(s.Nodes, &api.NodeStatus{Id: id, Error: "refused " + markup})
+			continue
+		}
+		n := &api.NodeStatus{Id: id, Ready: true, UptimeS: 1000 + seconds, CpuS: 1000 + seconds, ReportsAcked: grown(30000),
+			ResidentBytes: 2e9, DiskFreeBytes: 9e11, ExpectedWrong: 1e-9, RecentRecoveries: []*api.Reading{c.reading},
+			WorstMeters: []*api.MeterTrouble{{DevEui: fakeMeter, Profile: api.Profile_PROFILE_STRONG, Recovered: 4, Lost: id}}}
+		for group := range uint32(fakeShards + 1) {
+			r := &api.ReplicaStatus{Group: group, Waiting: "waiting for a majority"}
+			if len(up) > 1 {
+				r.Leader, r.Ready, r.Waiting = up[int(group)%len(up)], true, ""
+			}
+			if group < fakeShards {
+				r.Totals = &api.ShardTotals{Sessions: 1000, ReadingsClean: grown(1000), ReadingsRecovered: grown(50),
+					Unrecoverable: []uint64{0, grown(10), grown(700)},
+					AirtimeUs:     grown(1000), AirtimeAsPlainUs: grown(1000), AirtimeRecoveredUs: grown(250)}
+				r.Consumers = []*api.ConsumerLag{{Name: markup, OldestNeeded: grown(1050)}}
+			}
+			n.Replicas = append(n.Replicas, r)
+		}
+		for i, site := range c.sites {
+			if up[i%len(up)] != id {
+				continue
+			}
+			damage := map[bool]float64{false: 0.12, true: 0.6}[c.stormy[i]]
+			n.Stations = append(n.Stations, &api.StationStatus{Station: uint64(i), Connected: true,
+				Position: &api.Position{Latitude: site.Lat, Longitude: site.Lon}, Reports: grown(50), Damaged: grown(50 * damage)})
+		}
+		s.Nodes = append(s.Nodes, n)
+	}
+	return s
+}
+
+func (c *fakeCluster) GetStatus(context.Context, *api.StatusRequest) (*api.ClusterStatus, error) {
+	s := c.at(time.Since(c.started).Seconds())
+	if !slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Error == "" }) {
+		return nil, status.Error(codes.Unavailable, "no node answers")
+	}
+	return s, nil
+}
+
+func (c *fakeCluster) Explain(_ context.Context, r *api.ExplainRequest) (*api.Explanation, error) {
+	if r.DevEui != fakeMeter {
+		return nil, status.Error(codes.NotFound, "no such meter "+markup)
+	}
+	return &api.Explanation{Readings: []*api.Reading{c.reading}, Complete: true}, nil
+}
+
+// serve runs a viewer until the test ends.
+func serve(t *testing.T, source Source) *Viewer {
+	v, err := Listen("127.0.0.1:0", source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan error)
+	go func() { done <- v.Serve(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
+	return v
+}

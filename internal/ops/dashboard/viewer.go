@@ -1,0 +1,158 @@
+// Package dashboard serves a live view of a cluster to a browser on the same
+// machine.
+//
+// The viewer runs where the admin credential is, and asks the cluster over the
+// Admin API. Nodes serve no pages, so no secret crosses a network without TLS,
+// and the view outlives any node.
+package dashboard
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/ops/health"
+)
+
+// Source is the part of the Admin service that the dashboard reads.
+type Source interface {
+	health.Source
+	Explain(context.Context, *api.ExplainRequest) (*api.Explanation, error)
+}
+
+//go:embed page
+var embedded embed.FS
+
+// policy lets the page load only its own files, and makes the browser refuse
+// any string that a script would hand to the HTML parser.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+
+const explainTimeout = 30 * time.Second
+
+// Viewer is a dashboard with its port open.
+type Viewer struct {
+	listener net.Listener
+	source   Source
+	monitor  *monitor
+	// token keeps out the machine's other users and the browser's other pages.
+	// It is no cookie, because a browser sends those to every port of a host.
+	token string
+}
+
+// Listen opens a port, which must be on loopback: the viewer speaks plain HTTP.
+func Listen(address string, source Source) (*Viewer, error) {
+	at, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("dashboard: %w", err)
+	}
+	if !at.IP.IsLoopback() {
+		return nil, fmt.Errorf("dashboard: %s is not a loopback address, and readings must not cross a network without TLS; "+
+			"run the dashboard where the browser is, or forward its port with ssh -L", address)
+	}
+	listener, err := net.ListenTCP("tcp", at)
+	if err != nil {
+		return nil, fmt.Errorf("dashboard: %w", err)
+	}
+	return &Viewer{listener: listener, source: source, monitor: newMonitor(), token: rand.Text()}, nil
+}
+
+// Link opens the dashboard for as long as this viewer runs. The token is in
+// the fragment, which a browser puts in no request and no Referer.
+func (v *Viewer) Link() string { return "http://" + v.listener.Addr().String() + "/#" + v.token }
+
+// Serve watches the cluster and serves the page until ctx ends.
+func (v *Viewer) Serve(ctx context.Context) error {
+	page, err := fs.Sub(embedded, "page")
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(page))
+	mux.Handle("GET /v1/view", v.guard(v.serveView))
+	mux.Handle("GET /v1/explain", v.guard(v.serveExplanation))
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})}
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return server.Serve(v.listener) })
+	tasks.Go(func() error {
+		v.monitor.run(ctx, v.source)
+		return server.Close()
+	})
+	if err := tasks.Wait(); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (v *Viewer) guard(next http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+v.token)) != 1 {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(w, "Open the whole link that `reweave dashboard` printed. Each run prints a new one.", http.StatusUnauthorized)
+			return
+		}
+		next(w, r)
+	})
+}
+
+func (v *Viewer) serveView(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, v.monitor.latest.Load())
+}
+
+func (v *Viewer) serveExplanation(w http.ResponseWriter, r *http.Request) {
+	var fcnt explain.Counter
+	eui, err := frame.ParseEUI64(strings.TrimSpace(r.FormValue("eui")))
+	if err = errors.Join(err, fcnt.UnmarshalText([]byte(strings.TrimSpace(r.FormValue("fcnt"))))); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	format := v.monitor.latest.Load().format
+	if format == nil {
+		http.Error(w, "No node has answered yet.", http.StatusBadGateway)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), explainTimeout)
+	defer cancel()
+	request := &api.ExplainRequest{DevEui: uint64(eui), Fcnt: uint32(fcnt)}
+	explanation, err := v.source.Explain(ctx, request)
+	switch status.Code(err) {
+	case codes.OK:
+		writeJSON(w, explain.Tell(format, request, explanation))
+	case codes.NotFound:
+		http.Error(w, status.Convert(err).Message(), http.StatusNotFound)
+	default:
+		http.Error(w, status.Convert(err).Message(), http.StatusBadGateway)
+	}
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(body) // it fails only if the browser has gone
+}

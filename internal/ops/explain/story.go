@@ -1,0 +1,175 @@
+// Package explain tells what became of one meter's transmission: which stations
+// heard it, what was damaged, and where each rebuilt byte came from. The explain
+// command and the dashboard's packet view both show its Story.
+package explain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+// Story is version 1 of what `reweave explain --json` prints.
+type Story struct {
+	Version int `json:"version"`
+	// Summary says in plain sentences what happened.
+	Summary []string `json:"summary"`
+	// Packets has one for each session that delivered the counter, or else one for
+	// each undelivered transmission that may have had it.
+	Packets []Packet `json:"packets"`
+	// Complete is false if the search ran out of time before the oldest records.
+	Complete bool `json:"complete"`
+}
+
+const maxUndelivered = 5
+
+// Counter is a frame counter as a person writes it: in decimal, even after a 0.
+type Counter uint32
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Counter) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 10, 32)
+	if err != nil {
+		return errors.New("a counter is a whole number from 0 to 4294967295")
+	}
+	*c = Counter(n)
+	return nil
+}
+
+// reasons says what each reason means, and what helps.
+var reasons = map[api.Reason]string{
+	api.Reason_REASON_TOO_DAMAGED: "A copy was damaged beyond repair. Such a copy does not show its counter, so go by its time. " +
+		"A retransmission or a late clean copy can still deliver the reading.",
+	api.Reason_REASON_NOISE:         "A copy could not be told from noise, and may not be this meter's.",
+	api.Reason_REASON_UNKNOWN_METER: "No live session had the address when the frame came. Register the meter's current session.",
+	api.Reason_REASON_BAD_TAG: "The frame was intact, but no session at its address verifies it. " +
+		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
+	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is below those that the session still accepts.",
+	api.Reason_REASON_COUNTER_RESET:   "The meter began counting again under the same keys. It must rejoin, or be given new keys.",
+}
+
+// Tell turns the cluster's answer into a story.
+func Tell(format *frame.Format, asked *api.ExplainRequest, e *api.Explanation) Story {
+	s := Story{Version: 1, Packets: []Packet{}, Complete: e.Complete}
+	left := slices.Clone(e.Verdicts)
+	for i, r := range e.Readings {
+		// A copy that was given up on names no session, and goes with the last reading.
+		belongs := func(v *api.Verdict) bool { return v.Session == r.Session || v.Session == 0 && i == len(e.Readings)-1 }
+		own := slices.DeleteFunc(slices.Clone(left), func(v *api.Verdict) bool { return !belongs(v) })
+		left = slices.DeleteFunc(left, belongs)
+		p := Delivered(format, r, own)
+		s.Packets, s.Summary = append(s.Packets, p), append(s.Summary, p.delivery())
+	}
+	if len(left) > 0 {
+		s.addWithoutReading(format, asked, left)
+	}
+	if len(s.Packets) == 0 {
+		s.Summary = append(s.Summary, "No reading or report was found.")
+	}
+	if len(s.Packets) == 0 || s.Packets[0].Outcome == "undelivered" {
+		s.Summary = append(s.Summary, whyNone(asked.Fcnt, e.Meter))
+	}
+	if !e.Complete {
+		s.Summary = append(s.Summary, "The search ran out of time before it reached the oldest records, so there may be more.")
+	}
+	return s
+}
+
+// addWithoutReading shows reports that no reading accounts for. A damaged frame
+// does not show its counter, so they may be of several transmissions.
+func (s *Story) addWithoutReading(format *frame.Format, asked *api.ExplainRequest, verdicts []*api.Verdict) {
+	verified := func(v *api.Verdict) bool { return v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE }
+	show := func(outcome string, verdicts []*api.Verdict) {
+		p := Packet{DevEUI: frame.EUI64(asked.DevEui), FCnt: asked.Fcnt, Outcome: outcome, Time: time.UnixMilli(verdicts[0].TimeUnixMs).UTC()}
+		p.addVerdicts(format, verdicts)
+		s.Packets = append(s.Packets, p)
+	}
+	groups := byLikeness(verdicts)
+	if slices.ContainsFunc(verdicts, verified) {
+		groups = slices.DeleteFunc(groups, func(g []*api.Verdict) bool { return !slices.ContainsFunc(g, verified) })
+		show("delivered", slices.Concat(groups...))
+		s.Summary = append(s.Summary, "Delivered, as the reports' verdicts show. The reading itself was not found; it may be deleted once every consumer has confirmed it.")
+		return
+	}
+	found := "No delivery was found. Stations reported " + english.Plural(len(groups), "undelivered transmission", "") + " with the meter's address."
+	if len(groups) > maxUndelivered {
+		groups = groups[len(groups)-maxUndelivered:]
+		found += fmt.Sprintf(" The last %d are shown.", maxUndelivered)
+	}
+	s.Summary = append(s.Summary, found)
+	for _, group := range groups {
+		show("undelivered", group)
+		for _, v := range group {
+			if why := reasons[v.Reason]; why != "" && !slices.Contains(s.Summary, why) {
+				s.Summary = append(s.Summary, why)
+			}
+		}
+	}
+}
+
+// byLikeness puts together the reports that seem to be of one transmission.
+func byLikeness(verdicts []*api.Verdict) (groups [][]*api.Verdict) {
+	for _, v := range verdicts {
+		alike := func(other *api.Verdict) bool { return repair.Similar(v.Report.GetFrame(), other.Report.GetFrame()) }
+		if i := slices.IndexFunc(groups, func(g []*api.Verdict) bool { return slices.ContainsFunc(g, alike) }); i >= 0 {
+			groups[i] = append(groups[i], v)
+		} else {
+			groups = append(groups, []*api.Verdict{v})
+		}
+	}
+	return groups
+}
+
+func (p Packet) delivery() string {
+	if p.Outcome == "clean" {
+		return "Delivered from a clean copy."
+	}
+	used := 0
+	for _, c := range p.Copies {
+		if c.Used {
+			used++
+		}
+	}
+	solved := strings.Count(p.Origins, string(Solved))
+	return fmt.Sprintf("Recovered from %s: %s right in a copy, and %d solved from the checks. The tag verified the result.",
+		english.Plural(used, "damaged copy", "damaged copies"), english.Plural(len(p.Origins)-solved, "byte", ""), solved)
+}
+
+// whyNone says what the registry adds about a counter that was not delivered.
+func whyNone(fcnt uint32, meter *api.MeterInfo) string {
+	current := slices.IndexFunc(meter.GetSessions(), func(s *api.SessionInfo) bool { return s.State == api.SessionState_SESSION_STATE_CURRENT })
+	if current < 0 {
+		return "The meter has no current session."
+	}
+	next := meter.Sessions[current].NextFcnt
+	if fcnt >= next {
+		return fmt.Sprintf("The meter's next counter is %d, so it may not have sent this one yet.", next)
+	}
+	return fmt.Sprintf("The meter's next counter is %d. A transmission is not found if no station heard it with its address intact, "+
+		"or if its records have been deleted.", next)
+}
+
+// ProfileName is a profile's name in lower case.
+func ProfileName(p api.Profile) string { return enumName(p.String(), "PROFILE_") }
+
+func verdictName(v *api.Verdict) string {
+	if v.Outcome == api.Outcome_OUTCOME_UNRECOVERABLE {
+		return "unrecoverable: " + enumName(v.Reason.String(), "REASON_")
+	}
+	return enumName(v.Outcome.String(), "OUTCOME_")
+}
+
+func enumName(name, prefix string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(name, prefix)), "_", " ")
+}
+
+func sessionName(session uint64) string { return fmt.Sprintf("%016x", session) }

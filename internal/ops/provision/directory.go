@@ -1,0 +1,81 @@
+// Package provision makes a cluster's files, and takes nodes in and out of a
+// running cluster.
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// Dir is the operator's directory for a cluster:
+//
+//	authority.pem          stays with the operator
+//	admin.pem
+//	node1/credential.pem   each node's directory goes to its machine
+//	node1/data/
+type Dir string
+
+// Authority returns the path of the cluster's authority.
+func (d Dir) Authority() string { return filepath.Join(string(d), "authority.pem") }
+
+// Admin returns the path of the first admin credential.
+func (d Dir) Admin() string { return filepath.Join(string(d), "admin.pem") }
+
+// Node returns the directory of a node's files.
+func (d Dir) Node(id uint32) string { return filepath.Join(string(d), fmt.Sprint("node", id)) }
+
+// NodeCredential returns the path of a node's credential.
+func (d Dir) NodeCredential(id uint32) string { return filepath.Join(d.Node(id), "credential.pem") }
+
+// NodeData returns the path of a node's data directory.
+func (d Dir) NodeData(id uint32) string { return filepath.Join(d.Node(id), "data") }
+
+// Plan describes a new cluster.
+type Plan struct {
+	Nodes        []*api.Node
+	Shards       int // 0 for the default
+	ReadingBytes int
+	// Bootstrap writes one node's first state. It is node.Bootstrap, or wraps it.
+	Bootstrap func(dataDir string, id uint32, genesis *api.Topology) error
+}
+
+// Init fills a new or empty directory with the files of a new cluster.
+func (d Dir) Init(plan Plan) (*api.Topology, error) {
+	if _, err := frame.NewFormat(plan.ReadingBytes); err != nil {
+		return nil, err
+	}
+	genesis, err := topology.Genesis(plan.Nodes, plan.Shards, plan.ReadingBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, err
+	}
+	if present, err := os.ReadDir(string(d)); err != nil || len(present) > 0 {
+		return nil, errors.Join(err, fmt.Errorf("%s is not empty, and a cluster's files are never overwritten", d))
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return nil, err
+	}
+	issuer := Issuer{authority, topology.Addresses(genesis), pki.DefaultValidity}
+	if err := errors.Join(authority.Save(d.Authority()), issuer.Issue(pki.Identity{Role: pki.Admin, Name: "admin"}, d.Admin())); err != nil {
+		return nil, err
+	}
+	for _, n := range genesis.Nodes {
+		if err := issuer.Issue(pki.NodeIdentity(n.Id), d.NodeCredential(n.Id)); err != nil {
+			return nil, err
+		}
+		if err := plan.Bootstrap(d.NodeData(n.Id), n.Id, genesis); err != nil {
+			return nil, fmt.Errorf("node %d: %w", n.Id, err)
+		}
+	}
+	return genesis, nil
+}

@@ -1,0 +1,130 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+// Moves says how far the replicas are from their placement.
+type Moves struct {
+	Settled, Groups int
+	// Absent is an active node that does not answer, or 0.
+	Absent uint32
+}
+
+func (m Moves) String() string {
+	text := fmt.Sprintf("%d of %d groups are in place", m.Settled, m.Groups)
+	if m.Absent != 0 {
+		text += fmt.Sprintf("; waiting for node %d to answer", m.Absent)
+	}
+	return text
+}
+
+// Wait returns once every group is on the nodes that the topology names.
+func (o Operator) Wait(ctx context.Context) error {
+	var last Moves
+	for {
+		// The newest topology that this client has seen holds its own changes,
+		// which the node that gives the status may not have applied yet.
+		t, err := o.Admin.Topology(ctx)
+		if err != nil {
+			return err
+		}
+		status, err := o.Admin.GetStatus(ctx, &api.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		m := movesOf(t, status.Nodes)
+		if m != last && o.Progress != nil {
+			o.Progress(m)
+		}
+		if last = m; m.Settled == m.Groups {
+			return nil
+		}
+		select {
+		case <-time.After(500 * time.Millisecond):
+		case <-ctx.Done():
+			return fmt.Errorf("%s, and the moves go on: %w", m, ctx.Err())
+		}
+	}
+}
+
+// movesOf counts a group as settled when each of its active nodes is a ready
+// voter, and knows of no voter outside the placement.
+func movesOf(t *api.Topology, nodes []*api.NodeStatus) Moves {
+	groups := topology.Groups(t)
+	m := Moves{Groups: len(groups)}
+	replicas := map[[2]uint32]*api.ReplicaStatus{}
+	for _, n := range nodes {
+		if n.Error != "" && topology.Find(t, n.Id).GetState() == api.NodeState_NODE_STATE_ACTIVE {
+			m.Absent = n.Id
+		}
+		for _, r := range n.Replicas {
+			replicas[[2]uint32{r.Group, n.Id}] = r
+		}
+	}
+	for g, placement := range groups {
+		unplaced := func(id uint32) bool { return !slices.Contains(placement.Nodes, id) }
+		ready, wanted := 0, 0
+		for _, id := range placement.Nodes {
+			if topology.Find(t, id).GetState() == api.NodeState_NODE_STATE_DEAD {
+				continue // it stays placed only while no other node can take its seat
+			}
+			wanted++
+			if r := replicas[[2]uint32{uint32(g), id}]; r.GetReady() && slices.Contains(r.Voters, id) && !slices.ContainsFunc(r.Voters, unplaced) {
+				ready++
+			}
+		}
+		if ready == wanted {
+			m.Settled++
+		}
+	}
+	return m
+}
+
+// WaitingGroups returns each group that has no leader, with the reason that its
+// fullest replica gives: an empty one cannot know which node is missing.
+func WaitingGroups(status *api.ClusterStatus) map[uint32]string {
+	fullest, led := map[uint32]*api.ReplicaStatus{}, map[uint32]bool{}
+	for _, n := range status.Nodes {
+		for _, r := range n.Replicas {
+			if best := fullest[r.Group]; r.Waiting != "" && (best == nil || r.LastIndex > best.LastIndex) {
+				fullest[r.Group] = r
+			}
+			led[r.Group] = led[r.Group] || r.Leader == n.Id
+		}
+	}
+	waiting := map[uint32]string{}
+	for group, r := range fullest {
+		if !led[group] {
+			waiting[group] = r.Waiting
+		}
+	}
+	return waiting
+}
+
+// StuckGroups returns the groups that go on waiting for longer than an election
+// takes. Only those are worth the risk of AcceptLoss.
+func StuckGroups(ctx context.Context, admin *client.Client) (map[uint32]string, error) {
+	const looks = 3
+	var stuck map[uint32]string
+	for look := 1; ; look++ {
+		status, err := admin.GetStatus(ctx, &api.StatusRequest{})
+		if err != nil {
+			return nil, err
+		}
+		waiting := WaitingGroups(status)
+		maps.DeleteFunc(waiting, func(group uint32, _ string) bool { return look > 1 && stuck[group] == "" })
+		if stuck = waiting; len(stuck) == 0 || look == looks {
+			return stuck, nil
+		}
+		time.Sleep(time.Second)
+	}
+}

@@ -1,0 +1,130 @@
+package provision
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// Operator changes the nodes of a running cluster. After an interruption, each
+// method may be called again with the same arguments.
+type Operator struct {
+	Admin *client.Client
+	// Authority and Dir are needed only to bring in a node.
+	Authority *pki.Authority
+	Dir       Dir
+	// Progress, if set, is told how the moves stand, whenever that changes.
+	Progress func(Moves)
+}
+
+// Add puts a node in the topology and writes its credential. The node may then
+// start, on an empty data directory. Replicas move as soon as it does.
+func (o Operator) Add(ctx context.Context, address, zone string) (id uint32, err error) {
+	t, err := o.Admin.Topology(ctx)
+	if err != nil {
+		return 0, err
+	}
+	n := newcomer(t, address, zone, 0)
+	if topology.Find(t, n.Id).GetState() == api.NodeState_NODE_STATE_DRAINING {
+		return 0, fmt.Errorf("node %d at %s is drained: remove it, and then add the address again", n.Id, address)
+	}
+	return n.Id, o.admit(ctx, t, n, &api.TopologyChange{Change: &api.TopologyChange_Add{Add: n}})
+}
+
+// Drain starts to move a node's replicas to the others.
+func (o Operator) Drain(ctx context.Context, id uint32) error {
+	_, err := o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Drain{Drain: id}})
+	return err
+}
+
+// Remove takes a node out for good. One that still answers is drained first,
+// so that no group is ever short of a copy.
+func (o Operator) Remove(ctx context.Context, id uint32) error {
+	status, err := o.Admin.GetStatus(ctx, &api.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	if answers(status, id) {
+		if err := o.Drain(ctx, id); err != nil {
+			return err
+		}
+		if err := o.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Remove{Remove: id}})
+	return err
+}
+
+// Replace brings in a node as Add does, to stand in for another, whose address
+// and zone it takes unless given its own. An old node that still answers is
+// only set draining, and keeps its copies until the caller calls Remove.
+func (o Operator) Replace(ctx context.Context, oldID uint32, address, zone string) (id uint32, err error) {
+	status, err := o.Admin.GetStatus(ctx, &api.StatusRequest{})
+	if err != nil {
+		return 0, err
+	}
+	old := topology.Find(status.Topology, oldID)
+	if old == nil {
+		return 0, fmt.Errorf("there is no node %d", oldID)
+	}
+	if address == "" {
+		address = old.Address
+	}
+	if zone == "" {
+		zone = old.Zone
+	}
+	n := newcomer(status.Topology, address, zone, oldID)
+	if n.Id < oldID {
+		return 0, fmt.Errorf("%s is already the address of node %d", address, n.Id)
+	}
+	known := topology.Find(status.Topology, n.Id) != nil
+	if !answers(status, oldID) && !known {
+		return n.Id, o.admit(ctx, status.Topology, n, &api.TopologyChange{Change: &api.TopologyChange_Replace{Replace: &api.Replacement{Old: oldID, New: n}}})
+	}
+	if address == old.Address && !known {
+		return 0, fmt.Errorf("node %d is still running at %s: stop it, or give the new node another address", oldID, address)
+	}
+	if _, err := o.Add(ctx, address, zone); err != nil {
+		return 0, err
+	}
+	return n.Id, o.Drain(ctx, oldID)
+}
+
+// newcomer returns the node that an earlier try put at an address, or else a new one.
+func newcomer(t *api.Topology, address, zone string, leaving uint32) *api.Node {
+	n := &api.Node{Address: address, Zone: zone}
+	for _, known := range t.Nodes {
+		if known.Address == address && known.State != api.NodeState_NODE_STATE_REMOVED && known.Id != leaving {
+			n.Id = known.Id
+			break
+		}
+		n.Id = max(n.Id, known.Id+1)
+	}
+	return n
+}
+
+func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, change *api.TopologyChange) error {
+	// A change that would be refused leaves no file behind.
+	after, err := topology.Apply(before, change)
+	if err != nil {
+		return err
+	}
+	path := o.Dir.NodeCredential(n.Id)
+	if earlier, err := pki.LoadCredential(path); err != nil || after != before || !o.Authority.Signed(earlier) {
+		if err := (Issuer{o.Authority, topology.Addresses(after), pki.DefaultValidity}).Issue(pki.NodeIdentity(n.Id), path); err != nil {
+			return err
+		}
+	}
+	_, err = o.Admin.ChangeTopology(ctx, change)
+	return err
+}
+
+func answers(status *api.ClusterStatus, id uint32) bool {
+	return slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Id == id && n.Error == "" })
+}

@@ -1,0 +1,101 @@
+package feedserver
+
+import (
+	"errors"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+// A batch takes whole runs until it has batchBytes, or a filter has passed over batchRuns.
+const batchBytes, batchRuns = 32 << 10, 32
+
+// batch is an api.ReadingBatch or api.VerdictBatch whose records are encoded
+// already. A message's fields may come in any order, so they go first.
+type batch struct {
+	records []byte
+	rest    api.Message
+}
+
+// Streams share their memory for batches, which keeps it in the processor's cache.
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) SizeVT() int { return len(b.records) + b.rest.SizeVT() }
+
+func (b *batch) MarshalToSizedBufferVT(buf []byte) (int, error) {
+	n, err := b.rest.MarshalToSizedBufferVT(buf)
+	return n + copy(buf[len(buf)-n-len(b.records):], b.records), err
+}
+
+func (b *batch) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
+
+// sendBatch sends the next records that lie before limit. If there are none,
+// it sends a batch only if one is due, or the offset has jumped.
+func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bool, err error) {
+	jumped, err := f.crossFork()
+	if err != nil {
+		return false, err
+	}
+	b := batches.Get().(*batch)
+	defer batches.Put(b)
+	b.records = b.records[:0]
+	for runs := 0; runs < batchRuns && len(b.records) < batchBytes; runs++ {
+		run, err := f.take(limit)
+		if err != nil {
+			return false, err
+		}
+		if run.First >= run.End {
+			break
+		}
+		if f.feed == f.Verdicts {
+			b.records, err = f.appendVerdicts(b.records, run)
+		} else {
+			b.records, err = f.appendReadings(b.records, run)
+		}
+		if err != nil {
+			return false, status.Error(codes.Internal, err.Error())
+		}
+	}
+	if len(b.records) == 0 && !due && !jumped {
+		return false, nil
+	}
+	if f.feed == f.Verdicts {
+		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: f.feed.End()}
+	} else {
+		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: f.feed.End(), Replay: f.replay}
+	}
+	return true, out.send(b)
+}
+
+func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error) {
+	for offset, record := range run.All() {
+		if !f.stations.heardAny(record) {
+			continue
+		}
+		if dst, err = shard.AppendReading(dst, offset, record); err != nil {
+			break
+		}
+	}
+	return dst, err
+}
+
+func (f *follower) appendVerdicts(dst []byte, run feed.Run) ([]byte, error) {
+	for offset, record := range run.All() {
+		if !f.stations.has(shard.VerdictStation(record)) {
+			continue
+		}
+		report, finding, err := shard.ParseVerdict(record)
+		if err != nil {
+			return dst, err
+		}
+		if !f.repeatsOnly || len(finding.Repeat) > 0 {
+			dst = shard.AppendVerdict(dst, offset, report, &finding)
+		}
+	}
+	return dst, nil
+}

@@ -1,0 +1,155 @@
+package feedserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+const (
+	// A stream with nothing to send says so this often.
+	heartbeatEvery = 200 * time.Millisecond
+	// A stream outlasts an election, but not a replica that stays out of touch.
+	outOfTouchFor = time.Second
+	// A feed that brought this many verdicts in one wait is read on every beat,
+	// so that they are still in memory.
+	manyVerdicts = 1024
+)
+
+// follower reads one feed of one shard from this node's replica. Every record
+// in a feed is committed, so any replica that is in touch may serve it.
+type follower struct {
+	*Replica
+	server   *Server
+	number   int
+	feed     feed.Numbered
+	reader   feed.NumberedReader
+	offset   uint64
+	atOldest bool // and the client has not been told which offset that is
+	stations *stationSet
+	replay   bool
+	// repeatsOnly keeps only the verdicts that have a standard frame.
+	repeatsOnly bool
+	inTouchAt   time.Duration
+}
+
+func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {
+	if err := s.checkShard(number); err != nil {
+		return nil, err
+	}
+	r, err := s.cfg.Replica(number)
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{Replica: r, server: s, number: int(number), feed: r.Readings, inTouchAt: s.now()}
+	if verdicts {
+		f.feed = r.Verdicts
+	}
+	f.reader = f.feed.NewReader()
+	return f, nil
+}
+
+// seek moves to an offset. One past this replica's end may only be early, so
+// the leader is asked: waiting for a wrong one would skip records in silence.
+func (f *follower) seek(ctx context.Context, offset uint64) error {
+	if f.offset = offset; offset <= f.feed.End() {
+		return nil
+	}
+	ends, err := f.server.cfg.Shards.Execute(ctx, f.number, &control.Command{Op: &control.Command_Ends{Ends: true}})
+	if err != nil {
+		return err
+	}
+	end := ends.End
+	if f.feed == f.Verdicts {
+		end = ends.VerdictsEnd
+	}
+	if offset > end {
+		return status.Errorf(codes.OutOfRange, "offset %d is past the end of shard %d, %d", offset, f.number, end)
+	}
+	return nil
+}
+
+func (f *follower) seekOldest() (err error) {
+	if f.offset, err = f.feed.Oldest(); err != nil {
+		return status.Error(codes.Unavailable, f.Failed(err).Error())
+	}
+	f.atOldest = true
+	return nil
+}
+
+// check fails once the stream would be better served elsewhere.
+func (f *follower) check() error {
+	now := f.server.now()
+	if f.InTouch() {
+		f.inTouchAt = now
+	}
+	if now-f.inTouchAt > outOfTouchFor || f.Replaced() {
+		return status.Errorf(codes.Unavailable, "node %d is out of touch with shard %d", f.server.cfg.Node, f.number)
+	}
+	return nil
+}
+
+// take returns the next records, at most a block of them, that lie before limit.
+// They are valid until the next call.
+func (f *follower) take(limit uint64) (feed.Run, error) {
+	atOldest := f.atOldest
+	if f.atOldest = false; f.offset >= min(limit, f.feed.End()) {
+		return feed.Run{}, nil
+	}
+	run, err := f.reader.Read(f.offset)
+	if stale := f.check(); stale != nil {
+		return run, stale
+	}
+	if errors.Is(err, feed.ErrExpired) && atOldest { // it was trimmed just now
+		if err := f.seekOldest(); err != nil {
+			return run, err
+		}
+		return f.take(limit)
+	}
+	if errors.Is(err, feed.ErrExpired) {
+		return run, status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number)
+	}
+	if err != nil {
+		return run, status.Error(codes.Unavailable, f.Failed(err).Error())
+	}
+	run.End = min(run.End, limit)
+	f.offset = run.End
+	return run, nil
+}
+
+// pump sends batches until the follower reaches the offset that limit gives,
+// and again on each beat.
+func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStream) error {
+	// Nothing waits on a verdict but the answer to a confirmed repeat.
+	patient := f.feed == f.Verdicts && !f.repeatsOnly
+	for sentAt := -heartbeatEvery; ; {
+		if err := f.check(); err != nil {
+			return err
+		}
+		began := f.offset
+		for end := min(limit(), f.feed.End()); ; {
+			due := f.server.now()-sentAt >= heartbeatEvery
+			if f.offset >= end && !due {
+				break
+			}
+			if sent, err := f.sendBatch(out, end, due); err != nil {
+				return err
+			} else if sent {
+				sentAt = f.server.now()
+			}
+		}
+		next := &f.server.beat
+		if patient && f.offset-began < manyVerdicts {
+			next = &f.server.slowBeat
+		}
+		if err := next.await(ctx); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,109 @@
+// Package feedserver serves the feed API from one node's replicas: readers,
+// registered consumers and subscriptions.
+package feedserver
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+// BeatEvery is how often Beat should be called.
+const BeatEvery = 15 * time.Millisecond
+
+// slowBeats is how many beats make a slow one.
+const slowBeats = 4
+
+// Config connects a Server to its node.
+type Config struct {
+	Node     uint32
+	Shards   control.Shards
+	Topology func() *api.Topology
+	// Replica returns this node's replica of a shard if it is fit to answer,
+	// and otherwise a gRPC status.
+	Replica func(shard uint32) (*Replica, error)
+}
+
+// Replica is one stream's hold on a shard's feeds.
+type Replica struct {
+	Readings, Verdicts feed.Numbered
+	// InTouch reports whether it hears a leader, and is nearly caught up.
+	InTouch func() bool
+	// Replaced reports whether the feeds have been emptied or dropped since.
+	Replaced func() bool
+	// Failed is told of a feed's error, and returns it.
+	Failed func(error) error
+}
+
+// Server implements api.FeedServer.
+type Server struct {
+	api.UnimplementedFeedServer
+	cfg   Config
+	start time.Time
+
+	beat, slowBeat beat
+	beats          int
+}
+
+// New returns a server, whose streams move only on its beats.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, start: time.Now()}
+	s.beat.next.Store(new(make(chan struct{})))
+	s.slowBeat.next.Store(new(make(chan struct{})))
+	return s
+}
+
+func (s *Server) now() time.Duration { return time.Since(s.start) }
+
+// Beat wakes the streams at once, so that their batches share a write. It is
+// for one goroutine.
+func (s *Server) Beat() {
+	s.beat.sound()
+	if s.beats++; s.beats%slowBeats == 0 {
+		s.slowBeat.sound()
+	}
+}
+
+type beat struct{ next atomic.Pointer[chan struct{}] }
+
+func (b *beat) sound() { close(*b.next.Swap(new(make(chan struct{})))) }
+
+func (b *beat) await(ctx context.Context) error {
+	select {
+	case <-*b.next.Load():
+		return nil
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// GetTopology implements api.FeedServer.
+func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*api.Topology, error) {
+	top := s.cfg.Topology()
+	if id, _, _ := pki.Caller(ctx); id.Role == pki.Admin {
+		return top, nil
+	}
+	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata}, nil
+}
+
+func (s *Server) checkShard(number uint32) error {
+	if uint64(number) >= uint64(s.cfg.Shards.Count) {
+		return status.Errorf(codes.InvalidArgument, "there is no shard %d: the cluster has %d", number, s.cfg.Shards.Count)
+	}
+	return nil
+}
+
+func (s *Server) checkShardCount(named int) error {
+	if named > s.cfg.Shards.Count {
+		return status.Errorf(codes.InvalidArgument, "the request names %d shards, and the cluster has %d", named, s.cfg.Shards.Count)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package intake
+
+import (
+	"hash/maphash"
+	"math"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// taken is the reason of a report that is not refused.
+const taken = api.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+
+// station is what a node knows of one station, over all its streams.
+type station struct {
+	eui     uint64
+	streams []*stream // under Intake.mu
+
+	mu            sync.Mutex
+	live, backlog bucket
+	lastFrame     uint64 // its hash
+	repeats       int    // of that frame, in a row
+	position      *api.Position
+
+	reports, damaged, refused uint64
+}
+
+// bucket is a token bucket that holds one second's worth.
+type bucket struct {
+	spent float64
+	at    time.Duration
+}
+
+func (b *bucket) refill(now time.Duration, rate float64) {
+	b.spent, b.at = max(0, b.spent-(now-b.at).Seconds()*rate), now
+}
+
+var frameSeed = maphash.MakeSeed()
+
+// cost prices a report. A forwarder that loops one message is held to a few a
+// second, which slows that station and no other.
+func (st *station) cost(r *api.Report, rate float64) float64 {
+	const tolerated, loopsPerSecond = 32, 20
+	if hash := maphash.Bytes(frameSeed, r.Frame); hash != st.lastFrame {
+		st.lastFrame, st.repeats = hash, 0
+	}
+	if st.repeats++; st.repeats > tolerated {
+		return max(1, rate/loopsPerSecond)
+	}
+	return 1
+}
+
+// admit queues a batch's reports for their shards, or refuses them.
+func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
+	clock := time.Now()
+	now, heardAt := clock.Sub(in.start)+1, clock.UnixMilli()-int64(batch.WaitedMs)
+	backlog := batch.WaitedMs > api.BacklogAfterMs
+	ahead := s.expect(now, len(batch.Reports))
+	busy := in.pressure(ahead, backlog)
+
+	st, rate := s.station, float64(in.cfg.StationRate)
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if p := batch.Position; p != nil && math.Abs(p.Latitude) <= 90 && math.Abs(p.Longitude) <= 180 {
+		st.position = &api.Position{Latitude: p.Latitude, Longitude: p.Longitude}
+	}
+	allowance := &st.live
+	if backlog {
+		allowance = &st.backlog
+	}
+	allowance.refill(now, rate)
+	defer func(before uint64) { in.gauge.load.Add(int64(st.reports - before)) }(st.reports)
+	for _, r := range batch.Reports {
+		reason := busy
+		if err := shard.CheckReport(r); err != nil {
+			s.malformed(now, r.Id, err)
+			st.refused++
+			continue
+		}
+		if reason == taken {
+			if cost := st.cost(r, rate); allowance.spent+cost > rate {
+				reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
+			} else if reason = in.queue(s, ahead, r, heardAt); reason == taken {
+				ahead++
+				allowance.spent += cost
+			}
+		}
+		if reason != taken {
+			s.answer(now, r.Id, reason)
+			st.refused++
+			if !backlog && (reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT || reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED) {
+				s.restUntil = now + retryAfter[reason]/2
+			}
+			continue
+		}
+		if st.reports++; in.damaged(r) {
+			st.damaged++
+		}
+	}
+}
+
+// queue takes a report from a stream that has `ahead` in flight.
+func (in *Intake) queue(s *stream, ahead int, r *api.Report, heardAt int64) api.RefusalReason {
+	box := &in.outboxes[shard.OfReport(in.cfg.Format, r, len(in.outboxes))]
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	// The second half of a shard's room is for the streams that ask little.
+	if limit := in.shardLimit(); box.inFlight >= limit || box.inFlight >= limit/2 && ahead >= limit/8 {
+		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
+	}
+	box.inFlight++
+	box.reports = shard.AppendReport(box.reports, r, s.station.eui, heardAt)
+	box.senders = append(box.senders, sender{s, r.Id})
+	return taken
+}
+
+func (in *Intake) damaged(r *api.Report) bool {
+	if r.Marks != 0 || r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
+		return r.Crc != api.RadioCRC_RADIO_CRC_GOOD
+	}
+	p, ok := in.cfg.Format.Classify(len(r.Frame), false)
+	return !ok || p != frame.Plain && !in.cfg.Format.Layout(p).Intact(r.Frame)
+}
+
+// Stations returns the counts of every station that has connected.
+func (in *Intake) Stations() []*api.StationStatus {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	all := make([]*api.StationStatus, 0, len(in.stations))
+	for _, st := range in.stations {
+		st.mu.Lock()
+		all = append(all, &api.StationStatus{
+			Station: st.eui, Position: st.position, Connected: len(st.streams) > 0,
+			Reports: st.reports, Damaged: st.damaged, Refused: st.refused,
+		})
+		st.mu.Unlock()
+	}
+	return all
+}

@@ -1,0 +1,205 @@
+// Package intake takes reports from stations: it admits or refuses each, sorts
+// them by shard, and returns the receipts.
+//
+// Work moves on a pulse rather than report by report. A station offers only a
+// few reports at a time, so gathering what all of them sent in the last few
+// milliseconds is what makes a log write and a message between nodes cheap.
+package intake
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// maxStored reports, about 1 MB at most, go to a shard in one message.
+const maxStored = 4096
+
+// Outcome is a shard's answer to some reports.
+type Outcome struct {
+	All  api.RefusalReason // if set, none was taken
+	Some []shard.Refused
+}
+
+// Config connects an Intake to its node.
+type Config struct {
+	Format *frame.Format
+	Shards int
+	// StationRate is the reports a second that one station may offer live, and
+	// again as backlog.
+	StationRate int
+	// Store sends reports to their shard, and calls done exactly once.
+	Store func(shard int, reports []byte, done func(Outcome))
+	// Servers returns the addresses that stations may move to.
+	Servers func() []string
+	// Acked and Refused feed the metrics.
+	Acked   func(wait time.Duration)
+	Refused func(reason api.RefusalReason, reports int)
+}
+
+// Intake serves one node's stations. It is safe for concurrent use.
+type Intake struct {
+	cfg      Config
+	start    time.Time
+	outboxes []outbox
+	pollers  pollers
+	answered chan struct{}
+
+	gauge          gauge
+	acked, refused atomic.Uint64
+	door           atomic.Uint32 // a Door
+
+	mu       sync.Mutex
+	stations map[uint64]*station
+	streams  atomic.Pointer[[]*stream] // never changed in place
+}
+
+// outbox gathers one shard's reports until the next pulse.
+type outbox struct {
+	mu       sync.Mutex
+	reports  []byte
+	senders  []sender
+	inFlight int // admitted, and not yet answered by the shard
+}
+
+// sender is whom to tell about one report.
+type sender struct {
+	stream *stream
+	id     uint64
+}
+
+// Door says whether a node takes stations.
+type Door uint32
+
+const (
+	// Shut refuses every report, and sends stations elsewhere.
+	Shut Door = iota
+	// Leaving sends stations elsewhere, and serves them until they have gone.
+	Leaving
+	// Open takes stations.
+	Open
+)
+
+func (d Door) String() string { return [...]string{Shut: "shut", Leaving: "leaving", Open: "open"}[d] }
+
+// New returns an intake whose door is Shut.
+func New(cfg Config) *Intake {
+	in := &Intake{cfg: cfg, start: time.Now(), outboxes: make([]outbox, cfg.Shards), stations: map[uint64]*station{}}
+	in.answered = make(chan struct{}, 1)
+	in.streams.Store(&[]*stream{})
+	in.gauge.depths = make([]int, cfg.Shards)
+	in.gauge.limit.Store(lowestLimit)
+	return in
+}
+
+func (in *Intake) now() time.Duration { return time.Since(in.start) + 1 }
+
+// SetDoor opens or closes the node to stations.
+func (in *Intake) SetDoor(door Door) {
+	if in.door.Swap(uint32(door)); door != Open {
+		in.Move(in.Streams())
+	}
+}
+
+// Move asks up to n streams to go to another node, the newest first.
+func (in *Intake) Move(n int) {
+	for _, s := range slices.Backward(*in.streams.Load()) {
+		if n > 0 && s.askToMove() {
+			n--
+		}
+	}
+}
+
+// Streams returns the number of open streams.
+func (in *Intake) Streams() int { return len(*in.streams.Load()) }
+
+// Counts returns the reports acknowledged and refused so far.
+func (in *Intake) Counts() (acked, refused uint64) { return in.acked.Load(), in.refused.Load() }
+
+// Gather reads the polled stations, and sends all the reports that have come
+// since the last call to their shards.
+func (in *Intake) Gather() {
+	in.pollers.read()
+	now := in.now()
+	var open atomic.Int32 // this call's messages that have no answer, and one for the call
+	open.Add(1)
+	settle := func() {
+		if open.Add(-1) == 0 {
+			signal(in.answered)
+		}
+	}
+	defer settle()
+	for number := range in.outboxes {
+		box := &in.outboxes[number]
+		box.mu.Lock()
+		reports, senders := box.reports, box.senders
+		in.gauge.depths[number] = box.inFlight
+		if len(senders) > 0 {
+			box.reports, box.senders = make([]byte, 0, len(reports)*3/2), make([]sender, 0, len(senders)*3/2)
+		}
+		box.mu.Unlock()
+		for some := range slices.Chunk(senders, maxStored) {
+			size := len(reports)
+			if len(senders) > maxStored {
+				size = sizeOfFirst(reports, len(some))
+			}
+			open.Add(1)
+			in.cfg.Store(number, reports[:size], func(o Outcome) {
+				in.answer(box, some, o, now)
+				settle()
+			})
+			reports = reports[size:]
+		}
+	}
+	in.gauge.update(now, in.acked.Load())
+}
+
+// Answered signals that shards have answered all that one Gather sent them.
+func (in *Intake) Answered() <-chan struct{} { return in.answered }
+
+func sizeOfFirst(reports []byte, count int) (size int) {
+	for r := range shard.Reports(reports) {
+		if count--; count < 0 {
+			break
+		}
+		size += len(r)
+	}
+	return size
+}
+
+// Answer sends the receipts that are due. It and Gather take turns on one goroutine.
+func (in *Intake) Answer() {
+	now := in.now()
+	for _, s := range *in.streams.Load() {
+		if s.wake != nil && s.isDue(now) {
+			signal(s.wake)
+		}
+	}
+	in.pollers.write()
+}
+
+func (in *Intake) answer(box *outbox, senders []sender, o Outcome, sent time.Duration) {
+	box.mu.Lock()
+	box.inFlight -= len(senders)
+	box.mu.Unlock()
+	now, acked := in.now(), uint64(0)
+	slices.SortFunc(o.Some, func(a, b shard.Refused) int { return a.Index - b.Index })
+	for i, from := range senders {
+		reason := o.All
+		if len(o.Some) > 0 && o.Some[0].Index == i {
+			reason, o.Some = o.Some[0].Reason, o.Some[1:]
+		}
+		if reason == taken {
+			acked++
+		}
+		from.stream.answer(now, from.id, reason)
+	}
+	if in.acked.Add(acked); acked > 0 {
+		in.cfg.Acked(now - sent)
+	}
+}

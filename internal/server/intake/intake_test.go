@@ -1,0 +1,265 @@
+package intake
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+const testShards = 4
+
+// rig is an intake whose shards answer at once, but for those that are stuck.
+type rig struct {
+	*Intake
+	t     *testing.T
+	stuck func(shard int) bool
+	ids   uint64
+}
+
+func newRig(t *testing.T, rate int) *rig {
+	r := &rig{t: t, stuck: func(int) bool { return false }}
+	r.Intake = New(Config{
+		Format: frame.Default(), Shards: testShards, StationRate: rate, Servers: func() []string { return nil },
+		Acked: func(time.Duration) {}, Refused: func(api.RefusalReason, int) {},
+		Store: func(shard int, _ []byte, done func(Outcome)) {
+			if !r.stuck(shard) {
+				done(Outcome{})
+			}
+		},
+	})
+	r.SetDoor(Open)
+	return r
+}
+
+func (r *rig) connect(eui uint64) *stream {
+	s, _, err := r.open(r.t.Context(), eui, nil, func(*api.Receipt) error { return nil })
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return s
+}
+
+func (r *rig) batch(reports int, waitedMs uint32) *api.ReportBatch {
+	batch := &api.ReportBatch{WaitedMs: waitedMs}
+	for range reports {
+		r.ids++
+		batch.Reports = append(batch.Reports, &api.Report{Id: r.ids, Frame: binary.AppendUvarint(nil, r.ids)})
+	}
+	return batch
+}
+
+// offer returns how many of a batch's reports got each answer in one pulse.
+func (r *rig) offer(s *stream, batch *api.ReportBatch) map[api.RefusalReason]int {
+	r.admit(s, batch)
+	r.Gather()
+	answers := map[api.RefusalReason]int{}
+	s.flush(r.now(), &api.Receipt{}, func(receipt *api.Receipt) error {
+		answers[taken] = len(receipt.Acked)
+		for _, refusal := range receipt.Refused {
+			if answers[refusal.Reason] += len(refusal.Ids); (refusal.RetryAfterMs == 0) != (refusal.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED) {
+				r.t.Errorf("%v has a retry time of %d ms", refusal.Reason, refusal.RetryAfterMs)
+			}
+		}
+		return nil
+	})
+	return answers
+}
+
+func TestAnsweredWaitsForTheLastShardOfAPulse(t *testing.T) {
+	r := newRig(t, 1e9)
+	var waiting []func(Outcome)
+	r.cfg.Store = func(_ int, _ []byte, done func(Outcome)) { waiting = append(waiting, done) }
+	r.admit(r.connect(1), r.batch(100, 0))
+	r.Gather()
+	if len(waiting) != testShards {
+		t.Fatalf("%d shards got reports, want %d", len(waiting), testShards)
+	}
+	for i, done := range waiting {
+		if len(r.Answered()) > 0 {
+			t.Fatalf("signalled after %d of %d answers", i, len(waiting))
+		}
+		done(Outcome{})
+	}
+	if len(r.Answered()) == 0 {
+		t.Fatal("not signalled after the last answer")
+	}
+}
+
+func TestAStuckShardHoldsUpNoOther(t *testing.T) {
+	r := newRig(t, 1e9)
+	r.stuck = func(shard int) bool { return shard == 0 }
+	s := r.connect(1)
+	for range 1000 {
+		batch := r.batch(500, 0)
+		healthy := 0
+		for _, report := range batch.Reports {
+			healthy += min(1, shard.OfReport(r.cfg.Format, report, testShards))
+		}
+		if answers := r.offer(s, batch); answers[taken] != healthy {
+			t.Fatalf("%v, and %d were for healthy shards", answers, healthy)
+		}
+	}
+	if load := r.outboxes[0].inFlight; load > 4*highestLimit/testShards {
+		t.Fatalf("the stuck shard holds %d reports", load)
+	}
+}
+
+func TestOverloadRefusesBacklogThenTheGreedyThenAll(t *testing.T) {
+	r := newRig(t, 1e9)
+	r.stuck = func(int) bool { return true }
+	greedy, modest := r.connect(1), r.connect(2)
+	refusal := func(s *stream, load int64, waitedMs uint32) api.RefusalReason {
+		r.gauge.load.Store(load)
+		for reason, reports := range r.offer(s, r.batch(1, waitedMs)) {
+			if reports > 0 {
+				return reason
+			}
+		}
+		return taken
+	}
+	const overloaded = api.RefusalReason_REFUSAL_REASON_OVERLOADED
+	for _, step := range []struct {
+		load int64
+		want []api.RefusalReason // for backlog, the greedy station and the modest one
+	}{
+		{0, []api.RefusalReason{taken, taken, taken}},
+		{lowestLimit / 2, []api.RefusalReason{overloaded, taken, taken}},
+		{lowestLimit, []api.RefusalReason{overloaded, overloaded, taken}},
+		{2 * lowestLimit, []api.RefusalReason{overloaded, overloaded, overloaded}},
+	} {
+		greedy.inFlight = int(step.load)
+		if got := []api.RefusalReason{refusal(modest, step.load, aMinuteMs), refusal(greedy, step.load, 0), refusal(modest, step.load, 0)}; !slices.Equal(got, step.want) {
+			t.Errorf("with %d in flight: got %v, want %v", step.load, got, step.want)
+		}
+	}
+}
+
+const aMinuteMs = 60_000
+
+func TestALoopingStationIsSlowedAndNoOther(t *testing.T) {
+	r := newRig(t, 5000)
+	looper, other := r.connect(1), r.connect(2)
+	loop := r.batch(1000, 0)
+	for _, report := range loop.Reports {
+		report.Frame = loop.Reports[0].Frame
+	}
+	if answers := r.offer(looper, loop); answers[taken] == 0 || answers[taken] > 100 || answers[api.RefusalReason_REFUSAL_REASON_STATION_LIMIT] != 1000-answers[taken] {
+		t.Errorf("the loop got %v", answers)
+	}
+	mixed := r.batch(1000, 0)
+	mixed.Reports[7].Frame = nil
+	if answers := r.offer(other, mixed); answers[taken] != 999 || answers[api.RefusalReason_REFUSAL_REASON_MALFORMED] != 1 {
+		t.Errorf("another station got %v", answers)
+	}
+}
+
+// dial returns a station's end of a framed stream, with the pulse running.
+func (r *rig) dial() net.Conn {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	accepted, acceptErr := listener.Accept()
+	if err != nil || acceptErr != nil {
+		r.t.Fatal(err, acceptErr)
+	}
+	ctx, stop := context.WithCancel(r.t.Context())
+	var running sync.WaitGroup
+	r.t.Cleanup(func() { stop(); _ = conn.Close(); running.Wait() })
+	socket := NewSocket(accepted)
+	running.Go(func() { r.ServeFramed(ctx, 1, socket, socket) })
+	running.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			r.Gather()
+			r.Answer()
+		}
+	})
+	return conn
+}
+
+func nextReceipt(t *testing.T, conn net.Conn) *api.Receipt {
+	receipt := &api.Receipt{}
+	data, err := api.ReadFramed(conn, nil)
+	if err != nil || receipt.UnmarshalVT(data) != nil {
+		t.Fatal("no receipt: ", err)
+	}
+	return receipt
+}
+
+func TestFramedMessagesMayBeCutAnywhere(t *testing.T) {
+	r := newRig(t, 1e9)
+	conn := r.dial()
+	var wire []byte
+	for _, reports := range []int{1, 0, api.MaxBatchReports, 3} {
+		wire, _ = api.AppendFramed(wire, r.batch(reports, 0))
+	}
+	for size := 1; len(wire) > 0; size *= 2 {
+		n, err := conn.Write(wire[:min(size, len(wire))])
+		if wire = wire[n:]; err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+	var acked []uint64
+	for uint64(len(acked)) < r.ids {
+		acked = append(acked, nextReceipt(t, conn).Acked...)
+	}
+	if slices.Sort(acked); len(slices.Compact(acked)) != int(r.ids) {
+		t.Fatalf("%d distinct acknowledgements of %d reports", len(acked), r.ids)
+	}
+	if _, err := conn.Write([]byte{0xff, 0xff, 0xff, 0xff}); err != nil {
+		t.Fatal(err)
+	}
+	for {
+		if why := nextReceipt(t, conn).Error; strings.Contains(why, "too large") {
+			return
+		}
+	}
+}
+
+func FuzzDecodeAgreesWithProtobuf(f *testing.F) {
+	seed, _ := (&api.ReportBatch{WaitedMs: 5, Position: &api.Position{Latitude: 1}, Reports: []*api.Report{{Id: 1, Frame: []byte("ab"), Marks: 3}, {}}}).MarshalVT()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var d decoder
+		_, _ = d.decode(seed) // nothing of one batch may show in the next
+		got, err := d.decode(data)
+		if want := (&api.ReportBatch{}); err == nil && want.UnmarshalVT(data) == nil && !proto.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	})
+}
+
+func TestABurstForOneShardGoesInMessagesThatTheMeshCarries(t *testing.T) {
+	r := newRig(t, 1e9)
+	r.gauge.limit.Store(highestLimit)
+	var stored []uint64
+	r.cfg.Store = func(_ int, reports []byte, done func(Outcome)) {
+		before := len(stored)
+		for report := range shard.Reports(reports) {
+			stored = append(stored, report.ID())
+		}
+		if len(stored)-before > maxStored {
+			t.Errorf("one message has %d reports", len(stored)-before)
+		}
+		done(Outcome{})
+	}
+	const count = 3 * testShards * maxStored
+	answers := r.offer(r.connect(1), r.batch(count, 0))
+	if slices.Sort(stored); answers[taken] != count || len(slices.Compact(stored)) != count {
+		t.Fatalf("%d of %d were stored, with the answers %v", len(stored), count, answers)
+	}
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"context"
+	"crypto/x509"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/server/intake"
+)
+
+// roles says who may use each service.
+var roles = map[string][]pki.Role{
+	api.Station_ServiceDesc.ServiceName:  {pki.Station},
+	api.Feed_ServiceDesc.ServiceName:     {pki.Consumer, pki.Admin},
+	api.Admin_ServiceDesc.ServiceName:    {pki.Admin},
+	control.Peer_ServiceDesc.ServiceName: {pki.Node},
+}
+
+// gate checks who calls, and cuts off a holder whose credential is revoked
+// or runs out.
+type gate struct {
+	layout *layout
+	mu     sync.Mutex
+	open   map[net.Conn]pass
+}
+
+// pass is what let a connection in.
+type pass struct {
+	cert   *x509.Certificate
+	expiry *time.Timer
+}
+
+func newGate(l *layout) *gate { return &gate{layout: l, open: map[net.Conn]pass{}} }
+
+// admissible says why a topology bars a certificate, if it does.
+func admissible(top *api.Topology, cert *x509.Certificate) error {
+	id, err := pki.IdentityOf(cert)
+	switch {
+	case err != nil:
+		return status.Error(codes.Unauthenticated, err.Error())
+	case pki.Revoked(top.Revoked, cert):
+		return status.Errorf(codes.Unauthenticated, "the credential of %s is revoked", id)
+	case id.Role == pki.Node && topology.Find(top, id.NodeID()).GetState() == api.NodeState_NODE_STATE_REMOVED:
+		return status.Errorf(codes.Unauthenticated, "%s has been removed from the cluster", id)
+	}
+	return nil
+}
+
+func (g *gate) check(id pki.Identity, cert *x509.Certificate, service string) error {
+	if !slices.Contains(roles[service], id.Role) {
+		return status.Errorf(codes.PermissionDenied, "a %s credential may not use %s", id.Role, service)
+	}
+	return admissible(g.layout.get(), cert)
+}
+
+func (g *gate) checkCall(ctx context.Context, method string) error {
+	id, cert, err := pki.Caller(ctx)
+	if err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
+	return g.check(id, cert, service)
+}
+
+func (g *gate) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := g.checkCall(ctx, info.FullMethod); err != nil {
+		return nil, err
+	}
+	return handle(ctx, request)
+}
+
+func (g *gate) stream(server any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if err := g.checkCall(s.Context(), info.FullMethod); err != nil {
+		return err
+	}
+	return handle(server, s)
+}
+
+// watched is a connection that the gate can close.
+type watched struct {
+	*intake.Socket
+	gate *gate
+}
+
+func (w watched) Close() error {
+	w.gate.mu.Lock()
+	if p, ok := w.gate.open[w.Socket]; ok {
+		p.expiry.Stop()
+		delete(w.gate.open, w.Socket)
+	}
+	w.gate.mu.Unlock()
+	return w.Socket.Close()
+}
+
+// watch must come before the first check of the connection, so that a
+// revocation reaches it either way.
+func (g *gate) watch(w watched, cert *x509.Certificate) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
+	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() })}
+}
+
+// sweep closes the connections that the topology now bars, or all of them.
+// Their holders learn why when they connect again.
+func (g *gate) sweep(all bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	top := g.layout.get()
+	for conn, p := range g.open {
+		if all || admissible(top, p.cert) != nil {
+			_ = conn.Close()
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/replica"
+)
+
+// layout is the newest topology that this node has heard of. It is kept in a
+// file, so that a node starts without the metadata group:
+//
+//	| CRC-32 of the rest (4) | version (1) | node id (4) | cluster's length (1) | cluster | api.Topology |
+//
+// The cluster is the key id of its first authority, and is empty before the first start.
+type layout struct {
+	path    string
+	node    uint32
+	cluster []byte
+	logger  *slog.Logger
+
+	mu  sync.Mutex // for writers of the file
+	top atomic.Pointer[api.Topology]
+}
+
+const layoutVersion = 1
+
+func newLayout(dir string, node uint32) *layout {
+	return &layout{path: filepath.Join(dir, "topology"), node: node}
+}
+
+// Bootstrap writes a node's share of a new cluster to an empty directory.
+func Bootstrap(dir string, id uint32, genesis *api.Topology) error {
+	groups := map[replica.GroupID][]replica.NodeID{}
+	for group, placement := range topology.Groups(genesis) {
+		if slices.Contains(placement.Nodes, id) {
+			groups[replica.GroupID(group)] = members(placement)
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := replica.Bootstrap(replicaDir(dir), groups); err != nil {
+		return err
+	}
+	return newLayout(dir, id).save(genesis)
+}
+
+// openLayout reads the topology from disk. If it is missing or corrupt, it
+// asks the nodes that the credential names, until one lists this node.
+func openLayout(ctx context.Context, dir string, cred *pki.Credential, logger *slog.Logger) (*layout, error) {
+	l := newLayout(dir, cred.Identity().NodeID())
+	l.cluster, l.logger = cred.ClusterID(), logger
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	top, err := l.load()
+	for attempt := 0; err == nil && topology.Find(top, l.node) == nil; attempt++ {
+		if attempt%50 == 0 {
+			logger.Info("no topology on disk lists this node: asking the cluster", "servers", cred.Servers())
+		}
+		top = fetchTopology(ctx, cred)
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	if err == nil {
+		l.adopt(top)
+	}
+	return l, err
+}
+
+// load returns an empty topology if the file is missing or corrupt.
+func (l *layout) load() (*api.Topology, error) {
+	const head = 10
+	top := &api.Topology{}
+	data, err := os.ReadFile(l.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return top, nil
+	case err != nil:
+		return nil, err
+	case len(data) < head || len(data) < head+int(data[9]) || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]):
+		l.logger.Warn("the stored topology is corrupt", "path", l.path)
+		return top, nil
+	case data[4] != layoutVersion:
+		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", l.path, data[4], layoutVersion)
+	}
+	node, cluster := binary.LittleEndian.Uint32(data[5:]), data[head:head+int(data[9])]
+	if len(cluster) > 0 && !bytes.Equal(cluster, l.cluster) {
+		return nil, fmt.Errorf("%s belongs to another cluster than the credential", filepath.Dir(l.path))
+	}
+	if node != l.node {
+		return nil, fmt.Errorf("%s belongs to node %d, and the credential to node %d", filepath.Dir(l.path), node, l.node)
+	}
+	return top, top.UnmarshalVT(data[head+len(cluster):])
+}
+
+func (l *layout) save(top *api.Topology) error {
+	body, err := top.MarshalVT()
+	if err != nil {
+		return err
+	}
+	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, layoutVersion}, l.node)
+	data = slices.Concat(data, []byte{byte(len(l.cluster))}, l.cluster, body)
+	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
+	return renameio.WriteFile(l.path, data, 0o600)
+}
+
+func (l *layout) get() *api.Topology { return l.top.Load() }
+
+// adopt takes a topology if it is newer, and stores it in the background.
+func (l *layout) adopt(top *api.Topology) {
+	for {
+		old := l.get()
+		if top.Version <= old.GetVersion() {
+			return
+		}
+		if l.top.CompareAndSwap(old, top) {
+			break
+		}
+	}
+	go func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if err := l.save(l.get()); err != nil {
+			l.logger.Warn("cannot store the topology; peers will supply it after a restart", "error", err)
+		}
+	}()
+}
+
+// servers returns the addresses that stations should use.
+func (l *layout) servers() []string {
+	var addresses []string
+	for _, n := range l.get().Nodes {
+		if n.State == api.NodeState_NODE_STATE_ACTIVE {
+			addresses = append(addresses, n.Address)
+		}
+	}
+	return addresses
+}
+
+func members(p *api.Placement) []replica.NodeID {
+	ids := make([]replica.NodeID, len(p.Nodes))
+	for i, id := range p.Nodes {
+		ids[i] = replica.NodeID(id)
+	}
+	return ids
+}

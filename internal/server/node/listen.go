@@ -1,0 +1,169 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/mesh"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	maxHandshakes    = 4096
+	maxCallBytes     = 4 << 20 // 50,000 meters fit
+	maxCallFields    = 2 * api.MaxMetersPerCall
+)
+
+// accept serves one port to everyone. ALPN says what each connection speaks.
+func (n *Node) accept(ctx context.Context, listener net.Listener) {
+	calls := &handedOver{Listener: listener, conns: make(chan net.Conn), done: ctx.Done()}
+	server := n.newGRPCServer()
+	go func() { _ = server.Serve(calls) }() // it ends when calls does
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	defer server.Stop()
+	defer n.gate.sweep(true)
+
+	config := n.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, snapshotProtocol, "h2")
+	config.DynamicRecordSizingDisabled = true
+	config.GetConfigForClient = newTurnstile().pass
+	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
+	for ctx.Err() == nil {
+		raw, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() == nil {
+				n.Logger.Warn("cannot accept a connection", "error", err)
+				time.Sleep(100 * time.Millisecond)
+			}
+			continue
+		}
+		handshakes <- struct{}{}
+		go func() {
+			w := watched{intake.NewSocket(raw), n.gate}
+			conn := tls.Server(w, config)
+			shaking, cancel := context.WithTimeout(ctx, handshakeTimeout)
+			err := conn.HandshakeContext(shaking)
+			cancel()
+			if <-handshakes; err == nil {
+				err = n.serveConn(ctx, w, conn, calls)
+			} else if id, ok := expired(err); ok {
+				complaint.Do(func() {
+					n.Logger.Warn("refusing a credential that has expired", "holder", id.String(), "from", raw.RemoteAddr().String())
+				})
+			}
+			if err != nil {
+				n.Logger.Debug("connection ended", "from", raw.RemoteAddr().String(), "error", err)
+				_ = w.Close()
+			}
+		}()
+	}
+}
+
+// serveConn closes or hands over conn, unless it returns an error.
+func (n *Node) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls *handedOver) error {
+	state := conn.ConnectionState()
+	id, cert, err := pki.Peer(state)
+	if err != nil {
+		return err
+	}
+	n.gate.watch(w, cert)
+	switch state.NegotiatedProtocol {
+	case api.StationProtocol:
+		if err := n.gate.check(id, cert, api.Station_ServiceDesc.ServiceName); err != nil {
+			intake.EndFramed(conn, err)
+		} else {
+			n.intake.ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
+		}
+	case mesh.Protocol, snapshotProtocol:
+		if err := n.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName); err != nil {
+			return err
+		}
+		if state.NegotiatedProtocol == mesh.Protocol {
+			return n.mesh.Serve(id.NodeID(), conn)
+		}
+		n.host.ServeStream(replica.NodeID(id.NodeID()), conn)
+	default:
+		select {
+		case calls.conns <- conn:
+			return nil
+		case <-calls.done:
+		}
+	}
+	return conn.Close()
+}
+
+func (n *Node) newGRPCServer() *grpc.Server {
+	server := grpc.NewServer(
+		grpc.Creds(shaken{credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13})}),
+		grpc.ForceServerCodecV2(api.Codec{MaxFields: maxCallFields}),
+		grpc.UnaryInterceptor(n.gate.unary), grpc.StreamInterceptor(n.gate.stream),
+		grpc.MaxRecvMsgSize(maxCallBytes), grpc.MaxConcurrentStreams(4096),
+		// A fixed window turns off the pings that would estimate one, which
+		// cost as much as a station's own messages.
+		grpc.StaticStreamWindowSize(1<<20), grpc.StaticConnWindowSize(4<<20),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	api.RegisterStationServer(server, stationService{n: n})
+	api.RegisterFeedServer(server, n.feeds)
+	api.RegisterAdminServer(server, adminService{n: n})
+	control.RegisterPeerServer(server, peerService{n: n})
+	return server
+}
+
+// handedOver is a listener of connections whose handshake is done.
+type handedOver struct {
+	net.Listener
+	conns chan net.Conn
+	done  <-chan struct{}
+}
+
+func (h *handedOver) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.done:
+		return nil, net.ErrClosed
+	}
+}
+
+// shaken tells gRPC about a TLS handshake that has already happened.
+type shaken struct {
+	credentials.TransportCredentials
+}
+
+func (shaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	secured, ok := conn.(*tls.Conn)
+	if !ok {
+		return nil, nil, errors.New("not a TLS connection")
+	}
+	return conn, credentials.TLSInfo{
+		State:          secured.ConnectionState(),
+		CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity},
+	}, nil
+}
+
+type stationService struct {
+	api.UnimplementedStationServer
+	n *Node
+}
+
+func (s stationService) Offer(stream api.Station_OfferServer) error {
+	id, _, err := pki.Caller(stream.Context())
+	if err != nil {
+		return err
+	}
+	return s.n.intake.ServeGRPC(id.StationEUI(), stream)
+}

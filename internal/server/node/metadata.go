@@ -1,0 +1,149 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/replica"
+)
+
+// metadataService keeps the topology. Each entry, and the whole state, is
+//
+//	| version (1) | api.Topology |
+//
+// and replaces the last. The state is empty until the first change, since every
+// node is born with the first topology.
+type metadataService struct {
+	*hosted
+	state []byte
+
+	queue    []request
+	proposed bool // for queue[0]
+}
+
+const (
+	metadataVersion = 1
+	// maxTopologyBytes, about 70,000 revocations, fits an entry and a gRPC message.
+	maxTopologyBytes = 3 << 20
+)
+
+func (m *metadataService) serve(r request) {
+	if len(m.queue) >= 1024 {
+		r.decline()
+		return
+	}
+	m.queue = append(m.queue, r)
+}
+
+// flush makes one change at a time, each from the result of the last.
+func (m *metadataService) flush() bool {
+	for len(m.queue) > 0 && !m.proposed {
+		now := m.node.layout.get()
+		switch next, err := nextTopology(now, m.queue[0].body); {
+		case err != nil:
+			m.answer(&control.Result{Code: uint32(codes.FailedPrecondition), Error: err.Error()})
+		case next == now:
+			m.answer(&control.Result{Topology: now})
+		default:
+			m.proposed = m.group.Propose(append([]byte{metadataVersion}, encode(next)...))
+			return true
+		}
+	}
+	return len(m.queue) > 0
+}
+
+func nextTopology(now *api.Topology, body []byte) (*api.Topology, error) {
+	var command control.Command
+	if err := command.UnmarshalVT(body); err != nil {
+		return nil, err
+	}
+	if mark := command.GetMark(); mark != nil {
+		return topology.Mark(now, mark.Id, mark.State), nil
+	}
+	next, err := topology.Apply(now, command.GetChange())
+	if err == nil && next.SizeVT() > max(now.SizeVT(), maxTopologyBytes) {
+		err = fmt.Errorf("the topology may take at most %d MB: revoke identities rather than single certificates", maxTopologyBytes>>20)
+	}
+	return next, err
+}
+
+func (m *metadataService) answer(result *control.Result) {
+	m.queue[0].reply(encode(result))
+	m.queue, m.proposed = m.queue[1:], false
+}
+
+func (m *metadataService) Apply(entry []byte) {
+	top, err := parseMetadata(entry)
+	if err != nil {
+		panic(fmt.Sprintf("metadata group: %v", err))
+	}
+	m.state = append([]byte(nil), entry...)
+	if m.node.layout.adopt(top); m.proposed {
+		m.answer(&control.Result{Topology: top})
+	}
+}
+
+func parseMetadata(data []byte) (*api.Topology, error) {
+	top := &api.Topology{}
+	switch {
+	case len(data) == 0:
+		return top, nil
+	case data[0] != metadataVersion:
+		return nil, fmt.Errorf("%w: the topology has format version %d, and this release reads %d", errors.ErrUnsupported, data[0], metadataVersion)
+	}
+	return top, top.UnmarshalVT(data[1:])
+}
+
+func (m *metadataService) Lead() { m.lead() }
+
+func (m *metadataService) Follow() {
+	m.follow()
+	for _, r := range m.queue {
+		r.decline()
+	}
+	m.queue, m.proposed = nil, false
+}
+
+func (m *metadataService) Capture() replica.Image { return metadataImage(m.state) }
+func (m *metadataService) Have() []byte           { return nil }
+
+func (m *metadataService) Reset() error {
+	m.state = nil
+	return nil
+}
+
+func (m *metadataService) Load(r io.Reader) error {
+	install, err := m.Receive(r)
+	if err == nil {
+		install()
+	}
+	return err
+}
+
+func (m *metadataService) Receive(r io.Reader) (func(), error) {
+	data, err := io.ReadAll(r)
+	if err != nil {
+		return nil, err
+	}
+	top, err := parseMetadata(data)
+	return func() {
+		m.state = data
+		m.node.layout.adopt(top)
+	}, err
+}
+
+type metadataImage []byte
+
+func (im metadataImage) Save(w io.Writer) error {
+	_, err := w.Write(im)
+	return err
+}
+
+func (im metadataImage) Send(w io.Writer, _ []byte) error { return im.Save(w) }
+func (im metadataImage) Release(bool)                     {}

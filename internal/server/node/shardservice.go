@@ -1,0 +1,219 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/registry"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/store/feed"
+	"fernmoor.example/reweave/internal/store/ledger"
+)
+
+const (
+	// A leader refuses reports while its oldest entry has waited this long to
+	// commit. It is behind, and a report taken now might be resolved too late.
+	maxCommitWait = time.Second
+	// recentBytes over all shards remember 40 s of frames at 30,000 a second.
+	recentBytes = 96 << 20
+	// sparseMeters take one address in 64.
+	sparseMeters = 1 << (32 - frame.PrefixBits) / 64
+	// A leader declines requests while this many entries wait for the group.
+	maxUnsent = 64
+	// The risk budget is that of the registered meters, each sending this often,
+	// of leastTraffic transmissions a second in the cluster, or of half the readings
+	// being delivered, whichever is most. Stations can inflate none of them.
+	readingEvery = 15 * time.Minute
+	leastTraffic = 30_000
+)
+
+// shardService runs one shard's state machine and feeds, and its leader.
+// Unless marked, fields belong to the group's goroutine.
+type shardService struct {
+	*hosted
+	readings, verdicts *feed.Feed // safe for concurrent use
+	// generation changes whenever the feeds are emptied, which ends their streams.
+	generation   atomic.Uint64
+	summary      atomic.Pointer[summary]
+	damagedUntil atomic.Int64 // on the node's clock
+
+	tables    *ledger.Ledger // also used by the one image
+	state     *shard.State
+	appliedAt time.Duration
+	budget    *verify.Budget
+	reported  verify.Totals
+
+	leader   *shard.Leader
+	order    *registry.Order
+	unsent   [][]byte        // entries that the group has yet to take
+	sentAt   []time.Duration // of each entry that is not applied
+	diskFull bool
+}
+
+// summary is what other goroutines may know of the state. It is up to a
+// fraction of a second old.
+type summary struct {
+	at        time.Duration
+	delivered uint64
+	totals    *api.ShardTotals
+	lags      []*api.ConsumerLag
+	worst     []*api.MeterTrouble
+	needed    uint64
+	prefixes  repair.Prefixes
+}
+
+func newShardService(h *hosted) *shardService {
+	dir := h.node.feedDir(h.number)
+	s := &shardService{hosted: h, readings: feed.New(filepath.Join(dir, "readings")), verdicts: feed.New(filepath.Join(dir, "verdicts"))}
+	s.readings.Gate, s.verdicts.Gate = h.node.host.Gate(), h.node.host.Gate()
+	s.state, s.tables = s.newState(), ledger.New(h.node.tablesDir(h.number))
+	s.budget = verify.NewBudget(h.node.now(), 0)
+	s.summary.Store(&summary{})
+	return s
+}
+
+func (s *shardService) newState() *shard.State {
+	return shard.New(s.node.format, s.readings, s.verdicts)
+}
+
+// summarize refreshes the summary, and what else changes slowly.
+func (s *shardService) summarize() {
+	n := s.node
+	now := &summary{at: n.now(), delivered: s.readings.End(), totals: s.state.Totals(), lags: s.state.Lags(), needed: s.state.Needed(), prefixes: s.state.Prefixes()}
+	// A node that has just begun to lead may be counting from before a replay.
+	var delivering float64
+	if was := s.summary.Load(); s.leading && now.at > was.at {
+		delivering = float64(now.delivered-was.delivered) / (now.at - was.at).Seconds()
+	}
+	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
+	if s.leader != nil {
+		now.worst, s.leader.MaxHeld = s.leader.Worst(), maxHeld(n.layout.get(), n.format)
+		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic/float64(n.shards), delivering/2)
+		s.order.Forget(n.ticketClock())
+		s.diskFull = n.diskFullFor(*s.members.Load())
+	}
+	s.summary.Store(now)
+	s.budget.SetRate(n.now(), rate)
+	totals := s.budget.Totals()
+	n.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
+	n.metrics.PlainTrialsFailed(int(totals.PlainFailedTrials - s.reported.PlainFailedTrials))
+	s.reported = totals
+}
+
+func (s *shardService) Apply(entry []byte) {
+	if err := s.state.Apply(entry, s.leader); err != nil {
+		panic(fmt.Sprintf("shard %d: %v", s.number, err))
+	}
+	s.renumber()
+	s.readings.Publish()
+	s.verdicts.Publish()
+	if s.appliedAt = s.node.now(); s.leader != nil {
+		s.sentAt = s.sentAt[1:]
+	}
+}
+
+func (s *shardService) Lead() {
+	n := s.node
+	// The shard's clock runs on from when the last entry arrived. Counted from when
+	// it was applied, every held copy would wait out the election twice.
+	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
+		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format), RecentBytes: recentBytes / n.shards,
+		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
+		Search: func(suspect *shard.Suspect) {
+			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.id, Suspect: suspect})
+		},
+	})
+	s.order = registry.NewOrder(n.id, n.ticketClock())
+	s.proposeFork()
+	s.summarize()
+	s.lead()
+}
+
+func (s *shardService) Follow() {
+	s.follow()
+	s.leader.Resign()
+	s.leader, s.order, s.unsent, s.sentAt = nil, nil, nil, nil
+}
+
+func (s *shardService) serve(r request) {
+	now := s.node.now()
+	behind := len(s.sentAt) > 0 && now-s.sentAt[0] > maxCommitWait
+	switch {
+	case r.errand == errandStore && s.diskFull:
+		r.reply(encodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
+	case r.errand == errandStore && behind:
+		r.reply(encodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
+	case len(s.unsent)+s.leader.Full() > maxUnsent:
+		r.decline()
+	case r.errand == errandStore:
+		s.leader.Admit(now, r.body, func(stored bool, refused []shard.Refused) {
+			r.settle(stored, func() []byte { return encodeOutcome(intake.Outcome{Some: refused}) })
+		})
+	case r.errand == errandTry:
+		s.try(now, r)
+	case r.errand == errandResolve:
+		s.resolve(r)
+	case r.errand == errandExecute:
+		if refusal := s.order.Admit(s.node.ticketClock(), r.body); refusal != nil {
+			r.reply(encode(refusal))
+			return
+		}
+		s.leader.Execute(r.body, func(result *control.Result) {
+			r.settle(result != nil, func() []byte { return encodeResult(result) })
+		})
+	default:
+		r.decline()
+	}
+}
+
+// settle replies if the request's entry was applied, and otherwise declines.
+func (r request) settle(applied bool, reply func() []byte) {
+	if applied {
+		r.reply(reply())
+	} else {
+		r.decline()
+	}
+}
+
+func (s *shardService) try(now time.Duration, r request) {
+	candidates := control.CandidatesFromVTPool()
+	defer candidates.ReturnToVTPool()
+	if candidates.UnmarshalVT(r.body) != nil || !s.leader.Try(now, candidates, func(f *shard.Finding) {
+		r.settle(f != nil, func() []byte { return f.Append(nil) })
+	}) {
+		r.reply(nil)
+	}
+}
+
+func (s *shardService) resolve(r request) {
+	var resolution control.Resolution
+	if resolution.UnmarshalVT(r.body) == nil {
+		if finding, err := shard.ParseFinding(resolution.Finding); err == nil {
+			for _, number := range resolution.Held {
+				s.leader.Resolve(number, &finding)
+			}
+		}
+	}
+	r.reply(nil)
+}
+
+func (s *shardService) flush() bool {
+	now := s.node.now()
+	for entry := s.leader.Flush(now); entry != nil; entry = s.leader.Flush(now) {
+		s.unsent, s.sentAt = append(s.unsent, entry), append(s.sentAt, now)
+	}
+	for len(s.unsent) > 0 && s.group.Propose(s.unsent[0]) {
+		s.leader.Recycle(s.unsent[0])
+		s.unsent[0], s.unsent = nil, s.unsent[1:]
+	}
+	return len(s.sentAt) > 0
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/registry"
+)
+
+// ticketBase keeps one start of a node from taking another's clock for its own.
+var ticketBase = randomID() >> 1
+
+// ticketClock is the clock that orders calls on meters: see registry.Order.
+func (n *Node) ticketClock() uint64 { return ticketBase + uint64(n.now()) }
+
+func (p peerService) GetClock(context.Context, *api.GetTicketRequest) (*control.Clock, error) {
+	return &control.Clock{Now: p.n.ticketClock()}, nil
+}
+
+// newTicket leaves out a node that does not answer, whose shards then refuse the call.
+func (n *Node) newTicket(ctx context.Context) *control.Ticket {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	ticket := &control.Ticket{Clocks: map[uint32]uint64{}}
+	var calls sync.WaitGroup
+	var mu sync.Mutex
+	for _, node := range n.layout.get().Nodes {
+		if peer, err := n.peer(node.Id); err == nil {
+			calls.Go(func() {
+				if clock, err := peer.GetClock(ctx, &api.GetTicketRequest{}); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					ticket.Clocks[node.Id] = clock.Now
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return ticket
+}
+
+func (s adminService) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
+	return &api.Ticket{Ticket: encode(s.n.newTicket(ctx))}, nil
+}
+
+// underTicket makes a call on meters under its caller's ticket, or else one taken now.
+func underTicket[Response any](ctx context.Context, n *Node, given []byte, call func(registry.Registry) (*Response, error)) (*Response, error) {
+	const maxTicket = 64 << 10
+	ticket := &control.Ticket{}
+	if len(given) == 0 {
+		ticket = n.newTicket(ctx)
+	} else if len(given) > maxTicket || ticket.UnmarshalVT(given) != nil {
+		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
+	}
+	response, err := call(registry.Registry{Shards: n.allShards().Under(ticket)})
+	if len(given) == 0 && status.Code(err) == codes.Aborted {
+		err = status.Error(codes.Unavailable, "another call or a new leader came between this call's steps: try again")
+	}
+	return response, err
+}

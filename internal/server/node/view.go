@@ -1,0 +1,150 @@
+package node
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/server/mesh"
+)
+
+// view is what this node knows of the others, from their beacons: above all,
+// who leads each group. It guides requests and is never relied on for safety.
+type view struct {
+	self    uint32
+	mesh    *mesh.Mesh
+	changed chan struct{} // this node gained or lost a group
+
+	mu      sync.Mutex
+	beacons map[uint32]*control.Beacon // of peers
+	leads   map[uint32]*control.Lead   // this node's, by group
+	routes  []atomic.Pointer[route]    // by group; never nil
+	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
+	goBetween atomic.Uint32
+	living    atomic.Pointer[[]uint32] // the nodes that answer, this one included, in order
+}
+
+// route leads to a group's leader. node is 0 if none is known.
+type route struct {
+	node    uint32
+	term    uint64
+	settled bool
+}
+
+func newView(self uint32, groups int, m *mesh.Mesh) *view {
+	v := &view{
+		self: self, mesh: m, changed: make(chan struct{}, 1), routes: make([]atomic.Pointer[route], groups),
+		beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
+	}
+	v.living.Store(&[]uint32{self})
+	v.reroute()
+	return v
+}
+
+func (v *view) route(group int) route { return *v.routes[group].Load() }
+
+// reachable reports whether a group has a leader that answers.
+func (v *view) reachable(group int) bool {
+	to := v.route(group).node
+	return to == v.self || v.mesh.Alive(to)
+}
+
+// reroute follows the claim with the highest term. v.mu must be held.
+func (v *view) reroute() {
+	routes := make([]route, len(v.routes))
+	consider := func(node uint32, lead *control.Lead) {
+		if int(lead.Group) < len(routes) && lead.Term > routes[lead.Group].term {
+			routes[lead.Group] = route{node, lead.Term, lead.Settled}
+		}
+	}
+	for _, lead := range v.leads {
+		consider(v.self, lead)
+	}
+	for node, beacon := range v.beacons {
+		for _, lead := range beacon.Leads {
+			consider(node, lead)
+		}
+	}
+	for group := range routes {
+		v.routes[group].Store(&routes[group])
+	}
+}
+
+func (v *view) hear(from uint32, beacon *control.Beacon) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	old := v.beacons[from]
+	v.beacons[from] = beacon
+	if !slices.EqualFunc(old.GetLeads(), beacon.Leads, sameLead) {
+		v.reroute()
+	}
+}
+
+func sameLead(a, b *control.Lead) bool {
+	return a.GetGroup() == b.GetGroup() && a.GetTerm() == b.GetTerm() && a.GetSettled() == b.GetSettled()
+}
+
+// forget drops the claims of a peer that is dead or long silent.
+func (v *view) forget(peer uint32) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.beacons[peer] != nil {
+		delete(v.beacons, peer)
+		v.reroute()
+	}
+}
+
+// claim says that this node leads a group, or with term 0 that it does not.
+func (v *view) claim(lead *control.Lead) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.leads[lead.Group] = lead; lead.Term == 0 {
+		delete(v.leads, lead.Group)
+	}
+	v.reroute()
+	select {
+	case v.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (v *view) claims() []*control.Lead {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.SortedFunc(maps.Values(v.leads), func(a, b *control.Lead) int { return int(a.Group) - int(b.Group) })
+}
+
+func (v *view) leading() int { return len(v.claims()) }
+
+// alive returns the last beacon of each peer that answers.
+func (v *view) alive() map[uint32]*control.Beacon {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	alive := maps.Clone(v.beacons)
+	maps.DeleteFunc(alive, func(peer uint32, _ *control.Beacon) bool { return !v.mesh.Alive(peer) })
+	living := append(slices.Collect(maps.Keys(alive)), v.self)
+	slices.Sort(living)
+	v.living.Store(&living)
+	return alive
+}
+
+func (v *view) anyFitPeer() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(v.alive())), func(b *control.Beacon) bool { return !b.Unfit })
+}
+
+// gatherer picks a living node for a radio channel, taking them in turn. A death
+// moves most channels, and the strays that are still held follow.
+func (v *view) gatherer(channel uint64) uint32 {
+	living := *v.living.Load()
+	return living[channel%uint64(len(living))]
+}
+
+// pick chooses a node by rendezvous hashing: losing one moves only that one's keys.
+func pick(nodes []uint32, key uint64) uint32 {
+	weight := func(node uint32) int { return shard.Spread(key^uint64(node)<<44, math.MaxInt32) }
+	return slices.MaxFunc(nodes, func(a, b uint32) int { return weight(a) - weight(b) })
+}

@@ -1,0 +1,239 @@
+// Package semtechtest has both ends of the Semtech UDP protocol, for tests. They
+// read and write its bytes themselves, so as not to share package semtech's
+// mistakes.
+package semtechtest
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/await"
+)
+
+// Listen opens a loopback socket that lasts as long as the test.
+func Listen(t testing.TB) *net.UDPConn {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// Packet is an rxpk or a txpk.
+type Packet struct {
+	Tmst uint32  `json:"tmst"`
+	Freq float64 `json:"freq"`
+	Stat int     `json:"stat"`
+	Modu string  `json:"modu"`
+	Datr any     `json:"datr"`
+	Codr string  `json:"codr"`
+	RSSI int     `json:"rssi"`
+	Size int     `json:"size"`
+	Data []byte  `json:"data"`
+}
+
+// Heard is a frame received at SF7 with a CRC status of 1, 0 or -1.
+func Heard(frame []byte, stat int, tmst uint32, freq float64) Packet {
+	return Packet{tmst, freq, stat, "LORA", "SF7BW125", "4/5", -100, len(frame), frame}
+}
+
+// Gateway is a packet forwarder, with a socket for each direction.
+type Gateway struct {
+	EUI      uint64
+	t        testing.TB
+	server   *net.UDPAddr
+	up, down *net.UDPConn
+	token    uint16
+}
+
+// NewGateway returns a gateway that talks to the server at an address.
+func NewGateway(t testing.TB, eui uint64, address string) *Gateway {
+	server, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Gateway{EUI: eui, t: t, server: server, up: Listen(t), down: Listen(t)}
+}
+
+func (g *Gateway) send(from *net.UDPConn, token uint16, kind byte, body string) {
+	header := binary.BigEndian.AppendUint64([]byte{2, byte(token >> 8), byte(token), kind}, g.EUI)
+	if _, err := from.WriteToUDP(append(header, body...), g.server); err != nil {
+		g.t.Error(err)
+	}
+}
+
+// receive gives nil if no datagram of that kind comes in time.
+func receive(conn *net.UDPConn, kind byte, patience time.Duration) []byte {
+	_ = conn.SetReadDeadline(time.Now().Add(patience)) // fails only if closed, as Read then does
+	for buf := make([]byte, 1000); ; {
+		if n, err := conn.Read(buf); err != nil {
+			return nil
+		} else if n >= 4 && buf[3] == kind {
+			return buf[:n]
+		}
+	}
+}
+
+// Push sends packets in one PUSH_DATA, and requires its PUSH_ACK.
+func (g *Gateway) Push(packets ...Packet) {
+	body, _ := json.Marshal(map[string]any{"rxpk": packets})
+	g.PushJSON(string(body))
+}
+
+// PushJSON is Push for any content.
+func (g *Gateway) PushJSON(body string) {
+	g.token++
+	g.send(g.up, g.token, 0, body)
+	if ack := receive(g.up, 1, await.Patience); len(ack) != 4 || binary.BigEndian.Uint16(ack[1:]) != g.token {
+		g.t.Errorf("PUSH_DATA %04x was answered with %x", g.token, ack)
+	}
+}
+
+// Pull sends PULL_DATA until one is acknowledged.
+func (g *Gateway) Pull() {
+	await.Until(g.t, "a PULL_ACK", func() bool {
+		g.send(g.down, 0, 2, "")
+		return receive(g.down, 4, 100*time.Millisecond) != nil
+	})
+}
+
+// Downlink waits for a PULL_RESP, and answers it with a TX_ACK.
+func (g *Gateway) Downlink(patience time.Duration) (txpk Packet, came bool) {
+	d := receive(g.down, 3, patience)
+	if d == nil {
+		return Packet{}, false
+	}
+	var body struct{ Txpk Packet }
+	if err := json.Unmarshal(d[4:], &body); err != nil {
+		g.t.Error(err)
+	}
+	g.send(g.down, binary.BigEndian.Uint16(d[1:]), 5, "")
+	return body.Txpk, true
+}
+
+// Uplink is a packet as a network server got it.
+type Uplink struct {
+	Gateway uint64
+	Packet
+}
+
+// Record is what a NetworkServer has been sent.
+type Record struct {
+	Uplinks  []Uplink
+	Statuses int
+	TxAcks   int
+	Routes   int // how often a gateway's downlink address has been set or changed
+}
+
+// ReceiveDelay is how long after an uplink the server's answer goes on air.
+const ReceiveDelay = 5_000_000 // microseconds
+
+// NetworkServer behaves as ChirpStack's gateway bridge and The Things Stack do:
+// it takes PUSH_DATA from any address, and sends a gateway's downlinks to the
+// source of its last PULL_DATA. It answers each join request and confirmed
+// uplink whose CRC is good, once in 200 ms, with a downlink that echoes it.
+type NetworkServer struct {
+	conn *net.UDPConn
+
+	mu       sync.Mutex
+	record   Record
+	routes   map[uint64]*net.UDPAddr
+	answered map[string]time.Time
+	deaf     bool
+}
+
+// NewNetworkServer starts a server that lasts as long as the test.
+func NewNetworkServer(t testing.TB) *NetworkServer {
+	s := &NetworkServer{conn: Listen(t), routes: map[uint64]*net.UDPAddr{}, answered: map[string]time.Time{}}
+	go func() {
+		for buf := make([]byte, 1<<16); ; {
+			n, from, err := s.conn.ReadFromUDP(buf)
+			if err != nil {
+				return
+			}
+			if err := s.handle(buf[:n], from); err != nil {
+				t.Errorf("the network server got %q: %v", buf[:n], err)
+			}
+		}
+	}()
+	return s
+}
+
+// Address is the server's host:port.
+func (s *NetworkServer) Address() string { return s.conn.LocalAddr().String() }
+
+// SetDeaf makes the server ignore all datagrams, or hear again.
+func (s *NetworkServer) SetDeaf(deaf bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.deaf = deaf
+}
+
+// Record returns what has come so far.
+func (s *NetworkServer) Record() Record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	record := s.record
+	record.Uplinks = slices.Clip(record.Uplinks)
+	return record
+}
+
+func (s *NetworkServer) send(b []byte, to *net.UDPAddr) {
+	_, _ = s.conn.WriteToUDP(b, to) // fails once the test is over
+}
+
+func (s *NetworkServer) handle(d []byte, from *net.UDPAddr) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(d) < 12 || d[0] != 2 {
+		return fmt.Errorf("a bad header")
+	}
+	switch gateway := binary.BigEndian.Uint64(d[4:]); {
+	case s.deaf:
+	case d[3] == 0:
+		return s.push(d, gateway, from)
+	case d[3] == 2:
+		if s.routes[gateway].String() != from.String() {
+			s.record.Routes++
+		}
+		s.routes[gateway] = from
+		s.send([]byte{2, d[1], d[2], 4}, from)
+	case d[3] == 5:
+		s.record.TxAcks++
+	default:
+		return fmt.Errorf("a datagram of kind %d", d[3])
+	}
+	return nil
+}
+
+func (s *NetworkServer) push(d []byte, gateway uint64, from *net.UDPAddr) error {
+	var body struct {
+		Rxpk []Packet
+		Stat map[string]any
+	}
+	if err := json.Unmarshal(d[12:], &body); err != nil {
+		return err
+	}
+	s.send([]byte{2, d[1], d[2], 1}, from)
+	if body.Stat != nil {
+		s.record.Statuses++
+	}
+	for _, p := range body.Rxpk {
+		s.record.Uplinks = append(s.record.Uplinks, Uplink{gateway, p})
+		joinOrConfirmed := p.Data[0] == 0x00 || p.Data[0] == 0x80
+		if p.Stat == 1 && joinOrConfirmed && s.routes[gateway] != nil && time.Since(s.answered[string(p.Data)]) > 200*time.Millisecond {
+			s.answered[string(p.Data)] = time.Now()
+			p.Tmst += ReceiveDelay
+			txpk, _ := json.Marshal(map[string]any{"txpk": p})
+			s.send(append([]byte{2, 7, 7, 3}, txpk...), s.routes[gateway])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,208 @@
+// Package feed stores a sequence of records at stable offsets, in files that
+// are written behind the appender and synced only for a checkpoint. It relies
+// on its owner to replay, after a crash, what followed the last checkpoint.
+package feed
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/store/numbering"
+)
+
+// Files are written past the page cache, so the feed batches its own writes,
+// and keeps its newest blocks for the readers that are following it. A write
+// costs about as much CPU whatever its size.
+const (
+	writeBlocks = 32  // a write ends at a multiple of this many, so that none straddles two segments
+	keptBlocks  = 40  // stay in memory, written or not
+	maxQueued   = 128 // blocks that may wait for the disk
+)
+
+// ErrClosed reports use of a feed after Close.
+var ErrClosed = errors.New("feed is closed")
+
+// Feed is one sequence of records. One goroutine appends; any may read.
+type Feed struct {
+	// Gate may be replaced, before the first Append, by one that all users of the disk share.
+	Gate *disk.Gate
+
+	files files
+	end   atomic.Uint64 // open.end(), for readers that poll
+	forks atomic.Pointer[numbering.Forks]
+
+	// These belong to the appender, which writes past the open block's length
+	// with no lock. A lock would wait for each record's stores to reach memory.
+	filling     block // the open block, with the records that are not published
+	unpublished int
+
+	mu      sync.Mutex
+	changed sync.Cond // written, writing or closed
+	// Block numbers: first <= written <= sealed, and checkpointed <= written.
+	first        uint64 // oldest on disk, at the start of a segment
+	checkpointed uint64 // blocks that the last durable checkpoint counts on
+	written      uint64
+	wanted       uint64  // blocks that an image needs written
+	tail         []*page // the newest sealed blocks, and all that are not written
+	sealed       uint64  // the number after tail's last
+	open         *page
+	writing      bool   // the writer goroutine runs
+	writeErr     error  // why it is stuck, if it is
+	oldest       uint64 // the first offset of block oldestOf-1, as last read
+	oldestOf     uint64
+	sending      int // images on their way out, which Trim must not outrun
+	closed       bool
+}
+
+// page is a block in memory. Its published records never change, so readers use
+// them in place, and its memory is used again only if none of them has it.
+type page struct {
+	block
+	readers int
+}
+
+// New returns an empty feed that keeps its files in dir. Load attaches those
+// that are there already.
+func New(dir string) *Feed {
+	f := &Feed{Gate: disk.NewGate(func() bool { return false }), files: files(dir)}
+	f.changed.L = &f.mu
+	f.moveTo(0, 0, openBlock(nil, 0))
+	return f
+}
+
+// End returns the offset after the last published record.
+func (f *Feed) End() uint64 { return f.end.Load() }
+
+// Append adds a record of at most MaxRecord bytes, which readers and images may
+// not see until Publish. It blocks while the disk is far behind, or full.
+func (f *Feed) Append(record []byte) {
+	if len(f.filling)+2+len(record) > blockBytes {
+		f.sealOpen()
+	}
+	f.filling = f.filling.add(record)
+	f.unpublished++
+}
+
+// Publish shows all that has been appended.
+func (f *Feed) Publish() {
+	if f.unpublished > 0 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.publish()
+	}
+}
+
+func (f *Feed) publish() {
+	f.filling.setCount(f.filling.count() + f.unpublished)
+	f.open.block, f.unpublished = f.filling, 0
+	f.end.Store(f.open.end())
+}
+
+func (f *Feed) sealOpen() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.publish(); f.sealed-f.written >= maxQueued && !f.closed; {
+		f.changed.Wait()
+	}
+	f.open.block = f.open.seal()
+	f.tail = append(f.tail, f.open)
+	f.sealed++
+	var buf []byte
+	// Two go for each that comes, until a tail that a slow write lengthened is short again.
+	for range min(2, len(f.tail)-max(keptBlocks, int(f.sealed-f.written))) {
+		if f.tail[0].readers == 0 {
+			buf = f.tail[0].block
+		}
+		f.tail = slices.Delete(f.tail, 0, 1)
+	}
+	f.filling = openBlock(buf, f.open.end())
+	f.open = &page{block: f.filling}
+	f.startWriter()
+}
+
+func (f *Feed) worthWriting() bool {
+	batch := uint64(writeBlocks)
+	if f.Gate.Slow() {
+		batch *= 2
+	}
+	return !f.closed && (f.sealed/batch > f.written/batch || f.written < min(f.wanted, f.sealed))
+}
+
+func (f *Feed) startWriter() {
+	if !f.writing && f.worthWriting() {
+		f.writing = true
+		go f.write()
+	}
+}
+
+// write retries a failed write without end, because space may be freed and a
+// record may never be dropped.
+func (f *Feed) write() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.worthWriting() {
+		f.mu.Unlock()
+		f.Gate.Enter() // the blocks that are sealed meanwhile go in the same write
+		f.mu.Lock()
+		number, queued := f.written, f.tail[len(f.tail)-int(f.sealed-f.written):]
+		blocks := make([]block, min(len(queued), roomAfter(number)))
+		for i := range blocks {
+			blocks[i] = queued[i].block
+		}
+		f.mu.Unlock()
+		err := f.files.write(number, blocks)
+		if f.Gate.Leave(); err != nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+		f.mu.Lock()
+		if f.writeErr = err; err == nil {
+			f.written += uint64(len(blocks))
+		}
+		f.changed.Broadcast()
+	}
+	f.writing = false
+	f.changed.Broadcast()
+}
+
+// Err returns the error that holds up writing, or nil.
+func (f *Feed) Err() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.writeErr
+}
+
+// Close stops writing, and releases a blocked Append.
+func (f *Feed) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.closed = true
+	f.changed.Broadcast()
+	for f.writing {
+		f.changed.Wait()
+	}
+}
+
+// Reset empties the feed and deletes its files.
+func (f *Feed) Reset() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	closed := f.closed
+	for f.closed = true; f.writing; {
+		f.changed.Wait()
+	}
+	f.closed, f.checkpointed, f.writeErr = closed, 0, nil
+	f.moveTo(0, 0, openBlock(nil, 0))
+	return os.RemoveAll(string(f.files))
+}
+
+// moveTo replaces the feed's position. The writer must be idle.
+func (f *Feed) moveTo(first, written uint64, open block) {
+	f.first, f.written, f.sealed, f.wanted, f.oldestOf = first, written, written, 0, 0
+	f.tail, f.open, f.filling, f.unpublished = nil, &page{block: open}, open, 0
+	f.end.Store(open.end())
+}

@@ -1,0 +1,208 @@
+package feed
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"fernmoor.example/reweave/internal/store/direct"
+)
+
+// Image is a feed at one moment: the count of its sealed blocks, which never
+// change, and a copy of the open one. Encoded, little-endian:
+//
+//	| sealed blocks (8) | open length (4) | open block |
+//
+// When sent, the number of the first block that follows (8), and the blocks
+// from there to the last sealed one, come after it.
+type Image struct {
+	feed   *Feed
+	sealed uint64
+	open   block
+}
+
+// Capture returns the feed as it is now.
+func (f *Feed) Capture() Image {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return Image{f, f.sealed, slices.Clone(f.open.block)}
+}
+
+// awaitWritten returns once the first `blocks` blocks are in their files.
+func (f *Feed) awaitWritten(blocks uint64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.wanted = max(f.wanted, blocks)
+	for f.startWriter(); f.written < blocks; {
+		switch {
+		case f.writeErr != nil:
+			return f.writeErr
+		case !f.writing:
+			return ErrClosed
+		}
+		f.changed.Wait()
+	}
+	return nil
+}
+
+func (im Image) encode(w io.Writer) error {
+	if err := im.feed.awaitWritten(im.sealed); err != nil {
+		return err
+	}
+	buf := binary.LittleEndian.AppendUint64(nil, im.sealed)
+	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(im.open)))
+	_, err := w.Write(append(buf, im.open...))
+	return err
+}
+
+func decodeImage(r io.Reader) (sealed uint64, open block, err error) {
+	var head struct {
+		Sealed uint64
+		Open   uint32
+	}
+	if err := binary.Read(r, binary.LittleEndian, &head); err != nil {
+		return 0, nil, err
+	}
+	if head.Open < headerBytes || head.Open > blockBytes {
+		return 0, nil, fmt.Errorf("%w: an open block of %d bytes", ErrCorrupt, head.Open)
+	}
+	open = direct.Buffer(blockBytes)[:head.Open]
+	if _, err := io.ReadFull(r, open); err != nil {
+		return 0, nil, err
+	}
+	rest := open[headerBytes:]
+	for range open.count() {
+		if len(rest) < 2 || len(rest) < 2+int(binary.LittleEndian.Uint16(rest)) {
+			return 0, nil, fmt.Errorf("%w: a record overruns the open block", ErrCorrupt)
+		}
+		rest = rest[2+binary.LittleEndian.Uint16(rest):]
+	}
+	return head.Sealed, open, nil
+}
+
+// Save syncs the feed's files, and writes what Load needs to w.
+func (im Image) Save(w io.Writer) error {
+	if err := im.encode(w); err != nil {
+		return err
+	}
+	return im.feed.files.sync(im.sealed)
+}
+
+// Saved says that what Save wrote is durable, so earlier checkpoints are not
+// needed. It deletes segments that only they reached.
+func (im Image) Saved() error {
+	f := im.feed
+	f.mu.Lock()
+	f.checkpointed = min(im.sealed, f.written)
+	first := f.first
+	f.mu.Unlock()
+	return f.files.removeBefore(first)
+}
+
+// Load returns a new feed to the state that Save wrote.
+func (f *Feed) Load(r io.Reader) error {
+	sealed, open, err := decodeImage(r)
+	if err != nil {
+		return err
+	}
+	first, err := f.files.oldest(sealed)
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.checkpointed = sealed
+	f.moveTo(first, sealed, open)
+	return nil
+}
+
+// Have returns the count of blocks that Send may leave out for this feed.
+func (f *Feed) Have() uint64 { return f.Capture().sealed }
+
+// Send writes the image to w for another replica, which has `have` blocks.
+func (im Image) Send(w io.Writer, have uint64) error {
+	if err := im.encode(w); err != nil {
+		return err
+	}
+	f := im.feed
+	f.mu.Lock()
+	from := min(max(have, f.first), im.sealed)
+	f.sending++
+	f.mu.Unlock()
+	defer func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.sending--
+	}()
+	if err := binary.Write(w, binary.LittleEndian, from); err != nil {
+		return err
+	}
+	reader := f.NewReader()
+	for number := from; number < im.sealed; number++ {
+		b, err := reader.block(number)
+		if err != nil {
+			return err
+		}
+		if _, err := w.Write(b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Receive stores what Send wrote. The feed reads as before until install is
+// called, and nothing may be appended meanwhile.
+func (f *Feed) Receive(r io.Reader) (install func(), err error) {
+	have := f.Have()
+	if err := f.awaitWritten(have); err != nil {
+		return nil, err
+	}
+	sealed, open, err := decodeImage(r)
+	if err != nil {
+		return nil, err
+	}
+	var from uint64
+	if err := binary.Read(r, binary.LittleEndian, &from); err != nil {
+		return nil, err
+	}
+	gap := from > have // the sender has trimmed what lies between
+	if gap && from%segmentBlocks != 0 {
+		return nil, errors.New("feed was trimmed past the image that was being sent")
+	}
+	if err := f.receiveBlocks(r, from, sealed); err != nil {
+		return nil, err
+	}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		first := f.first
+		if gap {
+			first = from
+		}
+		f.moveTo(first, sealed, open)
+	}, nil
+}
+
+func (f *Feed) receiveBlocks(r io.Reader, from, to uint64) error {
+	const most = 32
+	buf := direct.Buffer(most * blockBytes)
+	for from < to {
+		blocks := make([]block, min(to-from, most, uint64(roomAfter(from))))
+		for i := range blocks {
+			blocks[i] = buf[i*blockBytes:][:blockBytes]
+			if _, err := io.ReadFull(r, blocks[i]); err != nil {
+				return err
+			}
+			if err := blocks[i].check(); err != nil {
+				return err
+			}
+		}
+		if err := f.files.write(from, blocks); err != nil {
+			return err
+		}
+		from += uint64(len(blocks))
+	}
+	return nil
+}

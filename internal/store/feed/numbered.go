@@ -1,0 +1,54 @@
+package feed
+
+import "fernmoor.example/reweave/internal/store/numbering"
+
+// Numbered is a feed as consumers see it. The rest of this package counts
+// records from 0 with no gap, which package numbering calls their positions.
+type Numbered struct{ feed *Feed }
+
+// Numbered returns the consumers' view of the feed.
+func (f *Feed) Numbered() Numbered { return Numbered{f} }
+
+// Renumber sets the feed's forks. It must come before any record past a new one is published.
+func (f *Feed) Renumber(forks numbering.Forks) { f.forks.Store(&forks) }
+
+// Forks returns those of every record that was published before the call.
+func (n Numbered) Forks() numbering.Forks {
+	if forks := n.feed.forks.Load(); forks != nil {
+		return *forks
+	}
+	return nil
+}
+
+// End returns the offset that the next record will have.
+func (n Numbered) End() uint64 {
+	end := n.feed.End()
+	return n.Forks().Offset(end)
+}
+
+// Oldest returns the first offset that is kept.
+func (n Numbered) Oldest() (uint64, error) {
+	oldest, err := n.feed.Oldest()
+	return n.Forks().Offset(oldest), err
+}
+
+// NewReader returns a reader, for one goroutine.
+func (n Numbered) NewReader() NumberedReader { return NumberedReader{n, n.feed.NewReader()} }
+
+// NumberedReader is a Reader of a Numbered feed.
+type NumberedReader struct {
+	feed   Numbered
+	reader *Reader
+}
+
+// Read is Reader.Read, but stops at a fork, and returns nothing for an offset that no record has.
+func (r NumberedReader) Read(offset uint64) (Run, error) {
+	position, _ := r.feed.Forks().Position(offset)
+	run, err := r.reader.Read(position)
+	forks := r.feed.Forks() // again, for a fork that came just before these records
+	if err != nil || forks.Offset(position) != offset {
+		return Run{First: offset, End: offset}, err
+	}
+	run.First, run.End = offset, offset+forks.Consecutive(run.First, run.End)
+	return run, nil
+}

@@ -1,0 +1,158 @@
+// Package ledger keeps a large state beside its checkpoints: a whole copy, and
+// after it what changed from each checkpoint to the next. A checkpoint holds
+// only a Mark, which says how much of which file is its own.
+//
+// A file is named by its generation, in 16 hexadecimal digits. It holds parts,
+// each padded with zeros to a multiple of 4096 bytes, and nothing else: the
+// version and the checksum are the checkpoint's. Bytes that a mark covers never
+// change, so a checkpoint stays whole until a later one is durable.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"fernmoor.example/reweave/internal/store/direct"
+)
+
+// Mark is the start of a file, up to the end of some part.
+type Mark struct {
+	Generation uint64
+	Bytes      int64
+	CRC        uint32 // CRC-32C
+}
+
+// ErrCorrupt reports a file that does not match its mark.
+var ErrCorrupt = errors.New("the ledger fails its checksum")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Ledger is a directory of such files. Only Bytes is safe for concurrent use.
+type Ledger struct {
+	dir   string
+	mark  Mark
+	bytes atomic.Int64 // the mark's, or 0 if its file is gone
+}
+
+// New returns an empty ledger. Read attaches a file that is there already.
+func New(dir string) *Ledger { return &Ledger{dir: dir} }
+
+func (l *Ledger) path(generation uint64) string {
+	return filepath.Join(l.dir, fmt.Sprintf("%016x", generation))
+}
+
+// Bytes returns the size of the newest file, or 0 if there is none to append to.
+func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
+
+func (l *Ledger) moveTo(mark Mark) {
+	l.mark = mark
+	l.bytes.Store(mark.Bytes)
+}
+
+// Begin writes a whole copy to a new file, durably.
+func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
+	if err := direct.MakeDir(l.dir); err != nil {
+		return Mark{}, err
+	}
+	fresh := Mark{Generation: l.mark.Generation + 1}
+	mark, err := l.extend(fresh, os.O_CREATE|os.O_TRUNC, write)
+	if err == nil {
+		err = direct.Sync(l.dir)
+	}
+	if err != nil {
+		_ = os.Remove(l.path(fresh.Generation)) // for the room; it may not exist
+		return Mark{}, err
+	}
+	l.moveTo(mark)
+	return mark, nil
+}
+
+// Append adds changes, durably. After an error, the ledger is as it was.
+func (l *Ledger) Append(write func(io.Writer) error) (Mark, error) {
+	mark, err := l.extend(l.mark, 0, write)
+	if err == nil {
+		l.moveTo(mark)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		l.bytes.Store(0) // someone deleted it, so the next copy must be whole
+	}
+	return mark, err
+}
+
+func (l *Ledger) extend(mark Mark, flag int, write func(io.Writer) error) (Mark, error) {
+	file, err := direct.OpenFile(l.path(mark.Generation), os.O_WRONLY|flag, 0o600)
+	if err != nil {
+		return mark, err
+	}
+	w := direct.NewWriter(summed{file, &mark})
+	if err = write(w); err == nil {
+		err = errors.Join(w.Flush(), file.Sync())
+	}
+	return mark, errors.Join(err, file.Close())
+}
+
+// summed reads or writes a file at a mark, and moves the mark on.
+type summed struct {
+	file *os.File
+	mark *Mark
+}
+
+func (s summed) Write(p []byte) (int, error) {
+	n, err := s.file.WriteAt(p, s.mark.Bytes)
+	return s.pass(p[:n]), err
+}
+
+func (s summed) Read(p []byte) (int, error) {
+	n, err := s.file.ReadAt(p, s.mark.Bytes)
+	return s.pass(p[:n]), err
+}
+
+func (s summed) pass(p []byte) int {
+	s.mark.Bytes += int64(len(p))
+	s.mark.CRC = crc32.Update(s.mark.CRC, castagnoli, p)
+	return len(p)
+}
+
+// Read gives each part under a mark to read, which must take all of it but the
+// padding. The checksum is tested last, so read must bear any bytes.
+func (l *Ledger) Read(mark Mark, read func(io.Reader) error) error {
+	file, err := direct.OpenFile(l.path(mark.Generation), os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	found := Mark{Generation: mark.Generation}
+	r := direct.NewReader(io.LimitReader(summed{file, &found}, mark.Bytes))
+	for at := int64(0); at < mark.Bytes; at = found.Bytes - int64(r.SkipPadding()) {
+		if err := read(r); err != nil {
+			return fmt.Errorf("%s: %w", file.Name(), err)
+		}
+	}
+	if found != mark {
+		return fmt.Errorf("%s: %w", file.Name(), ErrCorrupt)
+	}
+	l.moveTo(mark)
+	return nil
+}
+
+// Prune deletes all files but the newest. A checkpoint with a mark in that one must be durable.
+func (l *Ledger) Prune() error {
+	entries, err := os.ReadDir(l.dir)
+	for _, entry := range entries {
+		if path := filepath.Join(l.dir, entry.Name()); path != l.path(l.mark.Generation) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
+
+// Reset empties the ledger and deletes its files.
+func (l *Ledger) Reset() error {
+	l.bytes.Store(0)
+	return os.RemoveAll(l.dir)
+}
