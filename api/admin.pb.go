@@ -86,11 +86,23 @@ type Meter struct {
 	// The lowest counter to deliver: the last one used, plus 1.
 	NextFcnt uint32 `protobuf:"varint,6,opt,name=next_fcnt,json=nextFcnt,proto3" json:"next_fcnt,omitempty"`
 	// The meter's usual header, which its frames may leave out.
-	Fport         uint32 `protobuf:"varint,7,opt,name=fport,proto3" json:"fport,omitempty"`
-	Confirmed     bool   `protobuf:"varint,8,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Adr           bool   `protobuf:"varint,9,opt,name=adr,proto3" json:"adr,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fport     uint32 `protobuf:"varint,7,opt,name=fport,proto3" json:"fport,omitempty"`
+	Confirmed bool   `protobuf:"varint,8,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Adr       bool   `protobuf:"varint,9,opt,name=adr,proto3" json:"adr,omitempty"`
+	// Its device type: a name shared by meters whose readings have one layout.
+	// If absent, the meter keeps its type, and a new one has none.
+	Type *string `protobuf:"bytes,10,opt,name=type,proto3,oneof" json:"type,omitempty"`
+	// Bytes in its usual reading. If 0, the meter keeps its length, and a new
+	// one has the cluster's.
+	ReadingBytes uint32 `protobuf:"varint,11,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	// Further uplinks that it sends in its profile, such as a daily log on
+	// another port. Each has a length of its own. They are kept or replaced
+	// together with the usual header.
+	OtherFormats []*UplinkFormat `protobuf:"bytes,12,rep,name=other_formats,json=otherFormats,proto3" json:"other_formats,omitempty"`
+	// Its counter is not known, and next_fcnt is only a lower bound.
+	CounterUnknown bool `protobuf:"varint,13,opt,name=counter_unknown,json=counterUnknown,proto3" json:"counter_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -186,6 +198,103 @@ func (x *Meter) GetAdr() bool {
 	return false
 }
 
+func (x *Meter) GetType() string {
+	if x != nil && x.Type != nil {
+		return *x.Type
+	}
+	return ""
+}
+
+func (x *Meter) GetReadingBytes() uint32 {
+	if x != nil {
+		return x.ReadingBytes
+	}
+	return 0
+}
+
+func (x *Meter) GetOtherFormats() []*UplinkFormat {
+	if x != nil {
+		return x.OtherFormats
+	}
+	return nil
+}
+
+func (x *Meter) GetCounterUnknown() bool {
+	if x != nil {
+		return x.CounterUnknown
+	}
+	return false
+}
+
+// UplinkFormat is a header and a length, which a meter's frames may leave out.
+type UplinkFormat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadingBytes  uint32                 `protobuf:"varint,1,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	Fport         uint32                 `protobuf:"varint,2,opt,name=fport,proto3" json:"fport,omitempty"`
+	Confirmed     bool                   `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Adr           bool                   `protobuf:"varint,4,opt,name=adr,proto3" json:"adr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UplinkFormat) Reset() {
+	*x = UplinkFormat{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UplinkFormat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UplinkFormat) ProtoMessage() {}
+
+func (x *UplinkFormat) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UplinkFormat.ProtoReflect.Descriptor instead.
+func (*UplinkFormat) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UplinkFormat) GetReadingBytes() uint32 {
+	if x != nil {
+		return x.ReadingBytes
+	}
+	return 0
+}
+
+func (x *UplinkFormat) GetFport() uint32 {
+	if x != nil {
+		return x.Fport
+	}
+	return 0
+}
+
+func (x *UplinkFormat) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *UplinkFormat) GetAdr() bool {
+	if x != nil {
+		return x.Adr
+	}
+	return false
+}
+
 type GetTicketRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -194,7 +303,7 @@ type GetTicketRequest struct {
 
 func (x *GetTicketRequest) Reset() {
 	*x = GetTicketRequest{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +315,7 @@ func (x *GetTicketRequest) String() string {
 func (*GetTicketRequest) ProtoMessage() {}
 
 func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +328,7 @@ func (x *GetTicketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTicketRequest.ProtoReflect.Descriptor instead.
 func (*GetTicketRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type Ticket struct {
@@ -232,7 +341,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +353,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +366,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ticket) GetTicket() []byte {
@@ -277,7 +386,7 @@ type PutMetersRequest struct {
 
 func (x *PutMetersRequest) Reset() {
 	*x = PutMetersRequest{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +398,7 @@ func (x *PutMetersRequest) String() string {
 func (*PutMetersRequest) ProtoMessage() {}
 
 func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +411,7 @@ func (x *PutMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersRequest.ProtoReflect.Descriptor instead.
 func (*PutMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PutMetersRequest) GetMeters() []*Meter {
@@ -334,7 +443,7 @@ type PutMetersResponse struct {
 
 func (x *PutMetersResponse) Reset() {
 	*x = PutMetersResponse{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +455,7 @@ func (x *PutMetersResponse) String() string {
 func (*PutMetersResponse) ProtoMessage() {}
 
 func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +468,7 @@ func (x *PutMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMetersResponse.ProtoReflect.Descriptor instead.
 func (*PutMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PutMetersResponse) GetAdded() uint32 {
@@ -400,7 +509,7 @@ type RemoveMetersRequest struct {
 
 func (x *RemoveMetersRequest) Reset() {
 	*x = RemoveMetersRequest{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +521,7 @@ func (x *RemoveMetersRequest) String() string {
 func (*RemoveMetersRequest) ProtoMessage() {}
 
 func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +534,7 @@ func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RemoveMetersRequest) GetDevEuis() []uint64 {
@@ -451,7 +560,7 @@ type RemoveMetersResponse struct {
 
 func (x *RemoveMetersResponse) Reset() {
 	*x = RemoveMetersResponse{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +572,7 @@ func (x *RemoveMetersResponse) String() string {
 func (*RemoveMetersResponse) ProtoMessage() {}
 
 func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +585,7 @@ func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RemoveMetersResponse) GetRemoved() uint32 {
@@ -495,7 +604,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +616,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +629,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -541,7 +650,7 @@ type MeterInfo struct {
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +662,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +675,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -594,16 +703,19 @@ type SessionInfo struct {
 	// The meter was seen to begin counting again under these keys.
 	CounterReset bool `protobuf:"varint,7,opt,name=counter_reset,json=counterReset,proto3" json:"counter_reset,omitempty"`
 	// The usual header.
-	Fport         uint32 `protobuf:"varint,8,opt,name=fport,proto3" json:"fport,omitempty"`
-	Confirmed     bool   `protobuf:"varint,9,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Adr           bool   `protobuf:"varint,10,opt,name=adr,proto3" json:"adr,omitempty"`
+	Fport         uint32          `protobuf:"varint,8,opt,name=fport,proto3" json:"fport,omitempty"`
+	Confirmed     bool            `protobuf:"varint,9,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Adr           bool            `protobuf:"varint,10,opt,name=adr,proto3" json:"adr,omitempty"`
+	Type          string          `protobuf:"bytes,11,opt,name=type,proto3" json:"type,omitempty"`
+	ReadingBytes  uint32          `protobuf:"varint,12,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	OtherFormats  []*UplinkFormat `protobuf:"bytes,13,rep,name=other_formats,json=otherFormats,proto3" json:"other_formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +727,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +740,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -701,6 +813,27 @@ func (x *SessionInfo) GetAdr() bool {
 	return false
 }
 
+func (x *SessionInfo) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *SessionInfo) GetReadingBytes() uint32 {
+	if x != nil {
+		return x.ReadingBytes
+	}
+	return 0
+}
+
+func (x *SessionInfo) GetOtherFormats() []*UplinkFormat {
+	if x != nil {
+		return x.OtherFormats
+	}
+	return nil
+}
+
 type ExplainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
@@ -711,7 +844,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +856,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +869,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -769,7 +902,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +914,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +927,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -835,7 +968,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +980,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +993,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -881,7 +1014,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1026,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1039,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -960,7 +1093,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1105,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1118,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1162,7 +1295,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1307,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1320,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1304,7 +1437,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1449,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1462,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -1405,7 +1538,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1550,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1563,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -1463,7 +1596,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1608,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1621,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -1548,7 +1681,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1693,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1706,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -1627,7 +1760,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1772,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1785,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -1753,7 +1886,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1898,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1911,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -1804,7 +1937,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1949,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1962,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -1849,7 +1982,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1994,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2007,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -1890,7 +2023,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
-	"feed.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x85\x02\n" +
+	"feed.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xb4\x03\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -1900,7 +2033,18 @@ const file_admin_proto_rawDesc = "" +
 	"\tnext_fcnt\x18\x06 \x01(\rR\bnextFcnt\x12\x14\n" +
 	"\x05fport\x18\a \x01(\rR\x05fport\x12\x1c\n" +
 	"\tconfirmed\x18\b \x01(\bR\tconfirmed\x12\x10\n" +
-	"\x03adr\x18\t \x01(\bR\x03adr\"\x12\n" +
+	"\x03adr\x18\t \x01(\bR\x03adr\x12\x17\n" +
+	"\x04type\x18\n" +
+	" \x01(\tH\x00R\x04type\x88\x01\x01\x12#\n" +
+	"\rreading_bytes\x18\v \x01(\rR\freadingBytes\x12=\n" +
+	"\rother_formats\x18\f \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x12'\n" +
+	"\x0fcounter_unknown\x18\r \x01(\bR\x0ecounterUnknownB\a\n" +
+	"\x05_type\"y\n" +
+	"\fUplinkFormat\x12#\n" +
+	"\rreading_bytes\x18\x01 \x01(\rR\freadingBytes\x12\x14\n" +
+	"\x05fport\x18\x02 \x01(\rR\x05fport\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
+	"\x03adr\x18\x04 \x01(\bR\x03adr\"\x12\n" +
 	"\x10GetTicketRequest\" \n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
@@ -1923,7 +2067,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xbf\x02\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xb7\x03\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -1935,7 +2079,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x05fport\x18\b \x01(\rR\x05fport\x12\x1c\n" +
 	"\tconfirmed\x18\t \x01(\bR\tconfirmed\x12\x10\n" +
 	"\x03adr\x18\n" +
-	" \x01(\bR\x03adr\"=\n" +
+	" \x01(\bR\x03adr\x12\x12\n" +
+	"\x04type\x18\v \x01(\tR\x04type\x12#\n" +
+	"\rreading_bytes\x18\f \x01(\rR\freadingBytes\x12=\n" +
+	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\"=\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\"\xb8\x01\n" +
@@ -2059,85 +2206,88 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
-	(*GetTicketRequest)(nil),     // 2: reweave.v1.GetTicketRequest
-	(*Ticket)(nil),               // 3: reweave.v1.Ticket
-	(*PutMetersRequest)(nil),     // 4: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),    // 5: reweave.v1.PutMetersResponse
-	(*RemoveMetersRequest)(nil),  // 6: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil), // 7: reweave.v1.RemoveMetersResponse
-	(*GetMeterRequest)(nil),      // 8: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),            // 9: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),          // 10: reweave.v1.SessionInfo
-	(*ExplainRequest)(nil),       // 11: reweave.v1.ExplainRequest
-	(*Explanation)(nil),          // 12: reweave.v1.Explanation
-	(*StatusRequest)(nil),        // 13: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),        // 14: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),           // 15: reweave.v1.NodeStatus
-	(*ReplicaStatus)(nil),        // 16: reweave.v1.ReplicaStatus
-	(*ShardTotals)(nil),          // 17: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 18: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 19: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 20: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 21: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 22: reweave.v1.Replacement
-	(*AcceptLossRequest)(nil),    // 23: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 24: reweave.v1.AcceptLossResponse
-	(Profile)(0),                 // 25: reweave.v1.Profile
-	(*Reading)(nil),              // 26: reweave.v1.Reading
-	(*Verdict)(nil),              // 27: reweave.v1.Verdict
-	(*Topology)(nil),             // 28: reweave.v1.Topology
-	(*Position)(nil),             // 29: reweave.v1.Position
-	(*Node)(nil),                 // 30: reweave.v1.Node
-	(*Revocation)(nil),           // 31: reweave.v1.Revocation
+	(*UplinkFormat)(nil),         // 2: reweave.v1.UplinkFormat
+	(*GetTicketRequest)(nil),     // 3: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),               // 4: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),     // 5: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),    // 6: reweave.v1.PutMetersResponse
+	(*RemoveMetersRequest)(nil),  // 7: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil), // 8: reweave.v1.RemoveMetersResponse
+	(*GetMeterRequest)(nil),      // 9: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),            // 10: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),          // 11: reweave.v1.SessionInfo
+	(*ExplainRequest)(nil),       // 12: reweave.v1.ExplainRequest
+	(*Explanation)(nil),          // 13: reweave.v1.Explanation
+	(*StatusRequest)(nil),        // 14: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),        // 15: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),           // 16: reweave.v1.NodeStatus
+	(*ReplicaStatus)(nil),        // 17: reweave.v1.ReplicaStatus
+	(*ShardTotals)(nil),          // 18: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),          // 19: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),        // 20: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),         // 21: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),       // 22: reweave.v1.TopologyChange
+	(*Replacement)(nil),          // 23: reweave.v1.Replacement
+	(*AcceptLossRequest)(nil),    // 24: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 25: reweave.v1.AcceptLossResponse
+	(Profile)(0),                 // 26: reweave.v1.Profile
+	(*Reading)(nil),              // 27: reweave.v1.Reading
+	(*Verdict)(nil),              // 28: reweave.v1.Verdict
+	(*Topology)(nil),             // 29: reweave.v1.Topology
+	(*Position)(nil),             // 30: reweave.v1.Position
+	(*Node)(nil),                 // 31: reweave.v1.Node
+	(*Revocation)(nil),           // 32: reweave.v1.Revocation
 }
 var file_admin_proto_depIdxs = []int32{
-	25, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
-	1,  // 1: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	10, // 2: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	25, // 3: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 4: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	9,  // 5: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	26, // 6: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	27, // 7: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	28, // 8: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	15, // 9: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	16, // 10: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	19, // 11: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	20, // 12: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	26, // 13: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	17, // 14: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	18, // 15: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	29, // 16: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	25, // 17: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	30, // 18: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	22, // 19: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	31, // 20: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	30, // 21: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	2,  // 22: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	4,  // 23: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	6,  // 24: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	8,  // 25: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	11, // 26: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	13, // 27: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	21, // 28: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	23, // 29: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	3,  // 30: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	5,  // 31: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	7,  // 32: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	9,  // 33: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	12, // 34: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	14, // 35: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	28, // 36: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	24, // 37: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	30, // [30:38] is the sub-list for method output_type
-	22, // [22:30] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
+	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
+	11, // 3: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	26, // 4: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 5: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	2,  // 6: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	10, // 7: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	27, // 8: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	28, // 9: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	29, // 10: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	16, // 11: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	17, // 12: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	20, // 13: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	21, // 14: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	27, // 15: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	18, // 16: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	19, // 17: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	30, // 18: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	26, // 19: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	31, // 20: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	23, // 21: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	32, // 22: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	31, // 23: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 24: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 25: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	7,  // 26: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 27: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	12, // 28: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	14, // 29: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	22, // 30: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	24, // 31: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	4,  // 32: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 33: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	8,  // 34: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 35: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	13, // 36: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	15, // 37: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	29, // 38: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	25, // 39: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	32, // [32:40] is the sub-list for method output_type
+	24, // [24:32] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2148,7 +2298,8 @@ func file_admin_proto_init() {
 	file_feed_proto_init()
 	file_station_proto_init()
 	file_topology_proto_init()
-	file_admin_proto_msgTypes[20].OneofWrappers = []any{
+	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[21].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -2161,7 +2312,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	Profile_PROFILE_PLAIN       Profile = 1
 	Profile_PROFILE_LEAN        Profile = 2
 	Profile_PROFILE_STRONG      Profile = 3
+	Profile_PROFILE_SPREAD      Profile = 4
 )
 
 // Enum value maps for Profile.
@@ -37,12 +38,14 @@ var (
 		1: "PROFILE_PLAIN",
 		2: "PROFILE_LEAN",
 		3: "PROFILE_STRONG",
+		4: "PROFILE_SPREAD",
 	}
 	Profile_value = map[string]int32{
 		"PROFILE_UNSPECIFIED": 0,
 		"PROFILE_PLAIN":       1,
 		"PROFILE_LEAN":        2,
 		"PROFILE_STRONG":      3,
+		"PROFILE_SPREAD":      4,
 	}
 )
 
@@ -144,6 +147,10 @@ const (
 	Reason_REASON_COUNTER_TOO_OLD Reason = 5
 	// The meter began counting again under the same keys.
 	Reason_REASON_COUNTER_RESET Reason = 6
+	// Intact, but of a length that the meter at its address is not registered with.
+	Reason_REASON_WRONG_LENGTH Reason = 7
+	// Intact, but of a profile that the meter at its address is not registered with.
+	Reason_REASON_WRONG_PROFILE Reason = 8
 )
 
 // Enum value maps for Reason.
@@ -156,6 +163,8 @@ var (
 		4: "REASON_BAD_TAG",
 		5: "REASON_COUNTER_TOO_OLD",
 		6: "REASON_COUNTER_RESET",
+		7: "REASON_WRONG_LENGTH",
+		8: "REASON_WRONG_PROFILE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -165,6 +174,8 @@ var (
 		"REASON_BAD_TAG":         4,
 		"REASON_COUNTER_TOO_OLD": 5,
 		"REASON_COUNTER_RESET":   6,
+		"REASON_WRONG_LENGTH":    7,
+		"REASON_WRONG_PROFILE":   8,
 	}
 )
 
@@ -1469,17 +1480,18 @@ const file_feed_proto_rawDesc = "" +
 	"\rSettleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x10\n" +
-	"\x0eSettleResponse*[\n" +
+	"\x0eSettleResponse*o\n" +
 	"\aProfile\x12\x17\n" +
 	"\x13PROFILE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPROFILE_PLAIN\x10\x01\x12\x10\n" +
 	"\fPROFILE_LEAN\x10\x02\x12\x12\n" +
-	"\x0ePROFILE_STRONG\x10\x03*g\n" +
+	"\x0ePROFILE_STRONG\x10\x03\x12\x12\n" +
+	"\x0ePROFILE_SPREAD\x10\x04*g\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_CLEAN\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_RECOVERED\x10\x02\x12\x19\n" +
-	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xae\x01\n" +
+	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xe1\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_TOO_DAMAGED\x10\x01\x12\x10\n" +
@@ -1487,7 +1499,9 @@ const file_feed_proto_rawDesc = "" +
 	"\x14REASON_UNKNOWN_METER\x10\x03\x12\x12\n" +
 	"\x0eREASON_BAD_TAG\x10\x04\x12\x1a\n" +
 	"\x16REASON_COUNTER_TOO_OLD\x10\x05\x12\x18\n" +
-	"\x14REASON_COUNTER_RESET\x10\x062\xa4\x05\n" +
+	"\x14REASON_COUNTER_RESET\x10\x06\x12\x17\n" +
+	"\x13REASON_WRONG_LENGTH\x10\a\x12\x18\n" +
+	"\x14REASON_WRONG_PROFILE\x10\b2\xa4\x05\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +

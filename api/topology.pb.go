@@ -91,7 +91,9 @@ type Topology struct {
 	Shards   []*Placement `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Metadata *Placement   `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Left out for consumers.
-	Revoked       []*Revocation `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []*Revocation `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The newest level of formats that every node reads; 0 stands for 1. It never falls.
+	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *Topology) GetRevoked() []*Revocation {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *Topology) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type Node struct {
@@ -353,14 +362,15 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\x85\x02\n" +
+	"reweave.v1\"\x9b\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x10.reweave.v1.NodeR\x05nodes\x12-\n" +
 	"\x06shards\x18\x04 \x03(\v2\x15.reweave.v1.PlacementR\x06shards\x121\n" +
 	"\bmetadata\x18\x05 \x01(\v2\x15.reweave.v1.PlacementR\bmetadata\x120\n" +
-	"\arevoked\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\arevoked\"q\n" +
+	"\arevoked\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\arevoked\x12\x14\n" +
+	"\x05level\x18\a \x01(\rR\x05level\"q\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

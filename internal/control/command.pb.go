@@ -96,6 +96,7 @@ type Command struct {
 	//	*Command_Ends
 	//	*Command_Change
 	//	*Command_Mark
+	//	*Command_Raise
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// On the steps of a call that changes meters. Only the leader reads it.
 	Ticket        *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -293,6 +294,15 @@ func (x *Command) GetMark() *api.Node {
 	return nil
 }
 
+func (x *Command) GetRaise() uint32 {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Raise); ok {
+			return x.Raise
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
@@ -378,6 +388,11 @@ type Command_Mark struct {
 	Mark *api.Node `protobuf:"bytes,17,opt,name=mark,proto3,oneof"`
 }
 
+type Command_Raise struct {
+	// Raises the topology's level.
+	Raise uint32 `protobuf:"varint,19,opt,name=raise,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Op() {}
 
 func (*Command_Strike) isCommand_Op() {}
@@ -411,6 +426,8 @@ func (*Command_Ends) isCommand_Op() {}
 func (*Command_Change) isCommand_Op() {}
 
 func (*Command_Mark) isCommand_Op() {}
+
+func (*Command_Raise) isCommand_Op() {}
 
 // Ticket says when a call began, at the latest.
 type Ticket struct {
@@ -1071,7 +1088,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xfb\x06\n" +
+	"feed.proto\x1a\x0etopology.proto\"\x93\a\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1092,7 +1109,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06settle\x18\x0e \x01(\v2\x1a.reweave.control.v1.SettleH\x00R\x06settle\x12\x14\n" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
-	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x122\n" +
+	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x12\x16\n" +
+	"\x05raise\x18\x13 \x01(\rH\x00R\x05raise\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticketB\x04\n" +
 	"\x02op\"\x83\x01\n" +
 	"\x06Ticket\x12>\n" +
@@ -1242,6 +1260,7 @@ func file_command_proto_init() {
 		(*Command_Ends)(nil),
 		(*Command_Change)(nil),
 		(*Command_Mark)(nil),
+		(*Command_Raise)(nil),
 	}
 	file_command_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

@@ -146,7 +146,9 @@ type Beacon struct {
 	// It has just heard from every group's leader, and passes requests on to them.
 	GoBetween bool `protobuf:"varint,10,opt,name=go_between,json=goBetween,proto3" json:"go_between,omitempty"`
 	// Its recent worst round trip to the nearer half of its peers; 0 if it does not know.
-	RoundTripUs   uint32 `protobuf:"varint,11,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	RoundTripUs uint32 `protobuf:"varint,11,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// The newest level of formats that it reads; 0 stands for 1.
+	Level         uint32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (x *Beacon) GetGoBetween() bool {
 func (x *Beacon) GetRoundTripUs() uint32 {
 	if x != nil {
 		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *Beacon) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -545,7 +554,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fTraceRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x121\n" +
 	"\asession\x18\x02 \x01(\v2\x17.reweave.v1.SessionInfoR\asession\x12\x12\n" +
-	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"\xc4\x02\n" +
+	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"\xda\x02\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -558,7 +567,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"go_between\x18\n" +
 	" \x01(\bR\tgoBetween\x12\"\n" +
-	"\rround_trip_us\x18\v \x01(\rR\vroundTripUs\"J\n" +
+	"\rround_trip_us\x18\v \x01(\rR\vroundTripUs\x12\x14\n" +
+	"\x05level\x18\f \x01(\rR\x05level\"J\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +

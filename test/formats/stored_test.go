@@ -20,6 +20,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 )
@@ -81,9 +82,16 @@ func TestTheStoredClusterOpensWhole(t *testing.T) { inEachVersion(t, theStoredCl
 func theStoredClusterOpensWhole(t *testing.T, golden string) {
 	s := openStored(t, golden)
 	before := s.storedTotals()
+	await.Until(s, "the cluster takes up the new formats", func() bool {
+		return must(s.admin.Topology(s.ctx)).Level == topology.Level
+	})
 	for name, got := range s.answers(before) {
 		want := got.ProtoReflect().New().Interface()
-		if s.storedAnswer(name, want); !proto.Equal(got, want) {
+		s.storedAnswer(name, want)
+		if top, ok := want.(*api.Topology); ok {
+			want = topology.Raise(top, topology.Level)
+		}
+		if !proto.Equal(got, want) {
 			t.Errorf("%s has changed:\n got %.2000v\nwant %.2000v", name, got, want)
 		}
 	}

@@ -60,10 +60,14 @@ func (c *cursor) proof() proof { return proof{row(c.u32()), c.u32(), usual(c.tak
 // read, after which the replica must not go on.
 func (s *State) Apply(entry []byte, l *Leader) error {
 	c := cursor{data: entry}
-	if version := c.u8(); version == forkEntryVersion {
+	switch version := c.u8(); version {
+	case entryVersion:
+	case forkEntryVersion:
 		return s.applyFork(&c, l)
-	} else if version != entryVersion {
-		return fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, forkEntryVersion)
+	case modernEntryVersion:
+		s.raised = true
+	default:
+		return fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, modernEntryVersion)
 	}
 	s.clock = max(s.clock, time.Duration(c.u64()))
 	s.endExpired()

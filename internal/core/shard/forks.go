@@ -54,12 +54,15 @@ func (s *State) addFork(base, readings, verdicts uint64) {
 
 // appendForks ends an image's head, and returns what to add to its version.
 func (s *State) appendForks(head []byte) (_ []byte, addToVersion byte) {
-	if len(s.readingForks) == 0 {
+	if len(s.readingForks) == 0 && !s.modern() {
 		return head, 0
 	}
 	head = appendWords(head, uint64(len(s.readingForks)))
 	for i, fork := range s.readingForks {
 		head = appendWords(head, fork.Base, fork.At, s.verdictForks[i].At)
+	}
+	if s.modern() {
+		return head, modernImage
 	}
 	return head, forkedImage
 }

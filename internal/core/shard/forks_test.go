@@ -15,7 +15,7 @@ import (
 )
 
 func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
-	r, base := newRig(t), numbering.Base(1, 7)
+	r, base := newFirstLevelRig(t), numbering.Base(1, 7)
 	m := newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.offer(r.heard(m, 0, 0))

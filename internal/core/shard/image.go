@@ -20,11 +20,11 @@ import (
 //
 // The head holds, in this order: the clock, the needed offset,
 // the tickets, the totals, and counted lists of the expiries, consumers and held copies.
-// Versions 3 and 4 are 1 and 2 with forks: see forkedImage.
+// Versions 3 and 4 are 1 and 2 with forks: see forkedImage. Versions 5 and 6 are those of the second level.
 type Image struct {
 	head                []byte
 	sessions, directory *tableImage
-	forked              byte // added to the version
+	variant             byte // added to the version
 }
 
 const wholeVersion, checkpointVersion = 1, 2
@@ -38,9 +38,13 @@ type Ledger interface {
 	Read(mark ledger.Mark, read func(io.Reader) error) error
 }
 
-func (t *totals) fields() []*uint64 {
+func (s *State) totalFields() []*uint64 {
+	t, reasons := &s.totals, firstReasons
+	if s.modern() {
+		reasons = reasonCount
+	}
 	fields := []*uint64{&t.sessions, &t.held, &t.clean, &t.recovered, &t.verdicts, &t.airtime, &t.airtimeRecovered, &t.airtimePlain}
-	for i := range t.unrecoverable {
+	for i := range reasons {
 		fields = append(fields, &t.unrecoverable[i])
 	}
 	return fields
@@ -57,7 +61,7 @@ func appendWords(dst []byte, words ...uint64) []byte {
 // Release. There may be one image at a time.
 func (s *State) Capture() *Image {
 	head := appendWords(nil, uint64(s.clock), s.needed, s.tickets)
-	for _, field := range s.totals.fields() {
+	for _, field := range s.totalFields() {
 		head = appendWords(head, *field)
 	}
 	head = appendWords(head, uint64(len(s.expiries)))
@@ -79,8 +83,8 @@ func (s *State) Capture() *Image {
 			head = append(appendWords(append(head, byte(h.reason)), uint64(h.Since)), h.Report...)
 		}
 	}
-	head, forked := s.appendForks(head)
-	return &Image{head, s.sessions.capture(), s.directory.capture(), forked}
+	head, variant := s.appendForks(head)
+	return &Image{head, s.sessions.capture(), s.directory.capture(), variant}
 }
 
 // Release ends the image's use.
@@ -91,7 +95,7 @@ func (im *Image) Release() {
 
 // Write encodes the whole image.
 func (im *Image) Write(w io.Writer) error {
-	if _, err := w.Write(appendLarge([]byte{wholeVersion + im.forked}, im.head)); err != nil {
+	if _, err := w.Write(appendLarge([]byte{wholeVersion + im.variant}, im.head)); err != nil {
 		return err
 	}
 	if err := im.sessions.writeRows(w, 0); err != nil {
@@ -122,7 +126,7 @@ func (im *Image) Save(w io.Writer, to Ledger) error {
 	}
 	im.sessions.saved() // even if this checkpoint fails, the next can build on them
 	im.directory.saved()
-	if _, err := w.Write(appendLarge([]byte{checkpointVersion + im.forked}, im.head)); err != nil {
+	if _, err := w.Write(appendLarge([]byte{checkpointVersion + im.variant}, im.head)); err != nil {
 		return err
 	}
 	return binary.Write(w, le, mark)
@@ -150,7 +154,10 @@ func (s *State) Load(r io.Reader, from Ledger) error {
 		return err
 	}
 	version, forked := start[0], start[0] > forkedImage
-	if forked {
+	s.raised = version > modernImage
+	if s.raised {
+		version -= modernImage
+	} else if forked {
 		version -= forkedImage
 	}
 	if version != wholeVersion && (version != checkpointVersion || from == nil) {
@@ -209,7 +216,7 @@ func (s *State) readHead(c *cursor) error {
 	}
 	s.clock = time.Duration(c.u64())
 	s.needed, s.tickets = c.u64(), c.u64()
-	for _, field := range s.totals.fields() {
+	for _, field := range s.totalFields() {
 		*field = c.u64()
 	}
 	counted(func() { s.expiries = append(s.expiries, expiry{row(c.u64()), time.Duration(c.u64())}) })

@@ -40,6 +40,8 @@ type Leader struct {
 	state *State
 	skew  time.Duration // the shard's clock less the node's
 	since time.Duration // when the term began, on the shard's clock
+	// raising is set once every node knows the second level.
+	raising bool
 
 	full     [][]byte // entries that come before entry
 	entry    []byte
@@ -197,7 +199,7 @@ func (l *Leader) Flush(now time.Duration) []byte {
 	default:
 		return nil
 	}
-	entry[0] = entryVersion
+	entry[0] = l.entryVersion()
 	le.PutUint64(entry[1:], uint64(clock))
 	l.inFlight = append(l.inFlight, waiting)
 	return entry

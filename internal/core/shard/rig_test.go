@@ -27,10 +27,15 @@ type rig struct {
 	now, appliedAt     time.Duration
 	suspects           []*Suspect
 	reports            uint64
+	firstLevel         bool // its leaders do not raise the shard
 }
 
-func newRig(t rapid.TB) *rig {
-	r := &rig{t: t}
+func newRig(t rapid.TB) *rig { return (&rig{t: t}).start() }
+
+// newFirstLevelRig is a shard of a cluster that is not yet wholly upgraded.
+func newFirstLevelRig(t rapid.TB) *rig { return (&rig{t: t, firstLevel: true}).start() }
+
+func (r *rig) start() *rig {
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
 	r.elect()
 	return r
@@ -60,6 +65,9 @@ func (r *rig) lead() {
 		Noise:  func(Report, *frame.Layout) bool { return false },
 		Search: func(s *Suspect) { r.suspects = append(r.suspects, s) },
 	})
+	if !r.firstLevel {
+		r.leader.Raise()
+	}
 }
 
 func imageBytes(t rapid.TB, s *State) []byte {

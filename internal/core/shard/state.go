@@ -23,6 +23,7 @@ type Feed interface{ Append(record []byte) }
 type State struct {
 	format             *frame.Format
 	readings, verdicts Feed
+	raised             bool // see modern
 
 	// clock is the last entry's. It runs at the pace of some leader's monotonic
 	// clock, and never back, so deadlines survive failover and stepped clocks.
@@ -54,7 +55,11 @@ type Held struct {
 	reason api.Reason    // its verdict, if nothing explains it in time
 }
 
-const reasonCount = int(api.Reason_REASON_COUNTER_RESET) + 1
+// reasonCount leaves room for new reasons. Images of the first level count only firstReasons.
+const (
+	reasonCount  = 16
+	firstReasons = int(api.Reason_REASON_COUNTER_RESET) + 1
+)
 
 type totals struct {
 	sessions, held, clean, recovered, verdicts uint64
@@ -75,10 +80,13 @@ func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovere
 
 // Totals returns the shard's counts.
 func (s *State) Totals() *api.ShardTotals {
-	t := s.totals
+	t, reasons := s.totals, reasonCount
+	for reasons > firstReasons && t.unrecoverable[reasons-1] == 0 {
+		reasons--
+	}
 	return &api.ShardTotals{
 		Sessions: t.sessions, Held: t.held, ReadingsClean: t.clean, ReadingsRecovered: t.recovered,
-		Verdicts: t.verdicts, Unrecoverable: t.unrecoverable[:],
+		Verdicts: t.verdicts, Unrecoverable: t.unrecoverable[:reasons],
 		AirtimeUs: t.airtime, AirtimeRecoveredUs: t.airtimeRecovered, AirtimeAsPlainUs: t.airtimePlain,
 	}
 }

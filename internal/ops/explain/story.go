@@ -55,6 +55,8 @@ var reasons = map[api.Reason]string{
 		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is below those that the session still accepts.",
 	api.Reason_REASON_COUNTER_RESET:   "The meter began counting again under the same keys. It must rejoin, or be given new keys.",
+	api.Reason_REASON_WRONG_LENGTH:    "The frame was intact, but its reading is not of a length that the meter is registered with.",
+	api.Reason_REASON_WRONG_PROFILE:   "The frame was intact, but not of the profile that the meter is registered with.",
 }
 
 // Tell turns the cluster's answer into a story.

@@ -66,6 +66,9 @@ func nextTopology(now *api.Topology, body []byte) (*api.Topology, error) {
 	if mark := command.GetMark(); mark != nil {
 		return topology.Mark(now, mark.Id, mark.State), nil
 	}
+	if level := command.GetRaise(); level != 0 {
+		return topology.Raise(now, level), nil
+	}
 	next, err := topology.Apply(now, command.GetChange())
 	if err == nil && next.SizeVT() > max(now.SizeVT(), maxTopologyBytes) {
 		err = fmt.Errorf("the topology may take at most %d MB: revoke identities rather than single certificates", maxTopologyBytes>>20)

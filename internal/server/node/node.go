@@ -157,7 +157,7 @@ func (n *Node) run(ctx context.Context, listener net.Listener) error {
 	}
 	n.removeOrphanFeeds()
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.remind, n.pool.Run, n.metrics.Run, paceCollector} {
+	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.raiseLevel, n.remind, n.pool.Run, n.metrics.Run, paceCollector} {
 		loops.Go(func() { loop(life) })
 	}
 	loops.Go(func() { n.accept(life, listener) })

@@ -145,6 +145,9 @@ func (s *shardService) Follow() {
 }
 
 func (s *shardService) serve(r request) {
+	if s.node.raised() {
+		s.leader.Raise()
+	}
 	now := s.node.now()
 	behind := len(s.sentAt) > 0 && now-s.sentAt[0] > maxCommitWait
 	switch {

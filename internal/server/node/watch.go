@@ -36,7 +36,7 @@ type watcher struct {
 }
 
 func (n *Node) watch(ctx context.Context) {
-	w := &watcher{Node: n}
+	w := &watcher{Node: n, beacon: control.Beacon{Level: topology.Level}}
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	for w.tick(); ; {

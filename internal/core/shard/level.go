@@ -1,0 +1,29 @@
+package shard
+
+// A cluster is upgraded one node at a time, and every replica must give the
+// same feeds for the same log. So a shard keeps to the rules and formats of the
+// first level until every node knows the second. Its leader then writes entries
+// of modernEntryVersion, and the first of them raises the shard for good.
+const (
+	modernEntryVersion = 3
+	// modernImage is added to the version of a raised shard's image, whose head
+	// always ends with the list of forks.
+	modernImage = 4
+)
+
+// modern reports whether the shard is at the second level.
+func (s *State) modern() bool { return s.raised }
+
+// Raise says that every node knows the second level. All entries that Flush
+// returns from now on are of it.
+func (l *Leader) Raise() { l.raising = true }
+
+// modern reports whether what the leader writes now is applied at the second level.
+func (l *Leader) modern() bool { return l.raising || l.state.modern() }
+
+func (l *Leader) entryVersion() byte {
+	if l.modern() {
+		return modernEntryVersion
+	}
+	return entryVersion
+}
