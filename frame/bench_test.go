@@ -8,7 +8,7 @@ import (
 
 func BenchmarkFrame(b *testing.B) {
 	f := frame.Default()
-	for _, p := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
+	for _, p := range allProfiles {
 		s := &frame.Session{Addr: 0x26011234, Profile: p, Usual: frame.Header{Port: 1}}
 		u := frame.Uplink{FCnt: 70000, Header: s.Usual, Payload: make([]byte, f.ReadingLen())}
 		data, _, _ := f.Encode(nil, s, u)
@@ -21,6 +21,7 @@ func BenchmarkFrame(b *testing.B) {
 			{"Marks", func() { l.Marks(data) }},
 			{"Intact", func() { l.Intact(data) }},
 			{"NwkAddr", func() { l.NwkAddr(data) }},
+			{"AppendCipher", func() { l.AppendCipher(buf, data) }},
 			{"Verify", func() { l.Verify(data, s, u.FCnt) }},
 			{"Decrypt", func() { l.Decrypt(buf, data, s, u.FCnt) }},
 		} {

@@ -45,15 +45,7 @@ func (l *Layout) NwkAddr(frame []byte) NwkAddr {
 	if l.profile == Plain {
 		return DevAddr(binary.LittleEndian.Uint32(frame[addrAt:])).NwkAddr()
 	}
-	// Chunk checks interrupt the address only where the reading is very short.
-	start, addr := binary.LittleEndian.Uint64(frame), uint64(0)
-	for _, p := range l.pieces {
-		if p.bodyAt >= nwkAddrBits {
-			break
-		}
-		addr |= start >> p.frameAt & (1<<p.n - 1) << p.bodyAt
-	}
-	return DevAddr(addr).NwkAddr()
+	return NwkAddr(l.addr[0].compress(binary.LittleEndian.Uint64(frame)))
 }
 
 // Addr returns the address of an intact frame. Damage anywhere in a lean or
@@ -83,6 +75,9 @@ func (l *Layout) Counter(frame []byte) uint32 {
 // Verify reports whether an intact frame bears the tag that session s gives it
 // with counter fcnt. Each call is a tag trial, which a wrong frame passes with
 // probability 2^-TagBits: callers must count and limit those that fail.
+//
+// Between Lean and Spread the session's profile decides, here and in Decrypt
+// and AppendPHYPayload, so either layout gives the same answer.
 func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
 	if l.profile == Plain {
 		if !isDataUplink(frame) || l.Addr(frame) != s.Addr || l.Counter(frame) != fcnt&0xffff {
@@ -95,10 +90,23 @@ func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
 	if len(frame) != l.size || l.NwkAddr(frame) != s.Addr.NwkAddr() {
 		return false
 	}
-	var b bitString
-	l.unpack(&b, frame)
+	l = l.sentBy(s)
 	var buf [MaxSize]byte
-	return b.field(l.tagAt(), l.spec.TagBits) == l.tag(messageMAC(s, fcnt, l.appendMessage(buf[:0], &b, s, fcnt)))
+	return l.sentTag(frame) == l.tag(messageMAC(s, fcnt, l.appendMessage(buf[:0], frame, s, fcnt)))
+}
+
+// sentBy returns the layout in which session s sends the frames of l's code.
+func (l *Layout) sentBy(s *Session) *Layout {
+	if s.Profile.Valid() && l.format.layouts[s.Profile].code == l.code {
+		return l.format.layouts[s.Profile]
+	}
+	return l
+}
+
+func (l *Layout) sentTag(frame []byte) uint64 {
+	var padded bitString
+	copy(padded[:], frame)
+	return l.tagBits.number(&padded)
 }
 
 // Decrypt returns the uplink in a frame that Verify accepted for the same
@@ -113,12 +121,10 @@ func (l *Layout) Decrypt(dst, frame []byte, s *Session, fcnt uint32) Uplink {
 		u = parseMessage(frame[:len(frame)-micLen], fcnt)
 		dst = append(dst, u.Payload...)
 	} else {
-		var b bitString
-		l.unpack(&b, frame)
-		dst = l.appendReading(dst, &b)
+		dst = l.sentBy(s).AppendCipher(dst, frame)
 	}
 	u.Payload = dst[start:]
-	crypt(s, u.Header.Port, fcnt, u.Payload)
+	s.KeyStream(u.Header.Port).XOR(u.Payload, fcnt)
 	return u
 }
 
@@ -128,14 +134,13 @@ func (l *Layout) AppendPHYPayload(dst, frame []byte, s *Session, fcnt uint32) []
 	if l.profile == Plain || !l.fits(frame) {
 		return append(dst, frame...)
 	}
-	var b bitString
-	l.unpack(&b, frame)
-	return binary.LittleEndian.AppendUint32(l.appendMessage(dst, &b, s, fcnt), uint32(b.field(l.tagAt(), 8*micLen)))
+	l = l.sentBy(s)
+	return binary.LittleEndian.AppendUint32(l.appendMessage(dst, frame, s, fcnt), uint32(l.sentTag(frame)))
 }
 
-// appendMessage appends the standard frame that b stands for, less its MIC.
-func (l *Layout) appendMessage(dst []byte, b *bitString, s *Session, fcnt uint32) []byte {
-	return l.appendReading(appendHeader(dst, s.Addr, Uplink{FCnt: fcnt, Header: s.Usual}), b)
+// appendMessage appends the standard frame that frame stands for, less its MIC.
+func (l *Layout) appendMessage(dst, frame []byte, s *Session, fcnt uint32) []byte {
+	return l.AppendCipher(appendHeader(dst, s.Addr, Uplink{FCnt: fcnt, Header: s.Usual}), frame)
 }
 
 // tag returns the first TagBits of mac as body bits: its whole bytes, then the
@@ -146,25 +151,27 @@ func (l *Layout) tag(mac block) uint64 {
 	return binary.LittleEndian.Uint64(mac[:]) & (1<<l.spec.TagBits - 1)
 }
 
-// headerSyndrome is the syndrome of every intact frame with this address
+// HeaderSyndrome returns the syndrome of every intact frame with this address
 // prefix and counter.
-func headerSyndrome(addr DevAddr, fcnt uint32) Syndrome {
+func HeaderSyndrome(addr DevAddr, fcnt uint32) Syndrome {
 	return SyndromeField(uint64(addr>>nwkAddrBits)|uint64(fcnt)<<PrefixBits, SyndromePrefixAt)
 }
 
 func (l *Layout) encode(dst []byte, s *Session, u Uplink) []byte {
 	var buf [MaxSize]byte
 	msg := appendMessage(buf[:0], s, u)
-	var b bitString
-	b.fill(0, uint64(s.Addr.NwkAddr()))
-	for i, c := range msg[len(msg)-l.readingLen:] {
-		b.fill(nwkAddrBits+8*i, uint64(c))
-	}
-	b.fill(l.tagAt(), l.tag(messageMAC(s, u.FCnt, msg)))
+	var padded, reading bitString
+	copy(reading[:], msg[len(msg)-l.readingLen:])
+	l.addr.putNumber(&padded, uint64(s.Addr.NwkAddr()))
+	l.reading.scatter(&padded, &reading)
+	l.tagBits.putNumber(&padded, l.tag(messageMAC(s, u.FCnt, msg)))
 
-	dst = l.appendPacked(dst, &b)
+	dst = append(dst, padded[:l.size]...)
 	frame := dst[len(dst)-l.size:]
-	wrong := l.Syndrome(frame).Xor(headerSyndrome(s.Addr, u.FCnt))
+	wrong := l.Syndrome(frame).Xor(HeaderSyndrome(s.Addr, u.FCnt))
+	for _, p := range l.parity {
+		frame[p.frameBit/8] |= p.of.And(wrong).parity() << (p.frameBit % 8)
+	}
 	for _, step := range l.steps {
 		i, flip := step.frameBit/8, byte(wrong.Bit(step.syndromeBit))<<(step.frameBit%8)
 		frame[i] ^= flip

@@ -18,7 +18,7 @@ func drawSession(t *rapid.T) *frame.Session {
 		Addr:    frame.DevAddr(rapid.Uint32().Draw(t, "addr")),
 		NwkSKey: frame.Key(drawBytes(t, 16, "nwk")),
 		AppSKey: frame.Key(drawBytes(t, 16, "app")),
-		Profile: rapid.SampledFrom([]frame.Profile{frame.Plain, frame.Lean, frame.Strong}).Draw(t, "profile"),
+		Profile: rapid.SampledFrom(allProfiles).Draw(t, "profile"),
 		Usual:   rapid.Make[frame.Header]().Draw(t, "header"),
 	}
 }
@@ -32,7 +32,7 @@ func TestRoundTripAtAnyReadingLength(t *testing.T) {
 		s := drawSession(t)
 		u := frame.Uplink{FCnt: rapid.Uint32().Draw(t, "fcnt"), Header: s.Usual, Payload: drawBytes(t, f.ReadingLen(), "reading")}
 		data, p, err := f.Encode(nil, s, u)
-		if got, ok := f.Classify(len(data), p == frame.Plain); err != nil || p != s.Profile || !ok || got != p {
+		if got, ok := f.Classify(len(data), p == frame.Plain); err != nil || p != s.Profile || !ok || got != f.Layout(p).Code().Profile() {
 			t.Fatalf("encoded as %v (%v), classified as %v", p, err, got)
 		}
 		l := f.Layout(p)

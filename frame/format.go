@@ -2,7 +2,7 @@
 // station marks its damaged chunks, and how the service checks its tag.
 //
 // Every frame stands for an ordinary LoRaWAN 1.0.x data uplink. A Format holds
-// the three profiles' layouts for one reading length. Formats and Layouts are
+// the profiles' layouts for one reading length. Formats and Layouts are
 // immutable and safe for concurrent use.
 package frame
 
@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// Version numbers the bit layout of the lean and strong profiles. It is not
-	// sent: it is a property of a fleet, like the reading length.
+	// Version numbers the bit layout of the lean, strong and spread profiles.
+	// It is not sent.
 	Version = 1
 	// DefaultReadingLen is the usual length of a reading, in bytes.
 	DefaultReadingLen = 40
@@ -55,7 +55,7 @@ type Uplink struct {
 	NoPort    bool // neither port nor payload
 }
 
-// Format is the three profiles at one reading length.
+// Format is the profiles at one reading length.
 type Format struct {
 	readingLen int
 	layouts    [len(profileNames)]*Layout
@@ -64,22 +64,32 @@ type Format struct {
 // NewFormat returns the format for readings of readingLen bytes. It builds
 // tables, so keep the result.
 func NewFormat(readingLen int) (*Format, error) {
-	return NewCustomFormat(readingLen, LeanSpec(), StrongSpec())
+	f, err := NewCustomFormat(readingLen, LeanSpec(), StrongSpec())
+	if err != nil {
+		return nil, err
+	}
+	f.layouts[Spread] = newSpread(f.layouts[Lean])
+	return f, nil
 }
 
 // NewCustomFormat is NewFormat with other splits of the spare bits, for
-// experiments. No meter, station or node speaks the result.
+// experiments. No meter, station or node speaks the result. Its Spread is its Lean.
 func NewCustomFormat(readingLen int, lean, strong Spec) (*Format, error) {
 	if readingLen < 1 || readingLen > MaxReadingLen {
 		return nil, fmt.Errorf("a reading must be 1 to %d bytes, not %d", MaxReadingLen, readingLen)
 	}
 	f := &Format{readingLen: readingLen}
-	f.layouts[Plain] = &Layout{profile: Plain, spec: Spec{TagBits: 8 * micLen}, size: readingLen + plainOverhead}
+	f.layouts[Plain] = &Layout{profile: Plain, spec: Spec{TagBits: 8 * micLen}, size: readingLen + plainOverhead, readingLen: readingLen}
+	f.layouts[Plain].code = f.layouts[Plain]
+	var err error
 	for p, spec := range map[Profile]Spec{Lean: lean, Strong: strong} {
-		var err error
 		if f.layouts[p], err = newLayout(p, spec, readingLen); err != nil {
 			return nil, fmt.Errorf("%s: %w", p, err)
 		}
+	}
+	f.layouts[Spread] = f.layouts[Lean]
+	for _, l := range f.layouts {
+		l.format = f
 	}
 	return f, nil
 }
@@ -103,7 +113,7 @@ func (f *Format) Layout(p Profile) *Layout { return f.layouts[p] }
 
 // Classify names a reception's profile from what the radio's own header gives:
 // the length, and whether the sender had the radio CRC on. It returns false if
-// no profile has such frames.
+// no profile has such frames. A Spread frame is classed as Lean.
 func (f *Format) Classify(length int, radioCRC bool) (Profile, bool) {
 	switch {
 	case radioCRC:

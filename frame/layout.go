@@ -75,7 +75,13 @@ type Layout struct {
 	size       int
 	readingLen int
 
-	pieces []piece
+	code   *Layout // of the profile that a station takes its frames for
+	format *Format
+
+	fields                 []Field // of each frame bit
+	addr, reading, tagBits selection
+	readingBits            []uint16
+
 	// The syndrome of a frame is zeroFrame XOR an entry of table[i] for each
 	// nibble of byte i. Entries for whole bytes would halve the look-ups, but no
 	// longer fit the first-level cache.
@@ -84,7 +90,8 @@ type Layout struct {
 	checks    Syndrome // the bits that are zero for an intact frame
 	// steps lists the frame bits that the encoder computes, in an order in
 	// which none disturbs the syndrome bit of an earlier one.
-	steps []encoderStep
+	steps  []encoderStep
+	parity []parityBit // what Spread has in their place
 }
 
 func newLayout(p Profile, spec Spec, readingLen int) (*Layout, error) {
@@ -97,20 +104,25 @@ func newLayout(p Profile, spec Spec, readingLen int) (*Layout, error) {
 		spec.ChecksumBits() < 1 || spec.CheckBits() > SyndromePrefixAt:
 		return nil, errors.New("the split of bits does not fit the frame")
 	}
-	bodyAt := 0
-	for k := range spec.Chunks {
-		from, to := l.Chunk(k)
-		for at, end := 8*from, 8*to-spec.ChunkCheckBits; at < end; at += maxField {
-			n := min(maxField, end-at)
-			l.pieces, bodyAt = append(l.pieces, piece{at, bodyAt, n}), bodyAt+n
-		}
-	}
+	l.code = l
+	l.layFields()
 	l.buildCode()
 	return l, nil
 }
 
 // Profile returns the profile that l describes.
 func (l *Layout) Profile() Profile { return l.profile }
+
+// ReadingLen returns the length of the reading.
+func (l *Layout) ReadingLen() int { return l.readingLen }
+
+// Format returns the format that l is part of.
+func (l *Layout) Format() *Format { return l.format }
+
+// Code returns the layout that l's frames are taken for by anyone who does not
+// know their session: Lean's for Spread, and otherwise l. The two agree on
+// sizes, chunks, syndromes, marks, addresses and counters.
+func (l *Layout) Code() *Layout { return l.code }
 
 // Spec returns the split of bits. For Plain, only TagBits is set.
 func (l *Layout) Spec() Spec { return l.spec }
@@ -145,5 +157,3 @@ func (l *Layout) Chunks() int { return l.spec.Chunks }
 func (l *Layout) Chunk(k int) (from, to int) {
 	return k * l.size / l.spec.Chunks, (k + 1) * l.size / l.spec.Chunks
 }
-
-func (l *Layout) tagAt() int { return nwkAddrBits + 8*l.readingLen }

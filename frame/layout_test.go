@@ -10,7 +10,7 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong}
+var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread}
 
 func exampleFrame(f *frame.Format, p frame.Profile) ([]byte, *frame.Session) {
 	s := &frame.Session{Addr: 0x26011234, Profile: p, Usual: frame.Header{ADR: true, Port: 1}}
@@ -49,7 +49,7 @@ func TestVersion1IsFrozen(t *testing.T) {
 
 func TestFramesFitTheirAirtime(t *testing.T) {
 	f := frame.Default()
-	for p, want := range map[frame.Profile]int{frame.Plain: 55, frame.Lean: 55, frame.Strong: 64} {
+	for p, want := range map[frame.Profile]int{frame.Plain: 55, frame.Lean: 55, frame.Strong: 64, frame.Spread: 55} {
 		if got := f.Describe(p).FrameBytes; got != want {
 			t.Errorf("%v is %d bytes on air, want %d", p, got, want)
 		}

@@ -48,7 +48,7 @@ func appendMessage(dst []byte, s *Session, u Uplink) []byte {
 	dst = appendHeader(dst, s.Addr, u)
 	start := len(dst)
 	dst = append(dst, u.Payload...)
-	crypt(s, u.Header.Port, u.FCnt, dst[start:])
+	s.KeyStream(u.Header.Port).XOR(dst[start:], u.FCnt)
 	return dst
 }
 
@@ -135,17 +135,29 @@ func (k *Key) cipher() cipher.Block {
 	return c
 }
 
-// crypt encrypts or decrypts a payload in place.
-func crypt(s *Session, port uint8, fcnt uint32, payload []byte) {
+// KeyStream encrypts and decrypts one session's payloads on one port. Making one
+// costs more than using it. It is not safe for concurrent use.
+type KeyStream struct {
+	cipher  cipher.Block
+	addr    DevAddr
+	scratch block
+}
+
+// KeyStream returns the stream for payloads on port.
+func (s *Session) KeyStream(port uint8) *KeyStream {
 	key := &s.AppSKey
 	if port == 0 {
 		key = &s.NwkSKey
 	}
-	c, stream := key.cipher(), new(block)
+	return &KeyStream{cipher: key.cipher(), addr: s.Addr}
+}
+
+// XOR encrypts or decrypts, in place, the payload of the uplink with counter fcnt.
+func (k *KeyStream) XOR(payload []byte, fcnt uint32) {
 	for i := byte(1); len(payload) > 0; i++ {
-		*stream = uplinkBlock(0x01, s.Addr, fcnt, i)
-		c.Encrypt(stream[:], stream[:])
-		payload = payload[subtle.XORBytes(payload, payload, stream[:]):]
+		k.scratch = uplinkBlock(0x01, k.addr, fcnt, i)
+		k.cipher.Encrypt(k.scratch[:], k.scratch[:])
+		payload = payload[subtle.XORBytes(payload, payload, k.scratch[:]):]
 	}
 }
 

@@ -17,9 +17,12 @@ const (
 	Lean
 	// Strong is nine bytes longer, and recovers the most.
 	Strong
+	// Spread is Lean with its tag and checks sent among the reading's bits, which
+	// suits repair from a meter's history. Only its session tells it from Lean.
+	Spread
 )
 
-var profileNames = [...]string{Plain: "plain", Lean: "lean", Strong: "strong"}
+var profileNames = [...]string{Plain: "plain", Lean: "lean", Strong: "strong", Spread: "spread"}
 
 // ParseProfile reads a profile's name, in any letter case.
 func ParseProfile(s string) (Profile, error) {
@@ -28,10 +31,10 @@ func ParseProfile(s string) (Profile, error) {
 			return Profile(p), nil
 		}
 	}
-	return 0, errors.New("a profile must be plain, lean or strong")
+	return 0, errors.New("a profile must be plain, lean, strong or spread")
 }
 
-// Valid reports whether p is one of the three profiles.
+// Valid reports whether p is one of the profiles.
 func (p Profile) Valid() bool { return int(p) < len(profileNames) }
 
 func (p Profile) String() string {

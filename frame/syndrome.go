@@ -130,10 +130,7 @@ type encoderStep struct{ frameBit, syndromeBit int }
 
 // buildCode derives the syndrome table and the encoder's steps from the Spec.
 func (l *Layout) buildCode() {
-	var bodyAt []int // the frame bit of each body bit
-	for _, p := range l.pieces {
-		bodyAt = append(bodyAt, span(p.frameAt, p.n)...)
-	}
+	bodyAt := l.bodyBits()
 	columns := make([]Syndrome, 8*l.size)
 	carry := func(frameBits, syndromeBits []int) {
 		for j, bit := range frameBits {
@@ -142,7 +139,7 @@ func (l *Layout) buildCode() {
 		}
 	}
 
-	counterAt := l.tagAt() + l.spec.TagBits
+	counterAt := nwkAddrBits + 8*l.readingLen + l.spec.TagBits
 	checksumAt, prefixAt := counterAt+counterBits, len(bodyAt)-PrefixBits
 
 	folded := span(SyndromePrefixAt, l.spec.FoldedAddrBits)

@@ -130,7 +130,7 @@ func log2(x float64) float32 { return float32(math.Log2(x)) }
 // solveWork is the work of one anchor.solve.
 func (c *code) solveWork() int { return 8 + c.equations/3 }
 
-type codes [frame.Strong + 1]*code
+type codes [frame.Spread + 1]*code
 
 // lastCodes spares a process with many Solvers, and one format, from building
 // the tables more than once.
@@ -148,6 +148,7 @@ func codesFor(f *frame.Format) codes {
 	if last.readingLen != f.ReadingLen() || last.lean != lean.Spec() || last.strong != strong.Spec() {
 		last.readingLen, last.lean, last.strong = f.ReadingLen(), lean.Spec(), strong.Spec()
 		last.codes = codes{frame.Lean: newCode(lean), frame.Strong: newCode(strong)}
+		last.codes[frame.Spread] = last.codes[frame.Lean]
 	}
 	return last.codes
 }
