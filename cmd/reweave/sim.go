@@ -20,8 +20,8 @@ type simCmd struct {
 
 // fleetFlags say which meters send a log's transmissions.
 type fleetFlags struct {
-	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, lean or strong."`
-	ReadingBytes int           `default:"40" help:"Length of a reading."`
+	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, lean, spread or strong."`
+	ReadingBytes int           `default:"40" help:"Length of a reading that no payload describes."`
 	Seed         uint64        `default:"1" help:"Seed of everything random."`
 }
 
@@ -43,11 +43,36 @@ type scenarioFlags struct {
 	Collide       *float64       `placeholder:"SHARE" help:"Share of readings sent at the same instant and channel as another: 0, or 0.02 in morning-peak."`
 	Exploding     *float64       `placeholder:"RATE" help:"Exploding packets a second: 0, or 2000 in candidate-explosion."`
 	MaxLag        *time.Duration `placeholder:"3s" help:"Longest lag of a station's uplink."`
+
+	Payloads         []string     `sep:"none" placeholder:"SOURCE" help:"What meters send: water, gas, random or a file of series. Repeat it for a mixed fleet. Without it, they send random bytes and have no type."`
+	Earlier          *int         `placeholder:"N" help:"Readings of each meter that arrived before the log: 2 with --payloads, or else 0."`
+	Missed           *float64     `placeholder:"SHARE" help:"Share of readings that no station hears: 0.03 with --payloads, or else 0."`
+	Unnamed          bool         `help:"Give the meters no type."`
+	Surprise         sim.Surprise `placeholder:"KIND" help:"Put a leak, an alarm or a rewrite in every played reading."`
+	SurpriseOnlyLost bool         `help:"Put it only in readings with no clean copy, so that a model has few to learn from."`
+}
+
+func (f scenarioFlags) population(readingBytes int) (sim.Population, error) {
+	p := sim.Population{Unnamed: f.Unnamed}
+	for _, name := range f.Payloads {
+		source, err := sim.OpenSource(name, readingBytes)
+		if err != nil {
+			return p, err
+		}
+		p.Sources, p.Earlier, p.Missed = append(p.Sources, source), sim.DefaultEarlier, sim.DefaultMissed
+	}
+	override(&p.Earlier, f.Earlier)
+	override(&p.Missed, f.Missed)
+	return p, nil
 }
 
 func (f scenarioFlags) scenario(name string, fleet sim.Fleet) (sim.Scenario, error) {
 	s, err := sim.NewScenario(name, fleet.Layout().OnAirSize())
-	s.Seed = fleet.Seed
+	if err != nil {
+		return s, err
+	}
+	s.Seed, s.ReadingBytes = fleet.Seed, fleet.Format.ReadingLen()
+	s.Surprise, s.SurpriseOnlyLost = f.Surprise, f.SurpriseOnlyLost
 	override(&s.Model, f.Model)
 	override(&s.Rate, f.Rate)
 	override(&s.Duration, f.Duration)
@@ -59,6 +84,7 @@ func (f scenarioFlags) scenario(name string, fleet sim.Fleet) (sim.Scenario, err
 	override(&s.Collide, f.Collide)
 	override(&s.Exploding, f.Exploding)
 	override(&s.MaxLag, f.MaxLag)
+	s.Population, err = f.population(s.ReadingBytes)
 	return s, err
 }
 
@@ -105,7 +131,7 @@ func (c *simScoreCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	log, err := sim.LoadLog(c.Log, fleet.Layout().OnAirSize())
+	log, err := sim.LoadLog(c.Log, fleet)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"reflect"
 	"runtime/pprof"
 	"strings"
 	"time"
@@ -96,7 +97,7 @@ func (c *simRunCmd) config() (config play.Config, err error) {
 	switch {
 	case (c.Log == "") == (c.Scenario == ""):
 		return config, errors.New("give either a log or --scenario")
-	case c.Log != "" && (c.Changes != scenarioFlags{} || c.Share.Count > 1):
+	case c.Log != "" && (!reflect.ValueOf(c.Changes).IsZero() || c.Share.Count > 1):
 		return config, errors.New("a log is played whole and as it is; --share and the flags that shape traffic need --scenario")
 	case c.Credential != "" && (c.Dir != "" || c.Local != localFlags{}):
 		return config, errors.New("--credential names a running cluster, so the flags for a local one do not apply")
@@ -128,7 +129,7 @@ func (c *simRunCmd) traffic() (play.Traffic, error) {
 		return play.Traffic{}, err
 	}
 	if c.Log != "" {
-		log, err := sim.LoadLog(c.Log, fleet.Layout().OnAirSize())
+		log, err := sim.LoadLog(c.Log, fleet)
 		return play.FromLog(fleet, log, c.Meters), err
 	}
 	s, err := c.Changes.scenario(c.Scenario, fleet)

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"iter"
+	"sync"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -20,6 +22,31 @@ const euiBase = 0x02fe_0000_0000_0000
 
 // Layout is the layout of the fleet's frames. Its OnAirSize is the frame length of its logs.
 func (f Fleet) Layout() *frame.Layout { return f.Format.Layout(f.Profile) }
+
+// formats holds the Format of each reading length that has been asked for.
+var formats sync.Map
+
+// FormatFor is the format of readings of a valid length. For 0 it is the fleet's own.
+func (f Fleet) FormatFor(readingBytes int) *frame.Format {
+	if readingBytes == 0 || readingBytes == f.Format.ReadingLen() {
+		return f.Format
+	}
+	format, ok := formats.Load(readingBytes)
+	if !ok {
+		built, err := frame.NewFormat(readingBytes)
+		if err != nil {
+			panic(err) // logs and sources have been checked
+		}
+		format, _ = formats.LoadOrStore(readingBytes, built)
+	}
+	return format.(*frame.Format)
+}
+
+// FormatOf is the format of a log line's frame.
+func (f Fleet) FormatOf(t *Transmission) *frame.Format { return f.FormatFor(t.readingBytes()) }
+
+// LayoutOf is the layout of a log line's frame.
+func (f Fleet) LayoutOf(t *Transmission) *frame.Layout { return f.FormatOf(t).Layout(f.Profile) }
 
 // EUI identifies a meter.
 func (Fleet) EUI(meter uint32) frame.EUI64 { return euiBase + frame.EUI64(meter) }
@@ -61,24 +88,41 @@ func (f Fleet) LastCounter(meter, lowest uint32) (last uint32, ok bool) {
 	return lowest - min(below, lowest), lowest > 0
 }
 
+// NextCounter is the lowest counter that a log's meter is registered to use: that
+// of its first earlier reading, or else the one after LastCounter.
+func (f Fleet) NextCounter(meter uint32, s Sender) uint32 {
+	if last, ok := f.LastCounter(meter, s.Lowest); ok && len(s.Earlier) == 0 {
+		return last + 1
+	}
+	return s.Lowest
+}
+
 // AppendReading appends the random bytes that a meter sends with a counter.
 func (f Fleet) AppendReading(dst []byte, meter, fcnt uint32) []byte {
-	return streamReading.append(dst, f.Format.ReadingLen(), f.Seed, uint64(meter)<<32|uint64(fcnt))
+	return f.AppendPayload(dst, &Transmission{Meter: meter, FCnt: fcnt})
+}
+
+// AppendPayload appends the reading of a log line: its own, or else random bytes.
+func (f Fleet) AppendPayload(dst []byte, t *Transmission) []byte {
+	if t.Payload != nil {
+		return append(dst, t.Payload...)
+	}
+	return streamReading.append(dst, cmp.Or(t.RandomBytes, f.Format.ReadingLen()), f.Seed, uint64(t.Meter)<<32|uint64(t.FCnt))
 }
 
 // AppendFrame appends the frame of a log line, as an unharmed station would
-// report it: Layout().Size() bytes, without any radio CRC.
+// report it: LayoutOf(t).Size() bytes, without any radio CRC.
 func (f Fleet) AppendFrame(dst []byte, t *Transmission) []byte {
 	if t.Noise {
 		line := mix(uint64(t.At)) ^ uint64(t.FreqHz)<<8 ^ uint64(t.SF)
 		if len(t.Copies) > 0 {
 			line ^= uint64(t.Copies[0].Station) << 40
 		}
-		return streamNoise.append(dst, f.Layout().Size(), f.Seed, line)
+		return streamNoise.append(dst, f.LayoutOf(t).Size(), f.Seed, line)
 	}
 	var reading [frame.MaxReadingLen]byte
 	s := f.Session(t.Meter)
-	dst, _, err := f.Format.Encode(dst, &s, frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: f.AppendReading(reading[:0], t.Meter, t.FCnt)})
+	dst, _, err := f.FormatOf(t).Encode(dst, &s, frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: f.AppendPayload(reading[:0], t)})
 	if err != nil {
 		panic(err) // every valid profile carries a usual header and a reading
 	}

@@ -86,6 +86,7 @@ type emission struct {
 	neighbour uint32 // the meter whose place and spreading factor it has
 	channel   uint64 // picks its frequency
 	attempt   int
+	round     uint32 // how many readings its meter has had in the log before
 }
 
 // retryAfter is how long a meter waits for an acknowledgement before it sends
@@ -101,8 +102,12 @@ func (g *Generator) All() iter.Seq[Transmission] {
 		send := func(e emission) bool {
 			source.Seed(e.seed, mix(e.seed+uint64(e.attempt)))
 			t := g.receive(r, e)
+			if s := &g.scenario; s.Surprise != "" && !e.Noise && e.attempt == 0 && (!s.SurpriseOnlyLost || !t.HasCleanCopy()) {
+				s.Surprise.apply(t.Payload, s.Population.Source(s.Seed, t.Meter), e.seed) // retransmissions share the bytes
+			}
 			if !e.Noise && e.attempt < maxRetransmissions && r.Float64() < g.scenario.Retransmit {
 				e.At, e.channel, e.attempt = e.At+retryAfter, r.Uint64(), e.attempt+1
+				e.Earlier = nil
 				retries = append(retries, e)
 			}
 			return yield(t)
@@ -139,7 +144,7 @@ func (g *Generator) emissions() iter.Seq[emission] {
 			e := emission{seed: streamReception.draw(s.Seed, n)}
 			if e.Noise = r.Float64() < s.Noise; !e.Noise {
 				e.Meter = uint32(g.order.at(readings % uint64(s.Meters)))
-				e.FCnt = g.FirstCounter(e.Meter) + uint32(readings/uint64(s.Meters))
+				e.round = uint32(readings / uint64(s.Meters))
 				readings++
 			}
 			seconds += r.ExpFloat64() * (1 - s.Noise) / s.rateAt(seconds)
@@ -157,11 +162,27 @@ func (g *Generator) emissions() iter.Seq[emission] {
 			if e.Noise {
 				owner = e.neighbour
 			}
-			if owner >= from && owner < to && !yield(e) {
+			if owner >= from && owner < to && !yield(g.withReading(e)) {
 				return
 			}
 		}
 	}
+}
+
+// withReading gives a meter's emission its counter and what it carries.
+func (g *Generator) withReading(e emission) emission {
+	if e.Noise {
+		return e
+	}
+	p, seed := g.scenario.Population, g.scenario.Seed
+	sent := p.Reading(seed, e.Meter, uint32(p.Earlier)+e.round)
+	e.FCnt, e.Payload, e.Type = sent.FCnt, sent.Payload, p.Sender(seed, e.Meter).Type
+	if e.round == 0 {
+		for turn := range uint32(p.Earlier) {
+			e.Earlier = append(e.Earlier, p.Reading(seed, e.Meter, turn))
+		}
+	}
+	return e
 }
 
 func (s Scenario) rateAt(seconds float64) float64 {

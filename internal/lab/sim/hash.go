@@ -21,6 +21,16 @@ const (
 	streamHeader
 	streamReading
 	streamNoise
+	streamSource
+	streamMeter
+	streamMissed
+	streamSurprise
+	streamDevice
+	streamHousehold
+	streamMidnight
+	streamUses
+	streamLeak
+	streamAlarm
 )
 
 // draw is a random value that depends only on its arguments. Deriving each fact
@@ -44,6 +54,27 @@ func (s stream) append(dst []byte, n int, seed, item uint64) []byte {
 	dst = append(dst, make([]byte, n)...)
 	s.fill(dst[len(dst)-n:], seed, item)
 	return dst
+}
+
+// dice draw several values in turn from one that a stream gave.
+type dice uint64
+
+func (d *dice) next() uint64 {
+	*d += golden
+	return mix(uint64(*d))
+}
+
+func (d *dice) below(n int) int { return int(d.next() >> 32 * uint64(n) >> 32) }
+
+// unit is in [0, 1).
+func (d *dice) unit() float64 { return float64(d.next()>>11) / (1 << 53) }
+
+// digestOf extends a digest by some bytes.
+func digestOf(digest uint64, data []byte) uint64 {
+	for _, b := range data {
+		digest = mix(digest ^ uint64(b))
+	}
+	return mix(digest)
 }
 
 const golden = 0x9e3779b97f4a7c15

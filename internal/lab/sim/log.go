@@ -5,6 +5,7 @@ package sim
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // Transmission is one line of a reception log: one frame on the air.
@@ -24,7 +27,25 @@ type Transmission struct {
 	FreqHz uint32
 	SF     int
 	Copies []Copy // empty if no station heard it
+
+	// Payload is the reading. If it is nil the Fleet derives random bytes: as many as
+	// RandomBytes says, or if that is 0 as many as its Format has.
+	Payload     []byte
+	RandomBytes int
+	// Type is the meter's device type, if one is given.
+	Type string
+	// Earlier, on a meter's first line, is what arrived clean before the log began, oldest first.
+	Earlier []Sent
 }
+
+// Sent is one reading of a meter. A nil Payload stands for random bytes.
+type Sent struct {
+	FCnt    uint32
+	Payload []byte
+}
+
+// readingBytes is 0 if the line leaves the length to the Fleet.
+func (t *Transmission) readingBytes() int { return cmp.Or(len(t.Payload), t.RandomBytes) }
 
 // Copy is how one station heard a transmission.
 type Copy struct {
@@ -91,6 +112,7 @@ func (t Transmission) appendLine(b []byte) []byte {
 	} else {
 		b = appendInt(b, `,"meter":`, int64(t.Meter))
 		b = appendInt(b, `,"fcnt":`, int64(t.FCnt))
+		b = t.appendContent(b)
 	}
 	b = appendInt(b, `,"freq_hz":`, int64(t.FreqHz))
 	b = appendInt(b, `,"sf":`, int64(t.SF))
@@ -104,15 +126,37 @@ func (t Transmission) appendLine(b []byte) []byte {
 		b = appendInt(b, `,"clock_err_us":`, c.ClockErr.Microseconds())
 		b = strconv.AppendFloat(append(b, `,"rssi":`...), float64(c.RSSI), 'f', -1, 32)
 		b = strconv.AppendFloat(append(b, `,"snr":`...), float64(c.SNR), 'f', -1, 32)
-		if !c.Clean() {
-			b = append(hex.AppendEncode(append(b, `,"flip":"`...), c.Flip), '"')
-		}
+		b = appendHex(b, `,"flip":"`, c.Flip)
 		if c.Repeat > 0 {
 			b = appendInt(b, `,"repeat":`, int64(c.Repeat))
 		}
 		b = append(b, '}')
 	}
 	return append(b, "]}\n"...)
+}
+
+func (t Transmission) appendContent(b []byte) []byte {
+	b = appendHex(b, `,"payload":"`, t.Payload)
+	if t.Type != "" {
+		b, _ = jsontext.AppendQuote(append(b, `,"type":`...), t.Type) // it mends bad UTF-8, and says so
+	}
+	if len(t.Earlier) == 0 {
+		return b
+	}
+	b = append(b, `,"earlier":[`...)
+	for _, e := range t.Earlier {
+		b = appendInt(b, `{"fcnt":`, int64(e.FCnt))
+		b = append(appendHex(b, `,"payload":"`, e.Payload), "},"...)
+	}
+	return append(b[:len(b)-1], ']')
+}
+
+// appendHex leaves out a key that has no bytes.
+func appendHex(b []byte, key string, v []byte) []byte {
+	if v == nil {
+		return b
+	}
+	return append(hex.AppendEncode(append(b, key...), v), '"')
 }
 
 func appendInt(b []byte, key string, v int64) []byte {

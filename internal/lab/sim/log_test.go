@@ -11,7 +11,7 @@ import (
 )
 
 func readAll(text string, frameBytes int) (log []Transmission, err error) {
-	for t, err := range ReadLog(strings.NewReader(text), frameBytes) {
+	for t, err := range ReadLog(strings.NewReader(text), frameBytes, min(frameBytes-1, 40)) {
 		if err != nil {
 			return log, err
 		}
@@ -103,9 +103,44 @@ func TestIdealSplice(t *testing.T) {
 	}
 }
 
+const historyLines = `{"t_us":1,"meter":5,"fcnt":9,"payload":"0a0b","type":"gas","earlier":[{"fcnt":6,"payload":"0102"},{"fcnt":8}],"freq_hz":868100000,"sf":7,"copies":[]}
+{"t_us":2,"meter":5,"fcnt":9,"freq_hz":868100000,"sf":7,"copies":[]}
+{"t_us":3,"meter":5,"fcnt":10,"freq_hz":868100000,"sf":7,"copies":[{"station":1,"flip":"000001"}]}
+`
+
+func TestLaterLinesInheritWhatAMeterHasShown(t *testing.T) {
+	log, err := readAll(historyLines, 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := Sender{Type: "gas", ReadingBytes: 2, Lowest: 6, Earlier: []Sent{{6, []byte{1, 2}}, {FCnt: 8}}}
+	if got := Senders(log)[5]; !reflect.DeepEqual(got, want) {
+		t.Errorf("the meter is %+v", got)
+	}
+	if !bytes.Equal(log[1].Payload, []byte{10, 11}) || log[2].Payload != nil || log[2].RandomBytes != 2 || log[2].Type != "gas" {
+		t.Errorf("read %+v", log)
+	}
+	for _, c := range []struct{ old, new, want string }{
+		{`0a0b`, `0a0`, "line 1: payload is not hex"},
+		{`0a0b`, strings.Repeat("00", 300), "line 1: payload has 300 bytes"},
+		{`0102`, `01`, "line 1: a payload has 1 bytes, but meter 5 sends 2"},
+		{`"fcnt":8`, `"fcnt":6`, "line 1: earlier fcnt 6 is out of order"},
+		{`"fcnt":8`, `"fcnt":9`, "line 1: earlier fcnt 9 is out of order"},
+		{`"fcnt":8`, ``, "line 1: earlier fcnt is missing"},
+		{`"fcnt":10`, `"fcnt":10,"type":"water"`, `line 3: type is "water"`},
+		{`"fcnt":10`, `"fcnt":10,"earlier":[{"fcnt":1}]`, "line 3: earlier belongs on a meter's first line"},
+		{`000001`, `0001`, "line 3: copy 1: flip covers 2 bytes"},
+	} {
+		if _, err := readAll(strings.Replace(historyLines, c.old, c.new, 1), 2); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s as %s: got %v, want %q", c.old, c.new, err, c.want)
+		}
+	}
+}
+
 // Whatever the reader accepts can be written and read again.
 func FuzzReadLog(f *testing.F) {
 	f.Add(sampleLine)
+	f.Add(historyLines)
 	f.Add(`{"t_us":1,"noise":true,"freq_hz":868100000,"sf":5,"copies":[]}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		log, _ := readAll(text, 2)
@@ -113,7 +148,7 @@ func FuzzReadLog(f *testing.F) {
 		if err := WriteLog(&out, slices.Values(log)); err != nil {
 			t.Fatal(err)
 		}
-		if again, err := readAll(out.String(), 2); err != nil || len(again) != len(log) {
+		if again, err := readAll(out.String(), 2); err != nil || len(again) != len(log) || !reflect.DeepEqual(Senders(again), Senders(log)) {
 			t.Fatalf("read %d of %d lines back: %v", len(again), len(log), err)
 		}
 	})

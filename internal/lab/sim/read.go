@@ -19,6 +19,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 )
 
@@ -31,22 +32,26 @@ const (
 	maxMicros = 2e15
 )
 
-// ReadLog streams a reception log whose frames are frameBytes long. It stops
+// ReadLog streams a reception log. A meter that shows no payload sends readingBytes
+// in frames of frameBytes, and other frames differ as their readings do. It stops
 // after the first error, which names the line. The caller may keep what it is given.
 //
 // Logs come from other programs too, so blank lines, CRLF, a byte order mark,
 // unknown keys, either letter case and numbers such as 12.0 or 1e6 are all
 // accepted, and a mask that is empty, null or all zeros means a clean copy.
-func ReadLog(r io.Reader, frameBytes int) iter.Seq2[Transmission, error] {
+func ReadLog(r io.Reader, frameBytes, readingBytes int) iter.Seq2[Transmission, error] {
 	return func(yield func(Transmission, error) bool) {
-		lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
-		lines.Buffer(make([]byte, 1<<16), maxLineBytes)
+		lines := scanLines(r)
+		seen := census{usual: readingBytes, overhead: frameBytes - readingBytes, meters: map[uint32]counted{}, payloads: map[ReadingID][]byte{}}
 		var last time.Duration
 		for b := (batch{}); b.fill(lines); {
-			b.parse(frameBytes)
+			b.parse()
 			for _, l := range b.lines {
 				if l.err == nil && l.At < last {
 					l.err = fmt.Errorf("t_us goes back from %d to %d; sort the log by t_us", last.Microseconds(), l.At.Microseconds())
+				}
+				if l.err == nil {
+					l.err = seen.enter(&l.Transmission)
 				}
 				if l.err != nil {
 					yield(Transmission{}, fmt.Errorf("line %d: %w", l.number, l.err))
@@ -58,6 +63,12 @@ func ReadLog(r io.Reader, frameBytes int) iter.Seq2[Transmission, error] {
 			}
 		}
 	}
+}
+
+func scanLines(r io.Reader) *bufio.Scanner {
+	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	lines.Buffer(make([]byte, 1<<16), maxLineBytes)
+	return lines
 }
 
 // A batch is a run of lines. Parsing is most of the cost of scoring a log, so
@@ -93,13 +104,13 @@ func (b *batch) fill(in *bufio.Scanner) bool {
 	return len(b.lines) > 0
 }
 
-func (b *batch) parse(frameBytes int) {
+func (b *batch) parse() {
 	var workers sync.WaitGroup
 	for part := range slices.Chunk(b.lines, 1+len(b.lines)/runtime.GOMAXPROCS(0)) {
 		workers.Go(func() {
 			for i := range part {
 				if l := &part[i]; l.err == nil {
-					l.Transmission, l.err = parseLine(l.text, frameBytes)
+					l.Transmission, l.err = parseLine(l.text)
 				}
 			}
 		})
@@ -109,7 +120,7 @@ func (b *batch) parse(frameBytes int) {
 
 // LoadLog reads a whole log into memory. The path "-" is standard input. An
 // empty log is an error, since it is what a failed export leaves.
-func LoadLog(path string, frameBytes int) ([]Transmission, error) {
+func LoadLog(path string, fleet Fleet) ([]Transmission, error) {
 	in := os.Stdin
 	if path != "-" {
 		f, err := os.Open(path)
@@ -120,7 +131,7 @@ func LoadLog(path string, frameBytes int) ([]Transmission, error) {
 		in = f
 	}
 	var log []Transmission
-	for t, err := range ReadLog(in, frameBytes) {
+	for t, err := range ReadLog(in, fleet.Layout().OnAirSize(), fleet.Format.ReadingLen()) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", in.Name(), err)
 		}
@@ -141,6 +152,15 @@ type rawLine struct {
 	FreqHz *float64   `json:"freq_hz"`
 	SF     *float64   `json:"sf"`
 	Copies *[]rawCopy `json:"copies"`
+
+	Payload string       `json:"payload"`
+	Type    string       `json:"type"`
+	Earlier []rawEarlier `json:"earlier"`
+}
+
+type rawEarlier struct {
+	FCnt    *float64 `json:"fcnt"`
+	Payload string   `json:"payload"`
 }
 
 type rawCopy struct {
@@ -155,7 +175,7 @@ type rawCopy struct {
 
 var anyCase = json.MatchCaseInsensitiveNames(true)
 
-func parseLine(text []byte, frameBytes int) (Transmission, error) {
+func parseLine(text []byte) (Transmission, error) {
 	var raw rawLine
 	if err := json.Unmarshal(text, &raw, anyCase); err != nil {
 		return Transmission{}, fmt.Errorf("want one JSON object a line: %w", err)
@@ -170,6 +190,7 @@ func parseLine(text []byte, frameBytes int) (Transmission, error) {
 	if !t.Noise {
 		t.Meter = f.whole("meter", raw.Meter, 0, MaxMeters-1)
 		t.FCnt = f.whole("fcnt", raw.FCnt, 0, math.MaxUint32)
+		t.Payload, t.Type, t.Earlier = f.payload("payload", raw.Payload), raw.Type, f.earlier(raw.Earlier, t.FCnt)
 	}
 	if f.err != nil {
 		return t, f.err
@@ -186,7 +207,7 @@ func parseLine(text []byte, frameBytes int) (Transmission, error) {
 			ClockErr: time.Duration(f.number("clock_err_us", &c.ClockErr, -maxMicros, maxMicros)) * time.Microsecond,
 			RSSI:     c.RSSI,
 			SNR:      c.SNR,
-			Flip:     f.mask(c.Flip, frameBytes),
+			Flip:     f.mask(c.Flip),
 			Repeat:   int(f.whole("repeat", &c.Repeat, 0, maxRepeat)),
 		}
 		if f.err != nil {
@@ -225,18 +246,41 @@ func (f *fields) whole(key string, v *float64, lowest, highest uint32) uint32 {
 	return uint32(n)
 }
 
-func (f *fields) mask(text string, frameBytes int) []byte {
-	if text == "" {
-		return nil
+func (f *fields) hex(key, text string) []byte {
+	data, err := hex.DecodeString(text)
+	if err != nil {
+		f.fail("%s is not hex: %w", key, err)
 	}
-	mask, err := hex.DecodeString(text)
-	switch {
-	case err != nil:
-		f.fail("flip is not hex: %w", err)
-	case len(mask) != frameBytes:
-		f.fail("flip covers %d bytes, but the frame has %d; was the log made for another profile or reading length?", len(mask), frameBytes)
-	case damage.Flips(mask):
+	return data
+}
+
+func (f *fields) mask(text string) []byte {
+	if mask := f.hex("flip", text); damage.Flips(mask) {
 		return mask
 	}
 	return nil
+}
+
+func validReadingBytes(n int) bool { return n >= 1 && n <= frame.MaxReadingLen }
+
+func (f *fields) payload(key, text string) []byte {
+	if text == "" {
+		return nil
+	}
+	payload := f.hex(key, text)
+	if !validReadingBytes(len(payload)) {
+		f.fail("%s has %d bytes; want 1 to %d", key, len(payload), frame.MaxReadingLen)
+	}
+	return payload
+}
+
+func (f *fields) earlier(raw []rawEarlier, fcnt uint32) (earlier []Sent) {
+	for i, r := range raw {
+		e := Sent{f.whole("earlier fcnt", r.FCnt, 0, math.MaxUint32), f.payload("earlier payload", r.Payload)}
+		if e.FCnt >= fcnt || i > 0 && e.FCnt <= earlier[i-1].FCnt {
+			f.fail("earlier fcnt %d is out of order; want the oldest first, and all below the line's %d", e.FCnt, fcnt)
+		}
+		earlier = append(earlier, e)
+	}
+	return earlier
 }

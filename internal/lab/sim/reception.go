@@ -57,10 +57,14 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 	t.FreqHz = channels[e.channel%uint64(len(channels))]
 	t.SF = 7 + int(streamRadio.draw(s.Seed, uint64(e.neighbour))%6)
 
+	frameBytes := s.FrameBytes
+	if t.Payload != nil {
+		frameBytes += len(t.Payload) - s.ReadingBytes
+	}
 	n := heardBy[r.IntN(len(heardBy))]
 	var explosion [][]byte
 	if !t.Noise && r.Float64()*s.Rate < s.Exploding {
-		explosion = damage.Explosion(r, s.FrameBytes)
+		explosion = damage.Explosion(r, frameBytes)
 		n = len(explosion)
 	}
 	near := g.region.near[g.home(e.neighbour)]
@@ -83,7 +87,7 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 		if explosion != nil {
 			c.Flip = explosion[len(t.Copies)]
 		} else if r.Float64() < damaged {
-			c.Flip = g.model.Mask(r, air, s.FrameBytes)
+			c.Flip = g.model.Mask(r, air, frameBytes)
 		}
 		t.Copies = append(t.Copies, c)
 	}

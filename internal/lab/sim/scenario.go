@@ -7,16 +7,20 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"fernmoor.example/reweave/frame"
 )
 
 // Scenario describes traffic. Start from NewScenario and change what differs.
 // The same Scenario always gives the same log.
 type Scenario struct {
-	Seed       uint64
-	FrameBytes int
-	Meters     int
-	Stations   int
-	Duration   time.Duration
+	Seed uint64
+	// FrameBytes is the length on air of a reading of ReadingBytes. A Source's
+	// frames differ from it as its readings do.
+	FrameBytes, ReadingBytes int
+	Meters                   int
+	Stations                 int
+	Duration                 time.Duration
 
 	// Rate is new readings a second, outside bursts. Noise and retransmissions come on top.
 	Rate float64
@@ -44,6 +48,12 @@ type Scenario struct {
 	Skewed float64
 	// MaxLag caps how late a station offers a report.
 	MaxLag time.Duration
+
+	Population Population
+	// Surprise is put into every played reading, or with SurpriseOnlyLost into those
+	// first sent with no clean copy, so that a model has few to learn from.
+	Surprise         Surprise
+	SurpriseOnlyLost bool
 
 	Share Share
 }
@@ -93,7 +103,7 @@ func NewScenario(name string, frameBytes int) (Scenario, error) {
 		return Scenario{}, fmt.Errorf("no scenario %q; there are %s", name, strings.Join(ScenarioNames(), ", "))
 	}
 	s := Scenario{
-		Seed: 1, FrameBytes: frameBytes, Meters: FleetMeters, Stations: 1800, Duration: 10 * time.Second,
+		Seed: 1, FrameBytes: frameBytes, ReadingBytes: frame.DefaultReadingLen, Meters: FleetMeters, Stations: 1800, Duration: 10 * time.Second,
 		Rate: 10_000, Burst: 1, Model: "bytes", Damaged: normalDamaged, MaxLag: 3 * time.Second,
 	}
 	adjust(&s)
@@ -101,7 +111,16 @@ func NewScenario(name string, frameBytes int) (Scenario, error) {
 }
 
 func (s Scenario) validate() error {
+	if s.Surprise != "" && len(s.Population.Sources) == 0 {
+		return errors.New("a surprise needs payloads that have a pattern to break")
+	}
+	for _, source := range s.Population.Sources {
+		if err := s.Surprise.check(source); err != nil {
+			return err
+		}
+	}
 	return errors.Join(
+		s.Population.validate(),
 		within("frame length", s.FrameBytes, minFrameBytes, maxFrameBytes),
 		within("meters", s.Meters, 1, MaxMeters),
 		within("stations", s.Stations, 1, maxStations),
