@@ -90,13 +90,13 @@ func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
 	if len(frame) != l.size || l.NwkAddr(frame) != s.Addr.NwkAddr() {
 		return false
 	}
-	l = l.sentBy(s)
+	l = l.SentBy(s)
 	var buf [MaxSize]byte
 	return l.sentTag(frame) == l.tag(messageMAC(s, fcnt, l.appendMessage(buf[:0], frame, s, fcnt)))
 }
 
-// sentBy returns the layout in which session s sends the frames of l's code.
-func (l *Layout) sentBy(s *Session) *Layout {
+// SentBy returns the layout in which session s sends the frames of l's code.
+func (l *Layout) SentBy(s *Session) *Layout {
 	if s.Profile.Valid() && l.format.layouts[s.Profile].code == l.code {
 		return l.format.layouts[s.Profile]
 	}
@@ -121,7 +121,7 @@ func (l *Layout) Decrypt(dst, frame []byte, s *Session, fcnt uint32) Uplink {
 		u = parseMessage(frame[:len(frame)-micLen], fcnt)
 		dst = append(dst, u.Payload...)
 	} else {
-		dst = l.sentBy(s).AppendCipher(dst, frame)
+		dst = l.SentBy(s).AppendCipher(dst, frame)
 	}
 	u.Payload = dst[start:]
 	s.KeyStream(u.Header.Port).XOR(u.Payload, fcnt)
@@ -134,7 +134,7 @@ func (l *Layout) AppendPHYPayload(dst, frame []byte, s *Session, fcnt uint32) []
 	if l.profile == Plain || !l.fits(frame) {
 		return append(dst, frame...)
 	}
-	l = l.sentBy(s)
+	l = l.SentBy(s)
 	return binary.LittleEndian.AppendUint32(l.appendMessage(dst, frame, s, fcnt), uint32(l.sentTag(frame)))
 }
 

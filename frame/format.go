@@ -6,10 +6,7 @@
 // immutable and safe for concurrent use.
 package frame
 
-import (
-	"fmt"
-	"sync"
-)
+import "fmt"
 
 const (
 	// Version numbers the bit layout of the lean, strong and spread profiles.
@@ -94,16 +91,8 @@ func NewCustomFormat(readingLen int, lean, strong Spec) (*Format, error) {
 	return f, nil
 }
 
-var defaultFormat = sync.OnceValue(func() *Format {
-	f, err := NewFormat(DefaultReadingLen)
-	if err != nil {
-		panic(err)
-	}
-	return f
-})
-
 // Default returns the format for DefaultReadingLen.
-func Default() *Format { return defaultFormat() }
+func Default() *Format { return FormatOf(DefaultReadingLen) }
 
 // ReadingLen returns the length of a reading in a lean or strong frame.
 func (f *Format) ReadingLen() int { return f.readingLen }

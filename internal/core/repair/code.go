@@ -3,6 +3,7 @@ package repair
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -130,25 +131,35 @@ func log2(x float64) float32 { return float32(math.Log2(x)) }
 // solveWork is the work of one anchor.solve.
 func (c *code) solveWork() int { return 8 + c.equations/3 }
 
-type codes [frame.Spread + 1]*code
-
-// lastCodes spares a process with many Solvers, and one format, from building
-// the tables more than once.
-var lastCodes struct {
-	sync.Mutex
-	readingLen   int
-	lean, strong frame.Spec
-	codes        codes
+// codeKey tells codes apart, those of custom formats too.
+type codeKey struct {
+	size int
+	spec frame.Spec
 }
 
-func codesFor(f *frame.Format) codes {
-	lean, strong, last := f.Layout(frame.Lean), f.Layout(frame.Strong), &lastCodes
-	last.Lock()
-	defer last.Unlock()
-	if last.readingLen != f.ReadingLen() || last.lean != lean.Spec() || last.strong != strong.Spec() {
-		last.readingLen, last.lean, last.strong = f.ReadingLen(), lean.Spec(), strong.Spec()
-		last.codes = codes{frame.Lean: newCode(lean), frame.Strong: newCode(strong)}
-		last.codes[frame.Spread] = last.codes[frame.Lean]
+// A lazyCode is built when it is first needed, which takes 15 to 600 ms.
+type lazyCode struct {
+	once sync.Once
+	code atomic.Pointer[code]
+}
+
+// codes maps a codeKey to its *lazyCode, for all the Solvers of a process.
+var codes sync.Map
+
+func lazyCodeOf(l *frame.Layout) *lazyCode {
+	key := codeKey{l.Size(), l.Spec()}
+	lazy, ok := codes.Load(key)
+	if !ok {
+		lazy, _ = codes.LoadOrStore(key, new(lazyCode))
 	}
-	return last.codes
+	return lazy.(*lazyCode)
 }
+
+func codeOf(l *frame.Layout) *code {
+	lazy := lazyCodeOf(l)
+	lazy.once.Do(func() { lazy.code.Store(newCode(l.Code())) })
+	return lazy.code.Load()
+}
+
+// Ready reports whether a search in l would start at once, with no tables to build.
+func Ready(l *frame.Layout) bool { return lazyCodeOf(l).code.Load() != nil }

@@ -49,7 +49,8 @@ type Candidate struct {
 
 // Solver holds the scratch space of searches. Use one for each goroutine.
 type Solver struct {
-	codes  codes
+	format *frame.Format
+	codes  [frame.Spread + 1]*code // of the format, as far as they have been used
 	search search
 	out    []Candidate
 	frames [MaxCandidates][8 * len(pattern{})]byte
@@ -57,11 +58,30 @@ type Solver struct {
 
 // NewSolver returns a solver for frames of the given format. The first one for
 // a format builds tables that the others share.
-func NewSolver(format *frame.Format) *Solver { return &Solver{codes: codesFor(format)} }
+func NewSolver(format *frame.Format) *Solver {
+	return &Solver{format: format, codes: [...]*code{
+		frame.Lean: codeOf(format.Layout(frame.Lean)), frame.Strong: codeOf(format.Layout(frame.Strong)), frame.Spread: nil,
+	}}
+}
+
+// For turns s to the reading length of l, and returns it.
+func (s *Solver) For(l *frame.Layout) *Solver {
+	if s.format != l.Format() {
+		s.format = l.Format()
+		clear(s.codes[:])
+	}
+	return s
+}
 
 // begin starts a search, and reports whether there is anything to search.
 func (s *Solver) begin(p frame.Profile, copies []Copy, hints Hints) bool {
-	return p.Valid() && p != frame.Plain && s.search.start(s.codes[p], copies, hints)
+	if !p.Valid() || p == frame.Plain {
+		return false
+	}
+	if s.codes[p] == nil {
+		s.codes[p] = codeOf(s.format.Layout(p))
+	}
+	return s.search.start(s.codes[p], copies, hints)
 }
 
 // Candidates returns what the copies may have been, likeliest first. The result

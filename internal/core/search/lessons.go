@@ -41,7 +41,8 @@ func (p *Pool) learn(solver *repair.Solver, now time.Duration) {
 		if known := c.group.known(); known != nil {
 			if f, err := shard.ParseFinding(known); err == nil {
 				habits := *p.habits.Load()
-				solver.Learn(&habits, c.Report.Layout(p.cfg.Format).Profile(), c.forRepair(), f.Frame)
+				l := c.Report.Layout(p.cfg.Format)
+				solver.For(l).Learn(&habits, l.Profile(), c.forRepair(l), f.Frame)
 				p.habits.Store(&habits)
 			}
 		}

@@ -140,16 +140,17 @@ func (p *Pool) hintsWith(habits *repair.Habits) repair.Hints {
 func (p *Pool) NoiseTest() func(shard.Report, *frame.Layout) bool {
 	solver := repair.NewSolver(p.cfg.Format)
 	return func(r shard.Report, l *frame.Layout) bool {
-		return solver.Noise(l.Profile(), repairCopy(r), p.hintsWith(p.habits.Load()))
+		// The caller cannot wait for a new length's tables. A worker will build them.
+		return repair.Ready(l) && solver.For(l).Noise(l.Profile(), repairCopy(r, l), p.hintsWith(p.habits.Load()))
 	}
 }
 
-func repairCopy(r shard.Report) repair.Copy {
-	return repair.Copy{Frame: r.Frame(), Marks: r.Marks(), SF: r.SF(), RSSI: float32(r.RSSI()), SNR: r.SNR()}
+func repairCopy(r shard.Report, l *frame.Layout) repair.Copy {
+	return repair.Copy{Frame: r.Frame(), Marks: r.MarksIn(l), SF: r.SF(), RSSI: float32(r.RSSI()), SNR: r.SNR()}
 }
 
-func (c *Copy) forRepair() repair.Copy {
-	one := repairCopy(c.Report)
+func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
+	one := repairCopy(c.Report, l)
 	if c.Suspect != nil {
 		one.Counters = c.Suspect.Counters
 	}

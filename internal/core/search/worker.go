@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -93,12 +94,12 @@ func (w *worker) next(done job) (job, bool) {
 // whether the best is likely to hold.
 func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
 	w.copies, w.reports = w.copies[:0], w.reports[:0]
+	layout := w.layout()
 	for _, c := range w.voters {
-		w.copies, w.reports = append(w.copies, c.forRepair()), append(w.reports, c.Report...)
+		w.copies, w.reports = append(w.copies, c.forRepair(layout)), c.Report.AppendAs(w.reports, layout)
 	}
-	layout := w.voters[0].Report.Layout(w.cfg.Format)
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range w.solver.Candidates(layout.Profile(), w.copies, w.hints, effort) {
+	for i, c := range w.solver.For(layout).Candidates(layout.Profile(), w.copies, w.hints, effort) {
 		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))
@@ -107,6 +108,23 @@ func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
 		w.send(func(finding []byte) { w.found(t, finding) })
 	}
 	return likely
+}
+
+// layout returns the one that most voters were taken for. They can differ only
+// where lean and strong frames have one size. A tie goes to strong, for which
+// lean frames are seldom taken.
+func (w *worker) layout() *frame.Layout {
+	var layouts [frame.Strong + 1]*frame.Layout
+	var votes [frame.Strong + 1]int
+	for _, c := range w.voters {
+		l := c.Report.Layout(w.cfg.Format)
+		layouts[l.Profile()] = l
+		votes[l.Profile()]++
+	}
+	if votes[frame.Lean] > votes[frame.Strong] {
+		return layouts[frame.Lean]
+	}
+	return layouts[frame.Strong]
 }
 
 // send gives each owner its candidates, in their order.

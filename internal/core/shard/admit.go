@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"iter"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -65,6 +66,9 @@ func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool,
 
 // sort deals with a report, unless that needs the meter table.
 func (l *Leader) sort(index int, r Report) api.RefusalReason {
+	if r.stamp()&stampUnsure != 0 {
+		r = l.reconsider(r)
+	}
 	layout, data := r.Layout(l.state.format), r.Frame()
 	if layout == nil {
 		l.judge(r, &Finding{Reason: api.Reason_REASON_NOISE})
@@ -117,14 +121,26 @@ func (l *Leader) sibling(layout *frame.Layout, data []byte) (Finding, bool) {
 
 // registered reports whether a meter has this address under a prefix in use.
 func (l *Leader) registered(addr frame.NwkAddr) bool {
-	for prefix, sessions := range &l.state.prefixes {
-		if sessions > 0 {
-			for range l.state.sessions.find(uint64(addr.WithPrefix(prefix))) {
-				return true
+	for range l.sessionsAt(addr) {
+		return true
+	}
+	return false
+}
+
+// sessionsAt yields the sessions at an address, under every prefix in use.
+func (l *Leader) sessionsAt(addr frame.NwkAddr) iter.Seq[session] {
+	return func(yield func(session) bool) {
+		for prefix, sessions := range &l.state.prefixes {
+			if sessions == 0 {
+				continue
+			}
+			for r := range l.state.sessions.find(uint64(addr.WithPrefix(prefix))) {
+				if !yield(l.state.sessions.at(r)) {
+					return
+				}
 			}
 		}
 	}
-	return false
 }
 
 // fewestFarGuesses is how many counters beyond the window must have been tried
@@ -137,10 +153,14 @@ func (l *Leader) choose(u *unknown) {
 	var counter verify.Counter
 	found := 0
 	for r := range l.state.sessions.find(uint64(u.addr)) {
+		m := session(l.state.sessions.at(r))
+		if _, ok := l.state.usualFor(m, u.layout); !ok {
+			continue
+		}
 		if found++; found == 2 {
 			counter = verify.CounterOf(u.layout, u.report.Frame())
 		}
-		if m := session(l.state.sessions.at(r)); found == 1 || counter.Distance(m.next()) < counter.Distance(u.likeliest.next()) {
+		if found == 1 || counter.Distance(m.next()) < counter.Distance(u.likeliest.next()) {
 			u.likeliest, u.row = m, r
 		}
 	}
@@ -148,15 +168,16 @@ func (l *Leader) choose(u *unknown) {
 
 func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
 	if m := u.likeliest; m != nil && !m.is(flagEnded) {
-		l.keys = append(l.keys[:0], m.keys(m.usual()))
+		header, _ := l.state.usualFor(m, u.layout)
+		l.keys = append(l.keys[:0], m.keys(header))
 		if result := l.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &l.keys[0], Next: m.next()}); result.OK {
-			l.entry = append(proof{u.row, result.FCnt, m.usual()}.append(l.op(opClean)), u.report...)
+			l.entry = append(proof{u.row, result.FCnt, header}.append(l.op(opClean)), u.report...)
 			return taken
 		}
 	}
-	meters := l.metersAt(u.addr, func(row, uint32) bool { return true })
+	meters := l.metersAt(u.layout, u.addr, func(row, uint32) bool { return true })
 	if len(meters) == 0 {
-		l.holdStranger(u.report, api.Reason_REASON_UNKNOWN_METER)
+		l.holdStranger(u.report, l.whyUnverified(u))
 		return taken
 	}
 	switch result := l.Budget.Clean(now, u.report.Station(), u.layout, u.report.Frame(), meters); {
@@ -165,7 +186,7 @@ func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
 	case result.Starved && result.Failed < len(meters)+fewestFarGuesses:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
 	default:
-		l.holdStranger(u.report, api.Reason_REASON_BAD_TAG)
+		l.holdStranger(u.report, l.whyUnverified(u))
 	}
 	return taken
 }

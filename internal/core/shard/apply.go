@@ -107,8 +107,8 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 		}
 	case opRecovered:
 		p, rebuilt, reports := c.proof(), c.small(), c.large()
-		layout := layoutOf(s.format, rebuilt, api.RadioCRC_RADIO_CRC_ABSENT)
-		if c.short || len(reports) < reportHeader || !s.fits(p, layout) {
+		layout := rebuiltLayout(s.format, rebuilt, reports)
+		if c.short || !s.fits(p, layout) {
 			return false
 		}
 		f := s.deliver(p, layout, rebuilt, reports, true, l)
@@ -148,6 +148,18 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 		return false
 	}
 	return !c.short
+}
+
+// rebuiltLayout returns the layout of a frame that was rebuilt from reports,
+// which is that of the first, or nil if it has none.
+func rebuiltLayout(f *frame.Format, rebuilt, reports []byte) *frame.Layout {
+	for first := range Reports(reports) {
+		if l := first.Layout(f); l != nil && l.Profile() != frame.Plain && l.Size() == len(rebuilt) {
+			return l
+		}
+		break
+	}
+	return nil
 }
 
 func (s *State) fits(p proof, layout *frame.Layout) bool {
@@ -220,7 +232,7 @@ func (s *State) appendReading(m session, layout *frame.Layout, data []byte, keys
 		s.totals.clean++
 		data = nil
 	}
-	s.record = appendReading(s.record[:0], m, layout.Profile(), &uplink, s.phy, data, reports)
+	s.record = appendReading(s.record[:0], m, layout.SentBy(keys).Profile(), &uplink, s.phy, data, reports)
 	s.readings.Append(s.record)
 }
 

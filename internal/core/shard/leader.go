@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -63,7 +62,7 @@ type Leader struct {
 	newFrom   []row      // for each stranger whose opHold is not applied yet
 
 	// Scratch for one address's meters.
-	rows   []row
+	proofs []proof // with no counter
 	keys   []frame.Session
 	meters []verify.Meter
 
@@ -111,13 +110,17 @@ func (l *Leader) op(code byte) []byte {
 // Full returns how many entries are closed, and wait for Flush.
 func (l *Leader) Full() int { return len(l.full) }
 
-// metersAt returns the live sessions at an address that are wanted, by their row and next counter. They are
-// valid until the next call.
-func (l *Leader) metersAt(addr frame.DevAddr, wanted func(r row, next uint32) bool) []verify.Meter {
-	l.rows, l.keys, l.meters = l.rows[:0], l.keys[:0], l.meters[:0]
+// metersAt returns the live sessions at an address that have a layout's length and
+// are wanted, by their row and next counter. They are valid until the next call.
+func (l *Leader) metersAt(layout *frame.Layout, addr frame.DevAddr, wanted func(r row, next uint32) bool) []verify.Meter {
+	l.proofs, l.keys, l.meters = l.proofs[:0], l.keys[:0], l.meters[:0]
 	for r := range l.state.sessions.find(uint64(addr)) {
-		if m := session(l.state.sessions.at(r)); wanted(r, m.next()) && !m.is(flagEnded) {
-			l.rows, l.keys = append(l.rows, r), append(l.keys, m.keys(m.usual()))
+		m := session(l.state.sessions.at(r))
+		if !wanted(r, m.next()) || m.is(flagEnded) {
+			continue
+		}
+		if header, ok := l.state.usualFor(m, layout); ok {
+			l.proofs, l.keys = append(l.proofs, proof{session: r, usual: header}), append(l.keys, m.keys(header))
 			l.meters = append(l.meters, verify.Meter{Next: m.next()})
 		}
 	}
@@ -129,8 +132,9 @@ func (l *Leader) metersAt(addr frame.DevAddr, wanted func(r row, next uint32) bo
 
 // proof records a trial that succeeded on the meters of the last metersAt.
 func (l *Leader) proof(result verify.Result) proof {
-	r := l.rows[result.Meter]
-	return proof{r, result.FCnt, session(l.state.sessions.at(r)).usual()}
+	p := l.proofs[result.Meter]
+	p.fcnt = result.FCnt
+	return p
 }
 
 // Try checks repair's candidates in order, and delivers the first whose tag
@@ -143,15 +147,15 @@ func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*
 	}
 	l.addrs = l.addrs[:0]
 	for i, c := range request.Candidates {
-		layout := layoutOf(l.state.format, c.Frame, api.RadioCRC_RADIO_CRC_ABSENT)
-		if newest == nil || layout == nil {
+		layout := rebuiltLayout(l.state.format, c.Frame, request.Reports)
+		if layout == nil {
 			return false
 		}
 		if i == len(l.addrs) { // the first is often right, so later ones are fetched in growing runs
-			l.warmCandidates(request.Candidates[i:min(4*i+2, len(request.Candidates))])
+			l.warmCandidates(layout, request.Candidates[i:min(4*i+2, len(request.Candidates))])
 		}
 		var counter verify.Counter
-		meters := l.metersAt(frame.DevAddr(l.addrs[i]), func(_ row, next uint32) bool {
+		meters := l.metersAt(layout, frame.DevAddr(l.addrs[i]), func(_ row, next uint32) bool {
 			if !c.Likely && counter == (verify.Counter{}) {
 				counter = verify.CounterOf(layout, c.Frame)
 			}

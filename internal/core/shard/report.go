@@ -20,6 +20,8 @@ var le = binary.LittleEndian
 //	2 data rate (1)       9 frequency, Hz (4)  33 time, Unix ms (8)
 //	3 marks (2)          13 tmst (4)           41 frame
 //
+// The radio crc shares its byte with the stamp.
+//
 // Integers here, and in all of this package's formats, are little-endian.
 type Report []byte
 
@@ -91,20 +93,8 @@ func (r Report) SNR() float32 { return float32(r.snrQuarters()) / 4 }
 // Frequency returns the channel's centre in Hz.
 func (r Report) Frequency() uint32 { return le.Uint32(r[9:]) }
 
-func (r Report) crc() api.RadioCRC  { return api.RadioCRC(r[1]) }
+func (r Report) crc() api.RadioCRC  { return api.RadioCRC(r[1] &^ byte(stampBits)) }
 func (r Report) dataRate() uint8    { return r[2] }
 func (r Report) snrQuarters() int16 { return int16(le.Uint16(r[7:])) }
 func (r Report) tmst() uint32       { return le.Uint32(r[13:]) }
 func (r Report) unixMs() int64      { return int64(le.Uint64(r[33:])) }
-
-// Layout returns the layout of the report's frame, or nil if it has none.
-func (r Report) Layout(f *frame.Format) *frame.Layout {
-	return layoutOf(f, r.Frame(), r.crc())
-}
-
-func layoutOf(f *frame.Format, data []byte, crc api.RadioCRC) *frame.Layout {
-	if p, ok := f.Classify(len(data), crc != api.RadioCRC_RADIO_CRC_ABSENT); ok {
-		return f.Layout(p)
-	}
-	return nil
-}

@@ -29,15 +29,6 @@ func OfAddr(addr frame.NwkAddr, n int) int { return Spread(uint64(addr), n) }
 // Home returns the shard, of n, that lists a meter's sessions.
 func Home(eui uint64, n int) int { return Spread(eui, n) }
 
-// OfReport returns the shard, of n, that stores a report: that of the address
-// it shows, or any if it is no frame of ours.
-func OfReport(f *frame.Format, r *api.Report, n int) int {
-	if l := layoutOf(f, r.Frame, r.Crc); l != nil {
-		return OfAddr(l.NwkAddr(r.Frame), n)
-	}
-	return Spread(r.Id^uint64(r.Tmst)<<32, n)
-}
-
 // SessionID names a meter's address and network key.
 func SessionID(m *api.Meter) uint64 {
 	var buf [28]byte

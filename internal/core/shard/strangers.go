@@ -15,7 +15,8 @@ type stranger struct {
 }
 
 func (h *Held) intact() bool {
-	return h.reason == api.Reason_REASON_UNKNOWN_METER || h.reason == api.Reason_REASON_BAD_TAG
+	return h.reason == api.Reason_REASON_UNKNOWN_METER || h.reason == api.Reason_REASON_BAD_TAG ||
+		h.reason == api.Reason_REASON_WRONG_LENGTH || h.reason == api.Reason_REASON_WRONG_PROFILE
 }
 
 // holdStranger gives the verdict at once if room is short: other networks'
@@ -45,7 +46,7 @@ func (l *Leader) retryStrangers(now time.Duration, before uint64) {
 			continue
 		}
 		layout, data := s.Report.Layout(l.state.format), s.Report.Frame()
-		if meters := l.metersAt(layout.Addr(data), func(r row, _ uint32) bool { return r >= s.newFrom }); len(meters) > 0 {
+		if meters := l.metersAt(layout, layout.Addr(data), func(r row, _ uint32) bool { return r >= s.newFrom }); len(meters) > 0 {
 			if result := l.Budget.Clean(now, s.Report.Station(), layout, data, meters); result.OK {
 				l.entry = le.AppendUint64(l.proof(result).append(l.op(opCleanHeld)), s.Number)
 			}

@@ -63,14 +63,15 @@ func (l *Leader) watch(h *Held) {
 	if layout.Profile() != frame.Plain {
 		s.Foreign = h.reason == api.Reason_REASON_NOISE && l.Noise(h.Report, layout)
 		if !s.Foreign {
-			s.Counters, s.Spare = l.countersAt(s.addr), l.Budget.Spare()
+			s.Counters, s.Spare = l.countersAt(layout, s.addr), l.Budget.Spare()
 		}
 		l.Search(s)
 	}
 }
 
-// countersAt returns the next counters at an address, under every prefix in use.
-func (l *Leader) countersAt(addr frame.NwkAddr) repair.Counters {
+// countersAt returns the next counters at an address, under every prefix in use,
+// of the meters that have a layout's length.
+func (l *Leader) countersAt(layout *frame.Layout, addr frame.NwkAddr) repair.Counters {
 	counters := repair.NoMeters()
 	for prefix, sessions := range &l.state.prefixes {
 		if sessions == 0 {
@@ -79,7 +80,8 @@ func (l *Leader) countersAt(addr frame.NwkAddr) repair.Counters {
 		key := uint64(addr.WithPrefix(prefix))
 		l.state.warmed += l.state.sessions.warm([]uint64{key})
 		for r := range l.state.sessions.find(key) {
-			if m := session(l.state.sessions.at(r)); !m.is(flagEnded) {
+			m := session(l.state.sessions.at(r))
+			if _, ok := l.state.usualFor(m, layout); ok && !m.is(flagEnded) {
 				counters.Add(m.next())
 			}
 		}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 )
@@ -104,14 +103,10 @@ func (l *Leader) warmReports(reports []byte) {
 }
 
 // warmCandidates appends the address of each to l.addrs.
-func (l *Leader) warmCandidates(candidates []*control.Candidate) {
+func (l *Leader) warmCandidates(layout *frame.Layout, candidates []*control.Candidate) {
 	from := len(l.addrs)
 	for _, c := range candidates {
-		var addr frame.DevAddr
-		if layout := layoutOf(l.state.format, c.Frame, api.RadioCRC_RADIO_CRC_ABSENT); layout != nil {
-			addr = layout.Addr(c.Frame)
-		}
-		l.addrs = append(l.addrs, uint64(addr))
+		l.addrs = append(l.addrs, uint64(layout.Addr(c.Frame)))
 	}
 	l.state.warmed += l.state.sessions.warm(l.addrs[from:])
 }

@@ -120,7 +120,7 @@ func (t *trials) window(reach Reach) {
 	type choice struct{ distance, meter int }
 	choices := make([]choice, 0, 16)
 	for i, m := range t.meters {
-		if reach != Near || t.IsNear(m.Next) && m.Session.Profile == t.layout.Profile() {
+		if reach != Near || t.IsNear(m.Next) && m.Session.Profile == t.layout.SentBy(m.Session).Profile() {
 			choices = append(choices, choice{t.Distance(m.Next), i})
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
@@ -75,15 +74,17 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	defer func(before uint64) { in.gauge.load.Add(int64(st.reports - before)) }(st.reports)
 	for _, r := range batch.Reports {
 		reason := busy
+		var kind shard.Kind
 		if err := shard.CheckReport(r); err != nil {
 			s.malformed(now, r.Id, err)
 			st.refused++
 			continue
 		}
 		if reason == taken {
+			kind = shard.KindOf(in.cfg.Format, nil, r)
 			if cost := st.cost(r, rate); allowance.spent+cost > rate {
 				reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
-			} else if reason = in.queue(s, ahead, r, heardAt); reason == taken {
+			} else if reason = in.queue(s, ahead, kind, r, heardAt); reason == taken {
 				ahead++
 				allowance.spent += cost
 			}
@@ -96,15 +97,15 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			}
 			continue
 		}
-		if st.reports++; in.damaged(r) {
+		if st.reports++; kind.Damaged {
 			st.damaged++
 		}
 	}
 }
 
 // queue takes a report from a stream that has `ahead` in flight.
-func (in *Intake) queue(s *stream, ahead int, r *api.Report, heardAt int64) api.RefusalReason {
-	box := &in.outboxes[shard.OfReport(in.cfg.Format, r, len(in.outboxes))]
+func (in *Intake) queue(s *stream, ahead int, kind shard.Kind, r *api.Report, heardAt int64) api.RefusalReason {
+	box := &in.outboxes[kind.Shard(r, len(in.outboxes))]
 	box.mu.Lock()
 	defer box.mu.Unlock()
 	// The second half of a shard's room is for the streams that ask little.
@@ -112,17 +113,9 @@ func (in *Intake) queue(s *stream, ahead int, r *api.Report, heardAt int64) api.
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	box.inFlight++
-	box.reports = shard.AppendReport(box.reports, r, s.station.eui, heardAt)
+	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt)
 	box.senders = append(box.senders, sender{s, r.Id})
 	return taken
-}
-
-func (in *Intake) damaged(r *api.Report) bool {
-	if r.Marks != 0 || r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
-		return r.Crc != api.RadioCRC_RADIO_CRC_GOOD
-	}
-	p, ok := in.cfg.Format.Classify(len(r.Frame), false)
-	return !ok || p != frame.Plain && !in.cfg.Format.Layout(p).Intact(r.Frame)
 }
 
 // Stations returns the counts of every station that has connected.

@@ -104,7 +104,7 @@ func TestAStuckShardHoldsUpNoOther(t *testing.T) {
 		batch := r.batch(500, 0)
 		healthy := 0
 		for _, report := range batch.Reports {
-			healthy += min(1, shard.OfReport(r.cfg.Format, report, testShards))
+			healthy += min(1, shard.KindOf(r.cfg.Format, nil, report).Shard(report, testShards))
 		}
 		if answers := r.offer(s, batch); answers[taken] != healthy {
 			t.Fatalf("%v, and %d were for healthy shards", answers, healthy)

@@ -1,0 +1,88 @@
+package frame
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+var shared [MaxReadingLen + 1]atomic.Pointer[Format]
+
+// FormatOf is NewFormat, but builds each format once for the whole process. It
+// returns nil if no reading has that length.
+func FormatOf(readingLen int) *Format {
+	if readingLen < 1 || readingLen > MaxReadingLen {
+		return nil
+	}
+	if shared[readingLen].Load() == nil {
+		f, _ := NewFormat(readingLen) // the length is its only error
+		shared[readingLen].CompareAndSwap(nil, f)
+	}
+	return shared[readingLen].Load()
+}
+
+// LayoutOf returns the layout of p's frames of the given size, or nil if it has
+// none. p must be Lean, Strong or Spread.
+func LayoutOf(p Profile, size int) *Layout {
+	if f := FormatOf(size - overhead(p)); f != nil {
+		return f.layouts[p]
+	}
+	return nil
+}
+
+func overhead(p Profile) int {
+	if p == Strong {
+		return strongOverhead
+	}
+	return leanOverhead
+}
+
+// Lengths is the reading lengths that a fleet uses. Its methods are for frames
+// that were sent with the radio CRC off, and take Spread for Lean.
+type Lengths []int
+
+// Layouts returns those that have frames of the given size. Either may be nil.
+// There are two if the fleet has readings nine bytes apart.
+func (ls Lengths) Layouts(size int) (lean, strong *Layout) {
+	if slices.Contains(ls, size-leanOverhead) {
+		lean = LayoutOf(Lean, size)
+	}
+	if slices.Contains(ls, size-strongOverhead) {
+		strong = LayoutOf(Strong, size)
+	}
+	return lean, strong
+}
+
+// burstMarks is how many of strong's eight chunks its usual damage marks at
+// most. A lean frame fails more of those checks 99 times in 100.
+const burstMarks = 4
+
+// Guess returns the fleet's layout that data most likely has, or nil if none
+// has its size. It is right for an intact frame of the fleet.
+func (ls Lengths) Guess(data []byte) *Layout {
+	lean, strong := ls.Layouts(len(data))
+	if lean == nil || strong == nil {
+		if lean == nil {
+			return strong
+		}
+		return lean
+	}
+	if strong.Intact(data) || strong.Marks(data).Count() <= burstMarks && !lean.Intact(data) {
+		return strong
+	}
+	return lean
+}
+
+// Identify is Guess, but an intact frame gets its own layout even if the fleet
+// has no such length.
+func (ls Lengths) Identify(data []byte) (l *Layout, intact bool) {
+	guess := ls.Guess(data)
+	if guess != nil && guess.Intact(data) {
+		return guess, true
+	}
+	for _, p := range [...]Profile{Strong, Lean} {
+		if other := LayoutOf(p, len(data)); other != nil && other != guess && other.Intact(data) {
+			return other, true
+		}
+	}
+	return guess, false
+}
