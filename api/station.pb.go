@@ -381,7 +381,10 @@ type Receipt struct {
 	// The stream ends, for this reason. gRPC carries it as the status instead.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// The active nodes' addresses, in the first receipt and with move.
-	Servers       []string `protobuf:"bytes,5,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []string `protobuf:"bytes,5,rep,name=servers,proto3" json:"servers,omitempty"`
+	// The nodes that must no longer be trusted, in the first receipt and whenever
+	// the list grows.
+	Barred        []*Revocation `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +450,13 @@ func (x *Receipt) GetError() string {
 func (x *Receipt) GetServers() []string {
 	if x != nil {
 		return x.Servers
+	}
+	return nil
+}
+
+func (x *Receipt) GetBarred() []*Revocation {
+	if x != nil {
+		return x.Barred
 	}
 	return nil
 }
@@ -525,7 +535,7 @@ var File_station_proto protoreflect.FileDescriptor
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\"\x8a\x01\n" +
+	"reweave.v1\x1a\x0etopology.proto\"\x8a\x01\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x120\n" +
@@ -542,13 +552,14 @@ const file_station_proto_rawDesc = "" +
 	"\tdata_rate\x18\x06 \x01(\rR\bdataRate\x12\x19\n" +
 	"\brssi_dbm\x18\a \x01(\x11R\arssiDbm\x12$\n" +
 	"\x0esnr_quarter_db\x18\b \x01(\x11R\fsnrQuarterDb\x12\x12\n" +
-	"\x04tmst\x18\t \x01(\aR\x04tmst\"\x92\x01\n" +
+	"\x04tmst\x18\t \x01(\aR\x04tmst\"\xc2\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
 	"\x04move\x18\x03 \x01(\bR\x04move\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
-	"\aservers\x18\x05 \x03(\tR\aservers\"\x8c\x01\n" +
+	"\aservers\x18\x05 \x03(\tR\aservers\x12.\n" +
+	"\x06barred\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\x06barred\"\x8c\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.reweave.v1.RefusalReasonR\x06reason\x12$\n" +
@@ -591,20 +602,22 @@ var file_station_proto_goTypes = []any{
 	(*Report)(nil),      // 4: reweave.v1.Report
 	(*Receipt)(nil),     // 5: reweave.v1.Receipt
 	(*Refusal)(nil),     // 6: reweave.v1.Refusal
+	(*Revocation)(nil),  // 7: reweave.v1.Revocation
 }
 var file_station_proto_depIdxs = []int32{
 	4, // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
 	3, // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
 	0, // 2: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
 	6, // 3: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
-	1, // 4: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
-	2, // 5: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
-	5, // 6: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
+	1, // 5: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
+	2, // 6: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
+	5, // 7: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_station_proto_init() }
@@ -612,6 +625,7 @@ func file_station_proto_init() {
 	if File_station_proto != nil {
 		return
 	}
+	file_topology_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

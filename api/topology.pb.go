@@ -90,7 +90,7 @@ type Topology struct {
 	// By shard number. The count is fixed when the cluster is made.
 	Shards   []*Placement `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Metadata *Placement   `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	// Left out for consumers.
+	// Consumers get only those that may be of nodes.
 	Revoked []*Revocation `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The newest level of formats that every node reads; 0 stands for 1. It never falls.
 	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`

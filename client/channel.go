@@ -32,15 +32,17 @@ func newChannel(credential *Credential, dial func(context.Context, string) (net.
 // node. gRPC's own keepalive cannot be set under 10 s.
 type channel struct {
 	*grpc.ClientConn
-	server string
-	calls  atomic.Int32
-	heard  atomic.Bool // since the watchdog last looked
-	silent atomic.Bool
-	shown  atomic.Pointer[x509.Certificate] // on the present connection
+	credential *Credential
+	node       atomic.Pointer[x509.Certificate] // as of its last opinion
+	server     string
+	calls      atomic.Int32
+	heard      atomic.Bool // since the watchdog last looked
+	silent     atomic.Bool
+	shown      atomic.Pointer[x509.Certificate] // on the present connection
 }
 
 func openChannel(credential *Credential, server string) (*channel, error) {
-	ch := &channel{server: server}
+	ch := &channel{credential: credential, server: server}
 	var err error
 	ch.ClientConn, err = newChannel(credential, func(ctx context.Context, _ string) (net.Conn, error) {
 		conn, _, err := connect(ctx, server)
@@ -51,13 +53,13 @@ func openChannel(credential *Credential, server string) (*channel, error) {
 		ch.shown.Store(credential.Certificate())
 		return overheard{conn, &ch.heard}, nil
 	},
-		grpc.WithConnectParams(reconnect),
+		grpc.WithConnectParams(reconnect), grpc.WithPerRPCCredentials(barrier{credential}),
 		// The stream's window bounds what waits for a slow handler, for each shard.
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20))
 	return ch, err
 }
 
-// watch returns when ctx ends or the node falls silent. It counts its own
+// watch returns when ctx ends or the node falls silent or is barred. It counts its own
 // ticks and not time, so a pause of this process accuses nobody.
 func (ch *channel) watch(ctx context.Context) {
 	const tick, prodAfter = 100 * time.Millisecond, 300 * time.Millisecond
@@ -65,6 +67,9 @@ func (ch *channel) watch(ctx context.Context) {
 	for quiet := time.Duration(0); sleep(ctx, tick); {
 		if quiet += tick; ch.heard.Swap(false) || ch.calls.Load() == 0 {
 			quiet = 0
+		}
+		if node := ch.node.Load(); node != nil && ch.credential.Trusts(node) != nil {
+			quiet = silenceLimit
 		}
 		switch quiet {
 		case prodAfter:

@@ -56,6 +56,9 @@ type Client struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 
+	consulting sync.Mutex // taken before mu
+	consulted  time.Time
+
 	mu       sync.Mutex
 	channels map[string]*channel
 	// Suspects are tried last until they answer, which survey sees to, so that
@@ -104,6 +107,7 @@ func call[Response any](ctx context.Context, c *Client, method string, request a
 	giveUp := time.Now().Add(c.options.Patience)
 	failures := map[string]error{}
 	for round := 0; ; round++ {
+		c.consult()
 		for _, server := range c.servers() {
 			response := new(Response)
 			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error {
@@ -216,9 +220,8 @@ func (c *Client) channel(server string) (*channel, error) {
 	return ch, nil
 }
 
-// servers returns the order in which a single call tries nodes: each in its
-// turn, with suspects last.
-func (c *Client) servers() []string {
+// known returns the nodes that single calls may go to.
+func (c *Client) known() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	servers := slices.Clone(c.options.Servers)
@@ -228,6 +231,15 @@ func (c *Client) servers() []string {
 	if len(servers) == 0 {
 		servers = c.credential.Servers()
 	}
+	return servers
+}
+
+// servers returns the order in which a single call tries nodes: each in its
+// turn, with suspects last.
+func (c *Client) servers() []string {
+	servers := c.known()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.turn++
 	first := c.turn % max(len(servers), 1)
 	return c.suspectsLast(slices.Concat(servers[first:], servers[:first]))
@@ -275,13 +287,7 @@ func (c *Client) suspectsLast(servers []string) []string {
 
 // survey asks a node for the topology, off the path of any call.
 func (c *Client) survey(server string) {
-	_ = c.on(c.ctx, server, func(ctx context.Context, ch *channel) error {
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
-		t, err := api.NewFeedClient(ch).GetTopology(ctx, &api.GetTopologyRequest{})
-		if err == nil {
-			c.learn(t)
-		}
-		return err
-	})
+	if answer := c.ask(server); answer.from != nil && c.credential.Trusts(answer.from) == nil {
+		c.learn(answer.topology)
+	}
 }

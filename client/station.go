@@ -65,15 +65,16 @@ type StationOptions struct {
 	OnConnection func(server string, err error)
 }
 
-// Station offers reports to a cluster until each is acknowledged. It runs two
+// Station offers reports to a cluster until each is acknowledged. It runs three
 // goroutines and allocates nothing for a report. It is safe for concurrent use.
 type Station struct {
-	credential *Credential
-	options    StationOptions
-	ctx        context.Context
-	cancel     context.CancelFunc
-	running    sync.WaitGroup
-	calling    sync.Mutex // held around callbacks; taken before mu
+	credential   *Credential
+	options      StationOptions
+	ctx          context.Context
+	cancel       context.CancelFunc
+	running      sync.WaitGroup
+	calling      sync.Mutex // held around callbacks; taken before mu
+	firstOpinion sync.Once
 
 	mu      sync.Mutex
 	reports map[uint64]*pending

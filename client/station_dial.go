@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/dial"
 )
 
 const (
 	// hedgeAfter is how long a node has to itself before the next is tried too.
 	// A paused node accepts connections and then says nothing.
 	hedgeAfter       = 250 * time.Millisecond
+	redialEvery      = 500 * time.Millisecond
 	connectTimeout   = 4 * time.Second
 	handshakeTimeout = 20 * time.Second
 )
@@ -52,7 +54,7 @@ func (s *Station) redial(avoid string, after time.Duration) *search {
 func (s *Station) seek(h *search, avoid string, after time.Duration) {
 	defer h.callOff()
 	for ; sleep(h.ctx, after); after = 0 {
-		if l := s.race(h.ctx, s.candidates(avoid)); l != nil {
+		if l := s.race(h.ctx, s.candidates(avoid)); l != nil && s.vet(h.ctx, l) {
 			select {
 			case <-h.needed:
 				s.adopt(l)
@@ -126,11 +128,11 @@ func (s *Station) race(ctx context.Context, servers []string) *link {
 
 // pursue dials one server until it is ready or the race is over.
 func (s *Station) pursue(ctx context.Context, server string, ready chan<- *link, failed chan<- struct{}) {
-	for failures := 0; ; failures++ {
+	for failures, rejections := 0, 0; ; failures++ {
 		s.mu.Lock()
 		leaving := s.link != nil && s.link.server == server
 		s.mu.Unlock()
-		limit := time.Second
+		limit := redialEvery
 		if !leaving {
 			l, err := s.open(ctx, server)
 			if err == nil {
@@ -145,7 +147,11 @@ func (s *Station) pursue(ctx context.Context, server string, ready chan<- *link,
 				return
 			}
 			s.tell(server, err)
-			if failures > 20 && !errors.Is(err, errMove) && !errors.As(err, new(*net.OpError)) {
+			rejections++
+			if errors.Is(err, errMove) || errors.As(err, new(*net.OpError)) {
+				rejections = 0
+			}
+			if rejections > 20 {
 				limit = 10 * time.Second // turned away for good, it seems, and each try costs a handshake
 			}
 		}
@@ -159,7 +165,26 @@ func (s *Station) pursue(ctx context.Context, server string, ready chan<- *link,
 }
 
 // open returns a link whose node has said that it is ready. The link outlives ctx.
-func (s *Station) open(ctx context.Context, server string) (_ *link, err error) {
+func (s *Station) open(ctx context.Context, server string) (*link, error) {
+	l, err := s.greet(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.dropIfBarred(l); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.learn(&l.hello)
+	s.mu.Unlock()
+	if l.hello.Move {
+		l.hangUp(errMove)
+		return nil, errMove
+	}
+	return l, nil
+}
+
+// greet returns a link whose node has sent its first receipt.
+func (s *Station) greet(ctx context.Context, server string) (_ *link, err error) {
 	l := &link{server: server}
 	l.ctx, l.hangUp = context.WithCancelCause(s.ctx)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
@@ -184,23 +209,24 @@ func (s *Station) open(ctx context.Context, server string) (_ *link, err error) 
 	if l.wire, err = s.options.Transport.open(l.ctx, conn, s.credential); err != nil {
 		return nil, err
 	}
-	var hello api.Receipt
-	if err := nextReceipt(l.wire, &hello); err != nil {
+	if err := nextReceipt(l.wire, &l.hello); err != nil {
 		return nil, err
 	}
-	s.mu.Lock()
-	s.learn(&hello)
-	s.mu.Unlock()
-	if hello.Move {
-		return nil, errMove
-	}
-	return l, nil
+	s.credential.Hear(l.wire.node(), l.hello.Barred)
+	// From here on the link's watchdog notices silence, and probes would cost airtime.
+	return l, conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 }
 
+// probeOften finds a node that lost power while it owed the client an answer. The
+// client has nothing to send again, so nothing else would draw the reset.
+var probeOften = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: int(handshakeTimeout / time.Second)}
+
 // connect dials, and estimates the round trip from how long that took. The
-// estimate is capped, since a busy host or a lost SYN inflates it.
-func connect(ctx context.Context, server string) (net.Conn, time.Duration, error) {
-	began := time.Now()
-	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", server)
-	return conn, min(time.Since(began), 100*time.Millisecond), err
+// estimate is capped, since a busy host inflates it.
+func connect(ctx context.Context, server string) (*net.TCPConn, time.Duration, error) {
+	conn, took, err := dial.Overlapping(ctx, &net.Dialer{Timeout: connectTimeout, KeepAliveConfig: probeOften}, server, redialEvery)
+	if err != nil {
+		return nil, 0, err
+	}
+	return conn.(*net.TCPConn), min(took, 100*time.Millisecond), nil
 }

@@ -22,6 +22,7 @@ type link struct {
 	hangUp    context.CancelCauseFunc
 	roundTrip time.Duration
 	opened    time.Time
+	hello     api.Receipt
 	dismissed bool // its node has asked the station to move
 
 	live, backlog queue // in flight
@@ -133,6 +134,9 @@ func (s *Station) receive(l *link) {
 		if err := nextReceipt(l.wire, &receipt); err != nil {
 			l.hangUp(err)
 			break
+		}
+		if len(receipt.Barred) > 0 {
+			s.credential.Hear(l.wire.node(), receipt.Barred)
 		}
 		s.settle(l, &receipt)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -147,3 +148,5 @@ func TestANodeThatSendsAStationAwayDoesNotHoldItBackAtTheNext(t *testing.T) {
 		}
 	})
 }
+
+func (script) node() *x509.Certificate { return nil }

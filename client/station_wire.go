@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"fernmoor.example/reweave/api"
 )
@@ -16,11 +18,13 @@ import (
 type wire interface {
 	send(batch encoded) error
 	receive(*api.Receipt) error
+	// node returns the other end's certificate, once a receipt has come.
+	node() *x509.Certificate
 }
 
 // nextReceipt overwrites r, and turns a node's last word into an error.
 func nextReceipt(w wire, r *api.Receipt) error {
-	r.Acked, r.Refused, r.Move, r.Error, r.Servers = r.Acked[:0], r.Refused[:0], false, "", nil
+	r.Acked, r.Refused, r.Move, r.Error, r.Servers, r.Barred = r.Acked[:0], r.Refused[:0], false, "", nil, nil
 	if err := w.receive(r); err != nil {
 		return err
 	}
@@ -66,6 +70,8 @@ func (w *framedWire) receive(r *api.Receipt) (err error) {
 	return r.UnmarshalVT(w.in)
 }
 
+func (w *framedWire) node() *x509.Certificate { return w.conn.ConnectionState().PeerCertificates[0] }
+
 type grpcWire struct{ stream grpc.ClientStream }
 
 func openGRPC(ctx context.Context, conn net.Conn, credential *Credential) (wire, error) {
@@ -84,3 +90,8 @@ func openGRPC(ctx context.Context, conn net.Conn, credential *Credential) (wire,
 func (w grpcWire) send(batch encoded) error { return w.stream.SendMsg(batch) }
 
 func (w grpcWire) receive(r *api.Receipt) error { return w.stream.RecvMsg(r) }
+
+func (w grpcWire) node() *x509.Certificate {
+	node, _ := peer.FromContext(w.stream.Context())
+	return certificateOf(node.AuthInfo)
+}

@@ -144,6 +144,10 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 		return nil, err
 	}
 	template := newTemplate(time.Now(), validFor)
+	if id.Role != Node {
+		serial := template.SerialNumber.Text(16)
+		template.SerialNumber.SetString(serial[:len(serial)-len(clientSerialEnd)]+clientSerialEnd, 16)
+	}
 	// It would not work past its root's end, and every warning goes by its own.
 	if end := a.pair.Leaf.NotAfter; template.NotAfter.After(end) {
 		template.NotAfter = end
@@ -173,6 +177,10 @@ func (a *Authority) Current(c *Credential) bool { return sameRoots(a.roots(), c.
 func sameRoots(a, b []*x509.Certificate) bool {
 	return slices.EqualFunc(a, b, (*x509.Certificate).Equal)
 }
+
+// clientSerialEnd ends the serial number of any holder but a node, so that
+// clients need not be told when such a one is revoked.
+const clientSerialEnd = "c11e47"
 
 // newTemplate starts a certificate that is valid from 1970, so that a clock
 // which is set back, or was never set, refuses nothing. Revocation needs the

@@ -8,15 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/google/renameio/v2"
-
-	"fernmoor.example/reweave/internal/store/disk"
 )
 
 // Credential is all that a holder needs to join a cluster. Its file is PEM,
@@ -35,6 +30,7 @@ type Credential struct {
 	authorities []*x509.Certificate // the signer first
 	roots       *x509.CertPool
 	path        string // empty if it was never in a file
+	trust       trust
 
 	mu      sync.Mutex
 	pair    *tls.Certificate
@@ -55,6 +51,9 @@ func LoadCredential(path string) (*Credential, error) {
 		return nil, fmt.Errorf("%s is not a Reweave credential: %w", path, err)
 	}
 	c.path = path
+	if err := c.loadTrust(); err != nil {
+		return nil, err
+	}
 	return c, nil
 }
 
@@ -112,23 +111,6 @@ func appendPair(text []byte, pair tls.Certificate) ([]byte, error) {
 	}
 	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	return append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), err
-}
-
-// saveSecret does without renameio.WriteFile, which would keep the mode of a file
-// that others can read, and leave the rename unsynced.
-func saveSecret(path string, text []byte) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
-	if _, err := file.Write(text); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return disk.SyncDir(filepath.Dir(path))
 }
 
 // Identity returns the holder, which a renewal never changes.

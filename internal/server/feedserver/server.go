@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -91,7 +92,7 @@ func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*a
 	if id, _, _ := pki.Caller(ctx); id.Role == pki.Admin {
 		return top, nil
 	}
-	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata}, nil
+	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata, Revoked: topology.NodeRevocations(top)}, nil
 }
 
 func (s *Server) checkShard(number uint32) error {

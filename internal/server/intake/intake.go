@@ -53,6 +53,7 @@ type Intake struct {
 	gauge          gauge
 	acked, refused atomic.Uint64
 	door           atomic.Uint32 // a Door
+	barred         atomic.Pointer[[]*api.Revocation]
 
 	mu       sync.Mutex
 	stations map[uint64]*station
@@ -92,6 +93,7 @@ func New(cfg Config) *Intake {
 	in := &Intake{cfg: cfg, start: time.Now(), outboxes: make([]outbox, cfg.Shards), stations: map[uint64]*station{}}
 	in.answered = make(chan struct{}, 1)
 	in.streams.Store(&[]*stream{})
+	in.barred.Store(new([]*api.Revocation))
 	in.gauge.depths = make([]int, cfg.Shards)
 	in.gauge.limit.Store(lowestLimit)
 	return in
@@ -103,6 +105,16 @@ func (in *Intake) now() time.Duration { return time.Since(in.start) + 1 }
 func (in *Intake) SetDoor(door Door) {
 	if in.door.Swap(uint32(door)); door != Open {
 		in.Move(in.Streams())
+	}
+}
+
+// SetBarred tells every station, if the list of barred nodes has grown.
+func (in *Intake) SetBarred(barred []*api.Revocation) {
+	if len(barred) <= len(*in.barred.Swap(&barred)) {
+		return
+	}
+	for _, s := range *in.streams.Load() {
+		s.tellBarred(barred)
 	}
 }
 

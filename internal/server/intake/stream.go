@@ -49,8 +49,8 @@ type stream struct {
 // open greets a station and starts its stream, whose context gives the reason
 // for its end as a gRPC status. The caller must call leave.
 func (in *Intake) open(ctx context.Context, eui uint64, wake chan struct{}, send func(*api.Receipt) error) (*stream, context.Context, error) {
-	shut := Door(in.door.Load()) != Open
-	if err := send(&api.Receipt{Move: shut, Servers: in.cfg.Servers()}); err != nil {
+	shut, barred := Door(in.door.Load()) != Open, *in.barred.Load()
+	if err := send(&api.Receipt{Move: shut, Servers: in.cfg.Servers(), Barred: barred}); err != nil {
 		return nil, nil, err
 	}
 	if shut {
@@ -59,6 +59,9 @@ func (in *Intake) open(ctx context.Context, eui uint64, wake chan struct{}, send
 	s := &stream{intake: in, wake: wake}
 	ctx, s.end = context.WithCancelCause(ctx)
 	in.join(eui, s)
+	if now := *in.barred.Load(); len(now) > len(barred) {
+		s.tellBarred(now)
+	}
 	return s, ctx, nil
 }
 
@@ -112,13 +115,14 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	r := &s.receipt
 	out.Acked, out.Refused, out.Move, out.Servers = append(out.Acked[:0], r.Acked...), r.Refused, r.Move, r.Servers
 	r.Acked, r.Refused, r.Move, r.Servers = r.Acked[:0], nil, false, nil
+	out.Barred, r.Barred = r.Barred, nil
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
 	if s.due.Store(0); waiting {
 		s.due.Store(int64(now + keepAlive))
 	}
 	s.mu.Unlock()
-	if answers > 0 || waiting || out.Move {
+	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 {
 		if err := send(out); err != nil {
 			s.end(err)
 		}
@@ -212,4 +216,11 @@ func (s *stream) askToMove() bool {
 	s.moved, s.receipt.Move, s.receipt.Servers = true, true, s.intake.cfg.Servers()
 	s.dueBy(1)
 	return true
+}
+
+func (s *stream) tellBarred(barred []*api.Revocation) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.receipt.Barred = barred
+	s.dueBy(1)
 }

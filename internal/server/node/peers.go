@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/dial"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica"
 )
@@ -52,34 +53,8 @@ func (p *peers) dialTCP(ctx context.Context, peer uint32) (net.Conn, error) {
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the topology", peer)
 	}
-	// TCP repeats a lost SYN only after a second, for which a mended partition
-	// would go on. So further attempts overlap the first.
-	const tryEvery = 200 * time.Millisecond
-	type attempt struct {
-		conn net.Conn
-		err  error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ended, over := make(chan attempt), make(chan struct{})
-	defer close(over)
-	for {
-		go func() {
-			conn, err := p.dialer.DialContext(ctx, "tcp", node.Address)
-			select {
-			case ended <- attempt{conn, err}:
-			case <-over:
-				if err == nil {
-					_ = conn.Close()
-				}
-			}
-		}()
-		select {
-		case first := <-ended:
-			return first.conn, first.err
-		case <-time.After(tryEvery):
-		}
-	}
+	conn, _, err := dial.Overlapping(ctx, &p.dialer, node.Address, 200*time.Millisecond)
+	return conn, err
 }
 
 func (p *peers) dial(ctx context.Context, peer uint32, protocol string) (net.Conn, error) {

@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"crypto/x509"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+// A node that has been removed or revoked still holds a valid certificate. Only
+// the other nodes can say so, and a client therefore asks a second node before
+// it first relies on one, and again from time to time.
+const (
+	// secondOpinionWait bounds the delay where no second node answers.
+	secondOpinionWait = time.Second
+	// A station is also told of each change by its own node.
+	stationAsksEvery = 5 * time.Minute
+	clientAsksEvery  = 10 * time.Second
+)
+
+func certificateOf(info credentials.AuthInfo) *x509.Certificate {
+	return info.(credentials.TLSInfo).State.PeerCertificates[0]
+}
+
+// asking marks the context of a call that only hears what a node has to say.
+type asking struct{}
+
+// barrier stops each call to a barred node, after its connection is chosen and
+// before anything is sent.
+type barrier struct{ credential *Credential }
+
+func (barrier) RequireTransportSecurity() bool { return true }
+
+func (b barrier) GetRequestMetadata(ctx context.Context, _ ...string) (map[string]string, error) {
+	call, _ := credentials.RequestInfoFromContext(ctx)
+	if err := b.credential.Trusts(certificateOf(call.AuthInfo)); err != nil && ctx.Value(asking{}) == nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return nil, nil
+}
+
+// opinion is a node's answer on who is in the cluster.
+type opinion struct {
+	from     *x509.Certificate
+	topology *api.Topology
+}
+
+// ask returns the zero opinion if a node gives none.
+func (c *Client) ask(server string) (answer opinion) {
+	_ = c.on(c.ctx, server, func(ctx context.Context, ch *channel) error {
+		ctx, cancel := context.WithTimeout(context.WithValue(ctx, asking{}, true), handshakeTimeout)
+		defer cancel()
+		var node peer.Peer
+		t, err := api.NewFeedClient(ch).GetTopology(ctx, &api.GetTopologyRequest{}, grpc.Peer(&node))
+		if err == nil {
+			answer = opinion{certificateOf(node.AuthInfo), t}
+			ch.node.Store(answer.from)
+			c.credential.Hear(answer.from, topology.Barred(t))
+		}
+		return err
+	})
+	return answer
+}
+
+// consult asks all nodes at once, and returns when two have answered. It does
+// nothing if that was done lately.
+func (c *Client) consult() {
+	c.consulting.Lock()
+	defer c.consulting.Unlock()
+	if time.Since(c.consulted) < clientAsksEvery {
+		return
+	}
+	if c.consulted.IsZero() {
+		go c.keepConsulting()
+	}
+	defer func() { c.consulted = time.Now() }()
+	servers := c.known()
+	answers := make(chan opinion, len(servers))
+	for _, server := range servers {
+		go func() { answers <- c.ask(server) }()
+	}
+	timeout := time.After(secondOpinionWait)
+	for left, heard := len(servers), 0; left > 0 && heard < 2; left-- {
+		select {
+		case answer := <-answers:
+			if answer.from != nil {
+				heard++
+			}
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// keepConsulting serves streams, which may last for days with no call.
+func (c *Client) keepConsulting() {
+	for sleep(c.ctx, clientAsksEvery) {
+		c.consult()
+	}
+}
+
+// secondOpinion hears from another node than l's, and reports whether one answered.
+func (s *Station) secondOpinion(ctx context.Context, l *link, wait time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	others := s.candidates(l.server)
+	answers := make(chan bool, len(others))
+	waiting := 0
+	for ctx.Err() == nil {
+		if len(others) > 0 && others[0] != l.server {
+			server := others[0]
+			s.running.Go(func() {
+				other, err := s.greet(ctx, server)
+				if err == nil {
+					other.hangUp(errRetired)
+				}
+				answers <- err == nil
+			})
+			others, waiting = others[1:], waiting+1
+		}
+		if waiting == 0 {
+			break
+		}
+		select {
+		case answered := <-answers:
+			if answered {
+				return true
+			}
+			waiting--
+		case <-time.After(hedgeAfter):
+		}
+	}
+	return false
+}
+
+// vet reports whether a new link may be used. Only the first waits for a second opinion.
+func (s *Station) vet(ctx context.Context, l *link) bool {
+	s.firstOpinion.Do(func() {
+		answered := s.secondOpinion(ctx, l, secondOpinionWait)
+		s.running.Go(func() { s.keepAsking(answered) })
+	})
+	return s.dropIfBarred(l) == nil
+}
+
+func (s *Station) dropIfBarred(l *link) error {
+	err := s.credential.Trusts(l.wire.node())
+	if err != nil {
+		l.hangUp(err)
+	}
+	return err
+}
+
+func (s *Station) keepAsking(answered bool) {
+	for {
+		wait := stationAsksEvery
+		if !answered {
+			wait /= 30
+		}
+		if !sleep(s.ctx, wait/2+rand.N(wait/2)) {
+			return
+		}
+		s.mu.Lock()
+		l := s.link
+		s.mu.Unlock()
+		if l != nil {
+			answered = s.secondOpinion(s.ctx, l, handshakeTimeout)
+			_ = s.dropIfBarred(l) // its reader reports the cause
+		}
+	}
+}

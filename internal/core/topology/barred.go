@@ -1,0 +1,29 @@
+package topology
+
+import (
+	"math"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// NodeRevocations returns the revocations that may be of nodes' credentials.
+func NodeRevocations(t *api.Topology) (some []*api.Revocation) {
+	for _, r := range t.Revoked {
+		if pki.MayBarNode(r) {
+			some = append(some, r)
+		}
+	}
+	return some
+}
+
+// Barred returns what clients must know so as to trust no former node.
+func Barred(t *api.Topology) []*api.Revocation {
+	barred := NodeRevocations(t)
+	for _, n := range t.Nodes {
+		if n.State == removed {
+			barred = append(barred, &api.Revocation{Identity: pki.NodeIdentity(n.Id).String(), IssuedUpToUnix: math.MaxInt64})
+		}
+	}
+	return barred
+}

@@ -1,0 +1,112 @@
+package pki
+
+import (
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"sync"
+
+	"fernmoor.example/reweave/api"
+)
+
+// ErrBarred reports a node that has been removed, or whose credential is revoked.
+var ErrBarred = errors.New("the cluster has removed or revoked it")
+
+// trust is what nodes have told a holder about which nodes are barred.
+//
+// A barred node still has a valid certificate, and may lie. So each node's word
+// is kept apart, and an accuser counts only if no more nodes bar it than bar
+// the accused. Two sound nodes thus outweigh a stolen one.
+type trust struct {
+	mu    sync.Mutex
+	words map[string]word // by the speaker's identity
+}
+
+type word struct {
+	From   holder            `json:"from"`
+	Barred []*api.Revocation `json:"barred"`
+}
+
+// trustFile is kept beside a credential's file, once any node is barred.
+type trustFile struct {
+	Version int             `json:"version"`
+	Cluster string          `json:"cluster"`
+	Words   map[string]word `json:"words"`
+}
+
+const trustVersion, trustSuffix = 1, ".barred"
+
+func (c *Credential) loadTrust() error {
+	text, err := os.ReadFile(c.path + trustSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var file trustFile
+	if err == nil {
+		err = json.Unmarshal(text, &file)
+	}
+	if err == nil && file.Version != trustVersion {
+		err = fmt.Errorf("it has format version %d, and this release reads %d", file.Version, trustVersion)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot read the list of barred nodes, %s: %w", c.path+trustSuffix, err)
+	}
+	if file.Cluster == c.Cluster() {
+		c.trust.words = file.Words
+	}
+	return nil
+}
+
+// Hear takes a node's list of the barred nodes, and keeps it beside the
+// credential's file if that directory can be written. Lists only grow.
+func (c *Credential) Hear(node *x509.Certificate, barred []*api.Revocation) {
+	c.trust.mu.Lock()
+	defer c.trust.mu.Unlock()
+	if len(barred) == 0 {
+		return
+	}
+	from, err := holderOf(node)
+	last := c.trust.words[from.Identity]
+	if err != nil || from.Issued < last.From.Issued || from == last.From && len(barred) <= len(last.Barred) {
+		return
+	}
+	if c.trust.words == nil {
+		c.trust.words = map[string]word{}
+	}
+	c.trust.words[from.Identity] = word{from, barred}
+	if text, err := json.Marshal(trustFile{trustVersion, c.Cluster(), c.trust.words}); err == nil && c.path != "" {
+		_ = saveSecret(c.path+trustSuffix, text) // without it, the next start asks two nodes
+	}
+}
+
+// Trusts returns ErrBarred if what has been heard bars a node.
+func (c *Credential) Trusts(node *x509.Certificate) error {
+	c.trust.mu.Lock()
+	defer c.trust.mu.Unlock()
+	if len(c.trust.words) == 0 {
+		return nil
+	}
+	accused, err := holderOf(node)
+	if err != nil {
+		return err
+	}
+	against := c.trust.accusers(accused)
+	for _, accuser := range against {
+		if len(c.trust.accusers(accuser)) <= len(against) {
+			return ErrBarred
+		}
+	}
+	return nil
+}
+
+func (t *trust) accusers(h holder) (all []holder) {
+	for _, w := range t.words {
+		if h.barredBy(w.Barred) {
+			all = append(all, w.From)
+		}
+	}
+	return all
+}
