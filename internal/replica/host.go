@@ -38,6 +38,9 @@ type Config struct {
 	// SideBytes, if set, returns how much state the machines load from side files.
 	// It counts toward the checkpoints' size.
 	SideBytes func() int64
+	// Wanted, if set, hears that a group which does not run here counts on this
+	// node's vote. It should have the group started, and must not block.
+	Wanted func(GroupID)
 }
 
 // Health describes the log and the disk under a Host.
@@ -269,6 +272,8 @@ func (h *Host) Deliver(from NodeID, msg []byte) {
 		h.cfg.Logger.Warn("ignoring a replication message", "from", from, "error", err)
 	} else if g := h.running()[id]; g != nil {
 		g.mail.post(letter{from: from, message: m}, len(msg))
+	} else if h.cfg.Wanted != nil && (m.Kind == consensus.PreVote || m.Kind == consensus.Vote) {
+		h.cfg.Wanted(id)
 	}
 }
 

@@ -14,9 +14,13 @@
 //     record of it is fresh. One durable entry of that term makes it Trusted.
 //  4. Voters change one at a time through a joint membership, so an election
 //     under an outdated membership still meets someone who knows better.
+//  5. A replica is blank only if its disk was lost: none becomes a voter before
+//     it has stored an entry or a Floor. So an election counts one blank vote at
+//     most. Two are from former members, which would have known better.
 package consensus
 
 import (
+	"bytes"
 	"io"
 	"log"
 	"math"
@@ -174,11 +178,11 @@ func (c *Core) stir() *raft.RawNode {
 	return c.raft
 }
 
-// Propose appends data to the log if the machine leads and there is room.
+// Propose appends a copy of data to the log if the machine leads and there is room.
 // Nothing is sent until Flush.
 func (c *Core) Propose(data []byte) bool {
 	return c.leading && c.successor == 0 && len(data) > 0 && len(data) <= MaxEntry &&
-		c.unsyncedBytes < maxBacklogBytes && c.stir().Propose(data) == nil
+		c.unsyncedBytes < maxBacklogBytes && c.stir().Propose(bytes.Clone(data)) == nil
 }
 
 // Step takes a message from another replica.

@@ -19,6 +19,8 @@ type election struct {
 	elections   uint64
 	// grants holds the votes of the present round, which Raft sees only once they suffice.
 	grants map[NodeID]Standing
+	// blanks lists the blank voters of that round. Only the first is among the grants.
+	blanks []NodeID
 }
 
 func (c *Core) tickElection() {
@@ -53,7 +55,7 @@ func (c *Core) maybeCampaign() {
 		return
 	}
 	c.campaignAt = c.now + c.jitter(2)
-	c.grants = map[NodeID]Standing{}
+	c.grants, c.blanks = map[NodeID]Standing{}, nil
 	_ = c.stir().Campaign() // cannot fail
 }
 
@@ -87,7 +89,7 @@ func (c *Core) stranded() bool {
 
 // openBallot begins a real election. The boots known now predate every vote in it.
 func (c *Core) openBallot() {
-	c.grants = map[NodeID]Standing{}
+	c.grants, c.blanks = map[NodeID]Standing{}, nil
 	for _, p := range c.peers {
 		p.fence = p.boot
 	}
@@ -137,6 +139,12 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 		m.Kind == VoteReply && c.role == raft.StateCandidate && m.Term == c.Term
 	if !current {
 		return
+	}
+	if m.has(flagBlank) { // invariant 5
+		c.blanks = union(c.blanks, []NodeID{from})
+		if from != c.blanks[0] {
+			return
+		}
 	}
 	c.grants[from] = m.Standing
 	granted := func(id NodeID) (Standing, bool) { s, ok := c.grants[id]; return s, ok }

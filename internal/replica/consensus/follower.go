@@ -10,6 +10,7 @@ type peer struct {
 	heard    ticks
 	lagged   ticks // when it last said that its disk lags
 	gone     bool
+	blank    bool // as of its last reply to this replica as its leader
 
 	// last and led come from its latest Hello, at greeted.
 	greeted ticks
@@ -77,6 +78,10 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		c.leaderCommit = m.Hint
 		if c.receiving {
 			m.Commit = 0
+		}
+		if c.blank() && m.Config.Index > 0 { // invariant 5
+			c.Floor = m.Config
+			c.write(c.log.last(), nil)
 		}
 	case Append:
 		c.leaderCommit = m.Commit

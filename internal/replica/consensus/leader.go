@@ -53,7 +53,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 	}
 	led := c.role == raft.StateLeader
 	if p := c.peer(from); led && m.Term == c.Term {
-		p.answered = c.now
+		p.answered, p.blank = c.now, m.has(flagBlank)
 		if !m.has(flagStalled) {
 			p.worked = c.now
 		}

@@ -156,7 +156,7 @@ func (c *Core) converge() bool {
 	in := first(wanted, func(id NodeID) bool {
 		// A third voter can only help, however far behind. A second one would
 		// hold up every commit, and a fourth takes the place of a good one.
-		return !m.votes(id) && (c.current(id, second) || len(m.voters) == 2 && c.working(id))
+		return !m.votes(id) && (c.current(id, second) || len(m.voters) == 2 && c.working(id) && !c.peer(id).blank)
 	})
 	leaving := func(id NodeID) bool { return id != c.opts.ID && !slices.Contains(wanted, id) }
 	dead := first(m.voters, c.dead)

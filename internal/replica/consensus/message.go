@@ -59,6 +59,8 @@ const (
 	flagOutsider                   // a Hello from a leader whose group lacks the receiver
 	flagForce                      // a Hello that passes on the operator's Force
 	flagLagging                    // a write has been waiting for the sender's disk; to a leader, also that one would
+
+	flagBlank = flagOutsider // a reply from a replica that remembers nothing of the group
 )
 
 // Message passes between two replicas of a group. On the wire it is the format
@@ -78,7 +80,7 @@ type Message struct {
 	Commit uint64
 	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index.
 	Hint uint64
-	// Config is, in a Hello, the last membership change that the sender applied.
+	// Config is, in a Hello or a Heartbeat, the last membership change that the sender applied.
 	Config  EntryID
 	Entries []*pb.Entry
 }

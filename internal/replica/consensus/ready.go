@@ -102,7 +102,9 @@ func (c *Core) forward(r *pb.Message) {
 		c.env.SendSnapshot(to, m)
 		return
 	case m.Kind == Heartbeat:
-		m.Hint = c.commit
+		m.Hint, m.Config = c.commit, c.members.id
+	case m.Kind == HeartbeatReply && (c.blank() || c.log.lastIndex() == 0 && c.promising()):
+		m.Flags |= flagBlank
 	case m.Kind == Append && len(m.Entries) == 0 && c.mute:
 		return
 	}
@@ -157,6 +159,9 @@ func (c *Core) promising() bool { return len(c.unsynced) > 0 && c.unsynced[0].at
 // to a pre-vote vouches only for the term, and so does not wait for entries.
 func (c *Core) hold(to NodeID, m Message) {
 	m.Standing, m.Echo = c.standing, c.boot
+	if c.blank() {
+		m.Flags |= flagBlank
+	}
 	if to != c.opts.ID {
 		m.Echo = c.peer(to).boot
 	}

@@ -24,8 +24,9 @@ type Position uint64
 type Promises struct {
 	Term uint64
 	Vote NodeID
-	// Floor is where the log of a dropped replica ended, or where the lineage that
-	// overruled one began. Its successor on this node votes for no log that ends earlier.
+	// Floor stands in for a log that the replica lacks: it votes for none that ends
+	// earlier. It is where a dropped log ended, what an unusable one had committed,
+	// where an overruling lineage began, or the change that the replica joined after.
 	Floor EntryID
 }
 
@@ -121,11 +122,18 @@ func (s *Stored) Replay(r *Record, at Position) {
 // Tombstone is the record that replaces s when the replica is dropped.
 func (s *Stored) Tombstone() Record {
 	r := Record{Promises: s.Promises, Dropped: true}
-	if last := s.log.last(); r.Floor.Before(last) {
-		r.Floor = last
-	}
+	r.raiseFloor(s.log.last())
 	return r
 }
+
+func (p *Promises) raiseFloor(to EntryID) {
+	if p.Floor.Before(to) {
+		p.Floor = to
+	}
+}
+
+// blank says whether the replica has no memory by which to judge a candidate.
+func (s *Stored) blank() bool { return s.log.lastIndex() == 0 && s.Floor == EntryID{} }
 
 // Needs returns the position of the oldest record that a start from p would read.
 func (s *Stored) Needs(p Point) Position {
@@ -139,6 +147,9 @@ func (s *Stored) Needs(p Point) Position {
 // is too old, belongs to a lost branch, or lacks records; all are useless.
 func (s *Stored) rebase(p Point) {
 	if !s.log.holds(p.Applied) {
+		if s.log.base.Index <= s.commit && s.commit <= s.log.lastIndex() {
+			s.raiseFloor(s.log.id(s.commit))
+		}
 		s.log, s.commit = entryLog{base: p.Applied}, 0
 	}
 	s.commit = max(s.commit, p.Applied.Index)

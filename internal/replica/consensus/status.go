@@ -103,6 +103,9 @@ func (c *Core) waitingForLeader() string {
 	if c.stranded() {
 		return fmt.Sprintf("waiting for loss to be accepted again: node %d restarted while it held the only copy", c.opts.ID)
 	}
+	if empty := slices.DeleteFunc(m.electorate(), c.hasLog); len(empty) > 1 {
+		return fmt.Sprintf("waiting for a node with a newer log, or for loss to be accepted: %s are empty", nodes(empty, "and"))
+	}
 	if m.elects(c.present) {
 		return "electing a leader"
 	}
@@ -115,6 +118,11 @@ func (c *Core) waitingForLeader() string {
 	restarted := slices.DeleteFunc(voters, func(id NodeID) bool { s, ok := c.present(id); return !ok || s == Trusted })
 	return fmt.Sprintf("waiting for %s: %s restarted, and cannot know that no acknowledged write is missing",
 		missing, nodes(restarted, "and"))
+}
+
+// hasLog is false only for a peer that has just said that its log is empty.
+func (c *Core) hasLog(id NodeID) bool {
+	return id == c.opts.ID || c.now-c.peer(id).greeted >= second || c.peer(id).last.Index > 0
 }
 
 // nodes writes a list such as "node 1 and node 3".

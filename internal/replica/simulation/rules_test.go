@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -67,16 +68,7 @@ func TestDroppedReplicasDoNotElectOneLeftBehind(t *testing.T) {
 	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
 		w := newWorld(seed, newToy)
 		return w, w.play(5, trio, func() {
-			w.settle()
-			w.isolate(3, true, true)
-			w.node(3).kill()
-			w.place(0, 4, 5)
-			w.settle()
-			for _, n := range w.nodes[:2] {
-				w.await("removal", 2*time.Second, func() bool { return n.status().Removed })
-				n.do((*life).drop)
-			}
-			w.heal()
+			w.leaveBehind()
 			w.isolate(4, true, true)
 			w.isolate(5, true, true)
 			w.node(3).start()
@@ -100,5 +92,81 @@ func TestDiskFromBeforeTheGroupGrewDoesNotLead(t *testing.T) {
 			n.start()
 			w.wait(2 * time.Second)
 		})
+	})
+}
+
+// leaveBehind moves the group to nodes 4 and 5 while node 3 is down, and drops the other two replicas.
+func (w *world) leaveBehind() {
+	w.settle()
+	w.isolate(3, true, true)
+	w.node(3).kill()
+	w.place(0, 4, 5)
+	w.settle()
+	w.awaitAck(time.Second)
+	for _, n := range w.nodes[:2] {
+		w.await("removal", 2*time.Second, func() bool { return n.status().Removed })
+		n.do((*life).drop)
+	}
+	w.heal()
+}
+
+// No member's disk is ever bad: nodes 1 and 2 lose their tombstones only after they have left.
+func TestWipedFormerMembersDoNotElectOneLeftBehind(t *testing.T) {
+	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
+		w := newWorld(seed, newToy)
+		return w, w.play(5, trio, func() {
+			w.leaveBehind()
+			for _, n := range w.nodes[:2] {
+				n.crash()
+				n.disk = disk{}
+			}
+			cut := seed%2 == 0
+			w.isolate(4, cut, cut)
+			w.isolate(5, cut, cut)
+			w.place(0, trio...)
+			w.start(w.nodes...)
+			w.wait(3 * time.Second)
+			if s := w.node(3).status(); cut && !strings.Contains(s.Waiting, "node 1 and node 2 are empty") {
+				w.fail("node 3 does not say why it waits")
+			}
+		})
+	})
+}
+
+// A voter that has not been filled yet has forgotten nothing, so another's disk may still be lost.
+func TestUnfilledVoterBesideAWipedOneElects(t *testing.T) {
+	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
+		w := newWorld(seed, newToy)
+		return w, w.play(3, []id{1, 2}, func() {
+			w.settle()
+			w.intercept = func(_, to id, m consensus.Message) bool { return to == 3 && m.Kind == consensus.Append }
+			w.place(0, trio...)
+			w.await("the promotion", 2*time.Second, func() bool { return len(w.node(1).status().Voters) == 3 })
+			w.wait(200 * ms)
+			for _, n := range w.nodes {
+				n.crash()
+			}
+			w.node(2).spoil("empty", disk{})
+		})
+	})
+}
+
+// Their logs are whole, so they know what they had although they cannot use it.
+func TestTwoLostCheckpointsBesideAWholeReplicaElect(t *testing.T) {
+	scenario(t, func(w *world) {
+		a, b, c := w.cast()
+		for _, n := range []*node{a, b} {
+			n.do(func(l *life) { l.checkpoint(false) })
+		}
+		w.wait(500 * ms)
+		w.place(c.id, trio...) // a leader has every committed entry
+		w.settle()
+		for _, n := range w.nodes {
+			if n == c {
+				n.life.persist(len(n.life.unsynced))
+			}
+			n.crash()
+		}
+		a.disk, b.disk = disk{records: a.disk.records}, disk{records: b.disk.records}
 	})
 }
