@@ -30,6 +30,7 @@ type link struct {
 	echoed, trip   atomic.Int64 // when the last probe to come back was sent, and how long it took
 	epoch          atomic.Uint32
 	wake, retry    chan struct{}
+	overflowed     chan struct{}
 
 	mu        sync.Mutex
 	up        bool
@@ -39,7 +40,7 @@ type link struct {
 
 func startLink(m *Mesh, peer uint32) *link {
 	ctx, stop := context.WithCancel(context.Background())
-	l := &link{mesh: m, peer: peer, stop: stop, wake: make(chan struct{}, 1), retry: make(chan struct{}, 1)}
+	l := &link{mesh: m, peer: peer, stop: stop, wake: make(chan struct{}, 1), retry: make(chan struct{}, 1), overflowed: make(chan struct{}, 1)}
 	go l.run(ctx)
 	return l
 }
@@ -77,7 +78,14 @@ func (l *link) enqueue(kind Kind, parts ...[]byte) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.up || len(l.queue)+size > maxQueued {
+	if !l.up {
+		return
+	}
+	if len(l.queue)+size > maxQueued {
+		// The connection ends, since only a new one tells the peer that it has missed something.
+		l.up, l.queue = false, nil
+		l.epoch.Add(1)
+		signal(l.overflowed)
 		return
 	}
 	l.unflushed = true
@@ -151,8 +159,8 @@ func (l *link) use(ctx context.Context, conn net.Conn) {
 	}
 }
 
-// ping returns when ctx ends or the peer has not heard us for too long. It
-// counts ticks, so that a pause of this process is not blamed on the peer.
+// ping returns when ctx ends, the queue overflows, or the peer has not heard us for too long.
+// It counts ticks, so that a pause of this process is not blamed on the peer.
 func (l *link) ping(ctx context.Context) {
 	ticker := time.NewTicker(pingEvery)
 	defer ticker.Stop()
@@ -165,6 +173,8 @@ func (l *link) ping(ctx context.Context) {
 		l.send(0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(l.mesh.now())))
 		select {
 		case <-ctx.Done():
+			return
+		case <-l.overflowed:
 			return
 		case <-ticker.C:
 		}

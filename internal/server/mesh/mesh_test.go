@@ -92,3 +92,18 @@ func TestTheRoundTripGrowsWhileNoAnswerComes(t *testing.T) {
 	})
 	<-b.got
 }
+
+func TestAnOverflowChangesTheEpochAtBothEnds(t *testing.T) {
+	peers := pair(t)
+	a, b := peers[0], peers[1]
+	await.Until(t, "alive both ways", func() bool { return a.Alive(2) && b.Alive(1) })
+	sender, receiver := a.Epoch(2), b.Epoch(1)
+	a.Send(2, 1, make([]byte, maxQueued))
+	if a.Epoch(2) == sender {
+		t.Error("a message was dropped, and the sender's epoch is the same")
+	}
+	await.Until(t, "the receiver's epoch changes, and messages pass again", func() bool {
+		a.Send(2, 1)
+		return b.Epoch(1) != receiver && len(b.got) > 0
+	})
+}
