@@ -64,10 +64,14 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if len(b.records) == 0 && !due && !jumped {
 		return false, nil
 	}
+	end := f.feed.End()
+	if err := f.check(); err != nil { // after the end is read, which emptying the feed sets back
+		return false, err
+	}
 	if f.feed == f.Verdicts {
-		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: f.feed.End()}
+		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset)}
 	} else {
-		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: f.feed.End(), Replay: f.replay}
+		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Replay: f.replay}
 	}
 	return true, out.send(b)
 }

@@ -5,9 +5,11 @@ import (
 	"math"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -53,5 +55,38 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 	must(err)
 	if must(read(waiting)); last != oldest || oldest == 0 {
 		t.Errorf("it began at %d, and the oldest is %d", last, oldest)
+	}
+}
+
+// endsSent keeps the feed's end that each batch gives.
+type endsSent struct {
+	grpc.ServerStream
+	ends []uint64
+}
+
+func (s *endsSent) SendMsg(m any) error {
+	s.ends = append(s.ends, m.(*batch).rest.(*api.ReadingBatch).EndOffset)
+	return nil
+}
+
+func TestABatchNeverGivesAShortEnd(t *testing.T) {
+	records, replaced := feed.New(t.TempDir()), false
+	defer records.Close()
+	s := New(Config{Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
+		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return replaced }}, nil
+	}})
+	f, err := s.newFollower(0, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sent endsSent
+	out := &sharedStream{ServerStream: &sent}
+	f.offset = 7 // read from a replica that is a moment ahead of this one
+	if _, err := f.sendBatch(out, math.MaxUint64, true); err != nil || sent.ends[0] != 7 {
+		t.Errorf("a replica that is behind the cursor gave ends %v, and %v", sent.ends, err)
+	}
+	replaced = true
+	if _, err := f.sendBatch(out, math.MaxUint64, true); status.Code(err) != codes.Unavailable || len(sent.ends) > 1 {
+		t.Errorf("an emptied replica gave ends %v, and %v", sent.ends, err)
 	}
 }

@@ -57,6 +57,9 @@ func (n *Node) feedsOf(number uint32) (*feedserver.Replica, error) {
 		return nil, err
 	}
 	generation := s.generation.Load()
+	if _, err := n.replicaOf(number); err != nil { // again: it may have been emptied just before
+		return nil, err
+	}
 	return &feedserver.Replica{
 		Readings: s.readings.Numbered(), Verdicts: s.verdicts.Numbered(), Failed: s.checkFeed,
 		InTouch:  func() bool { return s.group.Status().Current },
