@@ -18,6 +18,10 @@ import (
 // tailBytes of each group's applied log stay in memory, for a member that is only a little behind.
 const tailBytes = 512 << 10
 
+// statusLasts is for how many of the host's ticks a group's status holds. It is
+// renewed at each, unless the group is blocked. A pause of the process costs none.
+const statusLasts = int64(time.Second / consensus.TickInterval)
+
 var errStopped = errors.New("the group has stopped")
 
 // Group is this node's replica of one group. Its core and its machine run in turns,
@@ -42,6 +46,7 @@ type Group struct {
 	tickDue, beatDue, forceDue, rebuildDue atomic.Bool
 	placement                              atomic.Pointer[placement]
 	status                                 atomic.Pointer[Status]
+	statusAt                               atomic.Int64 // in the host's ticks
 
 	// needs is the oldest record that a restart would read, and retains the
 	// oldest that a lagging member could use. Both are log positions.
@@ -107,8 +112,17 @@ func (g *Group) Propose(data []byte) bool { return g.core != nil && g.core.Propo
 // replica. It must be called on the group's goroutine, while the machine leads.
 func (g *Group) Quiet() time.Duration { return g.core.Quiet() }
 
-// Status is at most a tick old, and always current as to who leads.
-func (g *Group) Status() Status { return *g.status.Load() }
+// Status is at most a tick old, and always current as to who leads. Whatever keeps
+// the group from its turns, it stops saying that the replica is current, or has a leader.
+func (g *Group) Status() Status {
+	expired := g.host.ticks.Load()-g.statusAt.Load() > statusLasts
+	s := *g.status.Load()
+	if expired && len(s.Voters) > 0 {
+		s.Leader, s.Leading, s.Current, s.Ready = 0, false, false, false
+		s.Waiting = "blocked: this replica has done nothing for over a second, as when its disk takes no writes"
+	}
+	return s
+}
 
 // Place sets where the group should live, and should be called on every member.
 // The first MaxVoters live members vote. Leadership moves to preferred whenever
@@ -235,6 +249,7 @@ func (g *Group) tick() {
 func (g *Group) publish() {
 	now := g.core.Status()
 	was := g.status.Swap(&now)
+	g.statusAt.Store(g.host.ticks.Load())
 	if now.Lineage != was.Lineage && was.Term != 0 {
 		g.logger.Warn("the group was forced to go on without some members", "lineage", now.Lineage)
 	}

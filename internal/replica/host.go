@@ -59,7 +59,7 @@ type Host struct {
 	log   *wal.Log
 	gate  *disk.Gate
 	crew  crew
-	ticks int // the ticker's own
+	ticks atomic.Int64
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -348,10 +348,10 @@ func (h *Host) flush() {
 
 // tick has all groups send their heartbeats in the same round.
 func (h *Host) tick() {
-	h.ticks++
+	ticks := h.ticks.Add(1)
 	h.slow.Store(h.log.Slow())
 	for _, g := range h.running() {
-		if h.ticks%consensus.HeartbeatEvery == 0 {
+		if ticks%consensus.HeartbeatEvery == 0 {
 			g.beatDue.Store(true)
 		}
 		g.tickDue.Store(true)

@@ -275,3 +275,20 @@ func TestDirectoryIsGuarded(t *testing.T) {
 		t.Error("Bootstrap took a repeated member")
 	}
 }
+
+func TestBlockedReplicaStopsSayingThatItIsCurrent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, largeDisk, 1, 2, 3)
+	c.place(1, 1, 2, 3)
+	c.check(1, 2, 3)
+	c.awaitStatus("follows node 1", leaderIs(1), 1, 2, 3)
+	unblock := make(chan struct{})
+	defer close(unblock)
+	c.nodes[1].groups[0].Do(func() { <-unblock })
+	c.awaitStatus("has given up its claims", func(s replica.Status) bool {
+		return !s.Current && !s.Ready && !s.Leading && waitsFor("blocked")(s)
+	}, 1)
+	c.write(5, 100)
+	unblock <- struct{}{}
+	c.check(1, 2, 3)
+}

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/ops/provision"
 )
 
 func (r *rig) nextAddress() string { return r.address(uint32(len(r.nodes) + 1)) }
@@ -112,10 +113,7 @@ func TestDeadNodeRebuiltElsewhere(t *testing.T) {
 	run(t, setup{nodes: 4, serveFlags: []string{"--dead-after", "15s"}}, func(r *rig) {
 		dead, second, _ := r.three()
 		r.kill(dead)
-		r.await("the node is marked dead", patience, func() bool {
-			t := r.status().GetTopology()
-			return t != nil && topology.Find(t, dead.id).GetState() == api.NodeState_NODE_STATE_DEAD
-		})
+		r.awaitMarkedDead(dead)
 		r.awaitMoves()
 		r.wantReplicas(dead, 0)
 		r.kill(second)
@@ -155,4 +153,53 @@ func TestFaultsDuringMoves(t *testing.T) {
 			})
 		})
 	}
+}
+
+// TestDeadNodesAreRemade has nodes die for good, one after another, with no operator.
+func TestDeadNodesAreRemade(t *testing.T) {
+	run(t, setup{nodes: 6, serveFlags: []string{"--dead-after", "15s"}}, func(r *rig) {
+		for _, dead := range r.shuffled()[:2] {
+			r.kill(dead)
+			r.awaitMarkedDead(dead)
+			r.awaitMoves()
+			r.wantReplicas(dead, 0)
+			r.awaitReady(r.shuffled()...)
+			r.awaitService(audit.Deadline)
+		}
+	})
+}
+
+// TestPowerCutAndOneNewDisk brings a node back empty after its groups have been placed
+// elsewhere. They still count it as a voter, and cannot move until it has voted.
+func TestPowerCutAndOneNewDisk(t *testing.T) {
+	run(t, setup{nodes: 6, serveFlags: []string{"--dead-after", "15s"}}, func(r *rig) {
+		metadata := r.status().GetTopology().GetMetadata().GetNodes()
+		late := r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return !slices.Contains(metadata, n.id) })]
+		r.withoutMajority(func() {
+			r.kill(r.nodes...)
+			late.wipeDisk()
+			for _, n := range r.nodes {
+				if n != late {
+					n.start()
+				}
+			}
+			r.awaitMarkedDead(late)
+			time.Sleep(audit.Lag)
+			late.start()
+			r.await("every group has a leader", audit.Deadline, func() bool {
+				status := r.status()
+				return status != nil && len(provision.WaitingGroups(status)) == 0
+			})
+		})
+		r.awaitMoves()
+		r.awaitReady(r.nodes...)
+		r.awaitService(patience)
+	})
+}
+
+func (r *rig) awaitMarkedDead(n *node) {
+	r.Helper()
+	r.await("the node is marked dead", patience, func() bool {
+		return topology.Find(r.status().GetTopology(), n.id).GetState() == api.NodeState_NODE_STATE_DEAD
+	})
 }

@@ -55,6 +55,7 @@ const (
 	electionAfter    = 12 // of silence from the leader
 	abdicateAfter    = 16 // of silence from a majority
 	stalledAfter     = 2 * second
+	behindAfter      = 2 * second // without applying what the leader has committed
 	demoteAfter      = 10 * second
 	retainEntriesFor = 90 * second // for a silent member
 )
@@ -112,10 +113,13 @@ type Core struct {
 	role         raft.StateType
 	leader       NodeID
 	leaderCommit uint64
-	leading      bool // between Env.Lead and Env.Follow
-	applied      EntryID
-	members      membership
-	peers        map[NodeID]*peer
+	// owed is what the leader had committed at owedAt, until this replica has applied it.
+	owed    uint64
+	owedAt  ticks
+	leading bool // between Env.Lead and Env.Follow
+	applied EntryID
+	members membership
+	peers   map[NodeID]*peer
 
 	placed    []NodeID
 	preferred NodeID
@@ -259,6 +263,9 @@ func (c *Core) Tick(heartbeat bool) {
 	c.Flush()
 	if c.now++; c.lagging() || c.slow {
 		c.laggedAt = c.now
+	}
+	if c.applied.Index >= min(c.owed, c.leaderCommit) { // a Force may have set the commit index back
+		c.owed, c.owedAt = c.leaderCommit, c.now
 	}
 	if c.role == raft.StateLeader {
 		c.tickLeader(heartbeat)

@@ -59,7 +59,6 @@ func (c *Core) Status() Status {
 }
 
 func (c *Core) waitingForLog() string {
-	const nearly = 256 // entries, about a second's worth under load
 	switch {
 	case c.halted:
 		return "discarding this replica's data, to rebuild it from the others"
@@ -73,10 +72,16 @@ func (c *Core) waitingForLog() string {
 		return "waiting for a second copy on " + nodes(c.acquaintances(), "or")
 	case c.role == raft.StateLeader && !c.leading:
 		return "waiting for a majority to confirm this leader"
-	case c.standing != Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.applied.Index+nearly < c.leaderCommit:
+	case c.standing != Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.behind():
 		return fmt.Sprintf("catching up from node %d", c.leader)
 	}
 	return ""
+}
+
+// behind says whether a follower lacks many committed entries, or has lacked some for long.
+func (c *Core) behind() bool {
+	const many = 256
+	return c.applied.Index+many < c.leaderCommit || c.applied.Index < c.owed && c.now-c.owedAt > behindAfter
 }
 
 func (c *Core) waitingForVote() string {

@@ -170,3 +170,12 @@ func TestTwoLostCheckpointsBesideAWholeReplicaElect(t *testing.T) {
 		a.disk, b.disk = disk{records: a.disk.records}, disk{records: b.disk.records}
 	})
 }
+
+// Heartbeats keep it in touch, and entries come too seldom for their count to show it.
+func TestFollowerThatGetsNoEntriesIsNotCurrent(t *testing.T) {
+	scenario(t, func(w *world) {
+		n := w.follower()
+		w.intercept = func(_, to id, m consensus.Message) bool { return to == n.id && m.Kind == consensus.Append }
+		w.await("the end of its claim", 2500*ms, func() bool { return !n.status().Current })
+	})
+}

@@ -1,24 +1,32 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 )
 
 // serveHTTP serves health, readiness and metrics, which hold no readings or keys.
-func (n *Node) serveHTTP(ctx context.Context) error {
+// It begins before all else: a node that waits for its peers, or reads a long log, is alive.
+func (n *Node) serveHTTP() (stop func(), err error) {
 	if n.HTTP == "" {
-		return nil
+		return func() {}, nil
 	}
 	listener, err := net.Listen("tcp", n.HTTP)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	metrics := sync.OnceValue(func() http.Handler { return n.metrics.Handler() })
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", n.metrics.Handler())
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		if !n.assembled.Load() {
+			http.Error(w, "starting", http.StatusServiceUnavailable)
+			return
+		}
+		metrics().ServeHTTP(w, r)
+	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !n.ready.Load() {
@@ -29,6 +37,5 @@ func (n *Node) serveHTTP(ctx context.Context) error {
 	})
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // it ends with Close
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	return nil
+	return func() { _ = server.Close() }, nil
 }

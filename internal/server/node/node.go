@@ -63,14 +63,16 @@ type Node struct {
 	feeds   *feedserver.Server
 	metrics *metrics.Node
 
-	hosted   []atomic.Pointer[hosted] // by group; nil where there is no replica here
-	disk     atomic.Pointer[diskState]
-	risk     riskTotals
-	ready    atomic.Bool
-	unfit    atomic.Bool // to lead
-	far      atomic.Bool // its network is much slower than its peers'
-	yielding atomic.Bool // its leadership, until a damaged replica is rebuilt
-	stopping atomic.Bool
+	hosted    []atomic.Pointer[hosted] // by group; nil where there is no replica here
+	wanted    []atomic.Bool            // by group: it has asked for this node's vote, and does not run here
+	assembled atomic.Bool
+	disk      atomic.Pointer[diskState]
+	risk      riskTotals
+	ready     atomic.Bool
+	unfit     atomic.Bool // to lead
+	far       atomic.Bool // its network is much slower than its peers'
+	yielding  atomic.Bool // its leadership, until a damaged replica is rebuilt
+	stopping  atomic.Bool
 }
 
 func (n *Node) now() time.Duration { return time.Since(n.start) }
@@ -82,7 +84,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("the credential is for %s, and serving needs a node's", cfg.Credential.Identity())
 	}
 	n.Logger = cfg.Logger.With("node", n.id)
-	var err error
+	stopHTTP, err := n.serveHTTP()
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
 	if n.layout, err = openLayout(ctx, n.Dir, n.Credential, n.Logger); err != nil {
 		return err
 	}
@@ -108,6 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 func (n *Node) assemble(local net.Addr) (err error) {
 	n.shards = len(n.layout.get().Shards)
 	n.hosted = make([]atomic.Pointer[hosted], n.shards+1)
+	n.wanted = make([]atomic.Bool, n.shards+1)
 	n.disk.Store(&diskState{})
 	n.feeds = feedserver.New(feedserver.Config{Node: n.id, Shards: n.allShards(), Topology: n.layout.get, Replica: n.feedsOf})
 	n.gate = newGate(n.layout)
@@ -138,6 +145,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
 		ID: replica.NodeID(n.id), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes,
+		Wanted: n.want,
 	})
 	return err
 }
@@ -147,9 +155,7 @@ func replicaDir(dir string) string { return filepath.Join(dir, "replicas") }
 func (n *Node) run(ctx context.Context, listener net.Listener) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	if err := n.serveHTTP(life); err != nil {
-		return errors.Join(err, n.host.Close())
-	}
+	n.assembled.Store(true)
 	for _, group := range n.host.Stored() {
 		if int(group) <= n.shards {
 			n.startGroup(int(group))

@@ -122,10 +122,19 @@ func (p *placer) mark(ctx context.Context, node *api.Node, from, to api.NodeStat
 	}()
 }
 
+// want has the placer start a group whose membership names this node. The topology
+// may have moved it away, but only a leader can follow, and electing one may take this vote.
+func (n *Node) want(group replica.GroupID) {
+	if uint64(group) < uint64(len(n.wanted)) {
+		n.wanted[group].Store(true)
+	}
+}
+
 func (p *placer) placeGroup(group int, placement *api.Placement, alive map[uint32]*control.Beacon) {
 	h, belongs := p.hosted[group].Load(), slices.Contains(placement.Nodes, p.id)
+	wanted := p.wanted[group].Swap(false)
 	switch r := p.view.route(group); {
-	case h == nil && !belongs:
+	case h == nil && !belongs && !wanted:
 		return
 	case h == nil:
 		h = p.startGroup(group)
