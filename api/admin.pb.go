@@ -436,7 +436,10 @@ type PutMetersResponse struct {
 	Known uint32 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
 	// A session that a later one has replaced, as when an old join event comes
 	// twice. Nothing was changed. To go back to it, remove the meter first.
-	Superseded    uint32 `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded uint32 `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// Meters that were refused. A call with any fails as ALREADY_EXISTS, after
+	// storing the rest, and has its response in the status's details.
+	Conflicts     []*KeyConflict `protobuf:"bytes,15,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +502,74 @@ func (x *PutMetersResponse) GetSuperseded() uint32 {
 	return 0
 }
 
+func (x *PutMetersResponse) GetConflicts() []*KeyConflict {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+// KeyConflict is a meter with the address and network key of another.
+type KeyConflict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	DevAddr       uint32                 `protobuf:"fixed32,2,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
+	OtherDevEui   uint64                 `protobuf:"fixed64,3,opt,name=other_dev_eui,json=otherDevEui,proto3" json:"other_dev_eui,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyConflict) Reset() {
+	*x = KeyConflict{}
+	mi := &file_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyConflict) ProtoMessage() {}
+
+func (x *KeyConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
+func (*KeyConflict) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeyConflict) GetDevEui() uint64 {
+	if x != nil {
+		return x.DevEui
+	}
+	return 0
+}
+
+func (x *KeyConflict) GetDevAddr() uint32 {
+	if x != nil {
+		return x.DevAddr
+	}
+	return 0
+}
+
+func (x *KeyConflict) GetOtherDevEui() uint64 {
+	if x != nil {
+		return x.OtherDevEui
+	}
+	return 0
+}
+
 type RemoveMetersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DevEuis       []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
@@ -509,7 +580,7 @@ type RemoveMetersRequest struct {
 
 func (x *RemoveMetersRequest) Reset() {
 	*x = RemoveMetersRequest{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +592,7 @@ func (x *RemoveMetersRequest) String() string {
 func (*RemoveMetersRequest) ProtoMessage() {}
 
 func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +605,7 @@ func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RemoveMetersRequest) GetDevEuis() []uint64 {
@@ -560,7 +631,7 @@ type RemoveMetersResponse struct {
 
 func (x *RemoveMetersResponse) Reset() {
 	*x = RemoveMetersResponse{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +643,7 @@ func (x *RemoveMetersResponse) String() string {
 func (*RemoveMetersResponse) ProtoMessage() {}
 
 func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +656,7 @@ func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveMetersResponse) GetRemoved() uint32 {
@@ -604,7 +675,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +687,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +700,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -650,7 +721,7 @@ type MeterInfo struct {
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +733,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +746,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -715,7 +786,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +798,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +811,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -844,7 +915,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +927,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +940,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -902,7 +973,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +985,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +998,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -968,7 +1039,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1051,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1064,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1014,7 +1085,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1097,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1110,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -1093,7 +1164,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1176,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1189,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1295,7 +1366,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1378,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1391,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1431,13 +1502,16 @@ type ShardTotals struct {
 	// Air time of all delivered transmissions, and of the same as plain frames.
 	AirtimeUs        uint64 `protobuf:"varint,8,opt,name=airtime_us,json=airtimeUs,proto3" json:"airtime_us,omitempty"`
 	AirtimeAsPlainUs uint64 `protobuf:"varint,9,opt,name=airtime_as_plain_us,json=airtimeAsPlainUs,proto3" json:"airtime_as_plain_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Live sessions that share an address and network key, and so deliver nothing, with one example.
+	KeyConflicts  uint64       `protobuf:"varint,20,opt,name=key_conflicts,json=keyConflicts,proto3" json:"key_conflicts,omitempty"`
+	KeyConflict   *KeyConflict `protobuf:"bytes,21,opt,name=key_conflict,json=keyConflict,proto3" json:"key_conflict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1523,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1536,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -1528,6 +1602,20 @@ func (x *ShardTotals) GetAirtimeAsPlainUs() uint64 {
 	return 0
 }
 
+func (x *ShardTotals) GetKeyConflicts() uint64 {
+	if x != nil {
+		return x.KeyConflicts
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeyConflict() *KeyConflict {
+	if x != nil {
+		return x.KeyConflict
+	}
+	return nil
+}
+
 type ConsumerLag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1538,7 +1626,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1638,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1651,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -1596,7 +1684,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1696,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1709,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -1681,7 +1769,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1781,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1794,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -1760,7 +1848,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1860,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1873,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -1886,7 +1974,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1986,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1999,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -1937,7 +2025,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2037,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2050,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -1982,7 +2070,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2082,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2095,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -2050,14 +2138,19 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"y\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xb0\x01\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\rR\x05known\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x04 \x01(\rR\n" +
-	"superseded\"H\n" +
+	"superseded\x125\n" +
+	"\tconflicts\x18\x0f \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\"e\n" +
+	"\vKeyConflict\x12\x17\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
+	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\"\n" +
+	"\rother_dev_eui\x18\x03 \x01(\x06R\votherDevEui\"H\n" +
 	"\x13RemoveMetersRequest\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"0\n" +
@@ -2135,7 +2228,7 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\x04R\tlastIndex\x12/\n" +
 	"\x06totals\x18\v \x01(\v2\x17.reweave.v1.ShardTotalsR\x06totals\x125\n" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
-	"\adamaged\x18\r \x01(\bR\adamaged\"\xd5\x02\n" +
+	"\adamaged\x18\r \x01(\bR\adamaged\"\xb6\x03\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -2146,7 +2239,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x14airtime_recovered_us\x18\a \x01(\x04R\x12airtimeRecoveredUs\x12\x1d\n" +
 	"\n" +
 	"airtime_us\x18\b \x01(\x04R\tairtimeUs\x12-\n" +
-	"\x13airtime_as_plain_us\x18\t \x01(\x04R\x10airtimeAsPlainUs\"F\n" +
+	"\x13airtime_as_plain_us\x18\t \x01(\x04R\x10airtimeAsPlainUs\x12#\n" +
+	"\rkey_conflicts\x18\x14 \x01(\x04R\fkeyConflicts\x12:\n" +
+	"\fkey_conflict\x18\x15 \x01(\v2\x17.reweave.v1.KeyConflictR\vkeyConflict\"F\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\"\xc7\x01\n" +
@@ -2206,7 +2301,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
@@ -2215,79 +2310,82 @@ var file_admin_proto_goTypes = []any{
 	(*Ticket)(nil),               // 4: reweave.v1.Ticket
 	(*PutMetersRequest)(nil),     // 5: reweave.v1.PutMetersRequest
 	(*PutMetersResponse)(nil),    // 6: reweave.v1.PutMetersResponse
-	(*RemoveMetersRequest)(nil),  // 7: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil), // 8: reweave.v1.RemoveMetersResponse
-	(*GetMeterRequest)(nil),      // 9: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),            // 10: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),          // 11: reweave.v1.SessionInfo
-	(*ExplainRequest)(nil),       // 12: reweave.v1.ExplainRequest
-	(*Explanation)(nil),          // 13: reweave.v1.Explanation
-	(*StatusRequest)(nil),        // 14: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),        // 15: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),           // 16: reweave.v1.NodeStatus
-	(*ReplicaStatus)(nil),        // 17: reweave.v1.ReplicaStatus
-	(*ShardTotals)(nil),          // 18: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 19: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 20: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 21: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 22: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 23: reweave.v1.Replacement
-	(*AcceptLossRequest)(nil),    // 24: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 25: reweave.v1.AcceptLossResponse
-	(Profile)(0),                 // 26: reweave.v1.Profile
-	(*Reading)(nil),              // 27: reweave.v1.Reading
-	(*Verdict)(nil),              // 28: reweave.v1.Verdict
-	(*Topology)(nil),             // 29: reweave.v1.Topology
-	(*Position)(nil),             // 30: reweave.v1.Position
-	(*Node)(nil),                 // 31: reweave.v1.Node
-	(*Revocation)(nil),           // 32: reweave.v1.Revocation
+	(*KeyConflict)(nil),          // 7: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),  // 8: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil), // 9: reweave.v1.RemoveMetersResponse
+	(*GetMeterRequest)(nil),      // 10: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),            // 11: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),          // 12: reweave.v1.SessionInfo
+	(*ExplainRequest)(nil),       // 13: reweave.v1.ExplainRequest
+	(*Explanation)(nil),          // 14: reweave.v1.Explanation
+	(*StatusRequest)(nil),        // 15: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),        // 16: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),           // 17: reweave.v1.NodeStatus
+	(*ReplicaStatus)(nil),        // 18: reweave.v1.ReplicaStatus
+	(*ShardTotals)(nil),          // 19: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),          // 20: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),        // 21: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),         // 22: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),       // 23: reweave.v1.TopologyChange
+	(*Replacement)(nil),          // 24: reweave.v1.Replacement
+	(*AcceptLossRequest)(nil),    // 25: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 26: reweave.v1.AcceptLossResponse
+	(Profile)(0),                 // 27: reweave.v1.Profile
+	(*Reading)(nil),              // 28: reweave.v1.Reading
+	(*Verdict)(nil),              // 29: reweave.v1.Verdict
+	(*Topology)(nil),             // 30: reweave.v1.Topology
+	(*Position)(nil),             // 31: reweave.v1.Position
+	(*Node)(nil),                 // 32: reweave.v1.Node
+	(*Revocation)(nil),           // 33: reweave.v1.Revocation
 }
 var file_admin_proto_depIdxs = []int32{
-	26, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	27, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	11, // 3: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	26, // 4: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 5: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	2,  // 6: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	10, // 7: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	27, // 8: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	28, // 9: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	29, // 10: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	16, // 11: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	17, // 12: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	20, // 13: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	21, // 14: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	27, // 15: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	18, // 16: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	19, // 17: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	30, // 18: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	26, // 19: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	31, // 20: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	23, // 21: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	32, // 22: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	31, // 23: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 24: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 25: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	7,  // 26: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 27: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	12, // 28: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	14, // 29: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	22, // 30: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	24, // 31: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	4,  // 32: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 33: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	8,  // 34: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 35: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	13, // 36: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	15, // 37: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	29, // 38: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	25, // 39: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	32, // [32:40] is the sub-list for method output_type
-	24, // [24:32] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	7,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
+	12, // 4: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	27, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 6: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	2,  // 7: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	11, // 8: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	28, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	29, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	30, // 11: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	17, // 12: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	18, // 13: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	21, // 14: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	22, // 15: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	28, // 16: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	19, // 17: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	20, // 18: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	7,  // 19: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	31, // 20: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	27, // 21: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	32, // 22: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	24, // 23: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	33, // 24: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	32, // 25: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 26: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 27: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	8,  // 28: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	10, // 29: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	13, // 30: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	15, // 31: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	23, // 32: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	25, // 33: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	4,  // 34: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 35: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	9,  // 36: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	11, // 37: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	14, // 38: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	16, // 39: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	30, // 40: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	26, // 41: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	34, // [34:42] is the sub-list for method output_type
+	26, // [26:34] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2299,7 +2397,7 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[21].OneofWrappers = []any{
+	file_admin_proto_msgTypes[22].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -2312,7 +2410,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

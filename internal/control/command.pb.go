@@ -82,6 +82,7 @@ type Command struct {
 	//	*Command_Enrol
 	//	*Command_Strike
 	//	*Command_List
+	//	*Command_Unlist
 	//	*Command_Put
 	//	*Command_Supersede
 	//	*Command_End
@@ -163,6 +164,15 @@ func (x *Command) GetList() *Meters {
 	if x != nil {
 		if x, ok := x.Op.(*Command_List); ok {
 			return x.List
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUnlist() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Unlist); ok {
+			return x.Unlist
 		}
 	}
 	return nil
@@ -327,6 +337,11 @@ type Command_List struct {
 	List *Meters `protobuf:"bytes,3,opt,name=list,proto3,oneof"`
 }
 
+type Command_Unlist struct {
+	// Takes sessions off the list. Second level only.
+	Unlist *SessionRefs `protobuf:"bytes,30,opt,name=unlist,proto3,oneof"`
+}
+
 type Command_Put struct {
 	// In the shard of a session's address.
 	Put *Put `protobuf:"bytes,4,opt,name=put,proto3,oneof"`
@@ -398,6 +413,8 @@ func (*Command_Enrol) isCommand_Op() {}
 func (*Command_Strike) isCommand_Op() {}
 
 func (*Command_List) isCommand_Op() {}
+
+func (*Command_Unlist) isCommand_Op() {}
 
 func (*Command_Put) isCommand_Op() {}
 
@@ -584,7 +601,12 @@ type Put struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Meters []*api.Meter           `protobuf:"bytes,1,rep,name=meters,proto3" json:"meters,omitempty"`
 	// For each meter: its profile and usual header apply only to a new session.
-	KeepSettings  []bool `protobuf:"varint,2,rep,packed,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
+	KeepSettings []bool `protobuf:"varint,2,rep,packed,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
+	// Likewise its type, and its reading length.
+	KeepType   []bool `protobuf:"varint,3,rep,packed,name=keep_type,json=keepType,proto3" json:"keep_type,omitempty"`
+	KeepLength []bool `protobuf:"varint,4,rep,packed,name=keep_length,json=keepLength,proto3" json:"keep_length,omitempty"`
+	// For each meter: it has another session, which this one replaces only if it is new.
+	Replaces      []bool `protobuf:"varint,5,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +651,27 @@ func (x *Put) GetMeters() []*api.Meter {
 func (x *Put) GetKeepSettings() []bool {
 	if x != nil {
 		return x.KeepSettings
+	}
+	return nil
+}
+
+func (x *Put) GetKeepType() []bool {
+	if x != nil {
+		return x.KeepType
+	}
+	return nil
+}
+
+func (x *Put) GetKeepLength() []bool {
+	if x != nil {
+		return x.KeepLength
+	}
+	return nil
+}
+
+func (x *Put) GetReplaces() []bool {
+	if x != nil {
+		return x.Replaces
 	}
 	return nil
 }
@@ -950,7 +993,11 @@ type Result struct {
 	// register: a holder number, whose low bits are for the caller to fill.
 	Holder uint64 `protobuf:"fixed64,13,opt,name=holder,proto3" json:"holder,omitempty"`
 	// How many of the offsets from confirmed to end name no reading.
-	Gap           uint64 `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
+	Gap uint64 `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
+	// put: the sessions that were left out because another meter has their address and network key.
+	Conflicts []*api.KeyConflict `protobuf:"bytes,30,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// put: the sessions that were left out because they ended long ago, and would replace a later one.
+	Outdated      []*SessionRef `protobuf:"bytes,31,rep,name=outdated,proto3" json:"outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,16 +1130,31 @@ func (x *Result) GetGap() uint64 {
 	return 0
 }
 
+func (x *Result) GetConflicts() []*api.KeyConflict {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *Result) GetOutdated() []*SessionRef {
+	if x != nil {
+		return x.Outdated
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\x93\a\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xce\a\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
-	"\x04list\x18\x03 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x04list\x12+\n" +
+	"\x04list\x18\x03 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x04list\x129\n" +
+	"\x06unlist\x18\x1e \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06unlist\x12+\n" +
 	"\x03put\x18\x04 \x01(\v2\x17.reweave.control.v1.PutH\x00R\x03put\x12?\n" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
@@ -1124,10 +1186,14 @@ const file_command_proto_rawDesc = "" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x19\n" +
 	"\bshort_id\x18\x03 \x01(\aR\ashortId\"A\n" +
 	"\vSessionRefs\x122\n" +
-	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"U\n" +
+	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"\xaf\x01\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
-	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\"#\n" +
+	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
+	"\tkeep_type\x18\x03 \x03(\bR\bkeepType\x12\x1f\n" +
+	"\vkeep_length\x18\x04 \x03(\bR\n" +
+	"keepLength\x12\x1a\n" +
+	"\breplaces\x18\x05 \x03(\bR\breplaces\"#\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"6\n" +
 	"\bPosition\x12\x12\n" +
@@ -1148,7 +1214,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xdf\x03\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xd2\x04\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -1164,7 +1230,9 @@ const file_command_proto_rawDesc = "" +
 	"\btopology\x18\v \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12!\n" +
 	"\fverdicts_end\x18\f \x01(\x04R\vverdictsEnd\x12\x16\n" +
 	"\x06holder\x18\r \x01(\x06R\x06holder\x12\x10\n" +
-	"\x03gap\x18\x0e \x01(\x04R\x03gap*a\n" +
+	"\x03gap\x18\x0e \x01(\x04R\x03gap\x125\n" +
+	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
+	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated*a\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_ADDED\x10\x00\x12\x14\n" +
 	"\x10STANDING_REKEYED\x10\x01\x12\x12\n" +
@@ -1205,36 +1273,40 @@ var file_command_proto_goTypes = []any{
 	(*api.Span)(nil),           // 16: reweave.v1.Span
 	(*api.SessionInfo)(nil),    // 17: reweave.v1.SessionInfo
 	(*api.Topology)(nil),       // 18: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 19: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	4,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
 	6,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
 	6,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	5,  // 3: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	4,  // 4: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	4,  // 5: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	4,  // 6: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	7,  // 7: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	8,  // 8: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	9,  // 9: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	10, // 10: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	13, // 11: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	14, // 12: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 13: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	12, // 14: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	3,  // 15: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	15, // 16: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	16, // 17: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 18: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	3,  // 19: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	17, // 20: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	16, // 21: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	18, // 22: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	5,  // 4: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	4,  // 5: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	4,  // 6: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	4,  // 7: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	7,  // 8: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	8,  // 9: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	9,  // 10: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	10, // 11: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	13, // 12: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	14, // 13: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 14: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	12, // 15: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	3,  // 16: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	15, // 17: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	16, // 18: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 19: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	3,  // 20: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	17, // 21: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	16, // 22: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	18, // 23: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	19, // 24: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	3,  // 25: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1246,6 +1318,7 @@ func file_command_proto_init() {
 		(*Command_Enrol)(nil),
 		(*Command_Strike)(nil),
 		(*Command_List)(nil),
+		(*Command_Unlist)(nil),
 		(*Command_Put)(nil),
 		(*Command_Supersede)(nil),
 		(*Command_End)(nil),

@@ -39,7 +39,7 @@ func TestACallThatWasHeldUpUndoesNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, g := newCluster(3)
 		whole := func(join uint32, profile api.Profile) {
-			if err := removeOrPut(Registry{g.Shards.Under(c.ticket())}, join, profile); err != nil {
+			if err := removeOrPut(Registry{Shards: g.Shards.Under(c.ticket())}, join, profile); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -50,7 +50,7 @@ func TestACallThatWasHeldUpUndoesNothing(t *testing.T) {
 		var mu sync.Mutex
 		var running sync.WaitGroup
 		passes, held, release := rapid.IntRange(0, 4).Draw(t, "commands before the pause"), make(chan struct{}, 16), make(chan struct{})
-		slow := Registry{control.Shards{Count: 3, Execute: func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+		slow := Registry{Shards: control.Shards{Count: 3, Execute: func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
 			mu.Lock()
 			passes--
 			wait := passes < 0

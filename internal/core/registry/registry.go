@@ -7,8 +7,6 @@ package registry
 
 import (
 	"context"
-	"errors"
-	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -21,7 +19,11 @@ import (
 )
 
 // Registry serves the meter calls of the admin API. It keeps no state.
-type Registry struct{ Shards control.Shards }
+type Registry struct {
+	Shards control.Shards
+	// Upgrading says that some node may still run the first release.
+	Upgrading bool
+}
 
 func (g Registry) homeOf(eui uint64) int { return shard.Home(eui, g.Shards.Count) }
 func (g Registry) shardOf(addr uint32) int {
@@ -66,18 +68,6 @@ func checkCount(meters int) error {
 	return nil
 }
 
-func checkMeter(m *api.Meter) error {
-	switch {
-	case len(m.NwkSKey) != len(frame.Key{}) || len(m.AppSKey) != len(frame.Key{}):
-		return errors.New("each key must have 16 bytes")
-	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_STRONG:
-		return errors.New("unknown profile")
-	case m.Fport > math.MaxUint8:
-		return errors.New("fport is over 255")
-	}
-	return nil
-}
-
 // PutMeters adds or re-keys meters.
 func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
 	if err := checkCount(len(r.Meters)); err != nil {
@@ -87,6 +77,9 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	for i, m := range r.Meters {
 		if err := checkMeter(m); err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
+		}
+		if g.Upgrading && shard.NeedsSecondLevel(m) {
+			return nil, status.Errorf(codes.FailedPrecondition, "meter %s: %s", frame.EUI64(m.DevEui), shard.NotYetUpgraded)
 		}
 		refs[i] = &control.SessionRef{DevEui: m.DevEui, DevAddr: m.DevAddr, ShortId: shard.ShortID(shard.SessionID(m))}
 	}
@@ -134,8 +127,8 @@ func (g Registry) withoutStored(ctx context.Context, meters []*api.Meter, overta
 	return slices.DeleteFunc(meters, func(m *api.Meter) bool { return len(stored) > 0 && stored[shard.SessionID(m)] }), err
 }
 
-// putSessions gives a meter with no profile that of its last earlier session,
-// which may be in the same call.
+// putSessions stores sessions. Each takes the settings that it lacks from its
+// meter's last earlier session, which may be in the same call.
 func (g Registry) putSessions(ctx context.Context, meters []*api.Meter, earlier []*control.SessionRef) error {
 	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has an earlier session
 	for _, ref := range earlier {
@@ -144,27 +137,15 @@ func (g Registry) putSessions(ctx context.Context, meters []*api.Meter, earlier 
 	if err := g.describe(ctx, earlier, func(eui uint64, session *api.SessionInfo) { last[eui] = session }); err != nil {
 		return err
 	}
-	inherited := map[*api.Meter]*api.SessionInfo{}
-	for _, m := range meters {
-		if was, rekeyed := last[m.DevEui]; rekeyed && m.Profile == api.Profile_PROFILE_UNSPECIFIED {
-			inherited[m] = was
-		} else if rekeyed {
-			last[m.DevEui] = &api.SessionInfo{Profile: m.Profile, Fport: m.Fport, Confirmed: m.Confirmed, Adr: m.Adr}
+	sessions := make([]completed, len(meters))
+	for i, m := range meters {
+		was, rekeyed := last[m.DevEui]
+		sessions[i] = complete(m, was)
+		if rekeyed {
+			last[m.DevEui] = settingsOf(m)
 		}
 	}
-	_, err := control.Scatter(ctx, g.Shards, meters, func(m *api.Meter) int { return g.shardOf(m.DevAddr) }, func(meters []*api.Meter) *control.Command {
-		put := &control.Put{Meters: meters, KeepSettings: make([]bool, len(meters))}
-		for i, m := range meters {
-			if put.KeepSettings[i] = m.Profile == api.Profile_PROFILE_UNSPECIFIED; !put.KeepSettings[i] {
-				continue
-			}
-			m.Profile = api.Profile_PROFILE_PLAIN
-			if was := inherited[m]; was != nil {
-				m.Profile, m.Fport, m.Confirmed, m.Adr = was.Profile, was.Fport, was.Confirmed, was.Adr
-			}
-		}
-		return &control.Command{Op: &control.Command_Put{Put: put}}
-	})
+	_, err := control.Scatter(ctx, g.Shards, sessions, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
 	return err
 }
 

@@ -31,8 +31,9 @@ func newCluster(shards int) (*cluster, Registry) {
 		state := shard.New(frame.Default(), nil, nil)
 		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
 		c.orders = append(c.orders, NewOrder(1, 0))
+		c.leaders[len(c.leaders)-1].Raise()
 	}
-	return c, Registry{control.Shards{Count: shards, Execute: c.execute}}
+	return c, Registry{Shards: control.Shards{Count: shards, Execute: c.execute}}
 }
 
 func (c *cluster) execute(_ context.Context, number int, command *control.Command) (result *control.Result, err error) {

@@ -65,7 +65,7 @@ func (s *State) Apply(entry []byte, l *Leader) error {
 	case forkEntryVersion:
 		return s.applyFork(&c, l)
 	case modernEntryVersion:
-		s.raised = true
+		s.raise()
 	default:
 		return fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, modernEntryVersion)
 	}

@@ -14,18 +14,34 @@ func (c change) row() row { return row(c >> 1) }
 // stretch is some bytes of a row.
 type stretch struct{ from, to int }
 
-// stretchesOf returns the bytes that are stored for a change.
-func (t *table) stretchesOf(c change) []stretch {
-	if c&1 == 1 {
-		return t.volatile
+// shape is what is stored of a row. Bytes past its width are zero when they are read back.
+type shape struct {
+	width int
+	// volatile is the bytes that a reading changes, and entire is all.
+	volatile, entire []stretch
+}
+
+// newShape takes the whole row for volatile, unless some stretches are given.
+func newShape(width int, volatile ...stretch) shape {
+	entire := []stretch{{0, width}}
+	if volatile == nil {
+		volatile = entire
 	}
-	return t.entire[:]
+	return shape{width, volatile, entire}
+}
+
+// stretchesOf returns the bytes that are stored for a change.
+func (sh *shape) stretchesOf(c change) []stretch {
+	if c&1 == 1 {
+		return sh.volatile
+	}
+	return sh.entire
 }
 
 // storedBytes returns the size of a change with its bytes.
-func (t *table) storedBytes(c change) int {
+func (sh *shape) storedBytes(c change) int {
 	bytes := 4
-	for _, s := range t.stretchesOf(c) {
+	for _, s := range sh.stretchesOf(c) {
 		bytes += s.to - s.from
 	}
 	return bytes
@@ -54,7 +70,7 @@ func (set changes) warm(r row) byte {
 // and by the rows after those that the ledger has. It belongs to the image until
 // that is released, and then passes to the next, saved or not.
 type unsaved struct {
-	inLedger  bool // if not, the ledger is empty or another state's
+	width     int // of the rows there; 0 if the ledger is empty or another state's
 	savedRows int
 	changes   changes
 }
@@ -84,10 +100,10 @@ func (im *tableImage) unsavedPart() (p part, bytes int64) {
 			if int(c.row()) >= p.firstRow {
 				break
 			}
-			p.changes, bytes = append(p.changes, c), bytes+int64(im.of.storedBytes(c))
+			p.changes, bytes = append(p.changes, c), bytes+int64(im.stored.storedBytes(c))
 		}
 	}
-	return p, bytes + int64((im.rows-p.firstRow)*im.of.width)
+	return p, bytes + int64(im.rows-p.firstRow)*int64(im.stored.width)
 }
 
 func (im *tableImage) writePart(w io.Writer, p part) error {
@@ -98,7 +114,7 @@ func (im *tableImage) writePart(w io.Writer, p part) error {
 		c := p.changes[done]
 		dst = le.AppendUint32(dst, uint32(c))
 		data := im.from(int(c.row()))
-		for _, s := range im.of.stretchesOf(c) {
+		for _, s := range im.stored.stretchesOf(c) {
 			dst = append(dst, data[s.from:s.to]...)
 		}
 		return dst, done + 1
@@ -113,7 +129,7 @@ func (t *table) readPart(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	buf, least := make([]byte, t.storedBytes(0)), t.storedBytes(1)
+	buf, least := make([]byte, t.stored.storedBytes(0)), t.stored.storedBytes(1)
 	for range count {
 		if _, err := io.ReadFull(r, buf[:least]); err != nil {
 			return err
@@ -128,7 +144,7 @@ func (t *table) readPart(r io.Reader) error {
 			}
 		}
 		data, stored := t.at(c.row()), buf[4:]
-		for _, s := range t.stretchesOf(c) {
+		for _, s := range t.stored.stretchesOf(c) {
 			stored = stored[copy(data[s.from:s.to], stored):]
 		}
 	}
@@ -137,8 +153,8 @@ func (t *table) readPart(r io.Reader) error {
 
 // loaded says that the table is just as its ledger has it.
 func (t *table) loaded() {
-	t.unsaved, t.changes = unsaved{inLedger: true, savedRows: t.rows}, newChanges(t.rows)
+	t.unsaved, t.changes = unsaved{width: t.stored.width, savedRows: t.rows}, newChanges(t.rows)
 }
 
 // saved says that the ledger has the image.
-func (im *tableImage) saved() { *im.unsaved = unsaved{inLedger: true, savedRows: im.rows} }
+func (im *tableImage) saved() { *im.unsaved = unsaved{width: im.stored.width, savedRows: im.rows} }

@@ -154,8 +154,8 @@ func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
 func FuzzPart(f *testing.F) {
 	f.Add(append(le.AppendUint32(append(le.AppendUint32(nil, 1), make([]byte, sessionBytes)...), 1), make([]byte, 4+sessionBytes)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		sessions := &New(frame.Default(), nil, nil).sessions
-		if sessions.readPart(bytes.NewReader(data)) == nil && sessions.rows*sessionBytes > len(data) {
+		sessions := New(frame.Default(), nil, nil).sessions
+		if sessions.readPart(bytes.NewReader(data)) == nil && sessions.rows*sessions.stored.width > len(data) {
 			t.Fatal("it has more rows than were stored")
 		}
 	})

@@ -33,7 +33,7 @@ const maxReplaced = 16
 // enrol lists sessions. It names the newest of those that they replace even when
 // it has listed them before, because the caller may have failed before it acted.
 func (s *State) enrol(refs []*control.SessionRef) *control.Result {
-	if s.directory.rows+len(refs) > maxRows {
+	if s.directory.used()+len(refs) > maxSessions {
 		return errFull
 	}
 	result := &control.Result{Standings: make([]control.Standing, len(refs))}

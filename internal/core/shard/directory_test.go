@@ -33,7 +33,7 @@ func TestTheDirectoryOrdersSessionsLikeAList(t *testing.T) {
 					replaced  []entry
 				)
 				for _, eui := range rapid.SliceOfN(anEUI, 1, 20).Draw(t, "meters") {
-					e := entry{eui, rapid.Uint32Range(0, 1).Draw(t, "address"), rapid.SampledFrom([]uint32{0, 1, struckBit - 1}).Draw(t, "id")}
+					e := entry{eui, rapid.Uint32Range(0, 1).Draw(t, "address"), rapid.SampledFrom([]uint32{1, 2, struckBit - 1}).Draw(t, "id")}
 					refs = append(refs, &control.SessionRef{DevEui: eui, DevAddr: e.addr, ShortId: e.name})
 					standing := control.Standing_STANDING_KNOWN
 					if at := slices.Index(live[eui], e); at < 0 {

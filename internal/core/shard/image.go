@@ -13,18 +13,19 @@ import (
 
 // Image is a State at one moment. It may be written from any goroutine.
 //
-//	whole:      | version 1 (1) | head, after its length (4) | session table | directory table |
+//	whole:      | version 1 (1) | head, after its length (4) | tables |
 //	checkpoint: | version 2 (1) | head, after its length (4) | ledger.Mark (8, 8, 4) |
 //
-// Each part of a checkpoint's ledger is one for the session table, then one for the directory.
+// Each part of a checkpoint's ledger is one for each table, in the order of State.tables.
 //
 // The head holds, in this order: the clock, the needed offset,
 // the tickets, the totals, and counted lists of the expiries, consumers and held copies.
-// Versions 3 and 4 are 1 and 2 with forks: see forkedImage. Versions 5 and 6 are those of the second level.
+// Versions 3 and 4 are 1 and 2 with forks: see forkedImage. Versions 5 and 6 are those of the
+// second level: see appendModernHead.
 type Image struct {
-	head                []byte
-	sessions, directory *tableImage
-	variant             byte // added to the version
+	head    []byte
+	tables  []*tableImage
+	variant byte // added to the version
 }
 
 const wholeVersion, checkpointVersion = 1, 2
@@ -84,13 +85,21 @@ func (s *State) Capture() *Image {
 		}
 	}
 	head, variant := s.appendForks(head)
-	return &Image{head, s.sessions.capture(), s.directory.capture(), variant}
+	if s.modern() {
+		head = s.appendModernHead(head)
+	}
+	im := &Image{head: head, variant: variant}
+	for _, t := range s.tables() {
+		im.tables = append(im.tables, t.capture())
+	}
+	return im
 }
 
 // Release ends the image's use.
 func (im *Image) Release() {
-	im.sessions.release()
-	im.directory.release()
+	for _, t := range im.tables {
+		t.release()
+	}
 }
 
 // Write encodes the whole image.
@@ -98,34 +107,47 @@ func (im *Image) Write(w io.Writer) error {
 	if _, err := w.Write(appendLarge([]byte{wholeVersion + im.variant}, im.head)); err != nil {
 		return err
 	}
-	if err := im.sessions.writeRows(w, 0); err != nil {
-		return err
+	for _, t := range im.tables {
+		if err := t.writeRows(w, 0); err != nil {
+			return err
+		}
 	}
-	return im.directory.writeRows(w, 0)
+	return nil
 }
 
 // Save brings a ledger up to date, and writes a checkpoint that refers to it.
 // All of a State's images go to one ledger, the one that it was loaded from if any.
 func (im *Image) Save(w io.Writer, to Ledger) error {
-	sessions, ofSessions := im.sessions.unsavedPart()
-	directory, ofDirectory := im.directory.unsavedPart()
+	parts := make([]part, len(im.tables))
+	var whole int64
+	grown := to.Bytes()
+	extends := grown > 0
+	for i, t := range im.tables {
+		var bytes int64
+		parts[i], bytes = t.unsavedPart()
+		grown, whole = grown+bytes, whole+int64(t.rows)*int64(t.stored.width)
+		extends = extends && t.unsaved.width == t.stored.width
+	}
+	store := to.Append
 	// A ledger may be half as large again as the tables, which bounds the disk and the time to load.
-	store, most := to.Append, (int64(im.sessions.rows)*sessionBytes+int64(im.directory.rows)*listingBytes)*3/2
-	if has := to.Bytes(); has == 0 || !im.sessions.unsaved.inLedger || has+ofSessions+ofDirectory > most {
-		store, sessions, directory = to.Begin, part{}, part{}
+	if !extends || grown > whole*3/2 {
+		store = to.Begin
+		clear(parts)
 	}
 	mark, err := store(func(file io.Writer) error {
-		file = beside{file, w}
-		if err := im.sessions.writePart(file, sessions); err != nil {
-			return err
+		for i, t := range im.tables {
+			if err := t.writePart(beside{file, w}, parts[i]); err != nil {
+				return err
+			}
 		}
-		return im.directory.writePart(file, directory)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	im.sessions.saved() // even if this checkpoint fails, the next can build on them
-	im.directory.saved()
+	for _, t := range im.tables {
+		t.saved() // even if this checkpoint fails, the next can build on them
+	}
 	if _, err := w.Write(appendLarge([]byte{checkpointVersion + im.variant}, im.head)); err != nil {
 		return err
 	}
@@ -154,8 +176,8 @@ func (s *State) Load(r io.Reader, from Ledger) error {
 		return err
 	}
 	version, forked := start[0], start[0] > forkedImage
-	s.raised = version > modernImage
-	if s.raised {
+	if version > modernImage {
+		s.raise()
 		version -= modernImage
 	} else if forked {
 		version -= forkedImage
@@ -172,6 +194,9 @@ func (s *State) Load(r io.Reader, from Ledger) error {
 	if err == nil && forked {
 		err = s.readForks(c)
 	}
+	if err == nil && s.modern() {
+		err = s.readModernHead(c)
+	}
 	if err == nil && version == checkpointVersion {
 		err = s.readLedger(r, from)
 	} else if err == nil {
@@ -180,17 +205,22 @@ func (s *State) Load(r io.Reader, from Ledger) error {
 	if err != nil {
 		return err
 	}
-	s.sessions.reindex()
-	s.directory.reindex()
+	for _, t := range s.tables() {
+		if t.key != nil {
+			t.reindex()
+		}
+	}
 	s.countPrefixes()
 	return nil
 }
 
 func (s *State) eachTable(do func(*table) error) error {
-	if err := do(&s.sessions); err != nil {
-		return err
+	for _, t := range s.tables() {
+		if err := do(t); err != nil {
+			return err
+		}
 	}
-	return do(&s.directory)
+	return nil
 }
 
 func (s *State) readLedger(r io.Reader, from Ledger) error {
@@ -203,8 +233,9 @@ func (s *State) readLedger(r io.Reader, from Ledger) error {
 	}); err != nil {
 		return err
 	}
-	s.sessions.loaded()
-	s.directory.loaded()
+	for _, t := range s.tables() {
+		t.loaded()
+	}
 	return nil
 }
 

@@ -182,6 +182,10 @@ func (l *Leader) Execute(command []byte, done func(*control.Result)) {
 		done(failure(codes.InvalidArgument, "the request is too large"))
 		return
 	}
+	if refusal := l.tooEarly(command); refusal != nil {
+		done(refusal)
+		return
+	}
 	l.entry = appendLarge(l.op(opCommand), command)
 	l.commands = append(l.commands, done)
 }

@@ -14,6 +14,24 @@ const (
 // modern reports whether the shard is at the second level.
 func (s *State) modern() bool { return s.raised }
 
+// raise takes the shard to the second level.
+func (s *State) raise() {
+	if s.raised {
+		return
+	}
+	s.raised, s.sessions.stored = true, sessionShape
+}
+
+// appendModernHead ends the head of a raised shard's image. After the forks it has the kinds.
+func (s *State) appendModernHead(head []byte) []byte {
+	return s.kinds.append(head)
+}
+
+func (s *State) readModernHead(c *cursor) error {
+	s.kinds.read(c)
+	return c.err()
+}
+
 // Raise says that every node knows the second level. All entries that Flush
 // returns from now on are of it.
 func (l *Leader) Raise() { l.raising = true }

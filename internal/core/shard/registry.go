@@ -22,6 +22,8 @@ type expiry struct {
 	at      time.Duration
 }
 
+const maxSessions = 1<<24 - 1
+
 var errFull = failure(codes.ResourceExhausted, "a shard holds at most 16,777,215 sessions, and this one is full")
 
 // lookUp returns the session that matches a reference.
@@ -35,12 +37,17 @@ func (s *State) lookUp(ref *control.SessionRef) (row, bool) {
 }
 
 func (s *State) put(put *control.Put) *control.Result {
-	if s.sessions.rows+len(put.Meters) > maxRows {
+	if s.sessions.used()+len(put.Meters) > maxSessions {
 		return errFull
 	}
 	for i, m := range put.Meters {
-		target := session(s.sessions.edit(s.findOrAdd(m)))
-		if target.is(flagEnded) || i >= len(put.KeepSettings) || !put.KeepSettings[i] {
+		r := s.findOrAdd(m)
+		target := session(s.sessions.edit(r))
+		keeps := keepsOf(put, i, target)
+		if s.modern() && !s.setKind(target, m, keeps) {
+			return errTooManyKinds
+		}
+		if !keeps.header {
 			target.configure(m)
 		}
 		if target.is(flagEnded) {
@@ -48,9 +55,20 @@ func (s *State) put(put *control.Put) *control.Result {
 			s.totals.sessions++
 			s.prefixes[target.addr().Prefix()]++
 		}
+		if s.modern() {
+			target.noteCounterUnknown(m.CounterUnknown)
+		}
 		target.rekey(m)
 	}
 	return &control.Result{}
+}
+
+// keeps says which of a live session's settings a put leaves as they are.
+type keeps struct{ header, deviceType, length bool }
+
+func keepsOf(put *control.Put, i int, target session) keeps {
+	set := func(flags []bool) bool { return i < len(flags) && flags[i] && !target.is(flagEnded) }
+	return keeps{set(put.KeepSettings), set(put.KeepType), set(put.KeepLength)}
 }
 
 // findOrAdd returns a session's row. A new one has ended, until put revives it.
@@ -122,6 +140,7 @@ func (s *State) describe(refs []*control.SessionRef) *control.Result {
 			State: api.SessionState_SESSION_STATE_CURRENT, CounterReset: m.is(flagReset),
 			Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
 		}
+		s.kindOf(m).describe(info)
 		if m.is(flagEnded) {
 			info.State = api.SessionState_SESSION_STATE_ENDED
 		} else if m.is(flagSuperseded) {

@@ -17,6 +17,9 @@ import (
 //	 8 meter EUI (8)     56 app key (16)       76 tracked (1)
 //	16 session id (8)    72 profile (1)        77 recoveries (1)
 //	                                           78 digests of counters 0, 1 (2)
+//	                                           80 kind (2)
+//
+// The first level stores only the first 80 bytes.
 //
 // Bit i of the window is set if counter next-1-i was delivered. Only its low
 // `tracked` bits count: counters below those are closed, because they left the
@@ -24,19 +27,26 @@ import (
 type session []byte
 
 const (
-	sessionBytes = 80
+	sessionBytes = 82
 	windowBits   = 128
 
 	flagEnded      = 1 << 0
 	flagSuperseded = 1 << 1
 	flagReset      = 1 << 2 // the meter began counting again
 	flagLastUsed   = 1 << 3 // the highest counter, which next cannot pass, was delivered
+	// flagCounterUnknown says that next is only a lower bound.
+	flagCounterUnknown = 1 << 4
+
+	kindAt = 80
 
 	profileAt, flagsAt, usualAt, trackedAt, recoveriesAt, digestsAt = 72, 73, 74, 76, 77, 78
 )
 
-// sessionVolatile covers the next counter, the window, and all from the flags on.
-var sessionVolatile = []stretch{{4, 8}, {24, 40}, {flagsAt, sessionBytes}}
+// A reading changes the next counter, the window, and the bytes from the flags to the kind.
+var (
+	sessionShape      = newShape(sessionBytes, stretch{4, 8}, stretch{24, 40}, stretch{flagsAt, kindAt})
+	firstSessionShape = newShape(kindAt, stretch{4, 8}, stretch{24, 40}, stretch{flagsAt, kindAt})
+)
 
 func sessionKey(row []byte) uint64 { return uint64(le.Uint32(row)) }
 
@@ -44,6 +54,7 @@ func (s session) addr() frame.DevAddr { return frame.DevAddr(le.Uint32(s)) }
 func (s session) next() uint32        { return le.Uint32(s[4:]) }
 func (s session) eui() uint64         { return le.Uint64(s[8:]) }
 func (s session) id() uint64          { return le.Uint64(s[16:]) }
+func (s session) kind() uint16        { return le.Uint16(s[kindAt:]) }
 func (s session) is(flag byte) bool   { return s[flagsAt]&flag != 0 }
 
 func (s session) profile() frame.Profile { return frame.Profile(s[profileAt]) }
@@ -110,6 +121,14 @@ func (s session) rekey(m *api.Meter) {
 	s.advance(m.NextFcnt)
 }
 
+// noteCounterUnknown takes a put's word on the counter, unless a reading has shown it.
+func (s session) noteCounterUnknown(unknown bool) {
+	s[flagsAt] &^= flagCounterUnknown
+	if unknown && isFree(s[24:40]) {
+		s[flagsAt] |= flagCounterUnknown
+	}
+}
+
 func (s session) end() {
 	clear(s[40:72])
 	s[flagsAt] = s[flagsAt]&flagLastUsed | flagEnded
@@ -167,7 +186,7 @@ func (s session) deliver(fcnt uint32, digest byte, recovered bool) {
 	}
 	if fcnt >= s.next() {
 		s.advance(fcnt + 1)
-		s[flagsAt] &^= flagReset
+		s[flagsAt] &^= flagReset | flagCounterUnknown
 	}
 	back := s.next() - 1 - fcnt
 	s[24+back/8] |= 1 << (back % 8)

@@ -198,30 +198,30 @@ func TestASupersededSessionEndsAfterItsGrace(t *testing.T) {
 
 func TestAnImageIsUnmovedByLaterChanges(t *testing.T) {
 	const rows = chunkRows + 1000
-	live := &table{width: listingBytes, key: listingKey}
+	live := newTable(listingBytes, listingKey)
 	for i := range uint64(rows) {
-		live.add(appendWords(nil, i/2, i))
+		live.add(appendWords(nil, i/2, i+1))
 	}
 	image := live.capture()
 	changed := make(chan struct{})
 	go func() {
 		defer close(changed)
 		for i := range row(rows / 7) {
-			le.PutUint64(live.edit(i * 7)[8:], 0)
+			le.PutUint64(live.edit(i * 7)[8:], 1<<40)
 			live.add(appendWords(nil, 5, 0))
 		}
 	}()
 	var buf bytes.Buffer
 	err := image.writeRows(&buf, 0)
 	<-changed
-	loaded := &table{width: listingBytes, key: listingKey}
+	loaded := newTable(listingBytes, listingKey)
 	if err != nil || loaded.readRows(&buf) != nil || loaded.rows != rows {
 		t.Fatalf("%v, %d rows", err, loaded.rows)
 	}
 	loaded.reindex()
 	for key := range row(rows / 2) {
 		found := slices.Collect(loaded.find(uint64(key)))
-		if !slices.Equal(found, []row{2 * key, 2*key + 1}) || le.Uint64(loaded.at(2 * key)[8:]) != uint64(2*key) {
+		if !slices.Equal(found, []row{2 * key, 2*key + 1}) || le.Uint64(loaded.at(2 * key)[8:]) != uint64(2*key+1) {
 			t.Fatalf("key %d has rows %v, or the wrong content", key, found)
 		}
 	}

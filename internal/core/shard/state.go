@@ -28,8 +28,9 @@ type State struct {
 	// clock is the last entry's. It runs at the pace of some leader's monotonic
 	// clock, and never back, so deadlines survive failover and stepped clocks.
 	clock     time.Duration
-	sessions  table
-	directory table
+	sessions  *table
+	directory *table
+	kinds     kinds
 	expiries  []expiry // by time; entries are never changed in place
 	prefixes  repair.Prefixes
 	// held[i] has the number firstHeld+i, and is nil once it has its verdict.
@@ -69,12 +70,16 @@ type totals struct {
 
 // New returns an empty shard that writes to two empty feeds.
 func New(format *frame.Format, readings, verdicts Feed) *State {
-	return &State{
+	s := &State{
 		format: format, readings: readings, verdicts: verdicts,
-		sessions:  table{width: sessionBytes, key: sessionKey, volatile: sessionVolatile, entire: [1]stretch{{0, sessionBytes}}},
-		directory: table{width: listingBytes, key: listingKey, entire: [1]stretch{{0, listingBytes}}},
+		sessions: newTable(sessionBytes, sessionKey), directory: newTable(listingBytes, listingKey), kinds: newKinds(),
 	}
+	s.sessions.stored = firstSessionShape
+	return s
 }
+
+// tables returns the tables that an image holds.
+func (s *State) tables() []*table { return []*table{s.sessions, s.directory} }
 
 func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }
 

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"iter"
+	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"fernmoor.example/reweave/internal/hugepage"
@@ -10,33 +12,69 @@ import (
 const (
 	// chunkRows makes a chunk a whole number of huge pages.
 	chunkRows = 1 << 17
-	// maxRows is what the index's 24 bits can number.
-	maxRows = 1<<24 - 1
+	// maxRows is the most that a stored table may have.
+	maxRows = 1<<30 - 1
 )
 
-// row numbers a table's row. Rows are never moved or deleted, so a row is the
-// same on every replica and may be named in the log.
+// row numbers a table's row. Rows are never moved, and the lowest free one is
+// used first, so a row is the same on every replica and may be named in the log.
 type row uint32
 
-// table is an append-only array of fixed-width rows, with an index by a key
-// that many rows may share. It is a few large allocations with no pointers in
-// them, so tens of millions of rows cost the collector nothing, and its memory
-// is its own stored form.
+// table is an array of fixed-width rows, with an index by a key that many rows
+// may share. It is a few large allocations with no pointers in them, so tens of
+// millions of rows cost the collector nothing, and its memory is its own stored
+// form. In a table with a key, a row of zeros is free.
 type table struct {
-	width  int
-	key    func(row []byte) uint64
-	rows   int
-	chunks [][]byte                   // the last may be short
-	image  atomic.Pointer[tableImage] // which must be told before a row changes
-	// volatile is the bytes of a row that a reading changes, and entire is all.
-	volatile []stretch
-	entire   [1]stretch
-	changes  changes // since the last image
-	unsaved  unsaved
+	width   int
+	key     func(row []byte) uint64
+	rows    int
+	free    freeRows
+	chunks  [][]byte                   // the last may be short
+	image   atomic.Pointer[tableImage] // which must be told before a row changes
+	stored  shape
+	changes changes // since the last image
+	unsaved unsaved
 	// index is open-addressed and at most 4/5 full. A cell is 0, or a row plus
-	// one in its low 24 bits with 8 bits of the key's hash above, which spare a
-	// probe most visits to rows of other keys.
-	index []uint32
+	// one under rowMask with bits of the key's hash above, which spare a probe
+	// most visits to rows of other keys.
+	index   []uint32
+	rowMask uint32
+}
+
+// newTable returns an empty table that stores its rows whole.
+func newTable(width int, key func(row []byte) uint64) *table {
+	return &table{width: width, key: key, stored: newShape(width)}
+}
+
+// used returns how many rows are not free.
+func (t *table) used() int { return t.rows - t.free.count }
+
+func isFree(data []byte) bool { return !slices.ContainsFunc(data, func(b byte) bool { return b != 0 }) }
+
+// freeRows is a set that gives up its lowest row first.
+type freeRows struct {
+	words []uint64
+	first int // no earlier word has a bit set
+	count int
+}
+
+func (f *freeRows) add(r row) {
+	word := int(r / 64)
+	if word >= len(f.words) {
+		f.words = append(f.words, make([]uint64, word+1-len(f.words))...)
+	}
+	f.words[word] |= 1 << (r % 64)
+	f.first, f.count = min(f.first, word), f.count+1
+}
+
+func (f *freeRows) take() row {
+	for f.words[f.first] == 0 {
+		f.first++
+	}
+	bit := bits.TrailingZeros64(f.words[f.first])
+	f.words[f.first] &^= 1 << bit
+	f.count--
+	return row(64*f.first + bit)
 }
 
 func (t *table) at(r row) []byte {
@@ -70,11 +108,22 @@ func (t *table) reserve(rows int) {
 	}
 }
 
-func (t *table) add(data []byte) row {
+// grow adds a row of zeros at the end.
+func (t *table) grow() row {
 	t.reserve(1)
-	r := row(t.rows)
-	copy(t.at(r), data)
-	if t.rows++; t.rows*5 > len(t.index)*4 {
+	t.rows++
+	return row(t.rows - 1)
+}
+
+func (t *table) add(data []byte) row {
+	var r row
+	if t.free.count > 0 {
+		r = t.free.take()
+	} else {
+		r = t.grow()
+	}
+	copy(t.edit(r), data)
+	if t.rows*5 > len(t.index)*4 {
 		t.reindex()
 	} else {
 		t.link(r)
@@ -82,10 +131,22 @@ func (t *table) add(data []byte) row {
 	return r
 }
 
+// remove frees a row. No find may be under way.
+func (t *table) remove(r row) {
+	t.unlink(r)
+	clear(t.edit(r))
+	t.free.add(r)
+}
+
 func (t *table) reindex() {
-	t.index = hugepage.Make[uint32](64 + t.rows*7/4)
+	t.index, t.free = hugepage.Make[uint32](64+t.rows/4*7), freeRows{}
+	t.rowMask = 1<<bits.Len(uint(len(t.index))) - 1
 	for r := range row(t.rows) {
-		t.link(r)
+		if isFree(t.at(r)) {
+			t.free.add(r)
+		} else {
+			t.link(r)
+		}
 	}
 }
 
@@ -93,7 +154,7 @@ func (t *table) reindex() {
 // hash's low half, since the high one chose the shard.
 func (t *table) probe(key uint64) (cell int, tag uint32) {
 	h := mix(key)
-	return int(uint64(uint32(h)) * uint64(len(t.index)) >> 32), uint32(h>>32) << 24
+	return int(uint64(uint32(h)) * uint64(len(t.index)) >> 32), bits.Reverse32(uint32(h>>32)) &^ t.rowMask
 }
 
 func (t *table) link(r row) {
@@ -106,15 +167,31 @@ func (t *table) link(r row) {
 	t.index[cell] = tag | uint32(r+1)
 }
 
-// find yields the rows with a key, oldest first.
+// unlink empties a row's cell, and moves back the cells that a probe would then miss.
+func (t *table) unlink(r row) {
+	size := len(t.index)
+	hole, _ := t.probe(t.key(t.at(r)))
+	for t.index[hole]&t.rowMask != uint32(r+1) {
+		hole = (hole + 1) % size
+	}
+	for cell := (hole + 1) % size; t.index[cell] != 0; cell = (cell + 1) % size {
+		home, _ := t.probe(t.key(t.at(row(t.index[cell]&t.rowMask - 1))))
+		if (cell-home+size)%size >= (cell-hole+size)%size {
+			t.index[hole], hole = t.index[cell], cell
+		}
+	}
+	t.index[hole] = 0
+}
+
+// find yields the rows with a key. Their order may differ between replicas.
 func (t *table) find(key uint64) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		if t.rows == 0 {
 			return
 		}
 		for cell, tag := t.probe(key); t.index[cell] != 0; {
-			r := row(t.index[cell]&maxRows - 1)
-			if t.index[cell]&^maxRows == tag && t.key(t.at(r)) == key && !yield(r) {
+			r := row(t.index[cell]&t.rowMask - 1)
+			if t.index[cell]&^t.rowMask == tag && t.key(t.at(r)) == key && !yield(r) {
 				return
 			}
 			if cell++; cell == len(t.index) {
@@ -139,8 +216,8 @@ func (t *table) warm(keys []uint64) (sum byte) {
 	rows := scratch[:0]
 	for _, key := range keys {
 		for cell, tag := t.probe(key); cell < len(t.index) && t.index[cell] != 0; cell++ {
-			if t.index[cell]&^maxRows == tag {
-				rows = append(rows, row(t.index[cell]&maxRows-1))
+			if t.index[cell]&^t.rowMask == tag {
+				rows = append(rows, row(t.index[cell]&t.rowMask-1))
 			}
 		}
 	}

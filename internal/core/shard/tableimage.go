@@ -19,6 +19,7 @@ const pageRows = 32
 // (4), and each change (4) with its bytes.
 type tableImage struct {
 	of      *table
+	stored  shape
 	rows    int
 	chunks  [][]byte
 	unsaved *unsaved
@@ -28,7 +29,7 @@ type tableImage struct {
 }
 
 func (t *table) capture() *tableImage {
-	im := &tableImage{of: t, rows: t.rows, chunks: slices.Clone(t.chunks), unsaved: &t.unsaved, kept: map[int][]byte{}}
+	im := &tableImage{of: t, stored: t.stored, rows: t.rows, chunks: slices.Clone(t.chunks), unsaved: &t.unsaved, kept: map[int][]byte{}}
 	t.unsaved.add(t.changes)
 	t.changes = newChanges(t.rows)
 	t.image.Store(im)
@@ -77,7 +78,10 @@ func (im *tableImage) writeCounted(w io.Writer, count int, next func(dst []byte,
 func (im *tableImage) writeRows(w io.Writer, first int) error {
 	return im.writeCounted(w, im.rows-first, func(dst []byte, done int) ([]byte, int) {
 		rows := im.from(first + done)
-		return append(dst, rows...), done + len(rows)/im.of.width
+		for data := range slices.Chunk(rows, im.of.width) {
+			dst = append(dst, data[:im.stored.width]...)
+		}
+		return dst, done + len(rows)/im.of.width
 	})
 }
 
@@ -88,10 +92,20 @@ func (t *table) readRows(r io.Reader) error {
 		used := t.rows % chunkRows
 		rows := min(left, chunkRows-used)
 		t.reserve(rows)
-		_, err = io.ReadFull(r, t.chunks[t.rows/chunkRows][used*t.width:][:rows*t.width])
+		space := t.chunks[t.rows/chunkRows][used*t.width:][:rows*t.width]
+		_, err = io.ReadFull(r, space[:rows*t.stored.width])
+		widen(space, t.stored.width, t.width)
 		t.rows, left = t.rows+rows, left-rows
 	}
 	return err
+}
+
+// widen spreads the narrow rows at the start of space over all of it.
+func widen(space []byte, narrow, wide int) {
+	for r := len(space)/wide - 1; r >= 0 && narrow < wide; r-- {
+		copy(space[r*wide:], space[r*narrow:][:narrow])
+		clear(space[r*wide+narrow : (r+1)*wide])
+	}
 }
 
 func readCount(r io.Reader, most int) (int, error) {

@@ -23,7 +23,10 @@ func (s adminService) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*
 	if s.n.disk.Load().full {
 		return nil, status.Errorf(codes.Unavailable, "the disk of node %d is full", s.n.id)
 	}
-	return underTicket(ctx, s.n, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) { return g.PutMeters(ctx, r) })
+	return underTicket(ctx, s.n, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
+		g.Upgrading = !s.n.raised()
+		return g.PutMeters(ctx, r)
+	})
 }
 
 func (s adminService) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {

@@ -1,0 +1,95 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+func checkMeter(m *api.Meter) error {
+	switch {
+	case len(m.NwkSKey) != len(frame.Key{}) || len(m.AppSKey) != len(frame.Key{}):
+		return errors.New("each key must have 16 bytes")
+	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_SPREAD:
+		return errors.New("unknown profile")
+	case m.Fport > math.MaxUint8:
+		return errors.New("fport is over 255")
+	case len(m.GetType()) > shard.MaxTypeBytes || strings.ContainsFunc(m.GetType(), unicode.IsControl):
+		return fmt.Errorf("a type is one line of at most %d bytes", shard.MaxTypeBytes)
+	case m.ReadingBytes > frame.MaxReadingLen:
+		return errLength
+	}
+	return checkOtherFormats(m)
+}
+
+var errLength = fmt.Errorf("reading_bytes must be 1 to %d", frame.MaxReadingLen)
+
+func checkOtherFormats(m *api.Meter) error {
+	if len(m.OtherFormats) > shard.MaxOtherFormats {
+		return fmt.Errorf("a meter has at most %d other formats", shard.MaxOtherFormats)
+	}
+	if len(m.OtherFormats) > 0 && m.Profile == api.Profile_PROFILE_UNSPECIFIED {
+		return errors.New("other formats need a profile")
+	}
+	lengths := []uint32{m.ReadingBytes}
+	for _, f := range m.OtherFormats {
+		switch {
+		case f.GetReadingBytes() < 1 || f.ReadingBytes > frame.MaxReadingLen:
+			return fmt.Errorf("in another format, %w", errLength)
+		case f.Fport > math.MaxUint8:
+			return errors.New("in another format, fport is over 255")
+		case slices.Contains(lengths, f.ReadingBytes):
+			return fmt.Errorf("two of its formats have %d bytes, and a frame shows its format only by its length", f.ReadingBytes)
+		}
+		lengths = append(lengths, f.ReadingBytes)
+	}
+	return nil
+}
+
+// completed is a meter with all its settings, and which of them the caller left out.
+type completed struct {
+	*api.Meter
+	noProfile, noType, noLength bool
+}
+
+// complete gives m the settings that it lacks, from its earlier session if it had one.
+func complete(m *api.Meter, was *api.SessionInfo) completed {
+	c := completed{m, m.Profile == api.Profile_PROFILE_UNSPECIFIED, m.Type == nil, m.ReadingBytes == 0}
+	switch {
+	case c.noProfile && was == nil:
+		m.Profile = api.Profile_PROFILE_PLAIN
+	case c.noProfile:
+		m.Profile, m.Fport, m.Confirmed, m.Adr, m.OtherFormats = was.Profile, was.Fport, was.Confirmed, was.Adr, was.OtherFormats
+	}
+	if c.noType && was.GetType() != "" {
+		m.Type = &was.Type
+	}
+	if c.noLength {
+		m.ReadingBytes = was.GetReadingBytes()
+	}
+	return c
+}
+
+func settingsOf(m *api.Meter) *api.SessionInfo {
+	return &api.SessionInfo{
+		Profile: m.Profile, Fport: m.Fport, Confirmed: m.Confirmed, Adr: m.Adr,
+		Type: m.GetType(), ReadingBytes: m.ReadingBytes, OtherFormats: m.OtherFormats,
+	}
+}
+
+func putCommand(meters []completed) *control.Command {
+	put := &control.Put{}
+	for _, m := range meters {
+		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
+		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)
+	}
+	return &control.Command{Op: &control.Command_Put{Put: put}}
+}

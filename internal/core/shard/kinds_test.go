@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+func (r *rig) describe(m meter) *api.SessionInfo {
+	sessions := r.state.describe(m.refs().Refs).Sessions
+	if len(sessions) == 0 {
+		return nil
+	}
+	return sessions[0]
+}
+
+func TestKindsAreBoundedAndTheirNumbersUsedAgain(t *testing.T) {
+	r := newRig(t)
+	typed := func(eui uint64) meter {
+		m := newMeter(eui, frame.Lean, 0)
+		m.Type = new(fmt.Sprint("type ", eui))
+		return m
+	}
+	for eui := range uint64(maxKinds) {
+		r.put(typed(eui))
+	}
+	last := typed(maxKinds - 1)
+	if got := r.describe(last); got.GetState() == api.SessionState_SESSION_STATE_CURRENT {
+		t.Fatalf("one kind too many was taken: %v", got)
+	}
+	r.execute(&control.Command{Op: &control.Command_End{End: typed(7).refs()}})
+	r.put(last)
+	r.elect()
+	for _, m := range []meter{typed(6), typed(8), last} {
+		if got := r.describe(m); got.GetType() != *m.Type {
+			t.Errorf("got %v, want %s", got, *m.Type)
+		}
+	}
+}
+
+func TestTheFirstLevelTakesNoNewSettings(t *testing.T) {
+	r, m := newFirstLevelRig(t), newMeter(1, frame.Lean, 0)
+	m.ReadingBytes = 24
+	if r.put(m); len(r.log) > 0 {
+		t.Fatal("a put that older replicas would apply in part went into the log")
+	}
+}
