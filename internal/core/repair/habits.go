@@ -45,6 +45,25 @@ type Habits struct {
 	gaps  [len(gapClasses)]float32
 }
 
+// Shares divides a network's damaged copies by their kind of damage.
+type Shares struct {
+	BitBursts, LostTails, ScatteredBits float32
+	// Bursts of symbols, in blocks that follow an explicit header or start with the frame.
+	HeadedSymbols, AlignedSymbols float32
+}
+
+// Shares returns how often each kind of damage is expected.
+func (h *Habits) Shares() Shares {
+	return Shares{
+		BitBursts: h.share(bitBursts), LostTails: h.share(lostTails), ScatteredBits: h.share(scatteredBits),
+		HeadedSymbols: h.share(headedSymbols), AlignedSymbols: h.share(alignedSymbols),
+	}
+}
+
+func (h *Habits) share(k kind) float32 {
+	return (h.kinds[k] + usualWeight*usualKinds[k]) / (sum(h.kinds[:]) + usualWeight)
+}
+
 // Learn adds to h a damaged copy whose transmission has been verified. A clean
 // sibling shows the damage exactly, however bad it is, so what is learnt does
 // not depend on what repair can already do.
@@ -119,8 +138,8 @@ func (p *priors) set(h Habits) {
 		return
 	}
 	p.of, p.bestGain = h, noGain
-	for k, usual := range usualKinds {
-		p.shares[k] = (h.kinds[k] + usualWeight*usual) / (sum(h.kinds[:]) + usualWeight)
+	for k := range kindCount {
+		p.shares[k] = h.share(k)
 		p.costs[k] = -log2(float64(p.shares[k]))
 	}
 	p.either = -log2(float64(p.shares[headedSymbols] + p.shares[alignedSymbols]))
