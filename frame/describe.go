@@ -2,18 +2,21 @@ package frame
 
 // Description is a layout's figures, for people and scripts.
 type Description struct {
-	Profile        Profile       `json:"profile"`
-	Version        int           `json:"version"`
-	ReadingBytes   int           `json:"reading_bytes"`
-	FrameBytes     int           `json:"frame_bytes"` // on air, with any radio CRC
-	RadioCRC       bool          `json:"radio_crc"`
-	CounterBits    int           `json:"counter_bits"`
-	TagBits        int           `json:"tag_bits"`
-	ChecksumBits   int           `json:"checksum_bits"`
-	ChunkCheckBits int           `json:"chunk_check_bits"` // for each chunk
-	Chunks         int           `json:"chunks"`
-	ChunkBytes     []int         `json:"chunk_bytes"`
-	Airtime        []AirtimeAtSF `json:"airtime"`
+	Profile        Profile `json:"profile"`
+	Version        int     `json:"version"`
+	ReadingBytes   int     `json:"reading_bytes"`
+	FrameBytes     int     `json:"frame_bytes"` // on air, with any radio CRC
+	RadioCRC       bool    `json:"radio_crc"`
+	CounterBits    int     `json:"counter_bits"`
+	TagBits        int     `json:"tag_bits"`
+	ChecksumBits   int     `json:"checksum_bits"`
+	ChunkCheckBits int     `json:"chunk_check_bits"` // for each chunk
+	Chunks         int     `json:"chunks"`
+	ChunkBytes     []int   `json:"chunk_bytes"`
+	// Fields has a letter for each bit on air: A for the NwkAddr, a dot for the
+	// reading, T for the tag and P for parity. It is empty for Plain.
+	Fields  string        `json:"fields,omitempty"`
+	Airtime []AirtimeAtSF `json:"airtime"`
 }
 
 // AirtimeAtSF is the airtime of one reading at one spreading factor.
@@ -33,6 +36,11 @@ func (f *Format) Describe(p Profile) Description {
 	if p != Plain {
 		d.ChecksumBits, d.ChunkCheckBits = l.spec.ChecksumBits(), l.spec.ChunkCheckBits
 	}
+	letters := make([]byte, len(l.fields))
+	for i, field := range l.fields {
+		letters[i] = "A.TP"[field]
+	}
+	d.Fields = string(letters)
 	for k := range l.Chunks() {
 		from, to := l.Chunk(k)
 		d.ChunkBytes = append(d.ChunkBytes, to-from)

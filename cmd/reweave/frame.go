@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"text/tabwriter"
 
 	"fernmoor.example/reweave/frame"
@@ -14,7 +15,7 @@ type frameCmd struct {
 }
 
 type frameLayoutCmd struct {
-	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, lean or strong."`
+	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, lean, strong or spread."`
 	ReadingBytes int           `default:"40" help:"Length of a reading."`
 	JSON         bool          `help:"Print one JSON object."`
 }
@@ -35,6 +36,10 @@ func (c *frameLayoutCmd) Run() error {
 	} else {
 		text += fmt.Sprintf("radio CRC\toff\nchecksum\t%d bits\nchunk checks\t%d of %d bits, for chunks of %v bytes\n",
 			d.ChecksumBits, len(d.ChunkBytes), d.ChunkCheckBits, d.ChunkBytes)
+		text += "bits on air\tA address, . reading, T tag, P checks, counter and prefix\n"
+		for row := range slices.Chunk([]byte(d.Fields), 64) {
+			text += fmt.Sprintf("\t%s\n", row)
+		}
 	}
 	for _, a := range d.Airtime {
 		text += fmt.Sprintf("airtime at SF%d\t%.1f ms, %.2f of plain\n", a.SF, a.Millis, a.OfPlain)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,17 +27,32 @@ type metersCmd struct {
 
 // profileFlags say how meters build their frames.
 type profileFlags struct {
-	Profile   string `enum:"plain,lean,strong," default:"" placeholder:"PROFILE" help:"plain, lean or strong. Without it a known meter keeps its own, and a new one is plain."`
-	Fport     *uint8 `placeholder:"1" help:"The port that lean and strong frames stand for."`
-	Confirmed bool   `help:"Lean and strong frames stand for confirmed uplinks."`
-	ADR       bool   `help:"Lean and strong frames stand for uplinks with the ADR bit."`
+	Profile   string `enum:"plain,lean,strong,spread," default:"" placeholder:"PROFILE" help:"plain, lean, strong or spread. Without it a known meter keeps its own, and a new one is plain."`
+	Fport     *uint8 `placeholder:"1" help:"The port that frames of a repaired profile stand for."`
+	Confirmed bool   `help:"They stand for confirmed uplinks."`
+	ADR       bool   `help:"They stand for uplinks with the ADR bit."`
+
+	ReadingBytes *uint32 `placeholder:"N" help:"Length of the usual reading. Without it a known meter keeps its own, and a new one has the cluster's."`
+	OtherFormats string  `placeholder:"BYTES@PORT" help:"Up to three more lengths that the meter sends in its profile, such as '96@3 12@4+confirmed'."`
+	Type         *string `placeholder:"NAME" help:"A name shared by meters whose readings have one layout. Without it a known meter keeps its own."`
+}
+
+// Validate is called by kong.
+func (f *profileFlags) Validate() error {
+	if n := f.ReadingBytes; n != nil && (*n < 1 || *n > frame.MaxReadingLen) {
+		return fmt.Errorf("--reading-bytes must be 1 to %d", frame.MaxReadingLen)
+	}
+	return nil
 }
 
 func (f *profileFlags) defaults() meterlist.Defaults {
-	d := meterlist.Defaults{FPort: 1, Confirmed: f.Confirmed, ADR: f.ADR}
+	d := meterlist.Defaults{FPort: 1, Confirmed: f.Confirmed, ADR: f.ADR, Type: f.Type, OtherFormats: f.OtherFormats}
 	d.Profile, _ = meterlist.ParseProfile(f.Profile) // none gives "unspecified"
 	if f.Fport != nil {
 		d.FPort = *f.Fport
+	}
+	if f.ReadingBytes != nil {
+		d.ReadingBytes = *f.ReadingBytes
 	}
 	return d
 }
@@ -52,8 +68,8 @@ type metersPutCmd struct {
 func (c *metersPutCmd) Run(ctx context.Context) error { return c.put(ctx, false) }
 
 func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
-	if c.Profile == "" && (c.Fport != nil || c.Confirmed || c.ADR) {
-		return errors.New("--fport, --confirmed and --adr go with --profile")
+	if c.Profile == "" && (c.Fport != nil || c.Confirmed || c.ADR || c.OtherFormats != "") {
+		return errors.New("--fport, --confirmed, --adr and --other-formats go with --profile")
 	}
 	// Keys have no flags, since every user of a machine can read a command line.
 	nwkSKey, appSKey := os.Getenv("REWEAVE_NWK_S_KEY"), os.Getenv("REWEAVE_APP_S_KEY")
@@ -126,13 +142,14 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 			return err
 		}
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tSTATE")
+		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSTATE")
 		for _, s := range info.Sessions {
 			state := strings.ToLower(strings.TrimPrefix(s.State.String(), "SESSION_STATE_"))
 			if s.CounterReset {
 				state += ", and its counter was reset: the meter needs new keys"
 			}
-			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt, state)
+			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%d\t%s\t%s\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt,
+				s.ReadingBytes, cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), state)
 		}
 		return table.Flush()
 	})

@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 )
 
@@ -102,6 +103,7 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.ByProfile[api.Profile_PROFILE_PLAIN], "plain"},
 		{list.ByProfile[api.Profile_PROFILE_LEAN], "lean"},
 		{list.ByProfile[api.Profile_PROFILE_STRONG], "strong"},
+		{list.ByProfile[api.Profile_PROFILE_SPREAD], "spread"},
 		{list.Repeats, "left out as repeated"},
 		{list.NoSession, "left out for having no session yet"},
 		{list.Bad, "left out as bad"},
@@ -110,8 +112,11 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 			fmt.Printf("  %d %s\n", part.count, part.what)
 		}
 	}
-	if list.ByProfile[api.Profile_PROFILE_LEAN]+list.ByProfile[api.Profile_PROFILE_STRONG] > 0 {
-		fmt.Printf("Where a row does not say, lean and strong frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
+	if list.ByProfile[api.Profile_PROFILE_LEAN]+list.ByProfile[api.Profile_PROFILE_STRONG]+list.ByProfile[api.Profile_PROFILE_SPREAD] > 0 {
+		fmt.Printf("Where a row does not say, their frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
+	}
+	if len(list.Lengths) > 0 {
+		fmt.Printf("The list names readings of %s bytes.\n", explain.Lengths(list.Lengths))
 	}
 	if !list.HasCounter && list.Good > 0 {
 		fmt.Println("There is no counter column (last_f_cnt_up, f_cnt_up, last_fcnt or next_fcnt), so new sessions count from 0.")

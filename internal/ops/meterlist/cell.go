@@ -111,6 +111,8 @@ func ParseProfile(text string) (api.Profile, error) {
 		return api.Profile_PROFILE_LEAN, nil
 	case "strong":
 		return api.Profile_PROFILE_STRONG, nil
+	case "spread":
+		return api.Profile_PROFILE_SPREAD, nil
 	}
-	return 0, errors.New("is not plain, lean or strong")
+	return 0, errors.New("is not plain, lean, strong or spread")
 }

@@ -29,6 +29,9 @@ const (
 	fPort
 	confirmed
 	adr
+	deviceType
+	readingBytes
+	otherFormats // last, since it builds on the usual format
 	columns
 )
 
@@ -42,6 +45,7 @@ var meanings = map[string]column{
 	"lastfcntup": lastFCnt, "lastfcnt": lastFCnt,
 	"fcntup": nextFCnt, "nextfcnt": nextFCnt, "nextfcntup": nextFCnt,
 	"profile": profile, "fport": fPort, "confirmed": confirmed, "adr": adr,
+	"type": deviceType, "readingbytes": readingBytes, "otherformats": otherFormats,
 }
 
 func bare(name string) string {

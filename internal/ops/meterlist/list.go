@@ -40,7 +40,9 @@ type List struct {
 	// Good counts the meters that Meters will yield.
 	Good int
 	// ByProfile counts them by api.Profile.
-	ByProfile [4]int
+	ByProfile [api.Profile_PROFILE_SPREAD + 1]int
+	// Lengths are the reading lengths that the rows name, in order.
+	Lengths []uint32
 	// Repeats are rows that say the same as an earlier one.
 	Repeats int
 	// NoSession counts devices with no address and no keys, which have not joined.
@@ -101,20 +103,29 @@ func swallowsRows(cell string) bool {
 type sighting struct {
 	eui     uint64
 	line    uint32
-	content uint32 // a hash, whose top two bits are the profile
+	content uint32 // a hash, whose top three bits are the profile
 }
 
 var seed = maphash.MakeSeed()
 
 func fingerprint(m *api.Meter) uint64 {
-	type content struct {
-		eui              uint64
-		nwk, app         [16]byte
-		addr, next, port uint32
-		profile          api.Profile
-		confirmed, adr   bool
+	type format struct {
+		length, port   uint32
+		confirmed, adr bool
 	}
-	return maphash.Comparable(seed, content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Fport, m.Profile, m.Confirmed, m.Adr})
+	type content struct {
+		eui        uint64
+		nwk, app   [16]byte
+		addr, next uint32
+		profile    api.Profile
+		deviceType string
+		formats    [1 + maxOtherFormats]format
+	}
+	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), [1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}}}
+	for i, f := range m.OtherFormats {
+		c.formats[1+i] = format{f.ReadingBytes, f.Fport, f.Confirmed, f.Adr}
+	}
+	return maphash.Comparable(seed, c)
 }
 
 // Check reads a whole list. It returns an error only if the file as a whole
@@ -135,8 +146,9 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		case r.err == nil:
 			sum := fingerprint(r.meter)
 			l.digest += sum
+			l.Lengths = r.meter.AppendNewLengths(l.Lengths)
 			bucket := &seen[maphash.Comparable(seed, r.meter.DevEui)%uint64(len(seen))]
-			*bucket = append(*bucket, sighting{r.meter.DevEui, uint32(r.line), uint32(r.meter.Profile)<<30 | uint32(sum)>>2})
+			*bucket = append(*bucket, sighting{r.meter.DevEui, uint32(r.line), uint32(r.meter.Profile)<<29 | uint32(sum)>>3})
 			if text := h.cell(r.cells, devEUI); !keptAsText && allDecimal(text) {
 				if keptAsText = !mayBeRounded(text); !keptAsText {
 					maybeRounded[r.line] = true
@@ -152,6 +164,7 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
+	slices.Sort(l.Lengths)
 	if keptAsText {
 		maybeRounded = nil
 	}
@@ -193,7 +206,7 @@ func (l *List) tally(seen []sighting, maybeRounded map[int]bool) {
 				l.Repeats++
 			default:
 				l.Good++
-				l.ByProfile[s.content>>30]++
+				l.ByProfile[s.content>>29]++
 				continue
 			}
 			l.skip[line] = true

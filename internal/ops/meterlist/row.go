@@ -14,10 +14,14 @@ import (
 
 // Defaults stands in for absent columns and empty cells. With no profile, a
 // known meter keeps its own, with its usual header, and a new one is plain.
+// Likewise it keeps its type and its length.
 type Defaults struct {
 	Profile        api.Profile
 	FPort          uint8
 	Confirmed, ADR bool
+	Type           *string
+	ReadingBytes   uint32
+	OtherFormats   string // as in a cell
 }
 
 var (
@@ -52,6 +56,7 @@ func (h *header) parse(row []string, d Defaults, m *api.Meter) error {
 	}
 
 	m.NextFcnt, m.Profile, m.Fport, m.Confirmed, m.Adr = 0, d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
+	m.Type, m.ReadingBytes, m.OtherFormats = d.Type, d.ReadingBytes, nil
 	for c := lastFCnt; c < columns; c++ {
 		text := h.cell(row, c)
 		if text == "" {
@@ -74,9 +79,21 @@ func (h *header) parse(row []string, d Defaults, m *api.Meter) error {
 			m.Confirmed, err = parseYesNo(text)
 		case adr:
 			m.Adr, err = parseYesNo(text)
+		case deviceType:
+			m.Type, err = parseType(text)
+		case readingBytes:
+			m.ReadingBytes, err = parseLength(text)
+		case otherFormats:
+			m.OtherFormats, err = parseOtherFormats(text, m)
 		}
 		if err != nil {
 			return h.blame(c, err)
+		}
+	}
+	if d.OtherFormats != "" && h.cell(row, otherFormats) == "" {
+		var err error
+		if m.OtherFormats, err = parseOtherFormats(d.OtherFormats, m); err != nil {
+			return fmt.Errorf("--other-formats %w", err)
 		}
 	}
 	return nil
