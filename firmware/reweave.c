@@ -2,8 +2,8 @@
  *
  *     MHDR 1 | DevAddr 4 | FCtrl 1 | FCnt 2 | FOpts 0-15 | FPort 0-1 | FRMPayload | MIC 4
  *
- * A lean or strong frame is then made from it, as docs/frame.md specifies. Bits
- * are counted from the least significant of each byte. */
+ * A lean, strong or spread frame is then made from it, as docs/frame.md specifies.
+ * Bits are counted from the least significant of each byte. */
 #include "reweave.h"
 
 #include <string.h>
@@ -15,6 +15,7 @@ enum {
     MIC_LEN = 4,
     MAX_FOPTS = 15,
     HEADER_LEN = 9, /* with a port and no FOpts */
+    LEAN_OVERHEAD = 15,
     STRONG_OVERHEAD = 24
 };
 
@@ -106,6 +107,7 @@ enum {
     FOLDED_PREFIX_BITS = 4,
     COUNTER_BITS = 8,
     TAG_BITS = 52,
+    LEAN_CHUNKS = 4,
     CRC_BYTES = 10 /* the widest CRC's register */
 };
 
@@ -123,7 +125,7 @@ struct layout {
 static const struct crc fold_crc = {16, {0xbc, 0xa6}};
 
 static const struct layout layouts[] = {
-    /* lean */ {15, 4, {1, {0x1}}, {24, {0xd3, 0x08, 0xa3}}},
+    /* lean */ {LEAN_OVERHEAD, LEAN_CHUNKS, {1, {0x1}}, {24, {0xd3, 0x08, 0xa3}}},
     /* strong */ {STRONG_OVERHEAD, 8, {3, {0x6}}, {76, {0xd3, 0x08, 0xa3, 0x85, 0x88, 0x6a, 0x3f, 0x24, 0x44, 0x0b}}},
 };
 
@@ -159,7 +161,8 @@ static void crc_update(uint8_t reg[CRC_BYTES], const struct crc *crc, const uint
  *     body:   NwkAddr 25 | encrypted reading | tag | counter 8 | checksum | prefix 7
  *     frame:  body bits, chunk check | body bits, chunk check | ...
  */
-static void compact(struct reweave_frame *out, const struct reweave_session *s, const uint8_t mac[BLOCK])
+static void compact(struct reweave_frame *out, const struct reweave_session *s, size_t reading_len,
+                    const uint8_t mac[BLOCK])
 {
     const struct layout *l = &layouts[s->profile - REWEAVE_LEAN];
     const uint8_t *msg = out->bytes;
@@ -167,7 +170,7 @@ static void compact(struct reweave_frame *out, const struct reweave_session *s, 
     size_t at, checksum_at, prefix_at;
 
     at = xor_bits(body, 0, msg + ADDR_AT, 0, NWK_ADDR_BITS);
-    at = xor_bits(body, at, msg + HEADER_LEN, 0, 8 * s->reading_len);
+    at = xor_bits(body, at, msg + HEADER_LEN, 0, 8 * reading_len);
     at = xor_bits(body, at, mac, 0, TAG_BITS / 8 * 8);
     at = xor_bits(body, at, mac + TAG_BITS / 8, 8 - TAG_BITS % 8, TAG_BITS % 8);
     crc_update(fold, &fold_crc, body, 0, at);
@@ -182,7 +185,7 @@ static void compact(struct reweave_frame *out, const struct reweave_session *s, 
     crc_update(checksum, &l->checksum, body, prefix_at, prefix_at + PREFIX_BITS);
     xor_bits(body, checksum_at, checksum, 0, l->checksum.width);
 
-    out->len = s->reading_len + l->overhead;
+    out->len = reading_len + l->overhead;
     memset(out->bytes, 0, out->len);
     for (size_t k = 0, from = 0, taken = 0; k < l->chunks; k++) {
         const size_t end = 8 * ((k + 1) * out->len / l->chunks), check_at = end - l->chunk_check.width;
@@ -196,11 +199,199 @@ static void compact(struct reweave_frame *out, const struct reweave_session *s, 
     }
 }
 
-static bool is_usual(const struct reweave_session *s, const struct reweave_uplink *u)
+#ifdef REWEAVE_NO_SPREAD
+#define LAST_PROFILE REWEAVE_STRONG
+#else
+#define LAST_PROFILE REWEAVE_SPREAD
+
+/* Spread
+ *
+ * A spread frame is a word of lean's code, with other bits chosen to be the
+ * computed ones. Lean's rules are 43 equations, each a bit of a word:
+ *
+ *     counter 8 | prefix 7 | checksum 24 | chunk checks 4
+ *
+ * A frame bit's column says which equations it is in. */
+
+enum {
+    LEAN_CHECKSUM_BITS = 24,
+    CHECKSUM_EQUATIONS_AT = COUNTER_BITS + PREFIX_BITS,
+    CHUNK_EQUATIONS_AT = CHECKSUM_EQUATIONS_AT + LEAN_CHECKSUM_BITS,
+    EQUATIONS = CHUNK_EQUATIONS_AT + LEAN_CHUNKS,
+    SLOTS = 92,
+    FIRST_SLOT_NIBBLE = 7
+};
+
+/* Gives the columns of a lean frame, from its last bit to its first. In that
+ * order, what a bit adds to a CRC is a register of 1 that shifts once a bit. */
+struct columns {
+    size_t len, chunk, from_end; /* from_end counts bits of the body */
+    uint32_t checksum, fold;
+};
+
+static uint32_t shift(uint32_t reg, uint32_t poly)
 {
-    return u->header.confirmed == s->usual.confirmed && u->header.adr == s->usual.adr &&
-           u->header.ack == s->usual.ack && u->header.port == s->usual.port &&
-           u->payload_len == s->reading_len && u->fopts_len == 0 && !u->adr_ack_req && !u->class_b;
+    return reg >> 1 ^ (poly & (0u - (reg & 1u)));
+}
+
+static uint64_t crc_equations(uint32_t checksum, uint32_t fold)
+{
+    return (uint64_t)checksum << CHECKSUM_EQUATIONS_AT | (fold & ((1u << (COUNTER_BITS + FOLDED_PREFIX_BITS)) - 1));
+}
+
+static uint64_t next_column(struct columns *c, size_t at)
+{
+    const bool is_check = at + 1 == 8 * (c->chunk * c->len / LEAN_CHUNKS);
+    uint64_t column;
+    size_t i;
+
+    c->chunk -= is_check;
+    column = (uint64_t)(1u << c->chunk) << CHUNK_EQUATIONS_AT;
+    if (is_check)
+        return column;
+    i = c->from_end++;
+    if (i >= PREFIX_BITS && i < PREFIX_BITS + LEAN_CHECKSUM_BITS)
+        return column | crc_equations((uint32_t)1 << (PREFIX_BITS + LEAN_CHECKSUM_BITS - 1 - i), 0);
+    c->checksum = shift(c->checksum, 0xa308d3);
+    column |= crc_equations(c->checksum, 0);
+    if (i < PREFIX_BITS)
+        return column | 1u << (CHECKSUM_EQUATIONS_AT - 1 - i);
+    if (i < CHUNK_EQUATIONS_AT)
+        return column | 1u << (CHUNK_EQUATIONS_AT - 1 - i);
+    c->fold = shift(c->fold, 0xa6bc);
+    return column | crc_equations(0, c->fold);
+}
+
+/* Returns the slots in a nibble, as four bits. *left counts down the slots, so
+ * nibbles must come from the last to the first. */
+static unsigned slots_in(size_t nibble, size_t len, size_t *left)
+{
+    unsigned slots = nibble == 2 * len - 1 ? 0x7 : 0; /* the prefix's top three bits */
+
+    for (; *left > 0; --*left) {
+        const size_t t = *left - 1;
+        if (FIRST_SLOT_NIBBLE + (uint32_t)(2 * t + 1) * (2 * len - 1 - FIRST_SLOT_NIBBLE) / (2 * SLOTS) != nibble)
+            break;
+        slots |= 1u << t % 4;
+    }
+    return slots;
+}
+
+/* Inverts, in place, the matrix of the parity bits' columns as they are found.
+ * Each equation starts with a parity bit of its own that is not in the frame. */
+struct solver {
+    uint64_t flips[EQUATIONS]; /* the parity bits that change one equation and no other */
+    uint64_t open;             /* those that are still not in the frame */
+    uint16_t at[EQUATIONS];    /* where the others are */
+};
+
+static uint64_t solve(const struct solver *s, uint64_t equations)
+{
+    uint64_t flips = 0;
+
+    for (size_t i = 0; i < EQUATIONS; i++, equations >>= 1)
+        flips ^= s->flips[i] & (0u - (equations & 1u));
+    return flips;
+}
+
+/* Makes a slot a parity bit, if its column is independent of those so far. */
+static bool take_as_parity(struct solver *s, uint64_t column, size_t at)
+{
+    const uint64_t same = solve(s, column); /* these bits together do what the slot does */
+    uint64_t replaced = 1;
+
+    for (size_t i = 0; i < EQUATIONS; i++, replaced <<= 1) {
+        if (same & s->open & replaced) {
+            for (size_t j = 0; j < EQUATIONS; j++)
+                s->flips[j] ^= s->flips[j] & replaced ? same ^ replaced : 0;
+            s->open ^= replaced;
+            s->at[i] = (uint16_t)at;
+            return true;
+        }
+    }
+    return false;
+}
+
+/* Replaces the standard frame in out with a spread one, from the last bit to the first. */
+static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size_t reading_len,
+                   const uint8_t mac[BLOCK])
+{
+    const size_t len = reading_len + LEAN_OVERHEAD;
+    struct columns columns = {len, LEAN_CHUNKS, 0, 1, 1};
+    struct solver solver;
+    size_t slots_left = SLOTS, tag_left = TAG_BITS, reading_left = 8 * reading_len;
+    unsigned slots = 0;
+    uint64_t wrong = (fcnt & 0xff) | addr >> NWK_ADDR_BITS << COUNTER_BITS, flips;
+
+    solver.open = 0;
+    for (size_t i = 0; i < EQUATIONS; i++) {
+        solver.flips[i] = solver.open + 1;
+        solver.open |= solver.flips[i];
+    }
+    memmove(out->bytes, out->bytes + HEADER_LEN, reading_len); /* so that no bit is written before it is read */
+
+    for (size_t at = 8 * len, byte = 0; at-- > 0;) {
+        const uint64_t column = next_column(&columns, at);
+        unsigned value = 0;
+
+        if (at % 4 == 3)
+            slots = slots_in(at / 4, len, &slots_left);
+        if (at < NWK_ADDR_BITS) {
+            value = addr >> at & 1u;
+        } else if (!(slots >> at % 4 & 1u)) {
+            value = bit(out->bytes, --reading_left);
+        } else if (!take_as_parity(&solver, column, at)) {
+            tag_left--;
+            value = bit(mac, tag_left < TAG_BITS / 8 * 8 ? tag_left : tag_left + 8 - TAG_BITS % 8);
+        }
+        wrong ^= column & (0u - (uint64_t)value);
+        byte = byte << 1 | value;
+        if (at % 8 == 0)
+            out->bytes[at / 8] = (uint8_t)byte;
+    }
+
+    /* Every register starts at 1, which adds what a first bit of 1 would. */
+    wrong ^= crc_equations(columns.checksum, columns.fold) | (uint64_t)((1u << LEAN_CHUNKS) - 1) << CHUNK_EQUATIONS_AT;
+    flips = solve(&solver, wrong);
+    for (size_t i = 0; i < EQUATIONS; i++, flips >>= 1)
+        out->bytes[solver.at[i] / 8] |= (uint8_t)((flips & 1u) << solver.at[i] % 8);
+    out->len = len;
+}
+
+#endif
+
+/* Choosing the profile */
+
+/* Format 0 is the usual one. */
+static struct reweave_format format(const struct reweave_session *s, size_t i)
+{
+    const struct reweave_format usual = {s->usual, s->reading_len};
+    return i == 0 ? usual : s->other_formats[i - 1];
+}
+
+static bool lengths_are_valid(const struct reweave_session *s)
+{
+    for (size_t i = 0; i <= s->other_format_count; i++) {
+        const size_t len = format(s, i).reading_len;
+        if (len < 1 || len > REWEAVE_MAX_FRAME - STRONG_OVERHEAD)
+            return false;
+        for (size_t j = 0; j < i; j++)
+            if (format(s, j).reading_len == len)
+                return false;
+    }
+    return true;
+}
+
+static bool has_format(const struct reweave_session *s, const struct reweave_uplink *u)
+{
+    for (size_t i = 0; i <= s->other_format_count; i++) {
+        const struct reweave_format f = format(s, i);
+        if (u->payload_len == f.reading_len)
+            return u->header.confirmed == f.header.confirmed && u->header.adr == f.header.adr &&
+                   u->header.ack == f.header.ack && u->header.port == f.header.port &&
+                   u->fopts_len == 0 && !u->adr_ack_req && !u->class_b;
+    }
+    return false;
 }
 
 enum reweave_status reweave_encode(const struct reweave_session *s, const struct reweave_uplink *u,
@@ -210,8 +401,7 @@ enum reweave_status reweave_encode(const struct reweave_session *s, const struct
     size_t len;
 
     out->len = 0;
-    if (s->aes == NULL || (unsigned)s->profile > REWEAVE_STRONG || s->reading_len < 1 ||
-        s->reading_len > REWEAVE_MAX_FRAME - STRONG_OVERHEAD)
+    if (s->aes == NULL || (unsigned)s->profile > LAST_PROFILE || !lengths_are_valid(s))
         return REWEAVE_BAD_SESSION;
     if (u->fopts_len > MAX_FOPTS || (u->no_port && u->payload_len > 0) ||
         u->payload_len > REWEAVE_MAX_FRAME - HEADER_LEN - MIC_LEN - u->fopts_len)
@@ -220,12 +410,16 @@ enum reweave_status reweave_encode(const struct reweave_session *s, const struct
     len = write_message(out->bytes, s, u);
     if (len == 0 || !message_mac(mac, s, u->fcnt, out->bytes, len))
         return REWEAVE_AES_FAILED;
-    out->radio_crc = s->profile == REWEAVE_PLAIN || !is_usual(s, u);
+    out->radio_crc = s->profile == REWEAVE_PLAIN || !has_format(s, u);
     if (out->radio_crc) {
         memcpy(out->bytes + len, mac, MIC_LEN);
         out->len = len + MIC_LEN;
+#ifndef REWEAVE_NO_SPREAD
+    } else if (s->profile == REWEAVE_SPREAD) {
+        spread(out, s->addr, u->fcnt, u->payload_len, mac);
+#endif
     } else {
-        compact(out, s, mac);
+        compact(out, s, u->payload_len, mac);
     }
     return REWEAVE_OK;
 }

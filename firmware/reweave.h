@@ -16,7 +16,7 @@ extern "C" {
 #define REWEAVE_FRAME_VERSION 1
 #define REWEAVE_MAX_FRAME 255
 
-enum reweave_profile { REWEAVE_PLAIN, REWEAVE_LEAN, REWEAVE_STRONG };
+enum reweave_profile { REWEAVE_PLAIN, REWEAVE_LEAN, REWEAVE_STRONG, REWEAVE_SPREAD };
 
 /* The two keys of a LoRaWAN 1.0.x session. */
 enum reweave_key { REWEAVE_NWK_S_KEY, REWEAVE_APP_S_KEY };
@@ -30,14 +30,22 @@ struct reweave_header {
     uint8_t port;
 };
 
-/* All but the last two fields must be what the service has registered for the meter. */
+/* A further uplink that the meter sends in its profile, such as a daily log. */
+struct reweave_format {
+    struct reweave_header header;
+    size_t reading_len; /* no two formats of a meter have the same */
+};
+
+/* All but aes and its context must be what the service has registered for the meter. */
 struct reweave_session {
     uint32_t addr;
     enum reweave_profile profile;
-    struct reweave_header usual; /* lean and strong frames stand for this header */
+    struct reweave_header usual; /* frames that are not plain stand for this header */
     size_t reading_len;          /* and for a payload of this length */
     reweave_aes aes;
     void *aes_context;
+    const struct reweave_format *other_formats; /* or for one of these */
+    size_t other_format_count;                  /* may be 0 */
 };
 
 struct reweave_uplink {
@@ -63,7 +71,7 @@ struct reweave_frame {
 
 enum reweave_status {
     REWEAVE_OK,
-    REWEAVE_BAD_SESSION, /* no AES, an unknown profile, or a reading length outside 1 to 231 */
+    REWEAVE_BAD_SESSION, /* no AES, an unknown profile, or a reading length twice or outside 1 to 231 */
     REWEAVE_BAD_UPLINK,  /* too long for a frame, or a payload with no port */
     REWEAVE_AES_FAILED
 };

@@ -37,7 +37,7 @@ func TestCEncoderMatchesGo(t *testing.T) {
 	for n := range frame.MaxReadingLen + 2 {
 		everyLength = append(everyLength, n)
 	}
-	lines := slices.Concat(published(), vectors(3, 1000, frame.DefaultReadingLen), vectors(4, 10, everyLength...))
+	lines := slices.Concat(published(), vectors(3, allProfiles, 1000, frame.DefaultReadingLen), vectors(4, allProfiles, 10, everyLength...))
 	var inputs, wants []string
 	for _, line := range lines {
 		input, want, _ := strings.Cut(line, " = ")
@@ -56,10 +56,15 @@ func TestCEncoderMatchesGo(t *testing.T) {
 
 // The limits are the README's figures, rounded up to allow for other compiler versions.
 func TestEncoderFitsASmallMicrocontroller(t *testing.T) {
-	const maxFlash, maxStack = 1536, 640
+	t.Run("whole", func(t *testing.T) { checkSize(t, "-UREWEAVE_NO_SPREAD", 2816, 1280) })
+	t.Run("without spread", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_SPREAD", 1536, 640) })
+}
+
+func checkSize(t *testing.T, define string, maxFlash, maxStack int) {
+	t.Helper()
 	for _, cpu := range []string{"cortex-m0plus", "cortex-m4"} {
 		object := filepath.Join(t.TempDir(), "reweave.o")
-		run(t, "", "arm-none-eabi-gcc", append(strictC99, "-Os", "-mthumb", "-mcpu="+cpu, "-fstack-usage", "-c", "-o", object, "../reweave.c")...)
+		run(t, "", "arm-none-eabi-gcc", append(strictC99, define, "-Os", "-mthumb", "-mcpu="+cpu, "-fstack-usage", "-c", "-o", object, "../reweave.c")...)
 
 		var flash, data, bss int
 		_, sizes, _ := strings.Cut(run(t, "", "arm-none-eabi-size", object), "\n")
@@ -84,7 +89,9 @@ func TestEncoderFitsASmallMicrocontroller(t *testing.T) {
 		if flash > maxFlash || stack > maxStack || data+bss > 0 {
 			t.Errorf("%s: %d bytes of flash, %d of stack, %d of static memory", cpu, flash, stack, data+bss)
 		}
-		if slices.ContainsFunc(needs, func(s string) bool { return s != "memcpy" && s != "memset" && !strings.HasPrefix(s, "__aeabi_") }) {
+		if slices.ContainsFunc(needs, func(s string) bool {
+			return s != "memcpy" && s != "memmove" && s != "memset" && !strings.HasPrefix(s, "__aeabi_")
+		}) {
 			t.Errorf("%s needs %v", cpu, needs)
 		}
 	}

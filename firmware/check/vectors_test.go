@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -92,11 +93,11 @@ func (v vector) output(format *frame.Format) string {
 }
 
 // vectors gives lines as in vectors.txt: each for every profile at every reading length.
-func vectors(seed uint64, each int, readingLens ...int) (lines []string) {
+func vectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int) (lines []string) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	for _, n := range readingLens {
 		format, err := frame.NewFormat(n)
-		for _, p := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
+		for _, p := range profiles {
 			for range each {
 				v, output := randomVector(r, p, max(n, 1)), "refused"
 				if v.readingLen = n; err == nil {
@@ -109,8 +110,12 @@ func vectors(seed uint64, each int, readingLens ...int) (lines []string) {
 	return lines
 }
 
+var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread}
+
 var published = sync.OnceValue(func() []string {
-	return append(vectors(1, 12, frame.DefaultReadingLen), vectors(2, 3, 1, 7, 51, frame.MaxReadingLen)...)
+	first, spread := allProfiles[:frame.Spread], allProfiles[frame.Spread:]
+	return slices.Concat(vectors(1, first, 12, frame.DefaultReadingLen), vectors(2, first, 3, 1, 7, 51, frame.MaxReadingLen),
+		vectors(5, spread, 12, frame.DefaultReadingLen), vectors(6, spread, 6, 1, 7, 24, 51, frame.MaxReadingLen))
 })
 
 func TestPublishedVectorsAreTheGoEncoders(t *testing.T) {

@@ -39,6 +39,24 @@ static struct reweave_header header(const char *flags, uint8_t port)
     return h;
 }
 
+/* The frame must be the same if the usual format is one of the meter's others,
+ * and a length that the meter has twice must be refused. */
+static bool works_as_other_format(struct reweave_session s, const struct reweave_uplink *u, const struct reweave_frame *want)
+{
+    const struct reweave_format other = {s.usual, s.reading_len};
+    struct reweave_frame f;
+
+    s.other_formats = &other;
+    s.other_format_count = 1;
+    s.usual.port++;
+    if (reweave_encode(&s, u, &f) != REWEAVE_BAD_SESSION)
+        return false;
+    for (s.reading_len = 1; s.reading_len == other.reading_len || s.reading_len == u->payload_len;)
+        s.reading_len++;
+    return reweave_encode(&s, u, &f) == REWEAVE_OK && f.len == want->len && f.radio_crc == want->radio_crc &&
+           !memcmp(f.bytes, want->bytes, f.len);
+}
+
 int main(void)
 {
     char profile[8], nwk[33], app[33], usual[8], flags[8], fopts[601], payload[601];
@@ -50,7 +68,10 @@ int main(void)
 
     while (scanf("%7s %zu %" SCNx32 " %32s %32s %7s %" SCNu8 " %" SCNu32 " %7s %" SCNu8 " %600s %600s", profile,
                  &s.reading_len, &s.addr, nwk, app, usual, &usual_port, &u.fcnt, flags, &port, fopts, payload) == 12) {
-        s.profile = !strcmp(profile, "lean") ? REWEAVE_LEAN : !strcmp(profile, "strong") ? REWEAVE_STRONG : REWEAVE_PLAIN;
+        s.profile = !strcmp(profile, "lean")     ? REWEAVE_LEAN
+                    : !strcmp(profile, "strong") ? REWEAVE_STRONG
+                    : !strcmp(profile, "spread") ? REWEAVE_SPREAD
+                                                 : REWEAVE_PLAIN;
         s.usual = header(usual, usual_port);
         unhex(p.keys[REWEAVE_NWK_S_KEY], nwk);
         unhex(p.keys[REWEAVE_APP_S_KEY], app);
@@ -71,7 +92,12 @@ int main(void)
             printf("%02x", f.bytes[i]);
         putchar('\n');
 
-        for (p.fail_at = p.calls; p.fail_at > 0; p.fail_at--) {
+        const int calls = p.calls;
+        if (!works_as_other_format(s, &u, &f)) {
+            fputs("the frame differs as another format\n", stderr);
+            return EXIT_FAILURE;
+        }
+        for (p.fail_at = calls; p.fail_at > 0; p.fail_at--) {
             p.calls = 0;
             if (reweave_encode(&s, &u, &f) != REWEAVE_AES_FAILED || f.len != 0) {
                 fprintf(stderr, "a failure of AES call %d still gave a frame\n", p.fail_at);
