@@ -68,7 +68,8 @@ func (c *stationCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log := slog.Default()
+	log, flushLog := station.QueueLog(slog.Default())
+	defer flushLog()
 	return station.Run(ctx, station.Config{
 		Forwarder: socket, NetworkServer: c.NetworkServer, Gateway: frame.EUI64(credential.Identity().StationEUI()),
 		Triage: triage, SpoolDir: c.Spool, SpoolBytes: int64(c.SpoolMB) << 20,

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/netip"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,8 +21,10 @@ import (
 
 const (
 	totalsEvery = 5 * time.Minute
-	// heardQueue keeps a stalled disk from delaying the packet forwarder.
-	heardQueue = 64
+	// heardQueue datagrams wait for an outbox whose spool is still being opened.
+	heardQueue = 4096
+	// serverSpool is the directory, within the spool's, for the network server's frames.
+	serverSpool = "network-server"
 )
 
 // Config is what an agent needs.
@@ -34,60 +36,84 @@ type Config struct {
 	SpoolDir      string
 	SpoolBytes    int64
 	Connect       Connect
-	Log           *slog.Logger
+	Log           *slog.Logger // from QueueLog
 }
 
-// heard is what one datagram holds for the cluster.
+// heard is what one datagram holds for an outbox.
 type heard struct {
 	reports  []*api.Report
 	position *api.Position
 	at       time.Time
 }
 
+// inlet is the way to an outbox.
+type inlet struct {
+	queue  chan heard
+	counts *outboxCounters
+}
+
+// put never waits.
+func (in inlet) put(h heard) {
+	select {
+	case in.queue <- h:
+	default:
+		in.counts.turnedAway.Add(uint64(len(h.reports)))
+	}
+}
+
 type agent struct {
 	Config
 	counts                  counters
 	relay                   *relay
-	heard                   chan heard
+	toCluster               inlet
 	malformed, wrongGateway *complaint
 }
 
 // Run serves until ctx ends. What is unacknowledged then stays in the spool.
 func Run(ctx context.Context, config Config) error {
-	defer config.Forwarder.Close()
-	a := &agent{Config: config, heard: make(chan heard, heardQueue), malformed: newComplaint(), wrongGateway: newComplaint()}
-	store, err := spool.Open(a.SpoolDir, a.SpoolBytes, time.Now())
-	if err != nil {
-		return err
-	}
-	out := newOutbox(store, &a.counts, a.Log)
-	if out.uplink, err = a.Connect(out.answered); err != nil {
-		return errors.Join(err, store.Close(time.Now()))
-	}
+	a := &agent{Config: config, malformed: newComplaint(), wrongGateway: newComplaint()}
+	a.Log.Info("listening for the packet forwarder", "address", a.Forwarder.LocalAddr(), "gateway", a.Gateway, "network_server", a.NetworkServer)
 	tasks, ctx := errgroup.WithContext(ctx)
-	a.relay = newRelay(ctx, a.NetworkServer, a.Forwarder, &a.counts, a.Log)
-	a.Log.Info("listening for the packet forwarder", "address", a.Forwarder.LocalAddr(), "gateway", a.Gateway,
-		"network_server", a.NetworkServer, "spool_bytes", store.Used())
+	clusterBytes := a.SpoolBytes
+	if a.NetworkServer != "" {
+		serverBytes, log := a.SpoolBytes/4, a.Log.With("for", "network server")
+		clusterBytes -= serverBytes
+		toServer := inlet{make(chan heard, heardQueue), &a.counts.server}
+		a.relay = newRelay(ctx, a.NetworkServer, a.Forwarder, toServer, &a.counts, a.Log)
+		tasks.Go(func() error {
+			return toServer.serve(filepath.Join(a.SpoolDir, serverSpool), serverBytes, 0, networkServer(a.NetworkServer, uint64(a.Gateway), log), log)
+		})
+	}
+	a.toCluster = inlet{make(chan heard, heardQueue), &a.counts.cluster}
+	tasks.Go(func() error { return a.toCluster.serve(a.SpoolDir, clusterBytes, maxLive, a.Connect, a.Log) })
 	tasks.Go(a.listen)
-	tasks.Go(func() error { return out.run(a.heard) })
 	tasks.Go(func() error {
-		for totals := time.Tick(totalsEvery); ; {
-			select {
-			case <-totals:
-				a.counts.log(a.Log)
-			case <-ctx.Done():
-				return a.Forwarder.Close()
-			}
-		}
+		each(time.Tick(totalsEvery), ctx.Done(), func() { a.counts.log(a.Log) })
+		return a.Forwarder.Close()
 	})
-	err = tasks.Wait()
+	err := tasks.Wait()
 	a.relay.wait()
 	a.counts.log(a.Log)
 	return err
 }
 
+// serve runs an outbox until the inlet's queue is closed.
+func (in inlet) serve(dir string, limit int64, liveRoom int, connect Connect, log *slog.Logger) error {
+	store, err := spool.Open(dir, limit, time.Now())
+	if err != nil {
+		return err
+	}
+	out := newOutbox(store, liveRoom, in.counts, log)
+	if out.uplink, err = connect(out.answered); err != nil {
+		return errors.Join(err, store.Close(time.Now()))
+	}
+	return out.run(in.queue)
+}
+
+// listen never waits for the disk, the log or either uplink.
 func (a *agent) listen() error {
-	defer close(a.heard)
+	defer close(a.toCluster.queue)
+	defer a.relay.close()
 	buf := make([]byte, semtech.MaxDatagram)
 	for {
 		n, from, err := a.Forwarder.ReadFromUDPAddrPort(buf)
@@ -107,14 +133,14 @@ func (a *agent) listen() error {
 			_, _ = a.Forwarder.WriteToUDPAddrPort(d.Ack().Bytes(), from) // UDP promises no more
 		}
 		if d.Kind == semtech.PushData {
-			a.push(d, from)
+			a.push(d)
 		} else {
 			a.relay.pass(d, from)
 		}
 	}
 }
 
-func (a *agent) push(d semtech.Datagram, from netip.AddrPort) {
+func (a *agent) push(d semtech.Datagram) {
 	now := time.Now()
 	if gateway := frame.EUI64(d.Gateway); gateway != a.Gateway {
 		a.wrongGateway.log(a.Log, slog.LevelError, "the packet forwarder's gateway_ID is not the credential's: readings arrive, but meters get no acknowledgement",
@@ -133,12 +159,10 @@ func (a *agent) push(d semtech.Datagram, from netip.AddrPort) {
 	a.counts.reported.Add(uint64(len(sorted.Reports)))
 	a.counts.passed.Add(uint64(len(sorted.Passed)))
 	a.counts.noise.Add(uint64(sorted.Noise))
-	if len(sorted.Passed) > 0 || push.Stat != "" {
-		d.JSON = semtech.PushJSON(sorted.Passed, push.Stat)
-		a.relay.pass(d, from)
-	}
+	a.relay.push(d, sorted.Passed, push.Stat)
+	a.relay.push(d, push.Unclassed, "") // apart, so that a strict server does not drop their neighbours
 	if len(sorted.Reports) > 0 || push.Position != nil {
-		a.heard <- heard{sorted.Reports, push.Position, now}
+		a.toCluster.put(heard{sorted.Reports, push.Position, now})
 	}
 }
 

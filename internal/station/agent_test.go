@@ -2,6 +2,7 @@ package station
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -89,7 +90,8 @@ type rig struct {
 func start(t *testing.T, config Config) rig {
 	uplink := &fakeUplink{pending: map[uint64]offer{}}
 	var log bytes.Buffer
-	config.Forwarder, config.Gateway, config.Log = semtechtest.Listen(t), eui, slog.New(slog.NewTextHandler(&log, nil))
+	queued, flushLog := QueueLog(cmp.Or(config.Log, slog.New(slog.NewTextHandler(&log, nil))))
+	config.Forwarder, config.Gateway, config.Log = semtechtest.Listen(t), eui, queued
 	config.Triage.Format, config.SpoolBytes = frame.Default(), 1<<20
 	config.Connect = func(answered func([]uint64, bool)) (Uplink, error) {
 		uplink.answered = answered
@@ -102,6 +104,7 @@ func start(t *testing.T, config Config) rig {
 		if cancel(); <-done != nil {
 			t.Error("the agent failed")
 		}
+		flushLog()
 		return log.String()
 	})
 	t.Cleanup(func() { stop() })

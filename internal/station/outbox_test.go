@@ -20,6 +20,8 @@ type bench struct {
 	now   time.Time
 	heard []time.Time // by report, which is named by its tmst
 	acked map[uint32]int
+
+	stalledDisk bool
 }
 
 func newBench(t *testing.T, limit int64) *bench {
@@ -29,7 +31,7 @@ func newBench(t *testing.T, limit int64) *bench {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close(b.now) })
-	b.outbox = newOutbox(store, new(counters), slog.New(slog.NewTextHandler(&b.log, nil)))
+	b.outbox = newOutbox(store, maxLive, new(outboxCounters), slog.New(slog.NewTextHandler(&b.log, nil)))
 	b.link = &fakeUplink{answered: b.answered, pending: map[uint64]offer{}}
 	b.uplink = b.link
 	return b
@@ -44,6 +46,9 @@ func (b *bench) pass(t *testing.T, d, takesUpTo time.Duration) {
 			reports, b.heard = append(reports, &api.Report{Frame: make([]byte, 64), Tmst: uint32(len(b.heard))}), append(b.heard, b.now)
 		}
 		b.add(heard{reports: reports, at: b.now})
+		if !b.stalledDisk {
+			b.tidy(b.now)
+		}
 		b.step(b.now)
 		if n := len(b.link.pending); n > maxLive+maxBacklog {
 			t.Fatalf("%d reports are in memory", n)
@@ -93,6 +98,25 @@ func TestFullSpoolCountsWhatItTurnsAway(t *testing.T) {
 		t.Errorf("%d heard, %d acknowledged, %d turned away", len(b.heard), len(b.acked), lost)
 	}
 	requireLogged(t, b.log.String(), "the spool is full", "reports are being lost")
+}
+
+func TestStalledDiskLosesNoReportThatTheClusterTakes(t *testing.T) {
+	b := newBench(t, 256<<20)
+	b.stalledDisk = true
+	b.pass(t, 10*time.Minute, time.Second)
+	b.pass(t, time.Minute, 0) // and these wait in memory
+	b.stalledDisk = false
+	b.pass(t, time.Minute, time.Hour)
+	if len(b.acked) != len(b.heard) {
+		t.Errorf("%d heard, %d acknowledged", len(b.heard), len(b.acked))
+	}
+	requireLogged(t, b.log.String(), "disk is stalled")
+
+	b.stalledDisk = true
+	b.pass(t, 10*time.Minute, 0)
+	if held := len(b.unwritten); held > maxUnwritten || b.counts.turnedAway.Load() == 0 {
+		t.Errorf("%d reports are in memory, and %d counted as lost", held, b.counts.turnedAway.Load())
+	}
 }
 
 func TestFailedDiskDoesNotStopLiveReports(t *testing.T) {

@@ -5,7 +5,10 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/reweave/internal/station/semtech"
 )
@@ -22,18 +25,32 @@ type relay struct {
 	// The agent answers the forwarder itself, so only it can tell that the server is silent.
 	unanswered atomic.Int32 // PULL_DATA in a row
 	silent     func()
+
+	toResend inlet
+	stop     chan struct{}
+	mu       sync.Mutex
+	token    uint16
+	pushes   []push // oldest first
+	expiry   sync.WaitGroup
 }
 
-func newRelay(ctx context.Context, server string, local *net.UDPConn, counts *counters, log *slog.Logger) *relay {
-	if server == "" {
-		return nil
-	}
+// push is a PUSH_DATA that the server has yet to acknowledge.
+type push struct {
+	token uint16
+	heard
+}
+
+func newRelay(ctx context.Context, server string, local *net.UDPConn, toResend inlet, counts *counters, log *slog.Logger) *relay {
 	complaint := newComplaint()
-	r := &relay{silent: func() {
+	r := &relay{toResend: toResend, stop: make(chan struct{}), silent: func() {
 		complaint.log(log, slog.LevelWarn, "the network server does not answer, so meters cannot join or be acknowledged", "address", server)
 	}}
 	// The server's acknowledgements stop here, since the agent has given its own.
-	r.up = semtech.Dial(ctx, server, log, func(semtech.Datagram) {})
+	r.up = semtech.Dial(ctx, server, log, func(d semtech.Datagram) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.pushes = slices.DeleteFunc(r.pushes, func(p push) bool { return d.Kind == semtech.PushAck && p.token == d.Token })
+	})
 	r.down = semtech.Dial(ctx, server, log, func(d semtech.Datagram) {
 		r.unanswered.Store(0)
 		if to := r.puller.Load(); to != nil && d.Kind == semtech.PullResp {
@@ -41,15 +58,56 @@ func newRelay(ctx context.Context, server string, local *net.UDPConn, counts *co
 			_, _ = local.WriteToUDPAddrPort(d.Bytes(), *to) // UDP promises no more
 		}
 	})
+	r.expiry.Go(func() { each(time.Tick(tick), r.stop, func() { r.expire(serverPatience) }) })
 	return r
 }
 
-// pass sends a datagram from the packet forwarder on to the server.
+// push sends on the part of a PUSH_DATA that is for the server, if there is any.
+func (r *relay) push(d semtech.Datagram, uplinks []semtech.Uplink, stat string) {
+	if r == nil || len(uplinks) == 0 && stat == "" {
+		return
+	}
+	kept := heard{at: time.Now()}
+	var rxpks []string
+	for _, u := range uplinks {
+		rxpks = append(rxpks, u.RXPK)
+		if report := toResend(d.Gateway, u); report != nil {
+			kept.reports = append(kept.reports, report)
+		}
+	}
+	r.mu.Lock()
+	r.token++ // the forwarder's tokens are random, and may repeat
+	d.Token, d.JSON = r.token, semtech.PushJSON(rxpks, stat)
+	if len(kept.reports) > 0 {
+		r.pushes = append(r.pushes, push{r.token, kept})
+	}
+	r.mu.Unlock()
+	r.up.Send(d)
+}
+
+// expire has the frames resent that have waited for at least so long.
+func (r *relay) expire(patience time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for ; len(r.pushes) > 0 && time.Since(r.pushes[0].at) >= patience; r.pushes = r.pushes[1:] {
+		r.toResend.put(r.pushes[0].heard)
+	}
+}
+
+// close follows the last push.
+func (r *relay) close() {
+	if r != nil {
+		close(r.stop)
+		r.expiry.Wait()
+		r.expire(0)
+		close(r.toResend.queue)
+	}
+}
+
+// pass sends any other datagram from the packet forwarder on to the server.
 func (r *relay) pass(d semtech.Datagram, from netip.AddrPort) {
 	switch {
 	case r == nil:
-	case d.Kind == semtech.PushData:
-		r.up.Send(d)
 	case d.Kind == semtech.PullData:
 		if r.puller.Store(&from); r.unanswered.Add(1) > 3 {
 			r.silent()

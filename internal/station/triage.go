@@ -35,7 +35,8 @@ func (p Prefix) contains(addr frame.DevAddr) bool { return (addr^p.addr)>>(32-p.
 //
 // A frame with a good radio CRC always passes to the network server, as it did
 // before the agent was there. The forwarder relies on that, and sends only the
-// other frames on, so that the server sees each once.
+// other frames on, so that the server sees each once. A frame with no radio CRC
+// passes if it may be standard LoRaWAN.
 type Triage struct {
 	Format *frame.Format
 	// Prefixes limits which plain uplinks are also reported. With none, all are.
@@ -44,17 +45,17 @@ type Triage struct {
 
 // Sorted is the outcome for one datagram. A frame may be both reported and passed.
 type Sorted struct {
-	Reports []*api.Report // for the cluster, with their marks
-	Passed  []string      // rxpk objects for the network server
-	Noise   int           // frames that go to neither
+	Reports []*api.Report    // for the cluster, with their marks
+	Passed  []semtech.Uplink // for the network server
+	Noise   int              // frames that go to neither
 }
 
 // Sort divides a datagram's uplinks, and marks the chunks of the reports.
 func (t Triage) Sort(uplinks []semtech.Uplink) (s Sorted) {
 	for _, u := range uplinks {
-		passed, reported := u.Report.Crc == api.RadioCRC_RADIO_CRC_GOOD, t.ours(u.Report)
+		passed, reported := t.standard(u.Report), t.ours(u.Report)
 		if passed {
-			s.Passed = append(s.Passed, u.RXPK)
+			s.Passed = append(s.Passed, u)
 		}
 		if reported {
 			if layout := t.layout(u.Report); layout != nil {
@@ -76,6 +77,38 @@ func (t Triage) layout(r *api.Report) *frame.Layout {
 		return nil
 	}
 	return t.Format.Layout(profile)
+}
+
+// The first byte of each kind of frame that a LoRaWAN device sends.
+const (
+	joinRequest   = 0x00
+	unconfirmedUp = 0x40
+	confirmedUp   = 0x80
+	rejoinRequest = 0xc0
+	proprietary   = 0xe0
+)
+
+func isJoin(data []byte) bool { return data[0] == joinRequest || data[0] == rejoinRequest }
+
+// standard reports whether the network server can use a frame as it is. A damaged
+// lean or strong frame may look like one, and fails its MIC there.
+func (t Triage) standard(r *api.Report) bool {
+	if r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
+		return r.Crc == api.RadioCRC_RADIO_CRC_GOOD
+	}
+	const longestJoin = 24
+	switch first := r.Frame[0]; {
+	case isJoin(r.Frame):
+		return len(r.Frame) <= longestJoin && !t.intact(r)
+	case first == unconfirmedUp, first == confirmedUp, first == proprietary:
+		return !t.intact(r)
+	}
+	return false
+}
+
+func (t Triage) intact(r *api.Report) bool {
+	layout := t.layout(r)
+	return layout != nil && layout.Intact(r.Frame)
 }
 
 func (t Triage) ours(r *api.Report) bool {

@@ -14,6 +14,7 @@ import (
 // Push is the content of a PushData.
 type Push struct {
 	Uplinks   []Uplink
+	Unclassed []Uplink      // malformed only in their "stat", which a server may do without
 	Malformed []error       // one for each rxpk that could not be read
 	Stat      string        // the gateway's status as a JSON object, or ""
 	Position  *api.Position // nil if the status has none
@@ -43,6 +44,9 @@ func ParsePush(json []byte) (Push, error) {
 		switch {
 		case err != nil:
 			push.Malformed = append(push.Malformed, fmt.Errorf("rxpk %d: %w", i+1, err))
+			if errors.Is(err, errNoStat) && gjson.Valid(rxpk.Raw) {
+				push.Unclassed = append(push.Unclassed, Uplink{report, rxpk.Raw})
+			}
 		case gjson.Valid(rxpk.Raw):
 			push.Uplinks = append(push.Uplinks, Uplink{report, rxpk.Raw})
 		default:

@@ -51,6 +51,8 @@ var toRawBase64 = strings.NewReplacer("-", "+", "_", "/", "=", "")
 // The scanner steps over C's "nan" and "inf", but not over this spelling.
 var withoutNaN = strings.NewReplacer(":NaN", ":null", ": NaN", ":null")
 
+var errNoStat = errors.New(`"stat" is not 1, 0 or -1`)
+
 // parseRXPK insists only on what a reading depends on: the bytes, and what the
 // radio made of their CRC. A missing or odd signal level must not cost a frame.
 func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
@@ -71,7 +73,7 @@ func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
 	}
 	crc, known := crcByStat[rxpk.Get("stat").String()]
 	if !known {
-		return nil, errors.New(`"stat" is not 1, 0 or -1`)
+		return &api.Report{Frame: frame}, errNoStat
 	}
 	rssi, snr := rxpk.Get("rssi"), rxpk.Get("lsnr")
 	if !rssi.Exists() { // gateways with several antennas list the levels by antenna

@@ -17,9 +17,11 @@ import (
 //
 // The CRC covers the rest of the record.
 const (
-	segmentSuffix  = ".spool1"
-	recordHeader   = 14
-	maxReportBytes = 2 * api.MaxFrameBytes
+	segmentSuffix = ".spool1"
+	recordHeader  = 14
+	// MaxFrameBytes is the longest frame field that can be read back.
+	MaxFrameBytes  = 4000
+	maxReportBytes = MaxFrameBytes + 96
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

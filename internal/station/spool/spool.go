@@ -1,8 +1,8 @@
 // Package spool keeps a station's reports on disk until they are acknowledged.
 //
 // Invariants:
-//  1. Append has handed its records to the kernel when it returns, so they
-//     survive the death of the process.
+//  1. Append has handed its record to the kernel when it returns, so it
+//     survives the death of the process.
 //  2. A segment is deleted only when each of its reports is settled or unreadable.
 //     Settling writes nothing; after a restart, a surviving segment is offered
 //     again whole, which is harmless.
@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,7 +36,6 @@ const (
 	// Linux keeps dirty pages in memory.
 	segmentLife = 15 * time.Second
 	lingering   = 5 * time.Second
-	idSpace     = 1 << 35 // the API's size limit for reports holds below this
 )
 
 // ErrFull means that the spool has reached its limit.
@@ -46,14 +44,14 @@ var ErrFull = errors.New("the spool is full")
 // Entry is a report that the caller holds.
 type Entry struct {
 	Report *api.Report
+	Heard  time.Time // on this process's monotonic clock
 	Ticket
 }
 
 // Ticket is all that the caller need keep of an entry, to Settle or Park it once.
 type Ticket struct {
-	Heard time.Time // on this process's monotonic clock
-	id    uint64
-	seg   *segment // nil if the report is not on disk
+	id  uint64
+	seg *segment // nil if the report is not on disk
 }
 
 type segment struct {
@@ -82,7 +80,6 @@ type Spool struct {
 	segments    []*segment // oldest first
 	active      *os.File   // the last segment, or nil
 	nextSegment uint64
-	nextID      uint64
 }
 
 // Open takes over dir, which is to hold at most limit bytes.
@@ -90,7 +87,7 @@ func Open(dir string, limit int64, now time.Time) (*Spool, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	s := &Spool{dir: dir, limit: limit, opened: now, lock: flock.New(filepath.Join(dir, "lock")), nextID: rand.Uint64N(idSpace / 2)}
+	s := &Spool{dir: dir, limit: limit, opened: now, lock: flock.New(filepath.Join(dir, "lock"))}
 	if locked, err := s.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
@@ -132,42 +129,32 @@ func onDisk(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes * 
 // Used is the disk space that the segments take.
 func (s *Spool) Used() int64 { return s.used }
 
-// Append numbers the reports and stores them. The entries are good even with
-// an error: they are then only in memory, and can still be sent.
-func (s *Spool) Append(reports []*api.Report, now time.Time) ([]Entry, error) {
-	entries := make([]Entry, len(reports))
-	firstID := s.nextID
-	for i, report := range reports {
-		report.Id = s.nextID
-		s.nextID++
-		entries[i] = Entry{report, Ticket{Heard: now, id: report.Id}}
+// Append stores a report, whose id must be above those before it. The ticket is
+// good even with an error: the report is then only in memory.
+func (s *Spool) Append(report *api.Report, now time.Time) (Ticket, error) {
+	if s.active != nil && report.Id-s.segments[len(s.segments)-1].firstID >= segmentBytes {
+		s.seal() // its bit would be too far off
 	}
-	g, err := s.write(reports, firstID, now)
+	g, err := s.write(report, now)
 	if err != nil {
 		s.seal()
-		return entries, err
+		return Ticket{}, err
 	}
-	for i := range entries {
-		entries[i].seg = g
-	}
-	g.held += len(entries)
+	g.held++
 	if g.bytes >= segmentBytes {
 		s.seal()
 	}
-	return entries, nil
+	return Ticket{report.Id, g}, nil
 }
 
-func (s *Spool) write(reports []*api.Report, firstID uint64, now time.Time) (*segment, error) {
-	g := &segment{path: filepath.Join(s.dir, fmt.Sprintf("%016x%s", s.nextSegment, segmentSuffix)), firstID: firstID, made: now}
+func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
+	g := &segment{path: filepath.Join(s.dir, fmt.Sprintf("%016x%s", s.nextSegment, segmentSuffix)), firstID: report.Id, made: now}
 	if s.active != nil {
 		g = s.segments[len(s.segments)-1]
 	}
 	// Only the segment's start comes from the wall clock, so Backlog can undo it.
 	heard := g.made.UnixMilli() + now.Sub(g.made).Milliseconds()
-	var b []byte
-	for _, report := range reports {
-		b = record{heard, report}.appendTo(b)
-	}
+	b := record{heard, report}.appendTo(nil)
 	growth := onDisk(g.bytes+int64(len(b))) - onDisk(g.bytes)
 	if s.used+growth > s.limit {
 		return nil, ErrFull
@@ -232,7 +219,7 @@ func (s *Spool) Backlog() ([]Entry, error) {
 	var entries []Entry
 	for _, r := range records {
 		if index := r.report.Id - g.firstID; g.whole || index < segmentBytes && g.parked.Bit(int(index)) == 1 {
-			entries = append(entries, Entry{r.report, Ticket{s.heardAt(g, r.heardUnixMs), r.report.Id, g}})
+			entries = append(entries, Entry{r.report, s.heardAt(g, r.heardUnixMs), Ticket{r.report.Id, g}})
 		}
 	}
 	g.held += len(entries)

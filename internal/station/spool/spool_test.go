@@ -29,6 +29,22 @@ func open(t rapid.TB, dir string, limit int64, now time.Time) *Spool {
 	return s
 }
 
+var lastID uint64
+
+// appendAll numbers reports, with a gap now and then, and stores them.
+func appendAll(s *Spool, reports []*api.Report, now time.Time) (entries []Entry, err error) {
+	for _, report := range reports {
+		lastID++
+		if report.Tmst%997 == 996 {
+			lastID += segmentBytes
+		}
+		report.Id = lastID
+		ticket, failed := s.Append(report, now)
+		entries, err = append(entries, Entry{report, now, ticket}), errors.Join(err, failed)
+	}
+	return entries, err
+}
+
 // crash does to a spool what the death of its process would.
 func crash(s *Spool) {
 	s.seal()
@@ -78,12 +94,12 @@ func TestEveryStoredReportIsSettledOrComesBack(t *testing.T) {
 				for range rapid.SampledFrom([]int{1, 3, 255, 900}).Draw(t, "reports") {
 					reports, next = append(reports, numbered(next)), next+1
 				}
-				entries, err := s.Append(reports, now)
+				entries, err := appendAll(s, reports, now)
 				if err != nil && !errors.Is(err, ErrFull) {
 					t.Fatal(err)
 				}
 				for _, e := range entries {
-					if live = append(live, e); err == nil {
+					if live = append(live, e); e.Ticket != (Ticket{}) {
 						owed[e.Report.Tmst] = true
 					}
 				}
@@ -153,7 +169,7 @@ func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 func TestTornTailIsReportedAndNeverAppendedTo(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, 1<<20, start)
-	if _, err := s.Append([]*api.Report{numbered(1), numbered(2)}, start); err != nil {
+	if _, err := appendAll(s, []*api.Report{numbered(1), numbered(2)}, start); err != nil {
 		t.Fatal(err)
 	}
 	crash(s)
@@ -162,7 +178,7 @@ func TestTornTailIsReportedAndNeverAppendedTo(t *testing.T) {
 	}
 	s = open(t, dir, 1<<20, start)
 	defer crash(s)
-	entries, _ := s.Append([]*api.Report{numbered(3)}, start)
+	entries, _ := appendAll(s, []*api.Report{numbered(3)}, start)
 	s.Park(entries[0].Ticket)
 	got, err := drain(s)
 	if err == nil || len(got) != 2 || got[0].Report.Tmst != 1 || got[1].Report.Tmst != 3 {
@@ -177,7 +193,7 @@ func TestNoWallClockMakesAnInheritedReportLive(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		s := open(t, dir, 1<<20, start)
-		if _, err := s.Append([]*api.Report{numbered(1)}, start); err != nil {
+		if _, err := appendAll(s, []*api.Report{numbered(1)}, start); err != nil {
 			t.Fatal(err)
 		}
 		crash(s)
@@ -195,7 +211,7 @@ func TestOnlyLingeringReportsAreSynced(t *testing.T) {
 	syncs := func(from int, answer func(Ticket)) (n int) {
 		for second := from; second < from+60; second++ {
 			now := start.Add(time.Duration(second) * time.Second)
-			entries, _ := s.Append([]*api.Report{numbered(1)}, now)
+			entries, _ := appendAll(s, []*api.Report{numbered(1)}, now)
 			if paths, _ := s.Tidy(now); len(paths) > 0 {
 				n++
 			}

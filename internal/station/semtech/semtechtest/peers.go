@@ -129,6 +129,7 @@ type Record struct {
 	Uplinks  []Uplink
 	Statuses int
 	TxAcks   int
+	Unheard  int // datagrams that it was deaf to
 	Routes   int // how often a gateway's downlink address has been set or changed
 }
 
@@ -147,6 +148,7 @@ type NetworkServer struct {
 	routes   map[uint64]*net.UDPAddr
 	answered map[string]time.Time
 	deaf     bool
+	ignored  map[uint64]bool
 }
 
 // NewNetworkServer starts a server that lasts as long as the test.
@@ -176,6 +178,16 @@ func (s *NetworkServer) SetDeaf(deaf bool) {
 	s.deaf = deaf
 }
 
+// Ignore makes the server deaf to just these gateways.
+func (s *NetworkServer) Ignore(gateways ...uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ignored = map[uint64]bool{}
+	for _, gateway := range gateways {
+		s.ignored[gateway] = true
+	}
+}
+
 // Record returns what has come so far.
 func (s *NetworkServer) Record() Record {
 	s.mu.Lock()
@@ -196,7 +208,8 @@ func (s *NetworkServer) handle(d []byte, from *net.UDPAddr) error {
 		return fmt.Errorf("a bad header")
 	}
 	switch gateway := binary.BigEndian.Uint64(d[4:]); {
-	case s.deaf:
+	case s.deaf || s.ignored[gateway]:
+		s.record.Unheard++
 	case d[3] == 0:
 		return s.push(d, gateway, from)
 	case d[3] == 2:

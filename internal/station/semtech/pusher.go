@@ -1,0 +1,332 @@
+package semtech
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// window is few enough datagrams to fit a default socket buffer at the server.
+	window = 64
+	// gatewayWindow keeps one gateway from taking all of that.
+	gatewayWindow = 8
+	// datagramBytes of rxpk objects fit one packet on any path.
+	datagramBytes = 1200
+	// The Things Stack drops a gateway's datagrams beyond ten in 10 ms. This
+	// leaves half of that to the gateway's live traffic.
+	gatewaySpacing = 2 * time.Millisecond
+	// After quickTries, a datagram is sent again every slowResend.
+	quickTries = 3
+	slowResend = 2 * time.Second
+	// reviewEvery is how often overdue datagrams are looked for.
+	reviewEvery = 25 * time.Millisecond
+	probeToken  = 0
+	tokens      = 1<<16 - 1
+)
+
+// Outbound is a frame on its way through a Pusher, which calls its methods on
+// one goroutine.
+type Outbound interface {
+	RXPK() string
+	// Wanted says whether the frame is still to be sent, or sent again.
+	Wanted(now time.Time) bool
+	Sent(now time.Time)
+	Acked()
+	// Ignored is called at most once, if the server answers others but not this
+	// frame's gateway. The frame is still tried while it is wanted.
+	Ignored()
+}
+
+// PusherConfig says where and how a Pusher sends.
+type PusherConfig struct {
+	Address     string
+	ResendAfter time.Duration
+	// ProbeAs is the gateway whose empty PUSH_DATA shows whether the server is there.
+	ProbeAs uint64
+	Log     *slog.Logger
+}
+
+// Pusher sends frames to a network server in gateways' names, until each is
+// acknowledged. Every gateway has a queue of its own, so one that gets no
+// answer holds up no other.
+//
+// It never sends PULL_DATA. Servers send a gateway's downlinks to wherever its
+// last PULL_DATA came from, and that must stay the agent's relay.
+type Pusher struct {
+	PusherConfig
+	link    *Link
+	acks    chan uint16
+	wake    chan struct{}
+	stop    context.CancelFunc
+	done    chan struct{}
+	lastAck atomic.Pointer[time.Time]
+
+	mu       sync.Mutex
+	inbox    []queued
+	probedAt time.Time
+
+	// The rest belongs to run.
+	gateways   map[uint64]*gateway
+	ready      []*gateway
+	unanswered map[uint16]*flight
+	token      uint16
+	// Datagrams are numbered as they are first sent. Those up to passed have left
+	// the server's buffer, since they or later ones are answered or overdue.
+	sent, passed uint64
+}
+
+type queued struct {
+	Outbound
+	gateway uint64
+	told    bool // that it is ignored
+}
+
+type gateway struct {
+	eui      uint64
+	queue    []queued
+	isReady  bool
+	inFlight int
+	sentAt   time.Time
+	late     bool // a datagram has been overdue, and none answered since
+	passOver int  // tries in a row that went unanswered while others were answered
+}
+
+func (g *gateway) ignored() bool { return g.passOver >= 2 }
+
+// flight is a datagram that awaits its answer.
+type flight struct {
+	gateway *gateway
+	frames  []queued
+	token   uint16
+	number  uint64
+	tries   int
+	sentAt  time.Time
+}
+
+// NewPusher starts a pusher. Close it after use.
+func NewPusher(config PusherConfig) *Pusher {
+	ctx, stop := context.WithCancel(context.Background())
+	p := &Pusher{PusherConfig: config, stop: stop, done: make(chan struct{}), acks: make(chan uint16, window), wake: make(chan struct{}, 1),
+		gateways: map[uint64]*gateway{}, unanswered: map[uint16]*flight{}}
+	p.lastAck.Store(new(time.Time))
+	p.link = Dial(ctx, config.Address, config.Log, func(d Datagram) {
+		if d.Kind == PushAck {
+			p.lastAck.Store(new(time.Now()))
+			select {
+			case p.acks <- d.Token:
+			case <-ctx.Done():
+			}
+		}
+	})
+	go p.run(ctx)
+	return p
+}
+
+// Close drops what is unsent. No frame's methods are called after it.
+func (p *Pusher) Close() {
+	p.stop()
+	<-p.done
+	p.link.Wait()
+}
+
+// Push queues a frame behind its gateway's others, and returns at once.
+func (p *Pusher) Push(gateway uint64, f Outbound) {
+	p.mu.Lock()
+	p.inbox = append(p.inbox, queued{Outbound: f, gateway: gateway})
+	p.mu.Unlock()
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Probe asks the server for a sign of life, unless it was asked a moment ago.
+func (p *Pusher) Probe() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.probedAt) >= p.ResendAfter/2 {
+		p.probedAt = time.Now()
+		p.link.Send(Datagram{Version, probeToken, PushData, p.ProbeAs, PushJSON(nil, "")})
+	}
+}
+
+// AnsweredSince reports whether the server has acknowledged anything since a time.
+func (p *Pusher) AnsweredSince(t time.Time) bool { return p.lastAck.Load().After(t) }
+
+func (p *Pusher) run(ctx context.Context) {
+	defer close(p.done)
+	timer := time.NewTimer(reviewEvery)
+	for reviewed := time.Now(); ; {
+		select {
+		case <-p.wake:
+			p.takeInbox()
+		case token := <-p.acks:
+			p.acked(token)
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		for len(p.acks) > 0 {
+			p.acked(<-p.acks)
+		}
+		now := time.Now()
+		if now.Sub(reviewed) >= reviewEvery {
+			reviewed = now
+			p.resendOverdue(now)
+		}
+		p.fill(now)
+		switch {
+		case len(p.ready) > 0:
+			timer.Reset(gatewaySpacing)
+		case len(p.unanswered) > 0:
+			timer.Reset(reviewEvery)
+		}
+	}
+}
+
+func (p *Pusher) takeInbox() {
+	p.mu.Lock()
+	inbox := p.inbox
+	p.inbox = nil
+	p.mu.Unlock()
+	for _, f := range inbox {
+		g := p.gateways[f.gateway]
+		if g == nil {
+			g = &gateway{eui: f.gateway}
+			p.gateways[f.gateway] = g
+		}
+		if g.queue = append(g.queue, f); g.ignored() {
+			tellIgnored(g.queue[len(g.queue)-1:])
+		}
+		p.consider(g)
+	}
+}
+
+func tellIgnored(frames []queued) {
+	for i := range frames {
+		if f := &frames[i]; !f.told {
+			f.told = true
+			f.Ignored()
+		}
+	}
+}
+
+func (g *gateway) canSend() bool {
+	return len(g.queue) > 0 && (g.inFlight == 0 || !g.late && g.inFlight < gatewayWindow)
+}
+
+// consider puts a gateway in line, if it has something to send and room for it.
+func (p *Pusher) consider(g *gateway) {
+	if !g.isReady && g.canSend() {
+		g.isReady, p.ready = true, append(p.ready, g)
+	}
+}
+
+// fill gives each gateway in line a turn, while the window has room.
+func (p *Pusher) fill(now time.Time) {
+	for turns := len(p.ready); turns > 0 && p.sent-p.passed < window && len(p.unanswered) < tokens; turns-- {
+		g := p.ready[0]
+		p.ready, g.isReady = p.ready[1:], false
+		if g.canSend() && now.Sub(g.sentAt) >= gatewaySpacing {
+			p.launch(g, now)
+		}
+		p.consider(g)
+	}
+}
+
+// launch sends as much of a gateway's queue as fits one datagram.
+func (p *Pusher) launch(g *gateway, now time.Time) {
+	d := &flight{gateway: g}
+	for bytes := 0; len(g.queue) > 0; g.queue[0], g.queue = (queued{}), g.queue[1:] {
+		if f := g.queue[0]; f.Wanted(now) {
+			if bytes += len(f.RXPK()); bytes > datagramBytes && len(d.frames) > 0 {
+				break
+			}
+			d.frames = append(d.frames, f)
+		}
+	}
+	if len(d.frames) == 0 {
+		return
+	}
+	for p.token++; p.token == probeToken || p.unanswered[p.token] != nil; {
+		p.token++
+	}
+	if !g.late { // or else gateways that get no answers could fill the window
+		p.sent++
+		d.number = p.sent
+	}
+	d.token, p.unanswered[p.token] = p.token, d
+	g.inFlight++
+	p.send(d, now)
+}
+
+func (p *Pusher) send(d *flight, now time.Time) {
+	rxpks := make([]string, len(d.frames))
+	for i, f := range d.frames {
+		rxpks[i] = f.RXPK()
+		f.Sent(now)
+	}
+	d.tries, d.sentAt, d.gateway.sentAt = d.tries+1, now, now
+	p.link.Send(Datagram{Version, d.token, PushData, d.gateway.eui, PushJSON(rxpks, "")})
+}
+
+func (p *Pusher) acked(token uint16) {
+	d := p.unanswered[token]
+	if d == nil {
+		return
+	}
+	for _, f := range d.frames {
+		f.Acked()
+	}
+	p.passed, d.gateway.late, d.gateway.passOver = max(p.passed, d.number), false, 0
+	p.retire(d)
+}
+
+func (p *Pusher) retire(d *flight) {
+	delete(p.unanswered, d.token)
+	d.gateway.inFlight--
+	p.consider(d.gateway)
+}
+
+func (p *Pusher) resendOverdue(now time.Time) {
+	var overdue []*flight
+	for _, d := range p.unanswered {
+		if waited := now.Sub(d.sentAt); waited >= p.ResendAfter && (d.tries < quickTries || waited >= slowResend) {
+			overdue = append(overdue, d)
+		}
+	}
+	slices.SortFunc(overdue, func(a, b *flight) int { return a.sentAt.Compare(b.sentAt) })
+	unwanted := func(f queued) bool { return !f.Wanted(now) }
+	for _, d := range overdue[:min(len(overdue), window)] {
+		g := d.gateway
+		if p.passed = max(p.passed, d.number); now.Sub(g.sentAt) < gatewaySpacing {
+			continue
+		}
+		p.judge(g, d)
+		if d.frames = slices.DeleteFunc(d.frames, unwanted); g.ignored() {
+			g.queue = slices.DeleteFunc(g.queue, unwanted)
+			tellIgnored(d.frames)
+			tellIgnored(g.queue)
+		}
+		if len(d.frames) == 0 {
+			p.retire(d)
+			continue
+		}
+		p.send(d, now)
+		p.Probe()
+	}
+}
+
+// judge tells a gateway that the server ignores from a server that is down.
+func (p *Pusher) judge(g *gateway, overdue *flight) {
+	g.late = true
+	if p.AnsweredSince(overdue.sentAt) {
+		g.passOver++
+	} else if !g.ignored() {
+		g.passOver = 0
+	}
+}
