@@ -39,6 +39,7 @@ func (n *Node) place(ctx context.Context) {
 		if p.top = top; changed {
 			p.meetPeers()
 			n.gate.sweep(false)
+			n.intake.SetBarred(topology.Barred(top))
 		}
 		fit := p.judgePeers(ctx, alive)
 		if len(fit) == 0 && n.disk.Load().full { // if all are full, they share the work
