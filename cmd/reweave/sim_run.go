@@ -45,7 +45,7 @@ type simRunCmd struct {
 	Share        client.Share `group:"A running cluster" placeholder:"I/N" help:"Play part I of N of a scenario, on one of N load machines."`
 	StartAt      int64        `group:"A running cluster" placeholder:"UNIX-SECONDS" help:"When the log begins. All shares need the same."`
 	SplitFeeds   bool         `group:"A running cluster" help:"Have the shares together read each feed once during the load, and finish their audits after it."`
-	RegisterOnly bool         `group:"A running cluster" help:"Register the meters, and play nothing."`
+	RegisterOnly bool         `group:"A running cluster" help:"Register the meters, send their earlier readings, and play nothing."`
 }
 
 func (c *simRunCmd) Run(ctx context.Context) error {
@@ -57,7 +57,11 @@ func (c *simRunCmd) Run(ctx context.Context) error {
 		err = c.join(&config)
 	} else {
 		var remove func()
-		if config.Local, remove, err = c.Local.start(ctx, c.Dir, c.Fleet.ReadingBytes); err == nil {
+		readingBytes := c.Fleet.ReadingBytes // a kept cluster must suit later runs too
+		if c.Dir == "" {
+			readingBytes = config.Traffic.ReadingBytes()
+		}
+		if config.Local, remove, err = c.Local.start(ctx, c.Dir, readingBytes); err == nil {
 			defer remove()
 		}
 	}

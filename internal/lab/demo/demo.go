@@ -46,6 +46,7 @@ func New(options Options, out io.Writer) (*Demo, error) {
 	// Small enough for three nodes and the fleet to share two cores.
 	s.Meters, s.Stations, s.StormStations = 200_000, 600, 1.0/3
 	s.Seed, s.Rate, s.Duration, s.StormFrom = options.Seed, options.Rate, options.Duration, options.Duration/5
+	s.Population = sim.Population{Sources: []sim.Source{sim.Water()}, Earlier: sim.DefaultEarlier, Missed: sim.DefaultMissed}
 	traffic, err := play.FromScenario(fleet, s)
 	return &Demo{options: options, out: out, fleet: fleet, scenario: s, traffic: traffic}, err
 }
@@ -95,7 +96,7 @@ func (d *Demo) Run(ctx context.Context, cluster *localcluster.Cluster) error {
 
 func (d *Demo) announce(ctx context.Context, start time.Time, _ sim.Fleet) error {
 	s := d.scenario
-	d.say("The meters send %s readings a second for %v. %.0f%% of the copies that stations hear are damaged.", grouped(int64(s.Rate)), s.Duration, 100*s.Damaged)
+	d.say("The water meters send %s readings a second for %v. %.0f%% of the copies that stations hear are damaged.", grouped(int64(s.Rate)), s.Duration, 100*s.Damaged)
 	select {
 	case <-time.After(time.Until(start.Add(s.StormFrom))):
 		d.say("A storm breaks over a third of the stations, and damages most of what they hear.")

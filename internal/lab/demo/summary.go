@@ -42,5 +42,5 @@ func (d *Demo) summarise(r play.Result) {
 	if counted < 0 {
 		d.say("  The audit found %s other faults.", grouped(-counted))
 	}
-	d.say("\nThe radio damage is simulated. The nodes, disks, connections and the kill are real.")
+	d.say("\nThe readings and the radio damage are simulated. The nodes, disks, connections and the kill are real.")
 }

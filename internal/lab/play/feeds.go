@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 // feeds is a registered consumer. It gives both feeds to the auditor from their
@@ -39,6 +40,30 @@ type feeds struct {
 	release, caughtUp chan struct{}
 }
 
+func (r *run) consumerName() string { return fmt.Sprintf("sim/%d", r.Traffic.share.Index+1) }
+
+// joinAsConsumer registers the run's consumer. Leave unregisters it, and closes the client.
+func (r *run) joinAsConsumer(ctx context.Context) (c *client.Client, leave func(), err error) {
+	credential, err := r.Authority.Issue(pki.Identity{Role: pki.Consumer, Name: "sim"}, r.servers, pki.DefaultValidity)
+	if err != nil {
+		return nil, nil, err
+	}
+	if c, err = client.New(credential, client.Options{}); err != nil {
+		return nil, nil, err
+	}
+	if _, err := c.Register(ctx, r.consumerName()); err != nil {
+		c.Close()
+		return nil, nil, fmt.Errorf("register the consumer: %w", err)
+	}
+	return c, func() {
+		// Left behind, it would hold up retention. With no majority it must stay.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		defer cancel()
+		_, _ = c.Unregister(ctx, r.consumerName())
+		c.Close()
+	}, nil
+}
+
 func (r *run) newFeeds(c *client.Client, name string) *feeds {
 	f := &feeds{
 		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, handled: make([]atomic.Uint64, r.shards),
@@ -60,15 +85,6 @@ func (f *feeds) split() bool { return f.part.Count > 1 }
 
 // run reads until ctx ends, and then returns nil.
 func (f *feeds) run(ctx context.Context) error {
-	if _, err := f.client.Register(ctx, f.name); err != nil {
-		return fmt.Errorf("register the consumer: %w", err)
-	}
-	defer func() {
-		// Left behind, it would hold up retention. With no majority it must stay.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
-		defer cancel()
-		_, _ = f.client.Unregister(ctx, f.name)
-	}()
 	streams, reading := errgroup.WithContext(ctx)
 	shards := len(f.handled)
 	opened, caughtUp := newCountdown(2*shards, f.opened), newCountdown(2*shards, f.caughtUp)

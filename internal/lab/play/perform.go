@@ -14,7 +14,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/pki"
 )
 
 // play connects the consumer and the stations, performs, and fills in the result.
@@ -25,23 +24,18 @@ func (r *run) play(ctx context.Context) error {
 	if len(r.Station.Servers) == 0 {
 		r.Station.Servers = r.servers
 	}
-	identity := pki.Identity{Role: pki.Consumer, Name: "sim"}
-	credential, err := r.Authority.Issue(identity, r.servers, pki.DefaultValidity)
+	consumer, leave, err := r.joinAsConsumer(ctx)
 	if err != nil {
 		return err
 	}
-	consumer, err := client.New(credential, client.Options{})
-	if err != nil {
-		return err
-	}
-	defer consumer.Close()
-	feeds := r.newFeeds(consumer, fmt.Sprintf("%s/%d", identity.Name, r.Traffic.share.Index+1))
+	defer leave()
+	feeds := r.newFeeds(consumer, r.consumerName())
 	// Never touched, so it takes no memory itself. It keeps the collector from
 	// running many times a second while the heap is small.
 	ballast := make([]byte, r.Traffic.garbage)
 	defer runtime.KeepAlive(ballast)
 	stations := &stations{Auditor: r.Auditor, traffic: r.Traffic}
-	tally := newTally(r.Traffic.repeatsWithin)
+	tally := newTally(r.Traffic.fleet, r.Traffic.repeatsWithin)
 
 	group, ctx := errgroup.WithContext(ctx)
 	reading, stopReading := context.WithCancel(ctx)
@@ -81,9 +75,10 @@ func (r *run) play(ctx context.Context) error {
 	res, fleet := &r.result, r.Traffic.fleet
 	res.Result = r.Auditor.Finish()
 	tally.finish()
+	res.ByType = r.byType()
 	res.IdealSplice, res.RecoveredShare = tally.idealSplice, ratio(res.Recovered, res.NoCleanCopy)
-	today := ratio(tally.airtime(fleet.Format.Layout(frame.Plain)), float64(res.Readings-res.NoCleanCopy))
-	res.AirtimePerReading = ratio(ratio(tally.airtime(fleet.Layout()), float64(res.Delivered)), today)
+	today := ratio(tally.airtime(frame.Plain), float64(res.Readings-res.NoCleanCopy))
+	res.AirtimePerReading = ratio(ratio(tally.airtime(fleet.Profile), float64(res.Delivered)), today)
 	res.RefusalsByReason, res.Reconnects = stations.refusals, stations.reconnects.Load()
 	for _, n := range res.Nodes {
 		res.ServerCPUSeconds += n.CPUSeconds
@@ -97,6 +92,31 @@ func (r *run) play(ctx context.Context) error {
 		res.Crashed = r.Local.Crashes()
 	}
 	return nil
+}
+
+// byType divides the main figure among the kinds of meter, if there are several.
+func (r *run) byType() map[string]TypeResult {
+	t, all := &r.Traffic, map[string]TypeResult{}
+	for eui, recovered := range r.Auditor.NoCleanCopy() {
+		meter, _ := t.fleet.Meter(frame.EUI64(eui))
+		name := t.senders[meter].Type
+		if source := t.population.Source(r.cast.standing.Seed, meter); source != nil {
+			name = source.Name // even if the service is not told
+		} else if name == "" {
+			name = fmt.Sprintf("unnamed, %d bytes", t.fleet.FormatFor(t.senders[meter].ReadingBytes).ReadingLen())
+		}
+		of := all[name]
+		of.NoCleanCopy++
+		if recovered {
+			of.Recovered++
+		}
+		of.RecoveredShare = ratio(of.Recovered, of.NoCleanCopy)
+		all[name] = of
+	}
+	if len(all) < 2 {
+		return nil
+	}
+	return all
 }
 
 // audited picks the meters whose history the run knows. Nobody else uses a
@@ -182,9 +202,7 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 	group.Go(func() error {
 		late := Schedule(ctx, func(yield func(sim.Transmission) bool) {
 			for t := range r.Traffic.Log {
-				if tally.add(t); !t.Noise {
-					t.FCnt = r.cast.counter(t.Meter, t.FCnt)
-				}
+				tally.add(t)
 				if !yield(t) {
 					return
 				}

@@ -74,18 +74,15 @@ type run struct {
 	result  Result
 }
 
-// Register stores the traffic's meters and plays nothing, so that shares which
-// run later can be sure of their start time.
+// Register stores the traffic's meters with their earlier readings and plays
+// nothing, so that shares which run later can be sure of their start time.
 func Register(ctx context.Context, config Config) (Result, error) {
 	r, err := prepare(ctx, config)
 	if err != nil {
 		return Result{}, err
 	}
 	defer r.admin.Close()
-	if r.Traffic.generator == nil {
-		return r.result, r.cast.roster.after(r.Traffic).store(ctx, r.admin)
-	}
-	return r.result, r.cast.roster.store(ctx, r.admin)
+	return r.result, nil
 }
 
 // Run registers the meters that the cluster lacks, plays the traffic, and waits
@@ -111,7 +108,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	return r.result, err
 }
 
-// prepare registers the meters. The caller closes the run's admin client.
+// prepare registers the meters, and sends their earlier readings. The caller
+// closes the run's admin client.
 func prepare(ctx context.Context, config Config) (_ *run, err error) {
 	r := &run{Config: config}
 	if r.Local != nil {
@@ -138,34 +136,39 @@ func prepare(ctx context.Context, config Config) (_ *run, err error) {
 		return nil, err
 	}
 	t := r.Traffic
-	if want := t.fleet.Format.ReadingLen(); int(layout.ReadingBytes) != want {
-		return nil, fmt.Errorf("the cluster takes readings of %d bytes, not %d", layout.ReadingBytes, want)
-	}
 	r.servers, r.shards = topology.Addresses(layout), len(layout.Shards)
 	roster, held, err := loadRoster(ctx, r.admin, t)
 	if err != nil {
 		return nil, err
 	}
-	if r.cast, err = newCast(t, roster); err != nil {
+	if r.cast, err = newCast(ctx, r.admin, t, roster, held); err != nil {
 		return nil, err
 	}
 	began := time.Now()
 	told := began
-	registered, err := r.cast.register(ctx, r.admin, held, func(stored, of int) {
+	registered, err := r.cast.register(ctx, r.admin, func(stored int) {
 		if time.Since(told) > 5*time.Second {
 			told = time.Now()
-			r.Logf("Registered %d of %d meters.", stored, of)
+			r.Logf("Registered %d meters.", stored)
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	r.result = Result{
-		Profile: t.fleet.Profile, FrameBytes: t.fleet.Layout().OnAirSize(), Meters: roster.meters, Stations: len(t.Stations),
+		Profile: t.fleet.Profile, FrameBytes: t.fleet.FormatFor(t.ReadingBytes()).Layout(t.fleet.Profile).OnAirSize(), Meters: roster.meters, Stations: len(t.Stations),
 		Registered: registered, RegisterSeconds: time.Since(began).Seconds(),
 	}
 	if registered > 0 {
 		r.Logf("Registered %d meters in %.1f s.", registered, r.result.RegisterSeconds)
 	}
-	return r, nil
+	if t.generator == nil {
+		err = roster.after(t).store(ctx, r.admin)
+	} else if !held {
+		err = roster.store(ctx, r.admin)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, r.sendEarlier(ctx)
 }

@@ -108,8 +108,8 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 		playing.Go(func() { shares[index] = play("a share", config, 0) })
 	}
 	playing.Wait()
-	if sum := shares[0].Reports + shares[1].Reports; sum != whole.Reports {
-		t.Errorf("the shares have %d reports, and the whole %d", sum, whole.Reports)
+	if sum := shares[0].Readings + shares[1].Readings; sum != whole.Readings {
+		t.Errorf("the shares have %d readings, and the whole %d", sum, whole.Readings)
 	}
 
 	fleet, _, log := scenario(t, frame.Lean, calm)

@@ -3,7 +3,6 @@ package play
 import (
 	"context"
 	"fmt"
-	"iter"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -15,93 +14,122 @@ import (
 //
 // The standing fleet is the same whatever the traffic's seed, so that it is
 // registered once for many runs. A scenario's meters are the standing fleet's,
-// and go on counting where the last run stopped. A log fixes its own counters,
+// and go on where the last run stopped. A log fixes its own counters,
 // so its meters get new keys for each run, and the standing fleet stays silent.
 type cast struct {
 	traffic  Traffic
 	roster   roster
 	standing sim.Fleet
-	counters *sim.Generator // gives the standing fleet's first counters
 	speaking sim.Fleet
+	// The cluster lacks a log's own meters, and the standing fleet's in [from, to).
+	from, to uint32
 }
 
-func newCast(t Traffic, r roster) (*cast, error) {
+// newCast finds out which meters the cluster lacks. Held is the roster's word on that.
+func newCast(ctx context.Context, admin *client.Client, t Traffic, r roster, held bool) (*cast, error) {
 	c := &cast{traffic: t, roster: r, standing: t.fleet, speaking: t.fleet}
-	s, err := sim.NewScenario("normal", t.fleet.Layout().OnAirSize())
-	if err != nil {
-		return nil, err
-	}
-	s.Stations = 1 // its region is not used
-	c.standing.Seed = s.Seed + uint64(r.generation)<<(32+usedBits)
-	if c.speaking.Seed += uint64(r.epoch()) << 32; t.generator != nil {
+	c.standing.Seed = 1 + uint64(r.generation)<<(32+usedBits)
+	c.speaking.Seed += uint64(r.epoch()) << 32
+	c.from, c.to = t.share.Meters(t.meters)
+	if t.generator == nil {
+		c.to = t.silentEnd()
+	} else {
 		c.speaking = c.standing
+		t.generator.Resume(c.standing.Seed, r.turn(t))
 	}
-	c.counters, err = sim.NewGenerator(s)
-	return c, err
+	if held && t.generator != nil && c.from < c.to {
+		// The roster may be the work of another share, or of a run that was cut short.
+		last := c.standingMember(c.to-1, true)
+		s, err := currentSession(ctx, admin, uint64(c.standing.EUI(last.meter)))
+		if err != nil {
+			return nil, err
+		}
+		held = s.GetDevAddr() == uint32(c.standing.Addr(last.meter)) && (len(last.Earlier) == 0 || s.NextFcnt > c.lastEarlier(last.meter))
+	}
+	if held {
+		c.to = c.from
+	}
+	return c, nil
 }
 
-// counter is what a meter sends in place of a counter that the traffic gives.
-func (c *cast) counter(meter, fcnt uint32) uint32 {
-	if g := c.traffic.generator; g != nil {
-		return fcnt - g.FirstCounter(meter) + c.firstCounter(meter)
-	}
-	return fcnt
+// lastEarlier is the counter of a scenario's meter when its first run began.
+func (c *cast) lastEarlier(meter uint32) uint32 {
+	p := c.traffic.population
+	return p.Reading(c.standing.Seed, meter, uint32(p.Earlier)-1).FCnt
 }
 
-func (c *cast) firstCounter(meter uint32) uint32 {
-	return c.counters.FirstCounter(meter) + c.roster.used
+// A member is one meter of the cast.
+type member struct {
+	sim.Sender
+	fleet *sim.Fleet
+	meter uint32
+	next  uint32 // the counter to register it with
+}
+
+// places is the number of values that member takes.
+func (c *cast) places() int { return len(c.traffic.speakers) + int(c.to-c.from) }
+
+// member gives the meters that the cluster lacks: a log's own, and then the standing
+// fleet's. It reports false for a standing meter whose place a log's has taken.
+func (c *cast) member(place int, withEarlier bool) (member, bool) {
+	t := &c.traffic
+	if place < len(t.speakers) {
+		meter := t.speakers[place]
+		return member{t.senders[meter], &c.speaking, meter, c.speaking.NextCounter(meter, t.senders[meter])}, true
+	}
+	meter := c.from + uint32(place-len(t.speakers))
+	_, speaks := t.senders[meter]
+	return c.standingMember(meter, withEarlier), !speaks
+}
+
+func (c *cast) standingMember(meter uint32, withEarlier bool) member {
+	t, seed := &c.traffic, c.standing.Seed
+	m := member{Sender: t.population.Sender(seed, meter), fleet: &c.standing, meter: meter}
+	if len(t.speakers) > 0 {
+		// A silent meter resembles one of the log's, so that it takes as much memory
+		// and misleads repair as often. With one reading, it teaches no model.
+		like := t.senders[t.speakers[int(meter)%len(t.speakers)]]
+		m.Type, m.ReadingBytes = like.Type, like.ReadingBytes
+		if n := len(like.Earlier); n > 0 {
+			m.Earlier = []sim.Sent{{FCnt: m.Lowest, Payload: like.Earlier[n-1].Payload}}
+		}
+	}
+	if c.roster.used > 0 && t.generator != nil {
+		m.Lowest = t.population.Reading(seed, meter, c.roster.used).FCnt
+	}
+	m.next = m.Lowest
+	if t.population.Earlier == 0 {
+		m.next = c.standing.NextCounter(meter, m.Sender)
+	} else if withEarlier {
+		m.Earlier = t.population.Readings(seed, meter, c.roster.used, t.population.Earlier)
+	}
+	return m
 }
 
 // register stores the meters that the cluster lacks, and returns their number.
-func (c *cast) register(ctx context.Context, admin *client.Client, held bool, progress func(stored, of int)) (int, error) {
-	t := c.traffic
-	from, to := t.share.Meters(t.meters)
-	if held && t.generator != nil && from < to {
-		// The roster may be the work of another share, which knew nothing of this one.
-		s, err := currentSession(ctx, admin, uint64(c.standing.EUI(to-1)))
-		if err != nil {
-			return 0, err
+func (c *cast) register(ctx context.Context, admin *client.Client, progress func(stored int)) (count int, err error) {
+	_, err = admin.LoadMeters(ctx, func(yield func(*api.Meter) bool) {
+		row := api.Meter{Type: new(string)}
+		for place := range c.places() {
+			m, ok := c.member(place, false)
+			if !ok {
+				continue
+			}
+			s := m.fleet.Session(m.meter)
+			row.DevEui, row.DevAddr, row.Profile = uint64(m.fleet.EUI(m.meter)), uint32(s.Addr), apiProfile(s.Profile)
+			row.NwkSKey, row.AppSKey = append(row.NwkSKey[:0], s.NwkSKey[:]...), append(row.AppSKey[:0], s.AppSKey[:]...)
+			row.Fport, row.Confirmed, row.Adr, row.NextFcnt = uint32(s.Usual.Port), s.Usual.Confirmed, s.Usual.ADR, m.next
+			*row.Type, row.ReadingBytes = m.Type, uint32(m.fleet.FormatFor(m.ReadingBytes).ReadingLen())
+			count++
+			if !yield(&row) {
+				return
+			}
 		}
-		held = s.GetDevAddr() == uint32(c.standing.Addr(to-1))
-	}
-	count := int(to - from)
-	if held {
-		count = len(t.lowest)
-	}
-	_, err := admin.LoadMeters(ctx, c.meters(from, count), func(stored int) { progress(stored, count) })
+	}, progress)
 	if err != nil {
 		return 0, fmt.Errorf("register meters: %w", err)
 	}
 	return count, nil
-}
-
-// meters yields a log's meters, then the standing fleet's from an index on, until
-// it has yielded count.
-func (c *cast) meters(from uint32, count int) iter.Seq[*api.Meter] {
-	return func(yield func(*api.Meter) bool) {
-		var m api.Meter
-		put := func(f sim.Fleet, meter, first uint32) bool {
-			s := f.Session(meter)
-			m.DevEui, m.DevAddr, m.Profile = uint64(f.EUI(meter)), uint32(s.Addr), apiProfile(s.Profile)
-			m.NwkSKey, m.AppSKey = append(m.NwkSKey[:0], s.NwkSKey[:]...), append(m.AppSKey[:0], s.AppSKey[:]...)
-			m.Fport, m.Confirmed, m.Adr, m.NextFcnt = uint32(s.Usual.Port), s.Usual.Confirmed, s.Usual.ADR, 0
-			if last, ok := f.LastCounter(meter, first); ok {
-				m.NextFcnt = last + 1
-			}
-			count--
-			return yield(&m)
-		}
-		for meter, first := range c.traffic.lowest {
-			if !put(c.speaking, meter, first) {
-				return
-			}
-		}
-		for meter := from; count > 0; meter++ {
-			if _, speaks := c.traffic.lowest[meter]; !speaks && !put(c.standing, meter, c.firstCounter(meter)) {
-				return
-			}
-		}
-	}
 }
 
 func apiProfile(p frame.Profile) api.Profile { return api.Profile_PROFILE_PLAIN + api.Profile(p) }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"text/tabwriter"
 
 	"fernmoor.example/reweave/frame"
@@ -19,13 +21,18 @@ type Result struct {
 	// Registered counts the meters that this run had to store.
 	Registered      int     `json:"registered"`
 	RegisterSeconds float64 `json:"register_s"`
+	// Earlier counts the readings that it sent for them before the log. They are in no other figure.
+	Earlier          int64   `json:"earlier"`
+	EarlierDelivered int64   `json:"earlier_delivered"`
+	EarlierSeconds   float64 `json:"earlier_s"`
 	// PlaySeconds runs from the start of the log until nothing more was owed.
 	PlaySeconds float64 `json:"play_s"`
 
 	audit.Result
 	// RecoveredShare is the main figure: Recovered as a share of NoCleanCopy.
-	RecoveredShare float64 `json:"recovered_share"`
-	IdealSplice    int64   `json:"ideal_splice"`
+	RecoveredShare float64               `json:"recovered_share"`
+	ByType         map[string]TypeResult `json:"by_type,omitzero"`
+	IdealSplice    int64                 `json:"ideal_splice"`
 	// AirtimePerReading is airtime sent over readings delivered. It is relative
 	// to today's: plain frames, with damaged copies dropped.
 	AirtimePerReading float64          `json:"airtime_per_reading"`
@@ -56,6 +63,13 @@ type Result struct {
 	Timeline []Point `json:"timeline,omitzero"`
 }
 
+// TypeResult is the main figure for one device type of a mixed fleet.
+type TypeResult struct {
+	NoCleanCopy    int64   `json:"no_clean_copy"`
+	Recovered      int64   `json:"recovered"`
+	RecoveredShare float64 `json:"recovered_share"`
+}
+
 // Err returns nil if every promise was kept and no node crashed.
 func (r Result) Err() error {
 	err := r.Result.Err()
@@ -82,6 +96,10 @@ func (r Result) WriteText(out io.Writer) error {
 	line("readings\t%d, of which %d delivered", r.Readings, r.Delivered)
 	line("with no clean copy\t%d (%.1f%%)", r.NoCleanCopy, 100*ratio(r.NoCleanCopy, r.Readings))
 	line("  recovered within 10 s\t%d (%.1f%%)", r.Recovered, 100*r.RecoveredShare)
+	for _, name := range slices.Sorted(maps.Keys(r.ByType)) {
+		of := r.ByType[name]
+		line("    %s\t%d of %d (%.1f%%)", name, of.Recovered, of.NoCleanCopy, 100*of.RecoveredShare)
+	}
 	line("  ideal splicing\t%d (%.1f%%)", r.IdealSplice, 100*ratio(r.IdealSplice, r.NoCleanCopy))
 	line("airtime per delivered reading\t%.3f of today's", r.AirtimePerReading)
 	line("wrong, duplicate\t%d, %d", r.Wrong, r.Duplicates)

@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,20 +20,22 @@ import (
 // nothing of them would register millions of meters again, and then send
 // counters that have been delivered already.
 //
-// It is stored in the cluster, where every load machine finds it, as the session
-// of one more meter that never transmits. Its address lies under the fleet's
+// It is stored in the cluster, where every load machine finds it, as the sessions
+// of two more meters that never transmit. Their addresses lie under the fleet's
 // prefix, which repair takes as a hint.
 //
 //	next counter 32 | address below the prefix 25
 //	meters 30 | overwritten 1 | generation 6 | used 20
+//	begun 30 | check of the traffic's digest 27
 type roster struct {
 	profile api.Profile
 	meters  int
 	// generation counts how often the fleet was replaced by another.
 	generation uint8
-	// used counts the counters of each meter that scenarios may have sent, plus
-	// the logs played.
-	used uint32
+	// used counts the turns that every meter may have had in scenarios, plus the
+	// logs played. Begun counts the meters that may have had one more.
+	used, begun uint32
+	digest      uint64 // of the traffic for which the meters were registered
 	// overwritten says that a log's meters have taken the place of some.
 	overwritten bool
 }
@@ -40,32 +43,39 @@ type roster struct {
 const (
 	rosterEUI           = 0x02fc_0000_0000_0000
 	usedBits, epochBits = 20, 26
+	checkBits           = 27
 	maxUsed             = 1<<usedBits - 1
 	generations         = 1 << (epochBits - usedBits)
 	addressBits         = 32 - frame.PrefixBits
 )
 
-// epoch is different for each run against one cluster, and 0 for the first.
+// epoch is different for each log played against one cluster, and 0 for the first run.
 func (r roster) epoch() uint32 { return uint32(r.generation)<<usedBits | r.used }
+
+// check covers the generation too, so that half of a new roster does not pass with half of the old.
+func (r roster) check() uint64 { return (r.digest + uint64(r.generation)) % (1 << checkBits) }
 
 // loadRoster returns the roster under which the traffic can be played, and
 // whether the cluster holds its meters already.
 func loadRoster(ctx context.Context, admin *client.Client, t Traffic) (r roster, held bool, err error) {
-	fresh := roster{profile: apiProfile(t.fleet.Profile), meters: t.meters}
+	fresh := roster{profile: apiProfile(t.fleet.Profile), meters: t.meters, digest: t.digest}
+	inUse := refuseRealReadings(ctx, admin) // first, since another share stores its roster before any reading
 	s, err := currentSession(ctx, admin, rosterEUI)
+	if err != nil || s == nil {
+		return fresh, false, cmp.Or(err, inUse)
+	}
+	more, err := currentSession(ctx, admin, rosterEUI+1)
 	if err != nil {
 		return fresh, false, err
 	}
-	if s == nil {
-		return fresh, false, refuseRealReadings(ctx, admin)
-	}
-	packed := uint64(s.NextFcnt)<<addressBits | uint64(s.DevAddr&^sim.AddrPrefixMask)
+	first, second := unpack(s), unpack(more)
 	r = roster{
-		profile: s.Profile, meters: int(packed >> (epochBits + 1)), overwritten: packed>>epochBits&1 == 1,
-		generation: uint8(packed >> usedBits % generations), used: uint32(packed & maxUsed),
+		profile: s.Profile, meters: int(first >> (epochBits + 1)), overwritten: first>>epochBits&1 == 1,
+		generation: uint8(first >> usedBits % generations), used: uint32(first & maxUsed),
+		begun: uint32(second >> checkBits), digest: t.digest,
 	}
-	fits := r.profile == fresh.profile && r.meters >= t.meters && (t.generator == nil || !r.overwritten)
-	if fits && r.used+max(t.counters, 1) < maxUsed {
+	fits := r.profile == fresh.profile && r.meters >= t.meters && r.check() == second%(1<<checkBits) && (t.generator == nil || !r.overwritten)
+	if fits && r.after(t).used < maxUsed {
 		return r, true, nil
 	}
 	if r.generation+1 == generations {
@@ -89,27 +99,51 @@ func refuseRealReadings(ctx context.Context, admin *client.Client) error {
 	return err
 }
 
+// turn is where a scenario begins, counted through all its meters. Fewer meters
+// than the roster's take their turns in another order, so they begin a new round.
+func (r roster) turn(t Traffic) uint64 {
+	if t.meters == r.meters {
+		return uint64(r.used)*uint64(t.meters) + uint64(r.begun)
+	}
+	return uint64(r.used+min(r.begun, 1)) * uint64(t.meters)
+}
+
 // after is the roster once the traffic has been played.
 func (r roster) after(t Traffic) roster {
-	r.used = min(r.used+max(t.counters, 1), maxUsed)
-	r.overwritten = r.overwritten || t.generator == nil
+	if t.generator == nil {
+		r.used, r.overwritten = min(r.used+1, maxUsed), true
+		return r
+	}
+	end, meters := r.turn(t)+t.turns, uint64(t.meters)
+	if t.meters != r.meters {
+		end = (end + meters - 1) / meters * meters
+	}
+	r.used, r.begun = uint32(min(end/meters, maxUsed)), uint32(end%meters)
 	return r
 }
 
 func (r roster) store(ctx context.Context, admin *client.Client) error {
-	// A new key makes a new session, which alone can change the other fields.
-	var key frame.Key
-	binary.BigEndian.PutUint32(key[:], r.epoch())
-	copy(key[4:], "roster")
-	packed := uint64(r.meters)<<(epochBits+1) | uint64(r.epoch())
+	first, second := uint64(r.meters)<<(epochBits+1)|uint64(r.epoch()), uint64(r.begun)<<checkBits|r.check()
 	if r.overwritten {
-		packed |= 1 << epochBits
+		first |= 1 << epochBits
 	}
-	_, err := admin.PutMeters(ctx, &api.Meter{
-		DevEui: rosterEUI, NwkSKey: key[:], AppSKey: key[:], Profile: r.profile, Fport: 1,
-		DevAddr: sim.AddrPrefix | uint32(packed)&^sim.AddrPrefixMask, NextFcnt: uint32(packed >> addressBits),
-	})
-	return err
+	put := func(eui, packed uint64) error {
+		// A new key makes a new session, which alone can change the other fields.
+		key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, first|eui<<63), second)
+		_, err := admin.PutMeters(ctx, &api.Meter{
+			DevEui: eui, NwkSKey: key, AppSKey: key, Profile: r.profile, Fport: 1,
+			DevAddr: sim.AddrPrefix | uint32(packed)&^sim.AddrPrefixMask, NextFcnt: uint32(packed >> addressBits),
+		})
+		return err
+	}
+	if err := put(rosterEUI+1, second); err != nil {
+		return err
+	}
+	return put(rosterEUI, first)
+}
+
+func unpack(s *api.SessionInfo) uint64 {
+	return uint64(s.GetNextFcnt())<<addressBits | uint64(s.GetDevAddr()&^sim.AddrPrefixMask)
 }
 
 // currentSession is nil for a meter that has none.

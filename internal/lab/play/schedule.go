@@ -99,18 +99,18 @@ type worker struct {
 // the seconds' worth that wait cost the garbage collector nothing.
 type bucket struct {
 	copies []waiting
-	frames []byte // one after another, all of the layout's size
+	frames []byte // one after another
 }
 
 type waiting struct {
-	due                  time.Duration
-	station              uint32
-	origin               audit.Origin
-	frequency, tmst      uint32
-	repeat               int32
-	rssi, snrQuarter     int16
-	marks                frame.Marks
-	spreadingFactor, crc uint8
+	due                        time.Duration
+	station                    uint32
+	origin                     audit.Origin
+	frequency, tmst            uint32
+	repeat                     int32
+	rssi, snrQuarter           int16
+	marks                      frame.Marks
+	spreadingFactor, crc, size uint8
 }
 
 func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
@@ -144,12 +144,12 @@ func (w *worker) encode(t *sim.Transmission) {
 	if len(t.Copies) == 0 {
 		return
 	}
-	layout := w.fleet.Layout()
+	layout := w.fleet.LayoutOf(t)
 	w.sent = w.fleet.AppendFrame(w.sent[:0], t)
 	origin := audit.Noise
 	if !t.Noise {
 		s := w.fleet.Session(t.Meter)
-		w.payload = w.fleet.AppendReading(w.payload[:0], t.Meter, t.FCnt)
+		w.payload = w.fleet.AppendPayload(w.payload[:0], t)
 		// Every usual header with a reading makes a valid uplink.
 		w.phy, _ = frame.AppendPHYPayload(w.phy[:0], &s, frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: w.payload})
 		origin = w.sink.Sent(audit.Transmission{
@@ -158,18 +158,12 @@ func (w *worker) encode(t *sim.Transmission) {
 	}
 	for _, c := range t.Copies {
 		w.heard = c.AppendHeard(w.heard[:0], w.sent)
-		crc := api.RadioCRC_RADIO_CRC_ABSENT
-		if w.fleet.Profile == frame.Plain {
-			if crc = api.RadioCRC_RADIO_CRC_BAD; c.Clean() {
-				crc = api.RadioCRC_RADIO_CRC_GOOD
-			}
-		}
 		due := t.At + c.Lag
 		b := w.bucket(max(int64((due+tick-1)/tick), w.cursor))
 		b.frames = append(b.frames, w.heard...)
 		b.copies = append(b.copies, waiting{
-			due: due, station: c.Station, origin: origin, repeat: int32(c.Repeat),
-			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(crc), marks: layout.Marks(w.heard),
+			due: due, station: c.Station, origin: origin, repeat: int32(c.Repeat), size: uint8(len(w.heard)),
+			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(radioCRC(w.fleet.Profile, c.Clean())), marks: layout.Marks(w.heard),
 			rssi: int16(math.Round(float64(c.RSSI))), snrQuarter: int16(math.Round(4 * float64(c.SNR))),
 			// Each concentrator's counter began at a time of its own.
 			tmst: uint32((t.At + c.ClockErr).Microseconds()) + c.Station*0x9e3779b1,
@@ -196,9 +190,10 @@ func (w *worker) offer(at int64) {
 	if b == nil {
 		return
 	}
-	size, r := w.fleet.Layout().Size(), &w.report
-	for i, c := range b.copies {
-		r.Frame, r.Marks, r.Crc = b.frames[i*size:][:size], uint32(c.marks), api.RadioCRC(c.crc)
+	frames, r := b.frames, &w.report
+	for _, c := range b.copies {
+		r.Frame, frames = frames[:c.size], frames[c.size:]
+		r.Marks, r.Crc = uint32(c.marks), api.RadioCRC(c.crc)
 		r.FrequencyHz, r.DataRate, r.Tmst = c.frequency, uint32(c.spreadingFactor), c.tmst
 		r.RssiDbm, r.SnrQuarterDb = int32(c.rssi), int32(c.snrQuarter)
 		for range 1 + c.repeat {

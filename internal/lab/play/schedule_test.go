@@ -119,7 +119,7 @@ func TestTheStreamingTallyAgreesWithTheWholeLog(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, traffic := range []Traffic{generated, FromLog(fleet, log, 0)} {
-			y := newTally(traffic.repeatsWithin)
+			y := newTally(fleet, traffic.repeatsWithin)
 			for sent := range traffic.Log {
 				y.add(sent)
 			}

@@ -44,7 +44,7 @@ func firstID(share int) uint64 { return 1<<34 | uint64(share)<<26 }
 // connect returns once every station has a node that is ready for it. The caller
 // closes them, also after an error.
 func (s *stations) connect(ctx context.Context, authority *pki.Authority, options client.StationOptions) error {
-	const atOnce, patience = 64, time.Minute
+	const atOnce = 64
 	t := s.traffic
 	s.byIndex, s.refusals = make(map[uint32]*station, len(t.Stations)), map[string]int64{}
 	dials, ctx := errgroup.WithContext(ctx)
@@ -56,26 +56,33 @@ func (s *stations) connect(ctx context.Context, authority *pki.Authority, option
 		st, eui := new(station), StationEUI(index)
 		st.lastID.Store(firstID(t.share.Index))
 		s.byIndex[index] = st
-		site := t.sites[int(index)%len(t.sites)]
-		options := s.recording(eui, options)
-		options.Position = &api.Position{Latitude: site.Lat, Longitude: site.Lon}
-		dials.Go(func() error {
-			credential, err := authority.Issue(pki.StationIdentity(eui), options.Servers, pki.DefaultValidity)
-			if err != nil {
-				return err
-			}
-			if st.Station, err = client.NewStation(credential, options); err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
-			if err := st.WaitConnected(ctx); err != nil {
-				return fmt.Errorf("connect station %d: %w", index, err)
-			}
-			return nil
+		dials.Go(func() (err error) {
+			st.Station, err = t.dial(ctx, authority, index, s.recording(eui, options))
+			return err
 		})
 	}
 	return dials.Wait()
+}
+
+// dial returns one of the traffic's stations, once a node is ready for it.
+func (t Traffic) dial(ctx context.Context, authority *pki.Authority, index uint32, options client.StationOptions) (*client.Station, error) {
+	site := t.sites[int(index)%len(t.sites)]
+	options.Position = &api.Position{Latitude: site.Lat, Longitude: site.Lon}
+	credential, err := authority.Issue(pki.StationIdentity(StationEUI(index)), options.Servers, pki.DefaultValidity)
+	if err != nil {
+		return nil, err
+	}
+	station, err := client.NewStation(credential, options)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if err := station.WaitConnected(ctx); err != nil {
+		station.Close()
+		return nil, fmt.Errorf("connect station %d: %w", index, err)
+	}
+	return station, nil
 }
 
 // recording adds the callbacks that tell the auditor what a station hears.

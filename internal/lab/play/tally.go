@@ -19,11 +19,18 @@ type tally struct {
 	turned        time.Duration
 
 	idealSplice int64
-	sentAtSF    map[int]int64
+	fleet       sim.Fleet
+	sent        map[shape]int64
 }
 
-func newTally(window time.Duration) *tally {
-	return &tally{window: window, recent: map[sim.ReadingID][]sim.Copy{}, sentAtSF: map[int]int64{}}
+// A shape is all that a frame's airtime depends on, but for its profile.
+type shape struct {
+	format *frame.Format
+	sf     int
+}
+
+func newTally(fleet sim.Fleet, window time.Duration) *tally {
+	return &tally{window: window, recent: map[sim.ReadingID][]sim.Copy{}, fleet: fleet, sent: map[shape]int64{}}
 }
 
 var oneCleanCopy = make([]sim.Copy, 1)
@@ -32,7 +39,7 @@ func (y *tally) add(t sim.Transmission) {
 	if t.Noise || len(t.Copies) == 0 {
 		return
 	}
-	y.sentAtSF[t.SF]++
+	y.sent[shape{y.fleet.FormatOf(&t), t.SF}]++
 	if y.window == 0 {
 		y.judge(t.Copies)
 		return
@@ -70,10 +77,10 @@ func (y *tally) finish() {
 	y.turn()
 }
 
-// airtime is how long the meters were on the air, had they all used the layout.
-func (y *tally) airtime(l *frame.Layout) (seconds float64) {
-	for sf, n := range y.sentAtSF {
-		seconds += float64(n) * l.Airtime(sf).Seconds()
+// airtime is how long the meters were on the air, had they all used the profile.
+func (y *tally) airtime(p frame.Profile) (seconds float64) {
+	for s, n := range y.sent {
+		seconds += float64(n) * s.format.Layout(p).Airtime(s.sf).Seconds()
 	}
 	return seconds
 }

@@ -1,6 +1,8 @@
 package play
 
 import (
+	"fmt"
+	"hash/crc32"
 	"iter"
 	"maps"
 	"math"
@@ -28,11 +30,17 @@ type Traffic struct {
 	repeatsWithin time.Duration
 
 	// Exactly one of these is set.
-	lowest    map[uint32]uint32 // a log's meters, each with its first counter
+	senders   map[uint32]sim.Sender // a log's meters
 	generator *sim.Generator
 
-	share    sim.Share
-	counters uint32 // how many a meter of the scenario may use
+	speakers   []uint32       // the keys of senders, in order
+	population sim.Population // a scenario's
+	hasEarlier bool
+	// digest tells whether a fleet registered for other traffic will do for this.
+	digest uint64
+
+	share sim.Share
+	turns uint64 // the most readings that the scenario may send
 	// garbage is about the bytes that two seconds of a scenario allocate.
 	garbage int
 }
@@ -40,21 +48,26 @@ type Traffic struct {
 // FromLog plays a log. Its own meters are registered, and then silent ones until
 // there are as many as meters says.
 func FromLog(fleet sim.Fleet, log []sim.Transmission, meters int) Traffic {
-	t := Traffic{Log: slices.Values(log), fleet: fleet, lowest: map[uint32]uint32{}, repeatsWithin: math.MaxInt64}
+	t := Traffic{Log: slices.Values(log), fleet: fleet, senders: sim.Senders(log), repeatsWithin: math.MaxInt64}
 	heard, highest := map[uint32]bool{}, uint32(0)
 	for _, sent := range log {
-		// A counter a little below the first is out of order. One far below it
-		// is a meter that has rebooted, which the registry could not foresee.
-		const outOfOrder = 16
-		if lowest, known := t.lowest[sent.Meter]; !sent.Noise && (!known || lowest-sent.FCnt <= outOfOrder && sent.FCnt < lowest) {
-			t.lowest[sent.Meter] = sent.FCnt
-		}
 		for _, c := range sent.Copies {
 			heard[c.Station], highest = true, max(highest, c.Station)
 			t.Length = max(t.Length, sent.At+c.Lag)
 		}
 	}
-	t.meters = max(meters, len(t.lowest))
+	t.meters = max(meters, len(t.senders))
+	t.speakers = slices.Sorted(maps.Keys(t.senders))
+	kinds := map[string]bool{}
+	for _, s := range t.senders {
+		t.hasEarlier = t.hasEarlier || len(s.Earlier) > 0
+		if s.Type != "" || s.ReadingBytes != 0 {
+			kinds[fmt.Sprint(s.Type, s.ReadingBytes, len(s.Earlier) > 0)] = true
+		}
+	}
+	for kind := range kinds {
+		t.digest += uint64(crc32.ChecksumIEEE([]byte(kind)))
+	}
 	t.Stations = slices.Sorted(maps.Keys(heard))
 	// A survey may number its stations freely, and a log gives no positions.
 	const maxSites = 100_000
@@ -63,6 +76,7 @@ func FromLog(fleet sim.Fleet, log []sim.Transmission, meters int) Traffic {
 }
 
 // FromScenario plays a scenario as it is generated, so its length costs no memory.
+// A run moves its Log on to where the cluster's meters stand, so it serves one run at a time.
 func FromScenario(fleet sim.Fleet, s sim.Scenario) (Traffic, error) {
 	g, err := sim.NewGenerator(s)
 	if err != nil {
@@ -74,7 +88,8 @@ func FromScenario(fleet sim.Fleet, s sim.Scenario) (Traffic, error) {
 	t := Traffic{
 		Log: g.All(), Stations: g.Stations(), Length: s.Duration + s.MaxLag,
 		fleet: fleet, meters: s.Meters, sites: sim.Sites(s.Seed, s.Stations),
-		generator: g, share: s.Share, counters: uint32(math.Ceil(most / float64(s.Meters))),
+		generator: g, share: s.Share, turns: uint64(most),
+		population: s.Population, hasEarlier: s.Population.Earlier > 0, digest: s.Population.Digest(),
 	}
 	t.garbage = int(min(1e4*s.Rate/float64(max(s.Share.Of, 1)), 2e9))
 	if s.Retransmit > 0 {
@@ -87,7 +102,36 @@ func FromScenario(fleet sim.Fleet, s sim.Scenario) (Traffic, error) {
 // registered for. The right answer to it is a verdict, and no reading.
 func (t Traffic) stale(eui uint64, fcnt uint32) bool {
 	meter, _ := t.fleet.Meter(frame.EUI64(eui))
-	return fcnt < t.lowest[meter]
+	return fcnt < t.senders[meter].Lowest
+}
+
+// silentEnd is the index below which lie enough silent meters to fill a log's fleet.
+func (t Traffic) silentEnd() uint32 {
+	end := uint32(t.meters - len(t.speakers))
+	for _, meter := range t.speakers {
+		if meter < end {
+			end++
+		}
+	}
+	return end
+}
+
+// ReadingBytes is the length that most of the meters send, and so the best default for a new cluster.
+func (t Traffic) ReadingBytes() int {
+	meters := map[int]int{}
+	for _, s := range t.senders {
+		meters[t.fleet.FormatFor(s.ReadingBytes).ReadingLen()]++
+	}
+	for _, s := range t.population.Sources {
+		meters[s.ReadingBytes]++
+	}
+	best := t.fleet.Format.ReadingLen()
+	for _, length := range slices.Sorted(maps.Keys(meters)) {
+		if meters[length] > meters[best] {
+			best = length
+		}
+	}
+	return best
 }
 
 // StationEUI is the gateway EUI under which a log's station connects. It is

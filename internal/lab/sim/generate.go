@@ -9,13 +9,18 @@ import (
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 )
 
-// Generator makes the log of a Scenario. It is safe for concurrent use.
+// Generator makes the log of a Scenario. But for Resume, it is safe for concurrent use.
 type Generator struct {
 	scenario Scenario
 	model    damage.Model
 	region   region
 	stations []station
 	order    shuffle // the order in which meters take turns
+
+	// fleetSeed gives the meters their order, types, counters and readings.
+	fleetSeed uint64
+	turn      uint64 // the log's first, counted through all meters
+	resumed   bool   // the meters' earlier readings are not the log's to give
 }
 
 // NewGenerator checks the scenario and lays out its region.
@@ -32,16 +37,28 @@ func NewGenerator(s Scenario) (*Generator, error) {
 		scenario: s,
 		model:    model,
 		region:   newRegion(r, s.Stations),
-		order:    newShuffle(uint64(s.Meters), streamOrder.draw(s.Seed, 0)),
 	}
+	g.setFleet(s.Seed)
 	g.stations = newStations(r, s, g.region)
 	return g, nil
+}
+
+func (g *Generator) setFleet(seed uint64) {
+	g.fleetSeed, g.order = seed, newShuffle(uint64(g.scenario.Meters), streamOrder.draw(seed, 0))
+}
+
+// Resume makes the log go on where others stopped: with the meters of another seed,
+// which have had so many turns between them. Its lines then have no Earlier. It
+// must not be called while the log is being read.
+func (g *Generator) Resume(fleetSeed, turn uint64) {
+	g.setFleet(fleetSeed)
+	g.turn, g.resumed = turn, true
 }
 
 // FirstCounter is the lowest counter that the meter has in this log, so a player
 // can register the fleet without reading the log first. One meter in five starts
 // beside a point where a short counter wraps, and one in fifty is new.
-func (g *Generator) FirstCounter(meter uint32) uint32 { return FirstCounter(g.scenario.Seed, meter) }
+func (g *Generator) FirstCounter(meter uint32) uint32 { return FirstCounter(g.fleetSeed, meter) }
 
 // FirstCounter is Generator.FirstCounter for any scenario with this seed.
 func FirstCounter(seed uint64, meter uint32) uint32 {
@@ -86,7 +103,7 @@ type emission struct {
 	neighbour uint32 // the meter whose place and spreading factor it has
 	channel   uint64 // picks its frequency
 	attempt   int
-	round     uint32 // how many readings its meter has had in the log before
+	round     uint32 // how many readings its meter has had before, Earlier ones aside
 }
 
 // retryAfter is how long a meter waits for an acknowledgement before it sends
@@ -103,7 +120,7 @@ func (g *Generator) All() iter.Seq[Transmission] {
 			source.Seed(e.seed, mix(e.seed+uint64(e.attempt)))
 			t := g.receive(r, e)
 			if s := &g.scenario; s.Surprise != "" && !e.Noise && e.attempt == 0 && (!s.SurpriseOnlyLost || !t.HasCleanCopy()) {
-				s.Surprise.apply(t.Payload, s.Population.Source(s.Seed, t.Meter), e.seed) // retransmissions share the bytes
+				s.Surprise.apply(t.Payload, s.Population.Source(g.fleetSeed, t.Meter), e.seed) // retransmissions share the bytes
 			}
 			if !e.Noise && e.attempt < maxRetransmissions && r.Float64() < g.scenario.Retransmit {
 				e.At, e.channel, e.attempt = e.At+retryAfter, r.Uint64(), e.attempt+1
@@ -138,7 +155,7 @@ func (g *Generator) emissions() iter.Seq[emission] {
 		r := rand.New(rand.NewPCG(streamArrivals.draw(s.Seed, 0), 0))
 		from, to := s.Share.Meters(s.Meters)
 		var seconds float64
-		var readings uint64
+		readings := g.turn
 		var last emission
 		for n := uint64(0); ; n++ {
 			e := emission{seed: streamReception.draw(s.Seed, n)}
@@ -174,13 +191,11 @@ func (g *Generator) withReading(e emission) emission {
 	if e.Noise {
 		return e
 	}
-	p, seed := g.scenario.Population, g.scenario.Seed
+	p, seed := g.scenario.Population, g.fleetSeed
 	sent := p.Reading(seed, e.Meter, uint32(p.Earlier)+e.round)
 	e.FCnt, e.Payload, e.Type = sent.FCnt, sent.Payload, p.Sender(seed, e.Meter).Type
-	if e.round == 0 {
-		for turn := range uint32(p.Earlier) {
-			e.Earlier = append(e.Earlier, p.Reading(seed, e.Meter, turn))
-		}
+	if e.round == 0 && !g.resumed {
+		e.Earlier = p.Readings(seed, e.Meter, 0, p.Earlier)
 	}
 	return e
 }

@@ -33,9 +33,9 @@ func (p Population) validate() error {
 	return errors.Join(within("number of earlier readings", p.Earlier, 0, 1000), within("missed share", p.Missed, 0, 0.9))
 }
 
-// Digest differs between populations whose meters differ.
+// Digest differs between populations whose meters differ. It is 0 without Sources.
 func (p Population) Digest() uint64 {
-	digest := mix(uint64(p.Earlier)) ^ math.Float64bits(p.Missed)
+	digest := uint64(p.Earlier) ^ math.Float64bits(p.Missed)
 	for i, s := range p.Sources {
 		digest = digestOf(digest^s.digest+uint64(s.ReadingBytes), []byte(p.typeName(&p.Sources[i])))
 		digest = digestOf(digest, []byte(s.Name))
@@ -69,7 +69,15 @@ func (p Population) Reading(seed uint64, meter, turn uint32) Sent {
 	return Sent{FCnt: first + source.reading(payload, key, turn+p.missedBefore(key, turn)), Payload: payload}
 }
 
-// Sender describes a meter as the first of its lines in a log would.
+// Readings gives n of a meter's readings, from a turn on.
+func (p Population) Readings(seed uint64, meter, turn uint32, n int) (all []Sent) {
+	for i := range uint32(n) {
+		all = append(all, p.Reading(seed, meter, turn+i))
+	}
+	return all
+}
+
+// Sender describes a meter as a log would, but for its Earlier readings.
 func (p Population) Sender(seed uint64, meter uint32) Sender {
 	s := Sender{Lowest: FirstCounter(seed, meter)}
 	if source := p.Source(seed, meter); source != nil {

@@ -1,0 +1,93 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+func watered(s *sim.Scenario) {
+	calm(s)
+	s.Meters, s.Population = 1500, sim.Population{Sources: []sim.Source{sim.Water()}, Earlier: 2}
+}
+
+// counters reads the whole feed, and gives each meter's counters in order of delivery.
+func counters(t *testing.T, admin *client.Client, readings int64) map[uint64][]uint32 {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	all, enough := map[uint64][]uint32{}, errors.New("enough")
+	err := admin.ReadReadings(ctx, client.ReadOptions{}, func(b *api.ReadingBatch) error {
+		for _, r := range b.Readings {
+			all[r.DevEui] = append(all[r.DevEui], r.Fcnt)
+		}
+		if readings -= int64(len(b.Readings)); readings <= 0 {
+			return enough
+		}
+		return nil
+	})
+	if !errors.Is(err, enough) {
+		t.Fatalf("%d readings are missing: %v", readings, err)
+	}
+	return all
+}
+
+func TestSeriesBeginWithEarlierReadingsAndGoOnAcrossRuns(t *testing.T) {
+	cluster, admin := smallCluster(t)
+	fleet, s, _ := scenario(t, frame.Lean, watered)
+	run := func(do func(context.Context, Config) (Result, error), share sim.Share, earlier int64) int64 {
+		s.Seed, s.Share = s.Seed+1, share
+		traffic, err := FromScenario(fleet, s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r, err := do(t.Context(), Config{Traffic: traffic, Local: cluster})
+		if err != nil || r.Err() != nil || r.Earlier != earlier || r.EarlierDelivered != earlier || r.Delivered != r.Readings {
+			t.Fatalf("%v, %v: %+v", err, r.Err(), r)
+		}
+		return r.Earlier + r.Delivered
+	}
+	readings := run(Register, sim.Share{Index: 1, Of: 2}, 1500) + run(Register, sim.Share{Index: 0, Of: 2}, 1500)
+	for range 3 {
+		readings += run(Run, sim.Share{}, 0)
+	}
+	played := 0
+	for eui, got := range counters(t, admin, readings) {
+		played += len(got) - 2
+		if len(got) > 3 || !slices.Equal(got, []uint32{got[0], got[0] + 1, got[0] + 2}[:max(len(got), 2)]) {
+			t.Fatalf("meter %x sent the counters %v", eui, got)
+		}
+	}
+	if played < 300 {
+		t.Errorf("only %d readings were played", played)
+	}
+	s.Population.Unnamed = true
+	run(Run, sim.Share{}, 3000) // another fleet
+}
+
+func TestALogsEarlierReadingsCountInNoFigure(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	random, err := sim.OpenSource("random", frame.DefaultReadingLen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fleet, _, log := scenario(t, frame.Lean, func(s *sim.Scenario) {
+		watered(s)
+		s.Damaged, s.Population.Sources = 0.6, append(s.Population.Sources, random)
+	})
+	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 4000), Local: cluster})
+	// The log's meters have two each, and the silent ones one.
+	if want := int64(4000 + len(log)); err != nil || r.Err() != nil || r.Registered != 4000 || r.EarlierDelivered != want || r.Readings != int64(len(log)) {
+		t.Fatalf("%v, %v, for %d lines: %+v", err, r.Err(), len(log), r)
+	}
+	a, b := r.ByType["water"], r.ByType["random"]
+	if a.Recovered == 0 || b.Recovered == 0 || a.Recovered+b.Recovered != r.Recovered || a.NoCleanCopy+b.NoCleanCopy != r.NoCleanCopy {
+		t.Errorf("recovered %d of %d, and by type %+v", r.Recovered, r.NoCleanCopy, r.ByType)
+	}
+}
