@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"iter"
-	"sync"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -23,23 +22,12 @@ const euiBase = 0x02fe_0000_0000_0000
 // Layout is the layout of the fleet's frames. Its OnAirSize is the frame length of its logs.
 func (f Fleet) Layout() *frame.Layout { return f.Format.Layout(f.Profile) }
 
-// formats holds the Format of each reading length that has been asked for.
-var formats sync.Map
-
 // FormatFor is the format of readings of a valid length. For 0 it is the fleet's own.
 func (f Fleet) FormatFor(readingBytes int) *frame.Format {
 	if readingBytes == 0 || readingBytes == f.Format.ReadingLen() {
 		return f.Format
 	}
-	format, ok := formats.Load(readingBytes)
-	if !ok {
-		built, err := frame.NewFormat(readingBytes)
-		if err != nil {
-			panic(err) // logs and sources have been checked
-		}
-		format, _ = formats.LoadOrStore(readingBytes, built)
-	}
-	return format.(*frame.Format)
+	return frame.FormatOf(readingBytes)
 }
 
 // FormatOf is the format of a log line's frame.
