@@ -1,0 +1,199 @@
+package history
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/hugepage"
+)
+
+// An Index finds the meters whose predicted cipher text matches a frame's in a few
+// dozen bits. It is safe for concurrent use, and takes no lock to enter or look up.
+// Two writers that meet in one bucket may lose or garble an entry, which costs no
+// more than a wrong prediction does.
+type Index struct {
+	table atomic.Pointer[table]
+	mu    sync.Mutex // for replacing the table, or its masks
+}
+
+type table struct {
+	meters  int
+	words   []uint32
+	masks   atomic.Pointer[[]*maskUse] // replaced, never changed
+	entered atomic.Int64               // readings
+}
+
+// A maskUse is a mask that some entries may have been made with.
+type maskUse struct {
+	*mask
+	last atomic.Int64 // table.entered, when one last was
+}
+
+// A bucket is a cache line: 14 entries of 36 bits, the newest first. An entry is a
+// NwkAddr and 11 bits of the fingerprint, which are never all zero. Each has a word,
+// and a nibble in the last two.
+const (
+	bucketWords, bucketEntries = 16, 14
+	addrBits, checkBits        = 32 - frame.PrefixBits, 11
+
+	// bytesPerMeter leaves a meter's three entries filling two thirds of the table.
+	bytesPerMeter = 20
+	leastMeters   = 1 << 16
+	// maskLife is for how many readings of each meter an unused mask is still looked up.
+	maskLife = 8
+)
+
+// NewIndex returns an index with room for a small fleet.
+func NewIndex() *Index {
+	ix := new(Index)
+	ix.table.Store(newTable(leastMeters))
+	return ix
+}
+
+func newTable(meters int) *table {
+	t := &table{meters: meters, words: hugepage.Make[uint32](meters / (4 * bucketWords) * bytesPerMeter * bucketWords)}
+	t.masks.Store(new([]*maskUse))
+	return t
+}
+
+// Reserve makes room for a number of traces. It reports whether that took a new,
+// empty table, which should be refilled. A fleet grows by an eighth between two.
+func (ix *Index) Reserve(meters int) (refill bool) {
+	ix.mu.Lock()
+	defer ix.mu.Unlock()
+	if have := ix.table.Load().meters; meters <= have+have/8 {
+		return false
+	}
+	ix.table.Store(newTable(meters))
+	return true
+}
+
+// Bytes returns the size of the index in memory.
+func (ix *Index) Bytes() int { return 4 * len(ix.table.Load().words) }
+
+// Lookup appends the addresses that may have sent a cipher text, each once.
+func (ix *Index) Lookup(dst []frame.NwkAddr, cipher []byte) []frame.NwkAddr {
+	t := ix.table.Load()
+	prints := make([]uint64, 0, 2*maxMasks)
+	for _, m := range *t.masks.Load() {
+		if m.n == len(cipher) {
+			prints = append(prints, m.fingerprint(cipher))
+		}
+	}
+	for _, fingerprint := range prints {
+		t.bucket(fingerprint).touch()
+	}
+	start := len(dst)
+	for _, fingerprint := range prints {
+		b, want := t.bucket(fingerprint), entry(fingerprint, 0)
+		nibbles := b.nibbles()
+		for k := range bucketEntries {
+			e := b.entry(k, nibbles)
+			if addr := frame.NwkAddr(e ^ want); e>>addrBits == want>>addrBits && !slices.Contains(dst[start:], addr) {
+				dst = append(dst, addr)
+			}
+		}
+	}
+	return dst
+}
+
+// use notes that entries are being made with a mask.
+func (ix *Index) use(t *table, m *mask, now int64) {
+	for _, u := range *t.masks.Load() {
+		if u.equal(m) {
+			u.last.Store(now)
+			return
+		}
+	}
+	ix.mu.Lock()
+	defer ix.mu.Unlock()
+	if masks := *t.masks.Load(); !slices.ContainsFunc(masks, func(u *maskUse) bool { return u.equal(m) }) {
+		u := &maskUse{mask: m}
+		u.last.Store(now)
+		t.masks.Store(new(append(slices.Clip(masks), u)))
+	}
+}
+
+// count adds to the readings entered, returns their number, and now and then
+// retires the masks that are out of use.
+func (ix *Index) count(t *table, readings int) int64 {
+	now, meters := t.entered.Add(int64(readings)), int64(t.meters)
+	if now%meters < int64(readings) {
+		ix.mu.Lock()
+		defer ix.mu.Unlock()
+		t.masks.Store(new(slices.DeleteFunc(slices.Clone(*t.masks.Load()), func(u *maskUse) bool {
+			return now-u.last.Load() > maskLife*meters
+		})))
+	}
+	return now
+}
+
+type bucket [bucketWords]uint32
+
+func (t *table) bucket(fingerprint uint64) *bucket {
+	k, _ := bits.Mul64(fingerprint, uint64(len(t.words)/bucketWords))
+	return (*bucket)(t.words[k*bucketWords:])
+}
+
+func entry(fingerprint uint64, addr frame.NwkAddr) uint64 {
+	return max(fingerprint&(1<<checkBits-1), 1)<<addrBits | uint64(addr)
+}
+
+// touch starts to fetch the bucket, so that the misses of several overlap.
+func (b *bucket) touch() { atomic.LoadUint32(&b[0]) }
+
+func (b *bucket) nibbles() uint64 {
+	return uint64(atomic.LoadUint32(&b[bucketEntries])) | uint64(atomic.LoadUint32(&b[bucketEntries+1]))<<32
+}
+
+func (b *bucket) entry(k int, nibbles uint64) uint64 {
+	return uint64(atomic.LoadUint32(&b[k])) | nibbles>>(4*k)&15<<32
+}
+
+// find returns the slot of e, or -1.
+func (b *bucket) find(e, nibbles uint64) int {
+	for k := range bucketEntries {
+		if atomic.LoadUint32(&b[k]) == uint32(e) && nibbles>>(4*k)&15 == e>>32 {
+			return k
+		}
+	}
+	return -1
+}
+
+func (b *bucket) setNibbles(old, nibbles uint64) {
+	if uint32(old) != uint32(nibbles) {
+		atomic.StoreUint32(&b[bucketEntries], uint32(nibbles))
+	}
+	if old>>32 != nibbles>>32 {
+		atomic.StoreUint32(&b[bucketEntries+1], uint32(nibbles>>32))
+	}
+}
+
+// insert puts e first, unless it is there. In a full bucket the oldest makes way.
+func (b *bucket) insert(e uint64) {
+	nibbles := b.nibbles()
+	if b.find(e, nibbles) >= 0 {
+		return
+	}
+	hole := b.find(0, nibbles)
+	if hole < 0 {
+		hole = bucketEntries - 1
+	}
+	for k := hole; k > 0; k-- {
+		atomic.StoreUint32(&b[k], atomic.LoadUint32(&b[k-1]))
+	}
+	atomic.StoreUint32(&b[0], uint32(e))
+	moved := uint64(1)<<(4*hole+4) - 1
+	b.setNibbles(nibbles, nibbles&^moved|nibbles<<4&moved|e>>32)
+}
+
+func (b *bucket) remove(e uint64) {
+	nibbles := b.nibbles()
+	if k := b.find(e, nibbles); k >= 0 {
+		atomic.StoreUint32(&b[k], 0)
+		b.setNibbles(nibbles, nibbles&^(15<<(4*k)))
+	}
+}

@@ -1,0 +1,81 @@
+package history
+
+import "slices"
+
+// A Model predicts the readings of one layout. It is immutable. Its methods take
+// the traces for which Models.For returned it.
+type Model struct {
+	period int // the usual gap between counters
+	trees  []*node
+	// sketches holds one for each of sketchPeriods.
+	sketches [len(sketchPeriods)]sketch
+	// masks are the bits that make fingerprints, the better first. There may be none.
+	masks []*mask
+	bits  float32 // the mean surprise of a reading
+}
+
+const (
+	// leastRows is how many readings it takes to fit a model.
+	leastRows = 24
+	// leastForeseen is how many of a reading's bits a model must foresee to be
+	// worth asking: fewer cannot even tell one counter from another.
+	leastForeseen = 16
+)
+
+// fitModel returns nil if the rows are too few, or unpredictable. They must be in
+// no particular order.
+func fitModel(rows []row) *Model {
+	if len(rows) < leastRows {
+		return nil
+	}
+	n := rows[0].n
+	m := &Model{period: usualGap(rows), trees: make([]*node, n)}
+	order := make([]uint16, len(rows))
+	for r := range rows {
+		rows[r].ask(rows[r].gap, m.period)
+		order[r] = uint16(r)
+	}
+	columns, drafts := make([]*column, n), make([]*draft, n)
+	foreseen := float32(8 * n)
+	for i, list := range candidates(rows) {
+		columns[i] = newColumn(rows, i, list)
+		drafts[i] = columns[i].draft(order)
+		foreseen -= drafts[i].bits / float32(len(rows))
+	}
+	if foreseen < leastForeseen {
+		return nil
+	}
+	all := features(rows)
+	for i, c := range columns {
+		g := grower{column: c, features: near(all, i, n)}
+		m.trees[i] = g.grow(slices.Clone(order), drafts[i], 0)
+		m.bits += max(g.bits, 0) / float32(len(rows))
+	}
+	m.fitSketches(rows, columns)
+	return m
+}
+
+// usualGap returns 1, unless readings of this kind hardly ever come that close,
+// as with a daily log among hourly readings.
+func usualGap(rows []row) int {
+	gaps := make([]int, len(rows))
+	for r := range rows {
+		gaps[r] = rows[r].gap
+	}
+	slices.Sort(gaps)
+	return gaps[len(gaps)/10]
+}
+
+// Predict fills p with what is expected of the reading numbered fcnt.
+func (m *Model) Predict(p *Prediction, t Trace, fcnt uint32) {
+	var space viewSpace
+	v := unpack(t, space[:])
+	v.ask(t.Gap(fcnt), m.period)
+	p.Bytes = slices.Grow(p.Bytes[:0], v.n)[:v.n]
+	for i, tree := range m.trees {
+		p.Bytes[i] = tree.find(&v).predict(&v)
+	}
+}
+
+// Surprise returns how many bits of a reading the model expects not to foresee.
+func (m *Model) Surprise() float64 { return float64(m.bits) }

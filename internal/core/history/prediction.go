@@ -1,0 +1,118 @@
+package history
+
+import (
+	"math"
+	"math/bits"
+)
+
+// A Prediction is what a model expects of one reading, in the clear. Its zero
+// value is ready for Model.Predict, and it can be used again.
+type Prediction struct {
+	Bytes []Byte
+}
+
+// Surprise returns how many bits of a reading the prediction lacks.
+func (p *Prediction) Surprise(reading []byte) (bits float64) {
+	for i, v := range reading {
+		bits -= math.Log2(float64(p.Bytes[i].P(v)))
+	}
+	return bits
+}
+
+// A Byte is the distribution of one byte of a reading. No value's chance is zero.
+type Byte struct {
+	leaf    *leaf
+	guessed byte
+	rivals  [maxRivals]byte
+	chances [maxRivals]float32
+	scale   float32 // of the leaf's masses
+	floor   float32 // for each value
+}
+
+func (l *leaf) predict(v *view) Byte {
+	b := Byte{leaf: l, guessed: l.main.of(v)}
+	rest := float32(1)
+	for k := range l.rivals {
+		b.rivals[k] = l.rivals[k].of(v)
+		if b.rivals[k] != b.expected() {
+			b.chances[k] = rest * l.rivals[k].chance
+			rest -= b.chances[k]
+		}
+	}
+	b.scale, b.floor = rest/massUnit, rest*l.floor/256
+	return b
+}
+
+func (b *Byte) expected() byte { return displace(b.guessed, b.leaf.mode, b.leaf.main.decimal) }
+
+// P returns the chance that the byte is v.
+func (b *Byte) P(v byte) float32 {
+	p := b.floor + b.scale*float32(b.leaf.massAt(offset(b.guessed, v, b.leaf.main.decimal)))
+	for k, rival := range b.rivals {
+		if rival == v {
+			p += b.chances[k]
+		}
+	}
+	return p
+}
+
+// Best returns the likeliest value.
+func (b *Byte) Best() byte {
+	best := b.expected()
+	for _, rival := range b.rivals[:len(b.leaf.rivals)] {
+		if b.P(rival) > b.P(best) {
+			best = rival
+		}
+	}
+	return best
+}
+
+// eachMass visits the values to which the leaf gives more than its floor.
+func (b *Byte) eachMass(visit func(v byte, mass uint16)) {
+	k := 0
+	for w, word := range b.leaf.has {
+		for ; word != 0; word &= word - 1 {
+			visit(displace(b.guessed, byte(64*w+bits.TrailingZeros64(word)), b.leaf.main.decimal), b.leaf.mass[k])
+			k++
+		}
+	}
+}
+
+// Table fills in the chance of every value.
+func (b *Byte) Table(p *[256]float32) {
+	for v := range p {
+		p[v] = b.floor
+	}
+	b.eachMass(func(v byte, mass uint16) { p[v] += b.scale * float32(mass) })
+	for k, rival := range b.rivals {
+		p[rival] += b.chances[k]
+	}
+}
+
+// Ones returns the chance that each bit is set, the least significant first.
+func (b *Byte) Ones() (p [8]float32) {
+	// Each bit has a 16-bit lane, which the masses cannot overflow.
+	var lanes [2]uint64
+	b.eachMass(func(v byte, mass uint16) {
+		lanes[0] += nibbleLanes[v&15] * uint64(mass)
+		lanes[1] += nibbleLanes[v>>4] * uint64(mass)
+	})
+	for j := range p {
+		p[j] = 128*b.floor + b.scale*float32(uint16(lanes[j/4]>>(j%4*16)))
+	}
+	for k := range b.leaf.rivals {
+		for j := range p {
+			p[j] += b.chances[k] * float32(b.rivals[k]>>j&1)
+		}
+	}
+	return p
+}
+
+var nibbleLanes = func() (lanes [16]uint64) {
+	for v := range lanes {
+		for j := range 4 {
+			lanes[v] |= uint64(v>>j&1) << (16 * j)
+		}
+	}
+	return lanes
+}()

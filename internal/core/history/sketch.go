@@ -1,0 +1,144 @@
+package history
+
+import (
+	"math"
+	"math/bits"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// The likeness of a reading to a model's guess is how much better than chance
+// they agree, in standard deviations.
+const (
+	// Plausible is reached by a wrong meter or counter once in 4,000 tries.
+	Plausible = 3.5
+	// Certain is reached by a wrong meter or counter once in 30 million tries.
+	Certain = 5.4
+)
+
+// A sketch is the cheap part of a model, for gaps in one range: a single guess for
+// each byte, and the bits that it nearly always gets right.
+type sketch struct {
+	guesses []guess
+	errors  [][8]float32 // how often each bit of each guess is wrong
+	sure    []byte
+	count   int // of sure bits
+}
+
+// sketchPeriods is the shortest gap of each sketch, in periods.
+var sketchPeriods = [...]int{1, 2, 3, 5, 9}
+
+// sureError is how often a sure bit may be wrong.
+const sureError = 0.2
+
+func sketchFor(periods int) (k int) {
+	for k+1 < len(sketchPeriods) && sketchPeriods[k+1] <= periods {
+		k++
+	}
+	return k
+}
+
+func (m *Model) fitSketches(rows []row, columns []*column) {
+	var groups [len(sketchPeriods)][]int
+	for r := range rows {
+		k := sketchFor(rows[r].periods)
+		groups[k] = append(groups[k], r)
+	}
+	for k, group := range groups {
+		if k > 0 && len(group) < leastRows/2 {
+			// Guesses allow for the gap, so a nearer sketch is still mostly right.
+			m.sketches[k] = m.sketches[k-1]
+			continue
+		}
+		s := &m.sketches[k]
+		for _, c := range columns {
+			g, errors := c.steadiest(group)
+			var sure byte
+			for j, e := range errors {
+				if e < sureError {
+					sure |= 1 << j
+				}
+			}
+			s.guesses, s.errors, s.sure = append(s.guesses, g), append(s.errors, errors), append(s.sure, sure)
+			s.count += bits.OnesCount8(sure)
+		}
+	}
+}
+
+// steadiest returns the candidate that gets fewest bits wrong in some rows, and
+// how often each bit is.
+func (c *column) steadiest(rows []int) (_ guess, errors [8]float32) {
+	best, least := 0, float32(math.MaxFloat32)
+	for k, guessed := range c.guessed {
+		wrong := 0
+		for _, r := range rows {
+			wrong += bits.OnesCount8(guessed[r] ^ c.values[r])
+		}
+		if cost := float32(wrong) - c.candidates[k].favour/4; cost < least {
+			best, least = k, cost
+		}
+	}
+	for _, r := range rows {
+		for wrong := c.guessed[best][r] ^ c.values[r]; wrong != 0; wrong &= wrong - 1 {
+			errors[bits.TrailingZeros8(wrong)] += 1 / float32(len(rows))
+		}
+	}
+	return c.candidates[best].guess, errors
+}
+
+// guessAt writes the guess for a gap to dst, and returns the sketch that made it.
+func (m *Model) guessAt(dst []byte, v *view, gap int) *sketch {
+	v.ask(gap, m.period)
+	s := &m.sketches[sketchFor(v.periods)]
+	for i := range s.guesses {
+		dst[i] = s.guesses[i].of(v)
+	}
+	return s
+}
+
+func (s *sketch) likeness(guessed, got []byte) float64 {
+	wrong := 0
+	for i, sure := range s.sure {
+		wrong += bits.OnesCount8((guessed[i] ^ got[i]) & sure)
+	}
+	return float64(s.count-2*wrong) / math.Sqrt(float64(max(s.count, 1)))
+}
+
+// Likeness compares a decrypted reading, which may be damaged, with the guess for fcnt.
+func (m *Model) Likeness(t Trace, fcnt uint32, reading []byte) float64 {
+	var space viewSpace
+	var guessed [maxLen]byte
+	v := unpack(t, space[:])
+	return m.guessAt(guessed[:], &v, t.Gap(fcnt)).likeness(guessed[:], reading)
+}
+
+// Match returns which of count counters, starting at from, makes one of a
+// transmission's cipher texts most like the guess. It stops at one that is Certain.
+// It skips counters that the trace has passed, and cipher texts of other lengths.
+func (m *Model) Match(t Trace, stream *frame.KeyStream, from uint32, count int, ciphers [][]byte) (fcnt uint32, likeness float64) {
+	var space viewSpace
+	var room [maxLen]byte
+	v := unpack(t, space[:])
+	guessed := room[:v.n]
+	fcnt = from
+	for k := range uint32(count) {
+		gap := t.Gap(from + k)
+		if gap <= 0 {
+			continue
+		}
+		s := m.guessAt(guessed, &v, gap)
+		stream.XOR(guessed, from+k)
+		for _, cipher := range ciphers {
+			if len(cipher) != v.n {
+				continue
+			}
+			if l := s.likeness(guessed, cipher); l > likeness {
+				fcnt, likeness = from+k, l
+			}
+		}
+		if likeness >= Certain {
+			break
+		}
+	}
+	return fcnt, likeness
+}

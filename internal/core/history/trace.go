@@ -1,0 +1,128 @@
+package history
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// A Trace is what is kept of one meter's readings of one length. All zeros means
+// that there has been none. It depends on no model, so it can be stored and sent.
+//
+//	counter   2       the low bits of the last reading's counter, little-endian
+//	gap       1       counters between the last two readings, at most 255
+//	pushes    1       1, 2, 3, and then round and round from 4 to 7
+//	last      n       the last reading
+//	changed   ⌈n/8⌉   a bit for each byte that differs from the reading before
+//	earlier   ⌈n/8⌉   the same for the one to four readings before that
+//	steps     ⌈n/4⌉   by how much the first changed bytes did, and (a third) the last
+type Trace []byte
+
+const (
+	gapAt, pushesAt, lastAt = 2, 3, 4
+
+	// lateCounters is how far back a counter is taken for a late arrival. One
+	// that seems further back has jumped ahead.
+	lateCounters = 4096
+)
+
+// TraceSize returns the size of a trace for readings of n bytes.
+func TraceSize(n int) int { return lastAt + n + 2*planeSize(n) + (n+3)/4 }
+
+func planeSize(n int) int { return (n + 7) / 8 }
+
+// readingLens inverts TraceSize.
+var readingLens = func() (lens [2 * maxLen]uint8) {
+	for n := 1; n <= maxLen; n++ {
+		lens[TraceSize(n)] = uint8(n)
+	}
+	return lens
+}()
+
+func (t Trace) parts() (last, changed, earlier, steps []byte) {
+	n := int(readingLens[len(t)])
+	rest, plane := t[lastAt+n:], planeSize(n)
+	return t[lastAt : lastAt+n], rest[:plane], rest[plane : 2*plane], rest[2*plane:]
+}
+
+// Known reports whether the trace holds a reading.
+func (t Trace) Known() bool { return len(t) > pushesAt && t[pushesAt] != 0 }
+
+// Last returns the last reading. It points into the trace.
+func (t Trace) Last() []byte { return t[lastAt : lastAt+int(readingLens[len(t)])] }
+
+// Gap returns how many counters after the last reading fcnt comes. It is not
+// positive for that reading or an older one.
+func (t Trace) Gap(fcnt uint32) int {
+	return int(uint16(fcnt)-binary.LittleEndian.Uint16(t)+lateCounters) - lateCounters
+}
+
+// Rebase carries the trace into a new session, whose next reading is expected at
+// counter next.
+func (t Trace) Rebase(next uint32) {
+	if t.Known() {
+		binary.LittleEndian.PutUint16(t, uint16(next-1))
+	}
+}
+
+// Push records a delivered reading. It changes nothing, and returns false, if
+// the trace holds a later one or is for another length.
+func (t Trace) Push(fcnt uint32, reading []byte) bool {
+	if len(t) != TraceSize(len(reading)) || t.Known() && t.Gap(fcnt) <= 0 {
+		return false
+	}
+	last, changed, earlier, steps := t.parts()
+	if t.Known() {
+		t[gapAt] = byte(min(t.Gap(fcnt), 255))
+		for k := range changed {
+			if t[pushesAt] >= 7 {
+				earlier[k] = 0
+			}
+			earlier[k] |= changed[k]
+			changed[k] = differing(last[8*k:], reading[8*k:])
+		}
+		clear(steps)
+		eachStep(changed, len(steps), func(slot, i int) { steps[slot] = reading[i] - last[i] })
+	}
+	if t[pushesAt] >= 7 {
+		t[pushesAt] = 3
+	}
+	t[pushesAt]++
+	binary.LittleEndian.PutUint16(t, uint16(fcnt))
+	copy(last, reading)
+	return true
+}
+
+// differing returns a bit for each of the first 8 bytes in which a and b differ.
+func differing(a, b []byte) (set byte) {
+	if len(a) < 8 {
+		for i := range a {
+			if a[i] != b[i] {
+				set |= 1 << i
+			}
+		}
+		return set
+	}
+	const low7 = 0x7f7f7f7f7f7f7f7f
+	x := binary.LittleEndian.Uint64(a) ^ binary.LittleEndian.Uint64(b)
+	tops := (x&low7 + low7 | x) &^ low7
+	return byte(tops >> 7 * 0x0102040810204080 >> 56)
+}
+
+// eachStep names the changed bytes whose steps are kept, and the slot of each.
+// Clocks and totals lie at one end of a reading or the other, seldom in the middle.
+// With few changes, a byte may be named twice.
+func eachStep(changed []byte, slots int, visit func(slot, i int)) {
+	slot := 0
+	for k := 0; k < len(changed); k++ {
+		for set := changed[k]; set != 0 && slot < slots-slots/3; set &= set - 1 {
+			visit(slot, 8*k+bits.TrailingZeros8(set))
+			slot++
+		}
+	}
+	for k := len(changed) - 1; k >= 0; k-- {
+		for set := bits.Reverse8(changed[k]); set != 0 && slot < slots; set &= set - 1 {
+			visit(slot, 8*k+7-bits.TrailingZeros8(set))
+			slot++
+		}
+	}
+}

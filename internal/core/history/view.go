@@ -1,0 +1,72 @@
+package history
+
+import "fernmoor.example/reweave/frame"
+
+const maxLen = frame.MaxReadingLen
+
+// A view is a trace unpacked, and the counter that is asked about, as a row of
+// one-byte features.
+type view struct {
+	n       int
+	gap     int // counters since the last reading
+	periods int // the same in readings of this kind, which may not use every counter
+	x       []byte
+}
+
+// The features: three for each byte of the reading, and then a few for the whole.
+const (
+	lastOf     = iota // the byte
+	stepOf            // by how much it last changed, if that is known
+	activityOf        // 2 if it last changed, plus 1 if it did shortly before
+	perByte
+)
+
+const (
+	periodsFeature = iota
+	lastGapFeature // 0 after a single reading
+	perReading
+)
+
+func featureCount(n int) int { return perByte*n + perReading }
+
+// viewSpace is room for any view's features.
+type viewSpace [perByte*maxLen + perReading]byte
+
+// unpack returns t's view, with its features in space, which must be zero.
+func unpack(t Trace, space []byte) view {
+	last, changed, earlier, steps := t.parts()
+	n := len(last)
+	v := view{n: n, x: space[:featureCount(n)]}
+	copy(v.x, last)
+	step, activity := v.x[stepOf*n:][:n], v.x[activityOf*n:][:n]
+	eachStep(changed, len(steps), func(slot, i int) {
+		if i < n {
+			step[i] = steps[slot]
+		}
+	})
+	for i := range activity {
+		activity[i] = changed[i/8]>>(i%8)&1<<1 | earlier[i/8]>>(i%8)&1
+	}
+	v.x[perByte*n+lastGapFeature] = t[gapAt]
+	return v
+}
+
+// ask sets the gap. A period is the usual gap between readings of this kind.
+func (v *view) ask(gap, period int) {
+	v.gap = max(gap, 1)
+	v.periods = v.gap
+	if period > 1 {
+		v.periods = max((v.gap+period/2)/period, 1)
+	}
+	v.x[perByte*v.n+periodsFeature] = byte(min(v.periods, 255))
+}
+
+func (v *view) last() []byte     { return v.x[:v.n] }
+func (v *view) activity() []byte { return v.x[activityOf*v.n:][:v.n] }
+func (v *view) lastGap() int     { return int(v.x[perByte*v.n+lastGapFeature]) }
+
+// A row is a view and the reading that really came.
+type row struct {
+	view
+	reading []byte
+}
