@@ -384,7 +384,10 @@ type Receipt struct {
 	Servers []string `protobuf:"bytes,5,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The nodes that must no longer be trusted, in the first receipt and whenever
 	// the list grows.
-	Barred        []*Revocation `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`
+	Barred []*Revocation `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`
+	// The lengths of the meters' readings, to mark chunks by. They come in the
+	// first receipt and whenever the list grows.
+	ReadingBytes  []uint32 `protobuf:"varint,7,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +460,13 @@ func (x *Receipt) GetServers() []string {
 func (x *Receipt) GetBarred() []*Revocation {
 	if x != nil {
 		return x.Barred
+	}
+	return nil
+}
+
+func (x *Receipt) GetReadingBytes() []uint32 {
+	if x != nil {
+		return x.ReadingBytes
 	}
 	return nil
 }
@@ -552,14 +562,15 @@ const file_station_proto_rawDesc = "" +
 	"\tdata_rate\x18\x06 \x01(\rR\bdataRate\x12\x19\n" +
 	"\brssi_dbm\x18\a \x01(\x11R\arssiDbm\x12$\n" +
 	"\x0esnr_quarter_db\x18\b \x01(\x11R\fsnrQuarterDb\x12\x12\n" +
-	"\x04tmst\x18\t \x01(\aR\x04tmst\"\xc2\x01\n" +
+	"\x04tmst\x18\t \x01(\aR\x04tmst\"\xe7\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
 	"\x04move\x18\x03 \x01(\bR\x04move\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
 	"\aservers\x18\x05 \x03(\tR\aservers\x12.\n" +
-	"\x06barred\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\x06barred\"\x8c\x01\n" +
+	"\x06barred\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\x06barred\x12#\n" +
+	"\rreading_bytes\x18\a \x03(\rR\freadingBytes\"\x8c\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.reweave.v1.RefusalReasonR\x06reason\x12$\n" +

@@ -84,7 +84,7 @@ type Topology struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Grows by one with each change.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Bytes in a reading of the lean and strong profiles.
+	// Bytes in a reading, for a meter that was given no length of its own.
 	ReadingBytes uint32  `protobuf:"varint,2,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
 	Nodes        []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// By shard number. The count is fixed when the cluster is made.
@@ -93,9 +93,11 @@ type Topology struct {
 	// Consumers get only those that may be of nodes.
 	Revoked []*Revocation `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The newest level of formats that every node reads; 0 stands for 1. It never falls.
-	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
+	// The other lengths that meters have been given, in order. None is ever removed.
+	OtherReadingBytes []uint32 `protobuf:"varint,8,rep,packed,name=other_reading_bytes,json=otherReadingBytes,proto3" json:"other_reading_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -175,6 +177,13 @@ func (x *Topology) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Topology) GetOtherReadingBytes() []uint32 {
+	if x != nil {
+		return x.OtherReadingBytes
+	}
+	return nil
 }
 
 type Node struct {
@@ -362,7 +371,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\x9b\x02\n" +
+	"reweave.v1\"\xcb\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -370,7 +379,8 @@ const file_topology_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x15.reweave.v1.PlacementR\x06shards\x121\n" +
 	"\bmetadata\x18\x05 \x01(\v2\x15.reweave.v1.PlacementR\bmetadata\x120\n" +
 	"\arevoked\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\arevoked\x12\x14\n" +
-	"\x05level\x18\a \x01(\rR\x05level\"q\n" +
+	"\x05level\x18\a \x01(\rR\x05level\x12.\n" +
+	"\x13other_reading_bytes\x18\b \x03(\rR\x11otherReadingBytes\"q\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

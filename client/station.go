@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -97,6 +98,7 @@ type Station struct {
 	stalls     int // links lost to silence since the last answer
 	lastErr    error
 	servers    []string // as a node last listed them
+	lengths    frame.Lengths
 	position   *api.Position
 	changed    chan struct{} // closed, if anyone waits, on connecting or draining
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/dial"
 )
 
@@ -66,11 +67,22 @@ func (s *Station) seek(h *search, avoid string, after time.Duration) {
 	}
 }
 
-// learn keeps a node's list of the active nodes. The caller holds mu.
+// learn keeps a node's lists of the active nodes and of reading lengths. The caller holds mu.
 func (s *Station) learn(r *api.Receipt) {
 	if len(r.Servers) > 0 {
 		s.servers = r.Servers
 	}
+	if len(r.ReadingBytes) > len(s.lengths) { // a node that is behind has fewer
+		s.lengths = frame.LengthsOf(r.ReadingBytes)
+	}
+}
+
+// Lengths returns the lengths of the meters' readings, or nil until a node has
+// given them. Their Guess is the layout to mark a frame by.
+func (s *Station) Lengths() frame.Lengths {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.lengths)
 }
 
 // candidates shuffles the servers, so that stations spread evenly. The one to

@@ -40,6 +40,15 @@ func overhead(p Profile) int {
 // that were sent with the radio CRC off, and take Spread for Lean.
 type Lengths []int
 
+// LengthsOf converts lengths as the API has them.
+func LengthsOf(readingBytes []uint32) Lengths {
+	var ls Lengths
+	for _, n := range readingBytes {
+		ls = append(ls, int(n))
+	}
+	return ls
+}
+
 // Layouts returns those that have frames of the given size. Either may be nil.
 // There are two if the fleet has readings nine bytes apart.
 func (ls Lengths) Layouts(size int) (lean, strong *Layout) {

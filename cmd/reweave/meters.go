@@ -141,6 +141,10 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		top, err := admin.Topology(ctx)
+		if err != nil {
+			return err
+		}
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSTATE")
 		for _, s := range info.Sessions {
@@ -149,7 +153,7 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 				state += ", and its counter was reset: the meter needs new keys"
 			}
 			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%d\t%s\t%s\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt,
-				s.ReadingBytes, cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), state)
+				cmp.Or(s.ReadingBytes, top.ReadingBytes), cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), state)
 		}
 		return table.Flush()
 	})

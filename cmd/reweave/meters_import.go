@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 )
@@ -64,6 +65,13 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 		return nil
 	}
 
+	top, err := admin.Topology(ctx)
+	if err == nil {
+		_, err = topology.AddLengths(top, list.Lengths)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was imported: %w", err)
+	}
 	bar = progressBar("importing", int64(list.Good))
 	done, err := admin.LoadMeters(ctx, list.Meters(io.NewSectionReader(content, 0, size)), func(stored int) { _ = bar.Set(stored) })
 	_ = bar.Finish()

@@ -98,6 +98,7 @@ type Command struct {
 	//	*Command_Change
 	//	*Command_Mark
 	//	*Command_Raise
+	//	*Command_AddLengths
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// On the steps of a call that changes meters. Only the leader reads it.
 	Ticket        *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -313,6 +314,15 @@ func (x *Command) GetRaise() uint32 {
 	return 0
 }
 
+func (x *Command) GetAddLengths() *Lengths {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AddLengths); ok {
+			return x.AddLengths
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
@@ -408,6 +418,11 @@ type Command_Raise struct {
 	Raise uint32 `protobuf:"varint,19,opt,name=raise,proto3,oneof"`
 }
 
+type Command_AddLengths struct {
+	// Adds to the topology's reading lengths.
+	AddLengths *Lengths `protobuf:"bytes,40,opt,name=add_lengths,json=addLengths,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Op() {}
 
 func (*Command_Strike) isCommand_Op() {}
@@ -446,6 +461,52 @@ func (*Command_Mark) isCommand_Op() {}
 
 func (*Command_Raise) isCommand_Op() {}
 
+func (*Command_AddLengths) isCommand_Op() {}
+
+type Lengths struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadingBytes  []uint32               `protobuf:"varint,1,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lengths) Reset() {
+	*x = Lengths{}
+	mi := &file_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lengths) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lengths) ProtoMessage() {}
+
+func (x *Lengths) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lengths.ProtoReflect.Descriptor instead.
+func (*Lengths) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lengths) GetReadingBytes() []uint32 {
+	if x != nil {
+		return x.ReadingBytes
+	}
+	return nil
+}
+
 // Ticket says when a call began, at the latest.
 type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -457,7 +518,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +530,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +543,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Ticket) GetClocks() map[uint32]uint64 {
@@ -504,7 +565,7 @@ type SessionRef struct {
 
 func (x *SessionRef) Reset() {
 	*x = SessionRef{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +577,7 @@ func (x *SessionRef) String() string {
 func (*SessionRef) ProtoMessage() {}
 
 func (x *SessionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +590,7 @@ func (x *SessionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRef.ProtoReflect.Descriptor instead.
 func (*SessionRef) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SessionRef) GetDevEui() uint64 {
@@ -562,7 +623,7 @@ type SessionRefs struct {
 
 func (x *SessionRefs) Reset() {
 	*x = SessionRefs{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +635,7 @@ func (x *SessionRefs) String() string {
 func (*SessionRefs) ProtoMessage() {}
 
 func (x *SessionRefs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +648,7 @@ func (x *SessionRefs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefs.ProtoReflect.Descriptor instead.
 func (*SessionRefs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionRefs) GetRefs() []*SessionRef {
@@ -613,7 +674,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +686,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +699,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -685,7 +746,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +758,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +771,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -730,7 +791,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +803,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +816,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Position) GetName() string {
@@ -786,7 +847,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +859,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +872,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claim) GetName() string {
@@ -856,7 +917,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +929,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +942,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Advance) GetName() string {
@@ -929,7 +990,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1002,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1015,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settle) GetName() string {
@@ -1004,7 +1065,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1077,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1090,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1149,7 +1210,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xce\a\n" +
+	"feed.proto\x1a\x0etopology.proto\"\x8e\b\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1172,9 +1233,13 @@ const file_command_proto_rawDesc = "" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
 	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x12\x16\n" +
-	"\x05raise\x18\x13 \x01(\rH\x00R\x05raise\x122\n" +
+	"\x05raise\x18\x13 \x01(\rH\x00R\x05raise\x12>\n" +
+	"\vadd_lengths\x18( \x01(\v2\x1b.reweave.control.v1.LengthsH\x00R\n" +
+	"addLengths\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticketB\x04\n" +
-	"\x02op\"\x83\x01\n" +
+	"\x02op\".\n" +
+	"\aLengths\x12#\n" +
+	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\"\x83\x01\n" +
 	"\x06Ticket\x12>\n" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
@@ -1252,61 +1317,63 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
-	(*Ticket)(nil),             // 2: reweave.control.v1.Ticket
-	(*SessionRef)(nil),         // 3: reweave.control.v1.SessionRef
-	(*SessionRefs)(nil),        // 4: reweave.control.v1.SessionRefs
-	(*Put)(nil),                // 5: reweave.control.v1.Put
-	(*Meters)(nil),             // 6: reweave.control.v1.Meters
-	(*Position)(nil),           // 7: reweave.control.v1.Position
-	(*Claim)(nil),              // 8: reweave.control.v1.Claim
-	(*Advance)(nil),            // 9: reweave.control.v1.Advance
-	(*Settle)(nil),             // 10: reweave.control.v1.Settle
-	(*Result)(nil),             // 11: reweave.control.v1.Result
-	nil,                        // 12: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 13: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 14: reweave.v1.Node
-	(*api.Meter)(nil),          // 15: reweave.v1.Meter
-	(*api.Span)(nil),           // 16: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 17: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 18: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 19: reweave.v1.KeyConflict
+	(*Lengths)(nil),            // 2: reweave.control.v1.Lengths
+	(*Ticket)(nil),             // 3: reweave.control.v1.Ticket
+	(*SessionRef)(nil),         // 4: reweave.control.v1.SessionRef
+	(*SessionRefs)(nil),        // 5: reweave.control.v1.SessionRefs
+	(*Put)(nil),                // 6: reweave.control.v1.Put
+	(*Meters)(nil),             // 7: reweave.control.v1.Meters
+	(*Position)(nil),           // 8: reweave.control.v1.Position
+	(*Claim)(nil),              // 9: reweave.control.v1.Claim
+	(*Advance)(nil),            // 10: reweave.control.v1.Advance
+	(*Settle)(nil),             // 11: reweave.control.v1.Settle
+	(*Result)(nil),             // 12: reweave.control.v1.Result
+	nil,                        // 13: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 14: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 15: reweave.v1.Node
+	(*api.Meter)(nil),          // 16: reweave.v1.Meter
+	(*api.Span)(nil),           // 17: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 18: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 19: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 20: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	4,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	6,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	6,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	4,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	5,  // 4: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	4,  // 5: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	4,  // 6: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	4,  // 7: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	7,  // 8: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	8,  // 9: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	9,  // 10: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	10, // 11: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	13, // 12: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	14, // 13: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 14: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	12, // 15: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	3,  // 16: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	15, // 17: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	16, // 18: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 19: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	3,  // 20: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	17, // 21: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	16, // 22: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	18, // 23: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	19, // 24: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	3,  // 25: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	7,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	7,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	5,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	6,  // 4: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	5,  // 5: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	5,  // 6: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	5,  // 7: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	8,  // 8: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	9,  // 9: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	10, // 10: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	11, // 11: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	14, // 12: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	15, // 13: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 14: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	3,  // 15: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	13, // 16: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	4,  // 17: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	16, // 18: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	17, // 19: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 20: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 21: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	18, // 22: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	17, // 23: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	19, // 24: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	20, // 25: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 26: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1334,15 +1401,16 @@ func file_command_proto_init() {
 		(*Command_Change)(nil),
 		(*Command_Mark)(nil),
 		(*Command_Raise)(nil),
+		(*Command_AddLengths)(nil),
 	}
-	file_command_proto_msgTypes[7].OneofWrappers = []any{}
+	file_command_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

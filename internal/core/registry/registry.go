@@ -23,6 +23,8 @@ type Registry struct {
 	Shards control.Shards
 	// Upgrading says that some node may still run the first release.
 	Upgrading bool
+	// AddLengths, if set, is told of meters' reading lengths before they are stored.
+	AddLengths func(context.Context, []uint32) error
 }
 
 func (g Registry) homeOf(eui uint64) int { return shard.Home(eui, g.Shards.Count) }
@@ -74,6 +76,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		return nil, err
 	}
 	refs := make([]*control.SessionRef, len(r.Meters))
+	var lengths []uint32
 	for i, m := range r.Meters {
 		if err := checkMeter(m); err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
@@ -82,6 +85,12 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 			return nil, status.Errorf(codes.FailedPrecondition, "meter %s: %s", frame.EUI64(m.DevEui), shard.NotYetUpgraded)
 		}
 		refs[i] = &control.SessionRef{DevEui: m.DevEui, DevAddr: m.DevAddr, ShortId: shard.ShortID(shard.SessionID(m))}
+		lengths = m.AppendNewLengths(lengths)
+	}
+	if g.AddLengths != nil && len(lengths) > 0 {
+		if err := g.AddLengths(ctx, lengths); err != nil {
+			return nil, err
+		}
 	}
 	homes, err := control.Scatter(ctx, g.Shards, refs, func(ref *control.SessionRef) int { return g.homeOf(ref.DevEui) },
 		func(refs []*control.SessionRef) *control.Command {

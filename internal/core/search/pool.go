@@ -82,10 +82,8 @@ type Pool struct {
 	start     time.Time
 	addresses atomic.Pointer[repair.Hints]
 	habits    atomic.Pointer[repair.Habits]
-	// room is how many copies fit in MaxBytes, and copies how many there are,
-	// arrivals included.
-	room   int
-	copies atomic.Int64
+	// copies is how many there are, arrivals included, and each the most bytes that one takes.
+	copies, each atomic.Int64
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.
@@ -110,19 +108,31 @@ type finding struct {
 
 // New returns an empty pool. Run starts its workers.
 func New(cfg Config) *Pool {
-	p := &Pool{cfg: cfg, start: time.Now(), room: (MaxBytes - fixedBytes) / copyBytes(cfg.Format)}
-	p.work.L, p.index = &p.mu, newIndex(p.room-p.room/inboxShare, cfg.Dropped)
+	p := &Pool{cfg: cfg, start: time.Now()}
+	p.work.L, p.index = &p.mu, newIndex(0, cfg.Dropped)
+	p.SetLongest(cfg.Format)
 	p.schedule.init(cfg, &p.index)
 	p.addresses.Store(&repair.Hints{})
 	p.habits.Store(&repair.Habits{})
 	return p
 }
 
+// SetLongest makes room for copies of readings as long as f's.
+func (p *Pool) SetLongest(f *frame.Format) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.each.Store(int64(copyBytes(f)))
+	p.index.limit = p.room() - p.room()/inboxShare
+}
+
+// room returns how many copies fit in MaxBytes.
+func (p *Pool) room() int { return (MaxBytes - fixedBytes) / int(p.each.Load()) }
+
 // inboxShare is the part of the room that is kept for arrivals.
 const inboxShare = 8
 
 // Bytes returns a bound on the pool's memory now, which is at most MaxBytes.
-func (p *Pool) Bytes() int { return fixedBytes + int(p.copies.Load())*copyBytes(p.cfg.Format) }
+func (p *Pool) Bytes() int { return fixedBytes + int(p.copies.Load()*p.each.Load()) }
 
 func (p *Pool) now() time.Duration { return time.Since(p.start) }
 
@@ -164,11 +174,11 @@ func (p *Pool) Add(c *Copy) {
 	defer p.inboxMu.Unlock()
 	// A new leader brings all its held copies at once. If they outrun the
 	// workers, foreign ones are left out first.
-	crowded := len(p.arrivals) > p.room/inboxShare/2
+	crowded := len(p.arrivals) > p.room()/inboxShare/2
 	if crowded && c.foreign() {
 		return
 	}
-	if int(p.copies.Load()) >= p.room {
+	if int(p.copies.Load()) >= p.room() {
 		p.cfg.Dropped()
 		return
 	}

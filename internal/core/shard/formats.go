@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"fernmoor.example/reweave/api"
@@ -146,5 +147,17 @@ func (s *State) sends(m session, layout *frame.Layout) bool {
 // usualFor returns the header that a session's frames in a layout stand for, or
 // false if it has no readings of that length. Any meter may send plain.
 func (s *State) usualFor(m session, layout *frame.Layout) (usual, bool) {
-	return m.usual(), layout.Profile() == frame.Plain || layout.ReadingLen() == s.format.ReadingLen()
+	if layout.Profile() == frame.Plain {
+		return m.usual(), true
+	}
+	k := s.kindOf(m)
+	if layout.ReadingLen() == cmp.Or(int(k.readingLen), s.format.ReadingLen()) {
+		return m.usual(), true
+	}
+	for _, f := range k.otherFormats() {
+		if layout.ReadingLen() == int(f.readingLen) {
+			return m.inProfile(f.usual), true
+		}
+	}
+	return usual{}, false
 }

@@ -92,7 +92,7 @@ func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*a
 	if id, _, _ := pki.Caller(ctx); id.Role == pki.Admin {
 		return top, nil
 	}
-	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata, Revoked: topology.NodeRevocations(top)}, nil
+	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata, Revoked: topology.NodeRevocations(top)}, nil
 }
 
 func (s *Server) checkShard(number uint32) error {

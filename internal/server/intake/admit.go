@@ -81,7 +81,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			continue
 		}
 		if reason == taken {
-			kind = shard.KindOf(in.cfg.Format, nil, r)
+			kind = shard.KindOf(in.cfg.Format, in.lengths.Load().Lengths, r)
 			if cost := st.cost(r, rate); allowance.spent+cost > rate {
 				reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			} else if reason = in.queue(s, ahead, kind, r, heardAt); reason == taken {

@@ -53,6 +53,7 @@ type Intake struct {
 	gauge          gauge
 	acked, refused atomic.Uint64
 	door           atomic.Uint32 // a Door
+	lengths        atomic.Pointer[lengths]
 	barred         atomic.Pointer[[]*api.Revocation]
 
 	mu       sync.Mutex
@@ -93,6 +94,7 @@ func New(cfg Config) *Intake {
 	in := &Intake{cfg: cfg, start: time.Now(), outboxes: make([]outbox, cfg.Shards), stations: map[uint64]*station{}}
 	in.answered = make(chan struct{}, 1)
 	in.streams.Store(&[]*stream{})
+	in.lengths.Store(new(lengths))
 	in.barred.Store(new([]*api.Revocation))
 	in.gauge.depths = make([]int, cfg.Shards)
 	in.gauge.limit.Store(lowestLimit)

@@ -50,7 +50,8 @@ type stream struct {
 // for its end as a gRPC status. The caller must call leave.
 func (in *Intake) open(ctx context.Context, eui uint64, wake chan struct{}, send func(*api.Receipt) error) (*stream, context.Context, error) {
 	shut, barred := Door(in.door.Load()) != Open, *in.barred.Load()
-	if err := send(&api.Receipt{Move: shut, Servers: in.cfg.Servers(), Barred: barred}); err != nil {
+	lengths := in.lengths.Load()
+	if err := send(&api.Receipt{Move: shut, Servers: in.cfg.Servers(), Barred: barred, ReadingBytes: lengths.readingBytes}); err != nil {
 		return nil, nil, err
 	}
 	if shut {
@@ -59,6 +60,9 @@ func (in *Intake) open(ctx context.Context, eui uint64, wake chan struct{}, send
 	s := &stream{intake: in, wake: wake}
 	ctx, s.end = context.WithCancelCause(ctx)
 	in.join(eui, s)
+	if in.lengths.Load() != lengths {
+		s.tellLengths()
+	}
 	if now := *in.barred.Load(); len(now) > len(barred) {
 		s.tellBarred(now)
 	}
@@ -116,13 +120,14 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	out.Acked, out.Refused, out.Move, out.Servers = append(out.Acked[:0], r.Acked...), r.Refused, r.Move, r.Servers
 	r.Acked, r.Refused, r.Move, r.Servers = r.Acked[:0], nil, false, nil
 	out.Barred, r.Barred = r.Barred, nil
+	out.ReadingBytes, r.ReadingBytes = r.ReadingBytes, nil
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
 	if s.due.Store(0); waiting {
 		s.due.Store(int64(now + keepAlive))
 	}
 	s.mu.Unlock()
-	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 {
+	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 {
 		if err := send(out); err != nil {
 			s.end(err)
 		}

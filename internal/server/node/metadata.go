@@ -69,6 +69,9 @@ func nextTopology(now *api.Topology, body []byte) (*api.Topology, error) {
 	if level := command.GetRaise(); level != 0 {
 		return topology.Raise(now, level), nil
 	}
+	if lengths := command.GetAddLengths(); lengths != nil {
+		return topology.AddLengths(now, lengths.ReadingBytes)
+	}
 	next, err := topology.Apply(now, command.GetChange())
 	if err == nil && next.SizeVT() > max(now.SizeVT(), maxTopologyBytes) {
 		err = fmt.Errorf("the topology may take at most %d MB: revoke identities rather than single certificates", maxTopologyBytes>>20)

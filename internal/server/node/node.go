@@ -93,8 +93,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	top := n.layout.get()
-	if n.format, err = frame.NewFormat(int(top.ReadingBytes)); err != nil {
-		return err
+	if n.format = frame.FormatOf(int(top.ReadingBytes)); n.format == nil {
+		return fmt.Errorf("no frame holds the cluster's readings of %d bytes", top.ReadingBytes)
 	}
 	_, port, _ := net.SplitHostPort(topology.Find(top, n.id).Address)
 	n.Listen = cmp.Or(n.Listen, ":"+port)
@@ -142,6 +142,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray,
 		Busy: n.intake.Busy, Searched: n.metrics.Searched, Dropped: n.metrics.SearchDropped,
 	})
+	n.useLengths(n.layout.get())
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
 		ID: replica.NodeID(n.id), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes,
@@ -163,7 +164,7 @@ func (n *Node) run(ctx context.Context, listener net.Listener) error {
 	}
 	n.removeOrphanFeeds()
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.raiseLevel, n.remind, n.pool.Run, n.metrics.Run, paceCollector} {
+	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.raiseLevel, n.followLengths, n.remind, n.pool.Run, n.metrics.Run, paceCollector} {
 		loops.Go(func() { loop(life) })
 	}
 	loops.Go(func() { n.accept(life, listener) })

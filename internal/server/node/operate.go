@@ -23,8 +23,11 @@ func (s adminService) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*
 	if s.n.disk.Load().full {
 		return nil, status.Errorf(codes.Unavailable, "the disk of node %d is full", s.n.id)
 	}
+	if err := s.n.checkFormats(r.Meters); err != nil {
+		return nil, err
+	}
 	return underTicket(ctx, s.n, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
-		g.Upgrading = !s.n.raised()
+		g.Upgrading, g.AddLengths = !s.n.raised(), s.n.addLengths
 		return g.PutMeters(ctx, r)
 	})
 }

@@ -22,6 +22,9 @@ func heldBytes(f *frame.Format) int {
 // maxHeld returns how many copies a shard may hold, so that they fit the node
 // with the most replicas even if it leads them all.
 func maxHeld(top *api.Topology, f *frame.Format) int {
+	if longest := longestFormat(top); longest != nil && longest.ReadingLen() > f.ReadingLen() {
+		f = longest
+	}
 	replicas, most := map[uint32]int{}, 1
 	for _, shard := range top.Shards {
 		for _, node := range shard.Nodes {
@@ -37,7 +40,7 @@ func (n *Node) waitingBytes() int {
 	bytes := n.pool.Bytes()
 	for group := range n.shards {
 		if h := n.hosted[group].Load(); h != nil {
-			bytes += int(h.shard.summary.Load().totals.GetHeld()) * heldBytes(n.format)
+			bytes += int(h.shard.summary.Load().totals.GetHeld()) * heldBytes(longestFormat(n.layout.get()))
 		}
 	}
 	return bytes
