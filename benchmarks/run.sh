@@ -24,6 +24,15 @@ play() {
 		--cores-per-node "$CORES" --scenario "$3" --duration "${DURATION:-$4}" --rate "${rate:-$RATE}" "${@:5}"
 }
 
+bench_main() {
+	local source flags=(--kill-at "$KILL_AT" --serve-flags="${SERVE_FLAGS:-}")
+	for source in ${PAYLOADS:-water}; do
+		flags+=(--payloads "$source")
+	done
+	play main 'profile, meters, payloads: (env.PAYLOADS // "water"), by_type, earlier, earlier_delivered, earlier_s, wrong, duplicates, clean_missed, acked_unresolved, failed_tag_trials, failover_ms' \
+		storm 30s "${flags[@]}" ${SURPRISE:+--surprise "$SURPRISE" --surprise-only-lost} ${MODEL:+--model "$MODEL"}
+}
+
 bench_steady() {
 	play steady 'register_s, worst_interval_ack_p99_ms: ([.timeline[].ack_p99_ms] | max), rss_mb: [.timeline[].node_rss_mb | max | round]' \
 		normal 30m --timeline "${INTERVAL:-1m}"
@@ -98,7 +107,7 @@ bench_growth() {
 bench_baseline() {
 	local checkout
 	checkout=$(mktemp -d)
-	git archive "${BASELINE:-baseline}" | tar -x -C "$checkout"
+	git archive "${BASELINE:-96ee495}" | tar -x -C "$checkout"
 	go -C "$checkout" build -o "$PWD/bin/baseline" ./cmd/reweave
 	rm -r "$checkout"
 	for round in 1 2 3; do
