@@ -19,13 +19,17 @@ import (
 
 // triageFlags are shared, so that inspect shows what station would do.
 type triageFlags struct {
-	ReadingBytes int              `default:"40" help:"Length of a reading, as in the cluster."`
+	ReadingBytes []int            `default:"40" help:"Lengths of the readings, to mark chunks by. An agent uses them only until it reaches the cluster."`
 	Prefix       []station.Prefix `placeholder:"ADDR/BITS" help:"Report only plain frames from these addresses, such as 26000000/7. Default: all."`
 }
 
 func (f *triageFlags) triage() (station.Triage, error) {
-	format, err := frame.NewFormat(f.ReadingBytes)
-	return station.Triage{Format: format, Prefixes: f.Prefix}, err
+	for _, n := range f.ReadingBytes {
+		if frame.FormatOf(n) == nil {
+			return station.Triage{}, fmt.Errorf("a reading must be 1 to %d bytes, not %d", frame.MaxReadingLen, n)
+		}
+	}
+	return station.Triage{Lengths: f.ReadingBytes, Learned: new(station.Learned), Prefixes: f.Prefix}, nil
 }
 
 type stationCmd struct {
@@ -73,7 +77,7 @@ func (c *stationCmd) Run(ctx context.Context) error {
 	return station.Run(ctx, station.Config{
 		Forwarder: socket, NetworkServer: c.NetworkServer, Gateway: frame.EUI64(credential.Identity().StationEUI()),
 		Triage: triage, SpoolDir: c.Spool, SpoolBytes: int64(c.SpoolMB) << 20,
-		Connect: station.Cluster(credential, c.Server, log), Log: log,
+		Connect: station.Cluster(credential, c.Server, triage.Learned, log), Log: log,
 	})
 }
 

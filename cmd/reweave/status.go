@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/dashboard"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
@@ -74,15 +75,11 @@ func (c *explainCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		topology, err := admin.Topology(ctx)
+		top, err := admin.Topology(ctx)
 		if err != nil {
 			return err
 		}
-		format, err := frame.NewFormat(int(topology.ReadingBytes))
-		if err != nil {
-			return err
-		}
-		return c.print(explain.Tell(format, request, explanation))
+		return c.print(explain.Tell(topology.Lengths(top), request, explanation))
 	})
 }
 

@@ -92,7 +92,7 @@ func start(t *testing.T, config Config) rig {
 	var log bytes.Buffer
 	queued, flushLog := QueueLog(cmp.Or(config.Log, slog.New(slog.NewTextHandler(&log, nil))))
 	config.Forwarder, config.Gateway, config.Log = semtechtest.Listen(t), eui, queued
-	config.Triage.Format, config.SpoolBytes = frame.Default(), 1<<20
+	config.Triage.Lengths, config.SpoolBytes = frame.Lengths{frame.DefaultReadingLen}, 1<<20
 	config.Connect = func(answered func([]uint64, bool)) (Uplink, error) {
 		uplink.answered = answered
 		return uplink, nil

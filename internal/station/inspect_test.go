@@ -27,7 +27,7 @@ func capturedJSON(t testing.TB) (body string, damaged []byte) {
 
 func inspect(capture string) (out, notes string, err error) {
 	var o, n strings.Builder
-	err = Triage{Format: frame.Default()}.Inspect(strings.NewReader(capture), &o, &n)
+	err = Triage{Lengths: frame.Lengths{frame.DefaultReadingLen}}.Inspect(strings.NewReader(capture), &o, &n)
 	return o.String(), n.String(), err
 }
 
@@ -98,7 +98,7 @@ func FuzzInspect(f *testing.F) {
 	f.Add([]byte(body))
 	f.Fuzz(func(t *testing.T, capture []byte) {
 		var out bytes.Buffer
-		_ = Triage{Format: frame.Default()}.Inspect(bytes.NewReader(capture), &out, io.Discard)
+		_ = Triage{Lengths: frame.Lengths{frame.DefaultReadingLen}}.Inspect(bytes.NewReader(capture), &out, io.Discard)
 		for line := range bytes.Lines(out.Bytes()) {
 			if !json.Valid(line) {
 				t.Fatalf("printed %s", line)

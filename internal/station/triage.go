@@ -38,7 +38,9 @@ func (p Prefix) contains(addr frame.DevAddr) bool { return (addr^p.addr)>>(32-p.
 // other frames on, so that the server sees each once. A frame with no radio CRC
 // passes if it may be standard LoRaWAN.
 type Triage struct {
-	Format *frame.Format
+	// Lengths are those of the meters' readings, until Learned has the cluster's.
+	Lengths frame.Lengths
+	Learned *Learned // may be nil
 	// Prefixes limits which plain uplinks are also reported. With none, all are.
 	Prefixes []Prefix
 }
@@ -72,11 +74,16 @@ func (t Triage) Sort(uplinks []semtech.Uplink) (s Sorted) {
 
 // layout is nil for a frame of no profile.
 func (t Triage) layout(r *api.Report) *frame.Layout {
-	profile, known := t.Format.Classify(len(r.Frame), r.Crc != api.RadioCRC_RADIO_CRC_ABSENT)
-	if !known {
-		return nil
+	if r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
+		if _, known := frame.Default().Classify(len(r.Frame), true); !known {
+			return nil
+		}
+		return frame.Default().Layout(frame.Plain)
 	}
-	return t.Format.Layout(profile)
+	if learned := t.Learned.lengths(); learned != nil {
+		return learned.Guess(r.Frame)
+	}
+	return t.Lengths.Guess(r.Frame)
 }
 
 // The first byte of each kind of frame that a LoRaWAN device sends.
@@ -114,13 +121,13 @@ func (t Triage) intact(r *api.Report) bool {
 func (t Triage) ours(r *api.Report) bool {
 	// LoRaWAN uplinks have the CRC on, so few frames without it are foreign. Their
 	// address may be damaged, and their length is not checked either: an agent
-	// that was told the wrong reading length must cost marks, not readings.
+	// that does not know a reading length must cost marks, not readings.
 	if r.Crc == api.RadioCRC_RADIO_CRC_ABSENT {
 		return true
 	}
 	// A plain frame with a bad CRC is never repaired, but its verdict is how an
 	// operator finds the meters that need another profile.
-	plain := t.Format.Layout(frame.Plain)
+	plain := frame.Default().Layout(frame.Plain)
 	return plain.Intact(r.Frame) && (len(t.Prefixes) == 0 ||
 		slices.ContainsFunc(t.Prefixes, func(p Prefix) bool { return p.contains(plain.Addr(r.Frame)) }))
 }

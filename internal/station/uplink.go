@@ -2,17 +2,31 @@ package station
 
 import (
 	"log/slog"
+	"sync/atomic"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 )
+
+// Learned is what the cluster has told the agent. The zero value is ready for Cluster.
+type Learned struct {
+	from atomic.Pointer[client.Station]
+}
+
+func (l *Learned) lengths() frame.Lengths {
+	if l == nil || l.from.Load() == nil {
+		return nil
+	}
+	return l.from.Load().Lengths()
+}
 
 // Cluster connects to a cluster with a station's credential. The servers, if
 // any, replace the credential's.
-func Cluster(credential *client.Credential, servers []string, log *slog.Logger) Connect {
+func Cluster(credential *client.Credential, servers []string, learned *Learned, log *slog.Logger) Connect {
 	refused, failed := newComplaint(), newComplaint()
 	return func(answered func(ids []uint64, acked bool)) (Uplink, error) {
-		return client.NewStation(credential, client.StationOptions{
+		station, err := client.NewStation(credential, client.StationOptions{
 			Servers:    servers,
 			MaxPending: 2 * (maxLive + maxBacklog), // the outbox's own bounds come first
 			OnAck:      func(ids []uint64) { answered(ids, true) },
@@ -30,5 +44,7 @@ func Cluster(credential *client.Credential, servers []string, log *slog.Logger) 
 				}
 			},
 		})
+		learned.from.Store(station)
+		return station, err
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
 )
@@ -33,7 +34,7 @@ type view struct {
 	WorstMeters []meter          `json:"worst_meters"`
 	Recoveries  []explain.Packet `json:"recoveries"`
 
-	format *frame.Format // the cluster's, which never changes
+	lengths frame.Lengths // of the cluster's readings
 }
 
 type meter struct {
@@ -75,33 +76,26 @@ func (m *monitor) poll(ctx context.Context, source Source) {
 	defer cancel()
 	cluster, err := health.Ask(ctx, source, &api.StatusRequest{Detail: true})
 	if err == nil {
-		err = m.observe(cluster, time.Now())
+		m.observe(cluster, time.Now())
+		return
 	}
-	if err != nil {
-		stale := *m.latest.Load()
-		stale.Error = status.Convert(err).Message()
-		m.latest.Store(&stale)
-	}
+	stale := *m.latest.Load()
+	stale.Error = status.Convert(err).Message()
+	m.latest.Store(&stale)
 }
 
-func (m *monitor) observe(cluster *api.ClusterStatus, now time.Time) (err error) {
+func (m *monitor) observe(cluster *api.ClusterStatus, now time.Time) {
 	before := m.latest.Load()
-	format := before.format
-	if format == nil {
-		if format, err = frame.NewFormat(int(cluster.Topology.GetReadingBytes())); err != nil {
-			return err
-		}
-	}
+	lengths := topology.Lengths(cluster.Topology)
 	report := health.Assess(cluster, now)
-	v := &view{Health: &report, History: before.History, format: format,
-		Stations: m.stations.update(cluster, now), WorstMeters: worstMeters(cluster), Recoveries: recoveries(format, cluster)}
+	v := &view{Health: &report, History: before.History, lengths: lengths,
+		Stations: m.stations.update(cluster, now), WorstMeters: worstMeters(cluster), Recoveries: recoveries(lengths, cluster)}
 	var p point
 	var known bool
 	if p, v.Loads, known = m.rates.update(cluster, report.Groups, now); known {
 		v.History = slices.Concat(v.History[max(0, len(v.History)-keptPoints+1):], []point{p})
 	}
 	m.latest.Store(v)
-	return nil
 }
 
 // worstMeters merges the nodes' lists. Several replicas may count the same
@@ -125,7 +119,7 @@ func worstMeters(cluster *api.ClusterStatus) []meter {
 }
 
 // recoveries merges the nodes' lists, newest first and each reading once.
-func recoveries(format *frame.Format, cluster *api.ClusterStatus) []explain.Packet {
+func recoveries(lengths frame.Lengths, cluster *api.ClusterStatus) []explain.Packet {
 	var all []*api.Reading
 	for _, n := range cluster.Nodes {
 		all = append(all, n.RecentRecoveries...)
@@ -137,7 +131,7 @@ func recoveries(format *frame.Format, cluster *api.ClusterStatus) []explain.Pack
 	all = slices.CompactFunc(all, func(a, b *api.Reading) bool { return order(a, b) == 0 })
 	var packets []explain.Packet
 	for _, r := range all[:min(len(all), listed)] {
-		packets = append(packets, explain.Delivered(format, r, nil))
+		packets = append(packets, explain.Delivered(lengths, r, nil))
 	}
 	return packets
 }

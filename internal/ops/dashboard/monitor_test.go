@@ -11,10 +11,8 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-func observe(t rapid.TB, m *monitor, s *api.ClusterStatus, second int) *view {
-	if err := m.observe(s, time.Unix(int64(second), 0)); err != nil {
-		t.Fatal(err)
-	}
+func observe(m *monitor, s *api.ClusterStatus, second int) *view {
+	m.observe(s, time.Unix(int64(second), 0))
 	return m.latest.Load()
 }
 
@@ -25,11 +23,11 @@ func TestRatesHoldThroughFailures(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, second := newMonitor(), 0
 		c.setDown()
-		observe(t, m, c.at(0), 0)
+		observe(m, c.at(0), 0)
 		for range 20 {
 			second += rapid.IntRange(1, 9).Draw(t, "gap")
 			c.setDown(rapid.Uint32Range(0, 3).Draw(t, "down"))
-			v := observe(t, m, c.at(float64(second)), second)
+			v := observe(m, c.at(float64(second)), second)
 			got := v.History[len(v.History)-1]
 			if got.Clean != 1000*fakeShards || got.Recovered != 50*fakeShards || got.Unrecoverable != 10*fakeShards || math.Abs(got.AirtimeSaved-0.2) > 1e-9 {
 				t.Fatalf("rates are %+v", got)
@@ -50,7 +48,7 @@ func TestStormComesAndGoes(t *testing.T) {
 			s := c.at(float64(second))
 			damaged += damagedASecond
 			s.Nodes[0].Stations[0].Damaged = damaged
-			v = observe(t, m, s, second)
+			v = observe(m, s, second)
 		}
 		return v
 	}
@@ -72,7 +70,7 @@ func TestNonsensePositionsAreLeftOut(t *testing.T) {
 	for i, p := range []*api.Position{{Latitude: math.NaN()}, {Latitude: 1, Longitude: math.Inf(1)}, {}} {
 		s.Nodes[i].Stations[0].Position = p
 	}
-	v := observe(t, newMonitor(), s, 0)
+	v := observe(newMonitor(), s, 0)
 	if _, err := json.Marshal(v); err != nil || len(v.Stations) != 3 {
 		t.Fatalf("%d stations, error %v", len(v.Stations), err)
 	}
@@ -87,7 +85,7 @@ func TestNonsensePositionsAreLeftOut(t *testing.T) {
 func BenchmarkPoll(b *testing.B) {
 	m, s := newMonitor(), newFakeCluster(b, 18000, 200).at(0)
 	for second := 0; b.Loop(); second++ {
-		body, _ := json.Marshal(observe(b, m, s, second))
+		body, _ := json.Marshal(observe(m, s, second))
 		b.ReportMetric(float64(len(body)), "bytes/view")
 	}
 }

@@ -128,8 +128,8 @@ func (v *Viewer) serveExplanation(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	format := v.monitor.latest.Load().format
-	if format == nil {
+	lengths := v.monitor.latest.Load().lengths
+	if lengths == nil {
 		http.Error(w, "No node has answered yet.", http.StatusBadGateway)
 		return
 	}
@@ -139,7 +139,7 @@ func (v *Viewer) serveExplanation(w http.ResponseWriter, r *http.Request) {
 	explanation, err := v.source.Explain(ctx, request)
 	switch status.Code(err) {
 	case codes.OK:
-		writeJSON(w, explain.Tell(format, request, explanation))
+		writeJSON(w, explain.Tell(lengths, request, explanation))
 	case codes.NotFound:
 		http.Error(w, status.Convert(err).Message(), http.StatusNotFound)
 	default:

@@ -65,37 +65,39 @@ type Hex []byte
 func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
 
 // Delivered describes a reading, with the verdicts that belong to it.
-func Delivered(format *frame.Format, r *api.Reading, verdicts []*api.Verdict) Packet {
+func Delivered(lengths frame.Lengths, r *api.Reading, verdicts []*api.Verdict) Packet {
 	p := Packet{DevEUI: frame.EUI64(r.DevEui), FCnt: r.Fcnt, Outcome: "clean", Profile: ProfileName(r.Profile),
 		Session: sessionName(r.Session), Time: time.UnixMilli(r.TimeUnixMs).UTC(), Payload: r.Payload, Sent: r.RebuiltFrame}
 	for _, reception := range r.Receptions {
-		if c := p.add(format, reception.Station, reception.Report); c != nil {
+		if c := p.add(lengths, reception.Station, reception.Report); c != nil {
 			c.Used = true
 		}
 	}
 	if r.Recovered {
 		p.Outcome, p.Origins = "recovered", origins(p.Sent, p.Copies)
 	}
-	p.addVerdicts(format, verdicts)
+	p.addVerdicts(lengths, verdicts)
 	return p
 }
 
-func (p *Packet) addVerdicts(format *frame.Format, verdicts []*api.Verdict) {
+func (p *Packet) addVerdicts(lengths frame.Lengths, verdicts []*api.Verdict) {
 	for _, v := range verdicts {
-		if c := p.add(format, v.Station, v.Report); c != nil {
-			c.Verdict = verdictName(v)
-		}
 		if len(p.Sent) == 0 && v.Outcome == api.Outcome_OUTCOME_CLEAN {
 			p.Sent = v.Report.GetFrame()
 		} else if len(p.Sent) == 0 {
 			p.Sent = v.RebuiltFrame
 		}
 	}
+	for _, v := range verdicts {
+		if c := p.add(lengths, v.Station, v.Report); c != nil {
+			c.Verdict = verdictName(v)
+		}
+	}
 }
 
 // add lists a report once, however often it was stored, and returns its copy,
 // or nil if the list is full.
-func (p *Packet) add(format *frame.Format, station uint64, r *api.Report) *Copy {
+func (p *Packet) add(lengths frame.Lengths, station uint64, r *api.Report) *Copy {
 	i := slices.IndexFunc(p.Copies, func(c Copy) bool {
 		return c.Station == frame.EUI64(station) && c.report == r.GetId() && (len(c.Frame) == 0 || slices.Equal(c.Frame, r.GetFrame()))
 	})
@@ -110,14 +112,27 @@ func (p *Packet) add(format *frame.Format, station uint64, r *api.Report) *Copy 
 	}
 	c := &p.Copies[i]
 	c.Frame, c.ChunkEnds = r.GetFrame(), nil
-	if profile, ok := format.Classify(len(c.Frame), r.GetCrc() != api.RadioCRC_RADIO_CRC_ABSENT); ok {
-		layout := format.Layout(profile)
+	if layout := p.layoutOf(lengths, r); layout != nil {
 		for k := range layout.Chunks() {
 			_, end := layout.Chunk(k)
 			c.ChunkEnds = append(c.ChunkEnds, end)
 		}
 	}
 	return c
+}
+
+// layoutOf returns the layout of a copy that has chunks, or nil. What was sent
+// tells it best, since lean and strong frames can have one size.
+func (p *Packet) layoutOf(lengths frame.Lengths, r *api.Report) *frame.Layout {
+	if r.GetCrc() != api.RadioCRC_RADIO_CRC_ABSENT {
+		return nil
+	}
+	data := r.GetFrame()
+	if len(p.Sent) == len(data) {
+		data = p.Sent
+	}
+	layout, _ := lengths.Identify(data)
+	return layout
 }
 
 // origins credits each chunk to the copy that has most of it right, and each

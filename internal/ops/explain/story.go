@@ -55,12 +55,14 @@ var reasons = map[api.Reason]string{
 		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is below those that the session still accepts.",
 	api.Reason_REASON_COUNTER_RESET:   "The meter began counting again under the same keys. It must rejoin, or be given new keys.",
-	api.Reason_REASON_WRONG_LENGTH:    "The frame was intact, but its reading is not of a length that the meter is registered with.",
-	api.Reason_REASON_WRONG_PROFILE:   "The frame was intact, but not of the profile that the meter is registered with.",
+	api.Reason_REASON_WRONG_LENGTH: "The frame was intact, but its reading is not of a length that the meter is registered with. " +
+		"Import it with its reading_bytes, or other_formats.",
+	api.Reason_REASON_WRONG_PROFILE: "The frame was intact, but not of the profile that the meter is registered with. " +
+		"Import it with the profile of its firmware.",
 }
 
 // Tell turns the cluster's answer into a story.
-func Tell(format *frame.Format, asked *api.ExplainRequest, e *api.Explanation) Story {
+func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) Story {
 	s := Story{Version: 1, Packets: []Packet{}, Complete: e.Complete}
 	left := slices.Clone(e.Verdicts)
 	for i, r := range e.Readings {
@@ -68,11 +70,11 @@ func Tell(format *frame.Format, asked *api.ExplainRequest, e *api.Explanation) S
 		belongs := func(v *api.Verdict) bool { return v.Session == r.Session || v.Session == 0 && i == len(e.Readings)-1 }
 		own := slices.DeleteFunc(slices.Clone(left), func(v *api.Verdict) bool { return !belongs(v) })
 		left = slices.DeleteFunc(left, belongs)
-		p := Delivered(format, r, own)
+		p := Delivered(lengths, r, own)
 		s.Packets, s.Summary = append(s.Packets, p), append(s.Summary, p.delivery())
 	}
 	if len(left) > 0 {
-		s.addWithoutReading(format, asked, left)
+		s.addWithoutReading(lengths, asked, left)
 	}
 	if len(s.Packets) == 0 {
 		s.Summary = append(s.Summary, "No reading or report was found.")
@@ -88,11 +90,11 @@ func Tell(format *frame.Format, asked *api.ExplainRequest, e *api.Explanation) S
 
 // addWithoutReading shows reports that no reading accounts for. A damaged frame
 // does not show its counter, so they may be of several transmissions.
-func (s *Story) addWithoutReading(format *frame.Format, asked *api.ExplainRequest, verdicts []*api.Verdict) {
+func (s *Story) addWithoutReading(lengths frame.Lengths, asked *api.ExplainRequest, verdicts []*api.Verdict) {
 	verified := func(v *api.Verdict) bool { return v.Outcome != api.Outcome_OUTCOME_UNRECOVERABLE }
 	show := func(outcome string, verdicts []*api.Verdict) {
 		p := Packet{DevEUI: frame.EUI64(asked.DevEui), FCnt: asked.Fcnt, Outcome: outcome, Time: time.UnixMilli(verdicts[0].TimeUnixMs).UTC()}
-		p.addVerdicts(format, verdicts)
+		p.addVerdicts(lengths, verdicts)
 		s.Packets = append(s.Packets, p)
 	}
 	groups := byLikeness(verdicts)

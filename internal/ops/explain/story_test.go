@@ -28,7 +28,7 @@ func heard(sent []byte, marks uint32, damaged ...int) *api.Report {
 func ExampleTell() {
 	sent := bytes.Repeat([]byte{0x12, 0x34}, 32)
 	a, b := heard(sent, 0b10, 9, 10, 11), heard(sent, 0b100010, 11, 12, 13, 14, 41)
-	fmt.Print(Tell(frame.Default(), asked, &api.Explanation{Complete: true,
+	fmt.Print(Tell(frame.Lengths{frame.DefaultReadingLen}, asked, &api.Explanation{Complete: true,
 		Readings: []*api.Reading{{DevEui: 1, Fcnt: 7, Session: 5, Recovered: true, Profile: api.Profile_PROFILE_STRONG, Payload: []byte{1},
 			RebuiltFrame: sent, Receptions: []*api.Reception{{Station: 0xa, Report: a}, {Station: 0xb, Report: b}}}},
 		Verdicts: []*api.Verdict{
@@ -78,7 +78,7 @@ func TestSummaries(t *testing.T) {
 		"The meter has no current":        {},
 		"ran out of time before it reach": {},
 	} {
-		if got := Tell(frame.Default(), asked, e).String(); !strings.Contains(got, want) {
+		if got := Tell(frame.Lengths{frame.DefaultReadingLen}, asked, e).String(); !strings.Contains(got, want) {
 			t.Errorf("want %q in:\n%s", want, got)
 		}
 	}
@@ -94,7 +94,7 @@ func TestUndeliveredTransmissionsAreKeptApart(t *testing.T) {
 		_, _ = rand.NewChaCha8([32]byte{byte(i % 7)}).Read(sent)
 		e.Verdicts = append(e.Verdicts, &api.Verdict{Station: uint64(i), Report: heard(sent, 0, i, i+1), Outcome: api.Outcome_OUTCOME_UNRECOVERABLE})
 	}
-	story := Tell(frame.Default(), asked, e)
+	story := Tell(frame.Lengths{frame.DefaultReadingLen}, asked, e)
 	if len(story.Packets) != maxUndelivered || len(story.Packets[0].Copies) != 2 || !strings.Contains(story.Summary[0], "7 undelivered") {
 		t.Fatalf("want the last 5 of 7 pairs:\n%s", story)
 	}
@@ -113,7 +113,7 @@ func TestOrigins(t *testing.T) {
 		for i := range rapid.IntRange(1, 30).Draw(t, "copies") {
 			r.Receptions = append(r.Receptions, &api.Reception{Station: uint64(i), Report: heard(bits(), rapid.Uint32().Draw(t, "marks"))})
 		}
-		story := Tell(frame.Default(), asked, &api.Explanation{Readings: []*api.Reading{r}})
+		story := Tell(frame.Lengths{frame.DefaultReadingLen}, asked, &api.Explanation{Readings: []*api.Reading{r}})
 		p := story.Packets[0]
 		if len(p.Origins) != len(p.Sent) || len(p.Copies)+p.Omitted != len(r.Receptions) {
 			t.Fatalf("%d origins for %d bytes, and %d+%d copies", len(p.Origins), len(p.Sent), len(p.Copies), p.Omitted)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // State is a verdict on the cluster or one of its groups.
@@ -32,6 +33,8 @@ type Report struct {
 	Groups    []Group    `json:"groups"`
 	Consumers []Consumer `json:"consumers"`
 	Totals    Totals     `json:"totals"`
+	// ReadingBytes are the lengths that meters' readings may have.
+	ReadingBytes []uint32 `json:"reading_bytes"`
 	// WrongPerYear is the expected number of wrong lean or strong deliveries in
 	// a year, at each answering node's mean rate since it started.
 	WrongPerYear float64 `json:"expected_wrong_per_year"`
@@ -67,6 +70,7 @@ const secondsAYear = 365.25 * 24 * 3600
 // Assess judges the cluster. Now is used only for certificates' expiry.
 func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status), Consumers: []Consumer{}}
+	r.ReadingBytes = topology.ReadingBytes(status.Topology)
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
 		r.WrongPerYear += WrongPerYear(s.ExpectedWrong, s.UptimeS)

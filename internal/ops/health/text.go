@@ -11,6 +11,8 @@ import (
 	"unicode"
 
 	"github.com/dustin/go-humanize"
+
+	"fernmoor.example/reweave/internal/ops/explain"
 )
 
 // String is the report as `reweave status` prints it.
@@ -51,6 +53,9 @@ func (r Report) String() string {
 	}
 	t := r.Totals
 	fmt.Fprintf(w, "\nMeters' sessions\t%s\n", count(t.Sessions))
+	if len(r.ReadingBytes) > 1 {
+		fmt.Fprintf(w, "Reading lengths\t%s bytes\n", explain.Lengths(r.ReadingBytes))
+	}
 	fmt.Fprintf(w, "Readings\t%s clean, %s recovered\n", count(t.Clean), count(t.Recovered))
 	var reasons []string
 	for _, reason := range slices.Sorted(maps.Keys(t.Unrecoverable)) {
