@@ -22,13 +22,16 @@ func (s *State) raise() {
 	s.raised, s.sessions.stored = true, sessionShape
 }
 
-// appendModernHead ends the head of a raised shard's image. After the forks it has the kinds.
+// appendModernHead ends the head of a raised shard's image. After the forks it has
+// the kinds, and the lengths that have traces.
 func (s *State) appendModernHead(head []byte) []byte {
-	return s.kinds.append(head)
+	head = s.kinds.append(head)
+	return s.traces.append(head)
 }
 
 func (s *State) readModernHead(c *cursor) error {
 	s.kinds.read(c)
+	s.traces.read(c)
 	return c.err()
 }
 

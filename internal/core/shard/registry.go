@@ -115,6 +115,7 @@ func (s *State) endSession(r row) {
 	if m := session(s.sessions.at(r)); !m.is(flagEnded) {
 		s.prefixes[m.addr().Prefix()]--
 		session(s.sessions.edit(r)).end()
+		s.traces.forget(r)
 		s.totals.sessions--
 	}
 }

@@ -42,6 +42,10 @@ type State struct {
 	tickets   uint64 // how many holder numbers have been given out
 	totals    totals
 
+	traces  traces
+	learner Learner // may be nil
+	lesson  Lesson  // scratch
+
 	readingForks, verdictForks numbering.Forks
 
 	record, phy, payload []byte // scratch
@@ -79,7 +83,9 @@ func New(format *frame.Format, readings, verdicts Feed) *State {
 }
 
 // tables returns the tables that an image holds.
-func (s *State) tables() []*table { return []*table{s.sessions, s.directory} }
+func (s *State) tables() []*table {
+	return append([]*table{s.sessions, s.directory}, s.traces.tables...)
+}
 
 func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }
 

@@ -60,6 +60,7 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 			sum += data[0] + data[sessionBytes-1] + s.sessions.changes.warm(r)
 		}
 	}
+	sum += s.traces.warm(rows)
 	for _, addr := range addrs {
 		sum += byte(l.recent.bucket(addr)[0])
 		if *l.suspects.chain(addr) != nil {

@@ -1,0 +1,153 @@
+// Package historian keeps a node's models of readings, and its index of senders,
+// up to date with the shards that it holds.
+//
+// Shards only queue their lessons, so none of this is in the way of an
+// acknowledgement. If the historian falls behind, it reads the traces again later.
+package historian
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+const (
+	studyEvery = 50 * time.Millisecond
+	fitEvery   = time.Second
+)
+
+// Config connects a Historian to its node.
+type Config struct {
+	// Path is the file in which the models outlast a restart.
+	Path string
+	// Borrow returns a peer's saved models, for a node that has none.
+	Borrow func(context.Context) ([]byte, error)
+	// Busy reports whether the node needs its CPU for acknowledging reports.
+	Busy   func() bool
+	Logger *slog.Logger
+}
+
+// Historian is safe for concurrent use.
+type Historian struct {
+	Models *history.Models
+	Index  *history.Index
+
+	cfg     Config
+	learned atomic.Uint64 // readings
+
+	mu     sync.Mutex
+	queues []*Queue // never changed in place
+}
+
+// New returns a historian that knows nothing until it runs.
+func New(cfg Config) *Historian {
+	return &Historian{Models: history.NewModels(), Index: history.NewIndex(), cfg: cfg}
+}
+
+// Attach returns the queue for one replica's lessons. Visit must run its argument
+// soon, on the goroutine that owns the state, or else report false.
+func (h *Historian) Attach(visit func(func(*shard.State)) bool) *Queue {
+	q := &Queue{visit: visit}
+	q.refill()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.queues = append(slices.Clip(h.queues), q)
+	return q
+}
+
+// Detach forgets a replica that has gone. Its entries in the index age out.
+func (h *Historian) Detach(q *Queue) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.queues = slices.DeleteFunc(slices.Clone(h.queues), func(other *Queue) bool { return other == q })
+}
+
+func (h *Historian) attached() []*Queue {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.queues
+}
+
+// Indexed returns how many replicas have all their senders in the index.
+func (h *Historian) Indexed() (replicas int) {
+	for _, q := range h.attached() {
+		if !q.refilling.Load() {
+			replicas++
+		}
+	}
+	return replicas
+}
+
+// Run works until ctx ends.
+func (h *Historian) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { h.study(ctx) })
+	tasks.Go(func() { h.fit(ctx) })
+	tasks.Go(func() { h.keepModels(ctx) })
+	tasks.Wait()
+}
+
+func sleep(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// study takes each shard's lessons in turn.
+func (h *Historian) study(ctx context.Context) {
+	batch, taken := h.Index.NewBatch(), lessons{}
+	for sleep(ctx, studyEvery) {
+		busy := h.cfg.Busy()
+		for _, q := range h.attached() {
+			q.swap(&taken)
+			if !busy {
+				q.recallSome()
+			}
+			for i := range taken.items {
+				l := &taken.items[i]
+				if l.Before != nil {
+					h.Models.Learn(l.Kind, l.Meter, l.Before, l.FCnt, l.After.Last())
+				}
+				batch.Enter(h.Models, l.Kind, l.Addr, &l.AppKey, l.FCnt, l.Before, l.After)
+			}
+			batch.Flush()
+			h.learned.Add(uint64(len(taken.items)))
+		}
+	}
+}
+
+// fit renews the models, and sizes the index.
+func (h *Historian) fit(ctx context.Context) {
+	for sleep(ctx, fitEvery) {
+		refill := h.Models.Fit()
+		var sessions, traces int
+		for _, q := range h.attached() {
+			q.count()
+			sessions, traces = sessions+int(q.sessions.Load()), traces+int(q.traces.Load())
+		}
+		if h.Index.Reserve(indexSize(sessions, traces)) || refill {
+			for _, q := range h.attached() {
+				q.refill()
+			}
+		}
+	}
+}
+
+// indexSize returns how many traces to make room for. Each new size means a
+// refill, so while a fleet sends its first readings the size grows in leaps.
+func indexSize(sessions, traces int) int {
+	leap := 1
+	for leap < traces {
+		leap *= 4
+	}
+	return min(leap, max(sessions, traces))
+}

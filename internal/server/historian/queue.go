@@ -1,0 +1,111 @@
+package historian
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+const (
+	// maxLessons may wait in a queue: 6 s of a shard's readings at 30,000 a second.
+	maxLessons = 4096
+	// recallAtOnce traces hold up a shard for about 100 µs.
+	recallAtOnce = 1024
+)
+
+// Queue carries one replica's lessons to the historian. It implements shard.Learner.
+type Queue struct {
+	visit func(func(*shard.State)) bool
+
+	mu      sync.Mutex
+	waiting lessons
+
+	sessions, traces atomic.Int64
+	// stale is set while a refill has yet to begin, and refilling until it has ended.
+	stale, refilling, recalling atomic.Bool
+
+	// These belong to the state's goroutine.
+	place   shard.TracePlace
+	walking bool
+	seen    *shard.State
+}
+
+// lessons have their traces in one array.
+type lessons struct {
+	items  []shard.Lesson
+	traces []byte
+}
+
+func (ls *lessons) keep(t history.Trace) history.Trace {
+	if t == nil {
+		return nil
+	}
+	ls.traces = append(ls.traces, t...)
+	return ls.traces[len(ls.traces)-len(t):]
+}
+
+// Learn copies a lesson. If there is no room, the traces are read again later.
+func (q *Queue) Learn(l *shard.Lesson) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting.items) >= maxLessons {
+		q.refill()
+		return
+	}
+	kept := *l
+	kept.Before, kept.After = q.waiting.keep(l.Before), q.waiting.keep(l.After)
+	q.waiting.items = append(q.waiting.items, kept)
+}
+
+// swap gives the waiting lessons for the memory of some that are done with.
+func (q *Queue) swap(done *lessons) {
+	clear(done.items) // they hold keys
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	*done, q.waiting = q.waiting, lessons{done.items[:0], done.traces[:0]}
+}
+
+// refill has all the replica's traces entered in the index.
+func (q *Queue) refill() {
+	q.stale.Store(true)
+	q.refilling.Store(true)
+}
+
+// recallSome asks for the next few traces of a refill. A walk that is under way
+// goes on to its end, so that frequent refills cannot starve the last traces.
+func (q *Queue) recallSome() {
+	if !q.refilling.Load() || q.recalling.Swap(true) {
+		return
+	}
+	asked := q.visit(func(state *shard.State) {
+		defer q.recalling.Store(false)
+		if !q.walking {
+			q.stale.Store(false)
+			q.place = shard.TracePlace{}
+		}
+		q.walking = state.Recall(&q.place, recallAtOnce)
+		if !q.walking {
+			q.refilling.Store(false)
+			if q.stale.Load() {
+				q.refilling.Store(true)
+			}
+		}
+	})
+	if !asked {
+		q.recalling.Store(false)
+	}
+}
+
+// count asks for the replica's size, and notices if a snapshot has replaced its state.
+func (q *Queue) count() {
+	q.visit(func(state *shard.State) {
+		if q.seen != nil && q.seen != state {
+			q.refill()
+		}
+		q.seen = state
+		q.sessions.Store(int64(state.Totals().Sessions))
+		q.traces.Store(int64(state.Traces()))
+	})
+}

@@ -1,0 +1,53 @@
+package historian
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	saveEvery   = time.Minute
+	borrowEvery = 500 * time.Millisecond
+)
+
+// keepModels carries the models across a restart, and fetches a peer's for a node
+// that has been away or is new. A large fleet would teach them again in seconds,
+// but a small one takes hours. No failure here stops the node: it only learns afresh.
+func (h *Historian) keepModels(ctx context.Context) {
+	saved, err := os.ReadFile(h.cfg.Path)
+	if err == nil {
+		err = h.Models.UnmarshalBinary(saved)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		h.cfg.Logger.Warn("cannot read the models of readings, so they are learned again", "error", err)
+	}
+	for !h.borrow(ctx) && sleep(ctx, borrowEvery) { //nolint:revive // the work is in the condition
+	}
+	for last, running := uint64(0), true; running; {
+		running = sleep(ctx, saveEvery)
+		if learned := h.learned.Load(); learned != last {
+			last = learned
+			if err := h.save(); err != nil {
+				h.cfg.Logger.Warn("cannot save the models of readings", "error", err)
+			}
+		}
+	}
+}
+
+func (h *Historian) borrow(ctx context.Context) bool {
+	saved, err := h.cfg.Borrow(ctx)
+	return err == nil && h.Models.UnmarshalBinary(saved) == nil
+}
+
+func (h *Historian) save() error {
+	saved, err := h.Models.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(h.cfg.Path, saved, 0o600)
+}
