@@ -87,6 +87,7 @@ type Command struct {
 	//	*Command_Supersede
 	//	*Command_End
 	//	*Command_Describe
+	//	*Command_Bury
 	//	*Command_Register
 	//	*Command_Unregister
 	//	*Command_GetConsumer
@@ -210,6 +211,15 @@ func (x *Command) GetDescribe() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Describe); ok {
 			return x.Describe
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBury() *Rows {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Bury); ok {
+			return x.Bury
 		}
 	}
 	return nil
@@ -369,6 +379,11 @@ type Command_Describe struct {
 	Describe *SessionRefs `protobuf:"bytes,7,opt,name=describe,proto3,oneof"`
 }
 
+type Command_Bury struct {
+	// From a shard's own leader: frees the rows of sessions that ended long ago. Second level only.
+	Bury *Rows `protobuf:"bytes,31,opt,name=bury,proto3,oneof"`
+}
+
 type Command_Register struct {
 	// In every shard.
 	Register string `protobuf:"bytes,8,opt,name=register,proto3,oneof"`
@@ -438,6 +453,8 @@ func (*Command_Supersede) isCommand_Op() {}
 func (*Command_End) isCommand_Op() {}
 
 func (*Command_Describe) isCommand_Op() {}
+
+func (*Command_Bury) isCommand_Op() {}
 
 func (*Command_Register) isCommand_Op() {}
 
@@ -737,6 +754,50 @@ func (x *Put) GetReplaces() []bool {
 	return nil
 }
 
+type Rows struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []uint32               `protobuf:"varint,1,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rows) Reset() {
+	*x = Rows{}
+	mi := &file_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rows) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rows) ProtoMessage() {}
+
+func (x *Rows) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rows.ProtoReflect.Descriptor instead.
+func (*Rows) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Rows) GetRows() []uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type Meters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DevEuis       []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
@@ -746,7 +807,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +819,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +832,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -791,7 +852,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +864,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +877,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Position) GetName() string {
@@ -847,7 +908,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +920,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +933,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Claim) GetName() string {
@@ -917,7 +978,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +990,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1003,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Advance) GetName() string {
@@ -990,7 +1051,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1063,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1076,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settle) GetName() string {
@@ -1040,6 +1101,7 @@ type Result struct {
 	// enrol: one for each session.
 	Standings []Standing `protobuf:"varint,3,rep,packed,name=standings,proto3,enum=reweave.control.v1.Standing" json:"standings,omitempty"`
 	// enrol: the sessions to supersede. strike, list: all, oldest first.
+	// describe: those that are buried. put: those that were left out for a conflict, and are not live.
 	Refs []*SessionRef `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
 	// strike: the meters that were registered.
 	Struck   []uint64           `protobuf:"fixed64,5,rep,packed,name=struck,proto3" json:"struck,omitempty"`
@@ -1065,7 +1127,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1139,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1152,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1210,7 +1272,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\x8e\b\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xbe\b\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1219,7 +1281,8 @@ const file_command_proto_rawDesc = "" +
 	"\x03put\x18\x04 \x01(\v2\x17.reweave.control.v1.PutH\x00R\x03put\x12?\n" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
-	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12\x1c\n" +
+	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
+	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x12\x1c\n" +
 	"\bregister\x18\b \x01(\tH\x00R\bregister\x12 \n" +
 	"\n" +
 	"unregister\x18\t \x01(\tH\x00R\n" +
@@ -1258,7 +1321,9 @@ const file_command_proto_rawDesc = "" +
 	"\tkeep_type\x18\x03 \x03(\bR\bkeepType\x12\x1f\n" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
-	"\breplaces\x18\x05 \x03(\bR\breplaces\"#\n" +
+	"\breplaces\x18\x05 \x03(\bR\breplaces\"\x1a\n" +
+	"\x04Rows\x12\x12\n" +
+	"\x04rows\x18\x01 \x03(\rR\x04rows\"#\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"6\n" +
 	"\bPosition\x12\x12\n" +
@@ -1317,7 +1382,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -1326,54 +1391,56 @@ var file_command_proto_goTypes = []any{
 	(*SessionRef)(nil),         // 4: reweave.control.v1.SessionRef
 	(*SessionRefs)(nil),        // 5: reweave.control.v1.SessionRefs
 	(*Put)(nil),                // 6: reweave.control.v1.Put
-	(*Meters)(nil),             // 7: reweave.control.v1.Meters
-	(*Position)(nil),           // 8: reweave.control.v1.Position
-	(*Claim)(nil),              // 9: reweave.control.v1.Claim
-	(*Advance)(nil),            // 10: reweave.control.v1.Advance
-	(*Settle)(nil),             // 11: reweave.control.v1.Settle
-	(*Result)(nil),             // 12: reweave.control.v1.Result
-	nil,                        // 13: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 14: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 15: reweave.v1.Node
-	(*api.Meter)(nil),          // 16: reweave.v1.Meter
-	(*api.Span)(nil),           // 17: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 18: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 19: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 20: reweave.v1.KeyConflict
+	(*Rows)(nil),               // 7: reweave.control.v1.Rows
+	(*Meters)(nil),             // 8: reweave.control.v1.Meters
+	(*Position)(nil),           // 9: reweave.control.v1.Position
+	(*Claim)(nil),              // 10: reweave.control.v1.Claim
+	(*Advance)(nil),            // 11: reweave.control.v1.Advance
+	(*Settle)(nil),             // 12: reweave.control.v1.Settle
+	(*Result)(nil),             // 13: reweave.control.v1.Result
+	nil,                        // 14: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 15: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 16: reweave.v1.Node
+	(*api.Meter)(nil),          // 17: reweave.v1.Meter
+	(*api.Span)(nil),           // 18: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 19: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 20: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 21: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	5,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	7,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	7,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	8,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	8,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	5,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	6,  // 4: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
 	5,  // 5: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
 	5,  // 6: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	5,  // 7: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	8,  // 8: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	9,  // 9: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	10, // 10: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	11, // 11: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	14, // 12: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	15, // 13: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 14: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	3,  // 15: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	13, // 16: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	4,  // 17: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	16, // 18: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	17, // 19: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 20: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 21: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	18, // 22: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	17, // 23: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	19, // 24: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	20, // 25: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 26: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	7,  // 8: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	9,  // 9: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	10, // 10: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	11, // 11: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	12, // 12: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	15, // 13: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	16, // 14: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 15: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	3,  // 16: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	14, // 17: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	4,  // 18: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	17, // 19: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	18, // 20: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 21: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 22: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	19, // 23: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	18, // 24: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	20, // 25: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	21, // 26: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 27: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1390,6 +1457,7 @@ func file_command_proto_init() {
 		(*Command_Supersede)(nil),
 		(*Command_End)(nil),
 		(*Command_Describe)(nil),
+		(*Command_Bury)(nil),
 		(*Command_Register)(nil),
 		(*Command_Unregister)(nil),
 		(*Command_GetConsumer)(nil),
@@ -1403,14 +1471,14 @@ func file_command_proto_init() {
 		(*Command_Raise)(nil),
 		(*Command_AddLengths)(nil),
 	}
-	file_command_proto_msgTypes[8].OneofWrappers = []any{}
+	file_command_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
