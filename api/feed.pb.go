@@ -1379,6 +1379,102 @@ func (*SettleResponse) Descriptor() ([]byte, []int) {
 	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
+type ReleaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Holder        uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Cursors       []*Cursor              `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRequest) Reset() {
+	*x = ReleaseRequest{}
+	mi := &file_feed_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRequest) ProtoMessage() {}
+
+func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReleaseRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReleaseRequest) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *ReleaseRequest) GetCursors() []*Cursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+type ReleaseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseResponse) Reset() {
+	*x = ReleaseResponse{}
+	mi := &file_feed_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseResponse) ProtoMessage() {}
+
+func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseResponse) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{18}
+}
+
 var File_feed_proto protoreflect.FileDescriptor
 
 const file_feed_proto_rawDesc = "" +
@@ -1480,7 +1576,12 @@ const file_feed_proto_rawDesc = "" +
 	"\rSettleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x10\n" +
-	"\x0eSettleResponse*o\n" +
+	"\x0eSettleResponse\"j\n" +
+	"\x0eReleaseRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12,\n" +
+	"\acursors\x18\x03 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
+	"\x0fReleaseResponse*o\n" +
 	"\aProfile\x12\x17\n" +
 	"\x13PROFILE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPROFILE_PLAIN\x10\x01\x12\x10\n" +
@@ -1501,7 +1602,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x16REASON_COUNTER_TOO_OLD\x10\x05\x12\x18\n" +
 	"\x14REASON_COUNTER_RESET\x10\x06\x12\x17\n" +
 	"\x13REASON_WRONG_LENGTH\x10\a\x12\x18\n" +
-	"\x14REASON_WRONG_PROFILE\x10\b2\xa4\x05\n" +
+	"\x14REASON_WRONG_PROFILE\x10\b2\xe8\x05\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +
@@ -1513,7 +1614,8 @@ const file_feed_proto_rawDesc = "" +
 	"\aConfirm\x12\x1a.reweave.v1.ConfirmRequest\x1a\x1b.reweave.v1.ConfirmResponse\x12E\n" +
 	"\tSubscribe\x12\x1c.reweave.v1.SubscribeRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12?\n" +
 	"\x06Replay\x12\x19.reweave.v1.ReplayRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12?\n" +
-	"\x06Settle\x12\x19.reweave.v1.SettleRequest\x1a\x1a.reweave.v1.SettleResponseB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
+	"\x06Settle\x12\x19.reweave.v1.SettleRequest\x1a\x1a.reweave.v1.SettleResponse\x12B\n" +
+	"\aRelease\x12\x1a.reweave.v1.ReleaseRequest\x1a\x1b.reweave.v1.ReleaseResponseB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 
 var (
 	file_feed_proto_rawDescOnce sync.Once
@@ -1528,7 +1630,7 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_feed_proto_goTypes = []any{
 	(Profile)(0),               // 0: reweave.v1.Profile
 	(Outcome)(0),               // 1: reweave.v1.Outcome
@@ -1550,8 +1652,10 @@ var file_feed_proto_goTypes = []any{
 	(*ReplayRequest)(nil),      // 17: reweave.v1.ReplayRequest
 	(*SettleRequest)(nil),      // 18: reweave.v1.SettleRequest
 	(*SettleResponse)(nil),     // 19: reweave.v1.SettleResponse
-	(*Report)(nil),             // 20: reweave.v1.Report
-	(*Topology)(nil),           // 21: reweave.v1.Topology
+	(*ReleaseRequest)(nil),     // 20: reweave.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),    // 21: reweave.v1.ReleaseResponse
+	(*Report)(nil),             // 22: reweave.v1.Report
+	(*Topology)(nil),           // 23: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -1559,9 +1663,9 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 2: reweave.v1.ReadingBatch.in_doubt:type_name -> reweave.v1.Span
 	0,  // 3: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
 	9,  // 4: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
-	20, // 5: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	22, // 5: reweave.v1.Reception.report:type_name -> reweave.v1.Report
 	11, // 6: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	20, // 7: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	22, // 7: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
 	1,  // 8: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
 	2,  // 9: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
 	5,  // 10: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
@@ -1570,31 +1674,34 @@ var file_feed_proto_depIdxs = []int32{
 	4,  // 13: reweave.v1.SubscribeRequest.resume:type_name -> reweave.v1.Cursor
 	5,  // 14: reweave.v1.ReplayRequest.span:type_name -> reweave.v1.Span
 	5,  // 15: reweave.v1.SettleRequest.spans:type_name -> reweave.v1.Span
-	3,  // 16: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	6,  // 17: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
-	6,  // 18: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	12, // 19: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	12, // 20: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	12, // 21: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	14, // 22: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	16, // 23: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	17, // 24: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	18, // 25: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	21, // 26: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 27: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	10, // 28: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	13, // 29: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	13, // 30: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	13, // 31: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	15, // 32: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 33: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 34: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	19, // 35: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	26, // [26:36] is the sub-list for method output_type
-	16, // [16:26] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 16: reweave.v1.ReleaseRequest.cursors:type_name -> reweave.v1.Cursor
+	3,  // 17: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	6,  // 18: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
+	6,  // 19: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
+	12, // 20: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	12, // 21: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	12, // 22: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	14, // 23: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	16, // 24: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	17, // 25: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	18, // 26: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	20, // 27: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	23, // 28: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	7,  // 29: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	10, // 30: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	13, // 31: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	13, // 32: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	13, // 33: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	15, // 34: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	7,  // 35: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	7,  // 36: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	19, // 37: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	21, // 38: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_feed_proto_init() }
@@ -1611,7 +1718,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

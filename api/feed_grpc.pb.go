@@ -29,6 +29,7 @@ const (
 	Feed_Subscribe_FullMethodName    = "/reweave.v1.Feed/Subscribe"
 	Feed_Replay_FullMethodName       = "/reweave.v1.Feed/Replay"
 	Feed_Settle_FullMethodName       = "/reweave.v1.Feed/Settle"
+	Feed_Release_FullMethodName      = "/reweave.v1.Feed/Release"
 )
 
 // FeedClient is the client API for Feed service.
@@ -72,6 +73,10 @@ type FeedClient interface {
 	Replay(ctx context.Context, in *ReplayRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadingBatch], error)
 	// Settle takes spans off the in-doubt list.
 	Settle(ctx context.Context, in *SettleRequest, opts ...grpc.CallOption) (*SettleResponse, error)
+	// Release ends a holder's subscription in some shards, and takes back the
+	// readings from each cursor on, which it has not used and never will. They
+	// are not in doubt, and go to the next holder.
+	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
 }
 
 type feedClient struct {
@@ -218,6 +223,16 @@ func (c *feedClient) Settle(ctx context.Context, in *SettleRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *feedClient) Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseResponse)
+	err := c.cc.Invoke(ctx, Feed_Release_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeedServer is the server API for Feed service.
 // All implementations must embed UnimplementedFeedServer
 // for forward compatibility.
@@ -259,6 +274,10 @@ type FeedServer interface {
 	Replay(*ReplayRequest, grpc.ServerStreamingServer[ReadingBatch]) error
 	// Settle takes spans off the in-doubt list.
 	Settle(context.Context, *SettleRequest) (*SettleResponse, error)
+	// Release ends a holder's subscription in some shards, and takes back the
+	// readings from each cursor on, which it has not used and never will. They
+	// are not in doubt, and go to the next holder.
+	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	mustEmbedUnimplementedFeedServer()
 }
 
@@ -298,6 +317,9 @@ func (UnimplementedFeedServer) Replay(*ReplayRequest, grpc.ServerStreamingServer
 }
 func (UnimplementedFeedServer) Settle(context.Context, *SettleRequest) (*SettleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Settle not implemented")
+}
+func (UnimplementedFeedServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
 }
 func (UnimplementedFeedServer) mustEmbedUnimplementedFeedServer() {}
 func (UnimplementedFeedServer) testEmbeddedByValue()              {}
@@ -472,6 +494,24 @@ func _Feed_Settle_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feed_Release_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).Release(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_Release_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).Release(ctx, req.(*ReleaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feed_ServiceDesc is the grpc.ServiceDesc for Feed service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -502,6 +542,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Settle",
 			Handler:    _Feed_Settle_Handler,
+		},
+		{
+			MethodName: "Release",
+			Handler:    _Feed_Release_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -253,7 +253,7 @@ func (x *Position) GetLongitude() float64 {
 }
 
 // Report is one copy of a transmission, as one station heard it. With an id
-// under 2^35 it takes at most 32 bytes on top of its frame.
+// under 2^35 it takes at most 32 bytes on top of its frame and `radio`.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the station, and kept when it resends. It names the report in
@@ -265,12 +265,15 @@ type Report struct {
 	Marks       uint32   `protobuf:"varint,3,opt,name=marks,proto3" json:"marks,omitempty"`
 	Crc         RadioCRC `protobuf:"varint,4,opt,name=crc,proto3,enum=reweave.v1.RadioCRC" json:"crc,omitempty"`
 	FrequencyHz uint32   `protobuf:"fixed32,5,opt,name=frequency_hz,json=frequencyHz,proto3" json:"frequency_hz,omitempty"`
-	// The spreading factor (0 for FSK), plus 16 at 250 kHz or 32 at 500 kHz.
+	// The spreading factor (0 if not LoRa), plus 16 at 250 kHz or 32 at 500 kHz.
 	DataRate     uint32 `protobuf:"varint,6,opt,name=data_rate,json=dataRate,proto3" json:"data_rate,omitempty"`
 	RssiDbm      int32  `protobuf:"zigzag32,7,opt,name=rssi_dbm,json=rssiDbm,proto3" json:"rssi_dbm,omitempty"`
 	SnrQuarterDb int32  `protobuf:"zigzag32,8,opt,name=snr_quarter_db,json=snrQuarterDb,proto3" json:"snr_quarter_db,omitempty"`
 	// The concentrator's counter, which only a downlink needs.
-	Tmst          uint32 `protobuf:"fixed32,9,opt,name=tmst,proto3" json:"tmst,omitempty"`
+	Tmst uint32 `protobuf:"fixed32,9,opt,name=tmst,proto3" json:"tmst,omitempty"`
+	// An encoded Radio of up to 255 bytes, which nodes pass on unread. A cluster
+	// drops it while it still has a node of the first release.
+	Radio         []byte `protobuf:"bytes,10,opt,name=radio,proto3" json:"radio,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +371,143 @@ func (x *Report) GetTmst() uint32 {
 	return 0
 }
 
+func (x *Report) GetRadio() []byte {
+	if x != nil {
+		return x.Radio
+	}
+	return nil
+}
+
+// Radio is the rest of what the packet forwarder said of a reception. The names
+// and units are those of its rxpk object.
+type Radio struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chan  uint32                 `protobuf:"varint,1,opt,name=chan,proto3" json:"chan,omitempty"`
+	Rfch  uint32                 `protobuf:"varint,2,opt,name=rfch,proto3" json:"rfch,omitempty"`
+	Mid   *uint32                `protobuf:"varint,3,opt,name=mid,proto3,oneof" json:"mid,omitempty"`
+	Rssis *int32                 `protobuf:"zigzag32,4,opt,name=rssis,proto3,oneof" json:"rssis,omitempty"`
+	Foff  *int32                 `protobuf:"zigzag32,5,opt,name=foff,proto3,oneof" json:"foff,omitempty"`
+	// What lsnr is above the report's snr_quarter_db, in hundredths of a dB.
+	SnrRest int32 `protobuf:"zigzag32,6,opt,name=snr_rest,json=snrRest,proto3" json:"snr_rest,omitempty"`
+	// Unix microseconds.
+	Time  uint64  `protobuf:"fixed64,7,opt,name=time,proto3" json:"time,omitempty"`
+	Tmms  *uint64 `protobuf:"varint,8,opt,name=tmms,proto3,oneof" json:"tmms,omitempty"`
+	Ftime *uint32 `protobuf:"varint,9,opt,name=ftime,proto3,oneof" json:"ftime,omitempty"`
+	Jver  *uint32 `protobuf:"varint,10,opt,name=jver,proto3,oneof" json:"jver,omitempty"`
+	// All else, as the members of a JSON object without its braces. That includes
+	// modu, datr and codr unless they are the report's data_rate at 4/5.
+	Other         string `protobuf:"bytes,11,opt,name=other,proto3" json:"other,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Radio) Reset() {
+	*x = Radio{}
+	mi := &file_station_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Radio) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Radio) ProtoMessage() {}
+
+func (x *Radio) ProtoReflect() protoreflect.Message {
+	mi := &file_station_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Radio.ProtoReflect.Descriptor instead.
+func (*Radio) Descriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Radio) GetChan() uint32 {
+	if x != nil {
+		return x.Chan
+	}
+	return 0
+}
+
+func (x *Radio) GetRfch() uint32 {
+	if x != nil {
+		return x.Rfch
+	}
+	return 0
+}
+
+func (x *Radio) GetMid() uint32 {
+	if x != nil && x.Mid != nil {
+		return *x.Mid
+	}
+	return 0
+}
+
+func (x *Radio) GetRssis() int32 {
+	if x != nil && x.Rssis != nil {
+		return *x.Rssis
+	}
+	return 0
+}
+
+func (x *Radio) GetFoff() int32 {
+	if x != nil && x.Foff != nil {
+		return *x.Foff
+	}
+	return 0
+}
+
+func (x *Radio) GetSnrRest() int32 {
+	if x != nil {
+		return x.SnrRest
+	}
+	return 0
+}
+
+func (x *Radio) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Radio) GetTmms() uint64 {
+	if x != nil && x.Tmms != nil {
+		return *x.Tmms
+	}
+	return 0
+}
+
+func (x *Radio) GetFtime() uint32 {
+	if x != nil && x.Ftime != nil {
+		return *x.Ftime
+	}
+	return 0
+}
+
+func (x *Radio) GetJver() uint32 {
+	if x != nil && x.Jver != nil {
+		return *x.Jver
+	}
+	return 0
+}
+
+func (x *Radio) GetOther() string {
+	if x != nil {
+		return x.Other
+	}
+	return ""
+}
+
 // Receipt answers reports. While any is unanswered, a node sends a Receipt,
 // empty if need be, at least every 400 ms: longer silence means it has failed.
 type Receipt struct {
@@ -394,7 +534,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_station_proto_msgTypes[3]
+	mi := &file_station_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +546,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[3]
+	mi := &file_station_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +559,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{3}
+	return file_station_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetAcked() []uint64 {
@@ -484,7 +624,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_station_proto_msgTypes[4]
+	mi := &file_station_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +636,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[4]
+	mi := &file_station_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +649,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{4}
+	return file_station_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Refusal) GetIds() []uint64 {
@@ -552,7 +692,7 @@ const file_station_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\v2\x14.reweave.v1.PositionR\bposition\"D\n" +
 	"\bPosition\x12\x1a\n" +
 	"\blatitude\x18\x01 \x01(\x01R\blatitude\x12\x1c\n" +
-	"\tlongitude\x18\x02 \x01(\x01R\tlongitude\"\x81\x02\n" +
+	"\tlongitude\x18\x02 \x01(\x01R\tlongitude\"\x97\x02\n" +
 	"\x06Report\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05frame\x18\x02 \x01(\fR\x05frame\x12\x14\n" +
@@ -562,7 +702,28 @@ const file_station_proto_rawDesc = "" +
 	"\tdata_rate\x18\x06 \x01(\rR\bdataRate\x12\x19\n" +
 	"\brssi_dbm\x18\a \x01(\x11R\arssiDbm\x12$\n" +
 	"\x0esnr_quarter_db\x18\b \x01(\x11R\fsnrQuarterDb\x12\x12\n" +
-	"\x04tmst\x18\t \x01(\aR\x04tmst\"\xe7\x01\n" +
+	"\x04tmst\x18\t \x01(\aR\x04tmst\x12\x14\n" +
+	"\x05radio\x18\n" +
+	" \x01(\fR\x05radio\"\xc3\x02\n" +
+	"\x05Radio\x12\x12\n" +
+	"\x04chan\x18\x01 \x01(\rR\x04chan\x12\x12\n" +
+	"\x04rfch\x18\x02 \x01(\rR\x04rfch\x12\x15\n" +
+	"\x03mid\x18\x03 \x01(\rH\x00R\x03mid\x88\x01\x01\x12\x19\n" +
+	"\x05rssis\x18\x04 \x01(\x11H\x01R\x05rssis\x88\x01\x01\x12\x17\n" +
+	"\x04foff\x18\x05 \x01(\x11H\x02R\x04foff\x88\x01\x01\x12\x19\n" +
+	"\bsnr_rest\x18\x06 \x01(\x11R\asnrRest\x12\x12\n" +
+	"\x04time\x18\a \x01(\x06R\x04time\x12\x17\n" +
+	"\x04tmms\x18\b \x01(\x04H\x03R\x04tmms\x88\x01\x01\x12\x19\n" +
+	"\x05ftime\x18\t \x01(\rH\x04R\x05ftime\x88\x01\x01\x12\x17\n" +
+	"\x04jver\x18\n" +
+	" \x01(\rH\x05R\x04jver\x88\x01\x01\x12\x14\n" +
+	"\x05other\x18\v \x01(\tR\x05otherB\x06\n" +
+	"\x04_midB\b\n" +
+	"\x06_rssisB\a\n" +
+	"\x05_foffB\a\n" +
+	"\x05_tmmsB\b\n" +
+	"\x06_ftimeB\a\n" +
+	"\x05_jver\"\xe7\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
@@ -604,26 +765,27 @@ func file_station_proto_rawDescGZIP() []byte {
 }
 
 var file_station_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_station_proto_goTypes = []any{
 	(RadioCRC)(0),       // 0: reweave.v1.RadioCRC
 	(RefusalReason)(0),  // 1: reweave.v1.RefusalReason
 	(*ReportBatch)(nil), // 2: reweave.v1.ReportBatch
 	(*Position)(nil),    // 3: reweave.v1.Position
 	(*Report)(nil),      // 4: reweave.v1.Report
-	(*Receipt)(nil),     // 5: reweave.v1.Receipt
-	(*Refusal)(nil),     // 6: reweave.v1.Refusal
-	(*Revocation)(nil),  // 7: reweave.v1.Revocation
+	(*Radio)(nil),       // 5: reweave.v1.Radio
+	(*Receipt)(nil),     // 6: reweave.v1.Receipt
+	(*Refusal)(nil),     // 7: reweave.v1.Refusal
+	(*Revocation)(nil),  // 8: reweave.v1.Revocation
 }
 var file_station_proto_depIdxs = []int32{
 	4, // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
 	3, // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
 	0, // 2: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
-	6, // 3: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
-	7, // 4: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
+	7, // 3: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
+	8, // 4: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
 	1, // 5: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
 	2, // 6: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
-	5, // 7: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
+	6, // 7: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
 	7, // [7:8] is the sub-list for method output_type
 	6, // [6:7] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -637,13 +799,14 @@ func file_station_proto_init() {
 		return
 	}
 	file_topology_proto_init()
+	file_station_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_station_proto_rawDesc), len(file_station_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

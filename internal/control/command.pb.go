@@ -95,6 +95,7 @@ type Command struct {
 	//	*Command_Claim
 	//	*Command_Advance
 	//	*Command_Settle
+	//	*Command_Release
 	//	*Command_Ends
 	//	*Command_Change
 	//	*Command_Mark
@@ -288,6 +289,15 @@ func (x *Command) GetSettle() *Settle {
 	return nil
 }
 
+func (x *Command) GetRelease() *Release {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetEnds() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Ends); ok {
@@ -413,6 +423,11 @@ type Command_Settle struct {
 	Settle *Settle `protobuf:"bytes,14,opt,name=settle,proto3,oneof"`
 }
 
+type Command_Release struct {
+	// Second level only.
+	Release *Release `protobuf:"bytes,55,opt,name=release,proto3,oneof"`
+}
+
 type Command_Ends struct {
 	// Asks for the ends of the feeds.
 	Ends bool `protobuf:"varint,15,opt,name=ends,proto3,oneof"`
@@ -469,6 +484,8 @@ func (*Command_Claim) isCommand_Op() {}
 func (*Command_Advance) isCommand_Op() {}
 
 func (*Command_Settle) isCommand_Op() {}
+
+func (*Command_Release) isCommand_Op() {}
 
 func (*Command_Ends) isCommand_Op() {}
 
@@ -964,6 +981,66 @@ func (x *Claim) GetHandled() uint64 {
 	return 0
 }
 
+type Release struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Holder        uint64                 `protobuf:"fixed64,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Release) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Release) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *Release) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 type Advance struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -978,7 +1055,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1067,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1080,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Advance) GetName() string {
@@ -1051,7 +1128,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1140,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1153,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settle) GetName() string {
@@ -1127,7 +1204,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1216,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1229,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1272,7 +1349,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xbe\b\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xf7\b\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1292,7 +1369,8 @@ const file_command_proto_rawDesc = "" +
 	"\aconfirm\x18\v \x01(\v2\x1c.reweave.control.v1.PositionH\x00R\aconfirm\x121\n" +
 	"\x05claim\x18\f \x01(\v2\x19.reweave.control.v1.ClaimH\x00R\x05claim\x127\n" +
 	"\aadvance\x18\r \x01(\v2\x1b.reweave.control.v1.AdvanceH\x00R\aadvance\x124\n" +
-	"\x06settle\x18\x0e \x01(\v2\x1a.reweave.control.v1.SettleH\x00R\x06settle\x12\x14\n" +
+	"\x06settle\x18\x0e \x01(\v2\x1a.reweave.control.v1.SettleH\x00R\x06settle\x127\n" +
+	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x12\x14\n" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
 	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x12\x16\n" +
@@ -1335,7 +1413,11 @@ const file_command_proto_rawDesc = "" +
 	"\x06stream\x18\x03 \x01(\x06R\x06stream\x12\x1d\n" +
 	"\ahandled\x18\x04 \x01(\x04H\x00R\ahandled\x88\x01\x01B\n" +
 	"\n" +
-	"\b_handled\"s\n" +
+	"\b_handled\"I\n" +
+	"\aRelease\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"s\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
@@ -1382,7 +1464,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -1395,17 +1477,18 @@ var file_command_proto_goTypes = []any{
 	(*Meters)(nil),             // 8: reweave.control.v1.Meters
 	(*Position)(nil),           // 9: reweave.control.v1.Position
 	(*Claim)(nil),              // 10: reweave.control.v1.Claim
-	(*Advance)(nil),            // 11: reweave.control.v1.Advance
-	(*Settle)(nil),             // 12: reweave.control.v1.Settle
-	(*Result)(nil),             // 13: reweave.control.v1.Result
-	nil,                        // 14: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 15: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 16: reweave.v1.Node
-	(*api.Meter)(nil),          // 17: reweave.v1.Meter
-	(*api.Span)(nil),           // 18: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 19: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 20: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 21: reweave.v1.KeyConflict
+	(*Release)(nil),            // 11: reweave.control.v1.Release
+	(*Advance)(nil),            // 12: reweave.control.v1.Advance
+	(*Settle)(nil),             // 13: reweave.control.v1.Settle
+	(*Result)(nil),             // 14: reweave.control.v1.Result
+	nil,                        // 15: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 16: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 17: reweave.v1.Node
+	(*api.Meter)(nil),          // 18: reweave.v1.Meter
+	(*api.Span)(nil),           // 19: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 20: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 21: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 22: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	5,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
@@ -1419,28 +1502,29 @@ var file_command_proto_depIdxs = []int32{
 	7,  // 8: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
 	9,  // 9: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
 	10, // 10: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	11, // 11: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	12, // 12: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	15, // 13: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	16, // 14: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 15: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	3,  // 16: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	14, // 17: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	4,  // 18: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	17, // 19: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	18, // 20: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 21: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 22: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	19, // 23: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	18, // 24: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	20, // 25: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	21, // 26: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 27: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 11: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	13, // 12: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	11, // 13: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	16, // 14: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	17, // 15: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 16: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	3,  // 17: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	15, // 18: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	4,  // 19: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	18, // 20: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	19, // 21: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 22: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 23: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	20, // 24: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	19, // 25: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	21, // 26: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	22, // 27: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 28: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1465,6 +1549,7 @@ func file_command_proto_init() {
 		(*Command_Claim)(nil),
 		(*Command_Advance)(nil),
 		(*Command_Settle)(nil),
+		(*Command_Release)(nil),
 		(*Command_Ends)(nil),
 		(*Command_Change)(nil),
 		(*Command_Mark)(nil),
@@ -1478,7 +1563,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -300,6 +300,8 @@ func (s *State) execute(command *control.Command) *control.Result {
 		return s.advance(op.Advance)
 	case *control.Command_Settle:
 		return s.settle(op.Settle)
+	case *control.Command_Release:
+		return s.takeBack(op.Release)
 	case *control.Command_Ends:
 		return &control.Result{End: s.readingsEnd(), VerdictsEnd: s.totals.verdicts}
 	}

@@ -40,10 +40,16 @@ func (c *cursor) large() []byte {
 }
 
 func (c *cursor) report() Report {
-	if len(c.data) == 0 {
-		return c.take(reportHeader)
+	whole := c.data
+	header := c.take(reportHeader)
+	if c.take(int(header[0])); header[1]&hasRadio != 0 {
+		c.small()
 	}
-	return c.take(reportHeader + int(c.data[0]))
+	if c.short {
+		return zeros[:reportHeader:reportHeader]
+	}
+	size := len(whole) - len(c.data)
+	return whole[:size:size]
 }
 
 // appendSmall appends up to 255 bytes, after their length.

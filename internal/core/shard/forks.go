@@ -85,6 +85,9 @@ func offsetsIn(command *control.Command) (fields []*uint64) {
 	if advance := command.GetAdvance(); advance != nil {
 		fields = append(fields, &advance.To, &advance.Began)
 	}
+	if release := command.GetRelease(); release != nil {
+		fields = append(fields, &release.From)
+	}
 	for _, span := range command.GetSettle().GetSpans() {
 		fields = append(fields, &span.From, &span.To)
 	}

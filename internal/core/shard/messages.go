@@ -73,7 +73,7 @@ func (m message) report(field byte, r Report) message {
 	m = m.varint(1, r.ID()).bytes(2, r.Frame()).varint(3, uint64(r.Marks())).varint(4, uint64(r.crc()))
 	m = m.fixed32(5, r.Frequency()).varint(6, uint64(r.dataRate()))
 	m = m.varint(7, protowire.EncodeZigZag(int64(r.RSSI()))).varint(8, protowire.EncodeZigZag(int64(r.snrQuarters())))
-	return m.fixed32(9, r.tmst()).close(start)
+	return m.fixed32(9, r.tmst()).bytes(10, r.radio()).close(start)
 }
 
 // recordsField is where api.ReadingBatch and api.VerdictBatch have their records.

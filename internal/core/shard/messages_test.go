@@ -20,7 +20,7 @@ func drawReception(t *rapid.T) *api.Reception {
 		Id: rapid.Uint64().Draw(t, "id"), Frame: drawBytes(t, 1), Marks: uint32(rapid.Uint16().Draw(t, "marks")),
 		Crc: api.RadioCRC(rapid.IntRange(0, 2).Draw(t, "crc")), FrequencyHz: rapid.Uint32().Draw(t, "frequency"),
 		DataRate: uint32(rapid.Byte().Draw(t, "rate")), Tmst: rapid.Uint32().Draw(t, "tmst"),
-		RssiDbm: int32(rapid.Int16().Draw(t, "rssi")), SnrQuarterDb: int32(rapid.Int16().Draw(t, "snr")),
+		RssiDbm: int32(rapid.Int16().Draw(t, "rssi")), SnrQuarterDb: int32(rapid.Int16().Draw(t, "snr")), Radio: drawBytes(t, 0),
 	}}
 }
 

@@ -93,7 +93,7 @@ func appendReading(dst []byte, m session, p frame.Profile, u *frame.Uplink, phy,
 	dst = append(dst, byte(p), flags, u.Header.Port)
 	dst = appendSmall(appendSmall(appendSmall(dst, u.Payload), phy), rebuilt)
 	if rebuilt == nil {
-		return append(append(dst, 0), reports[1:reportHeader]...)
+		return Report(reports).appendWithoutFrame(dst)
 	}
 	return append(dst, reports...)
 }

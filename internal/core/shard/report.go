@@ -20,18 +20,24 @@ var le = binary.LittleEndian
 //	2 data rate (1)       9 frequency, Hz (4)  33 time, Unix ms (8)
 //	3 marks (2)          13 tmst (4)           41 frame
 //
-// The radio crc shares its byte with the stamp.
+// The radio crc shares its byte with the stamp and with hasRadio. If that is set,
+// the frame is followed by an encoded api.Radio, after its length (1).
 //
 // Integers here, and in all of this package's formats, are little-endian.
 type Report []byte
 
-const reportHeader = 41
+const (
+	reportHeader = 41
+	hasRadio     = 0x04
+)
 
 // CheckReport says why r cannot be stored as it is, if it cannot.
 func CheckReport(r *api.Report) error {
 	switch {
 	case len(r.Frame) == 0 || len(r.Frame) > api.MaxFrameBytes:
 		return errors.New("a frame must have 1 to 255 bytes")
+	case len(r.Radio) > api.MaxRadioBytes:
+		return errors.New("radio must have at most 255 bytes")
 	case r.Marks > math.MaxUint16:
 		return errors.New("marks name at most 16 chunks")
 	case r.Crc < 0 || r.Crc > api.RadioCRC_RADIO_CRC_BAD:
@@ -46,7 +52,11 @@ func CheckReport(r *api.Report) error {
 
 // AppendReport appends the stored form of a report that passed CheckReport.
 func AppendReport(dst []byte, r *api.Report, station uint64, unixMs int64) []byte {
-	dst = append(dst, byte(len(r.Frame)), byte(r.Crc), byte(r.DataRate))
+	flags := byte(r.Crc)
+	if len(r.Radio) > 0 {
+		flags |= hasRadio
+	}
+	dst = append(dst, byte(len(r.Frame)), flags, byte(r.DataRate))
 	dst = le.AppendUint16(dst, uint16(r.Marks))
 	dst = le.AppendUint16(dst, uint16(r.RssiDbm))
 	dst = le.AppendUint16(dst, uint16(r.SnrQuarterDb))
@@ -55,7 +65,11 @@ func AppendReport(dst []byte, r *api.Report, station uint64, unixMs int64) []byt
 	dst = le.AppendUint64(dst, r.Id)
 	dst = le.AppendUint64(dst, station)
 	dst = le.AppendUint64(dst, uint64(unixMs))
-	return append(dst, r.Frame...)
+	dst = append(dst, r.Frame...)
+	if len(r.Radio) > 0 {
+		dst = appendSmall(dst, r.Radio)
+	}
+	return dst
 }
 
 // Reports yields the reports that lie end to end in data.
@@ -70,7 +84,17 @@ func Reports(data []byte) iter.Seq[Report] {
 }
 
 // Frame returns the bytes that the station heard.
-func (r Report) Frame() []byte { return r[reportHeader:] }
+func (r Report) Frame() []byte { return r[reportHeader:r.frameEnd()] }
+
+func (r Report) frameEnd() int { return reportHeader + int(r[0]) }
+
+// radio returns the encoded api.Radio, if there is one.
+func (r Report) radio() []byte { return r[min(r.frameEnd()+1, len(r)):] }
+
+// appendWithoutFrame appends the report as if its frame were empty.
+func (r Report) appendWithoutFrame(dst []byte) []byte {
+	return append(append(append(dst, 0), r[1:reportHeader]...), r[r.frameEnd():]...)
+}
 
 // ID returns the number that the station gave the report.
 func (r Report) ID() uint64 { return le.Uint64(r[17:]) }
@@ -93,7 +117,7 @@ func (r Report) SNR() float32 { return float32(r.snrQuarters()) / 4 }
 // Frequency returns the channel's centre in Hz.
 func (r Report) Frequency() uint32 { return le.Uint32(r[9:]) }
 
-func (r Report) crc() api.RadioCRC  { return api.RadioCRC(r[1] &^ byte(stampBits)) }
+func (r Report) crc() api.RadioCRC  { return api.RadioCRC(r[1] &^ (byte(stampBits) | hasRadio)) }
 func (r Report) dataRate() uint8    { return r[2] }
 func (r Report) snrQuarters() int16 { return int16(le.Uint16(r[7:])) }
 func (r Report) tmst() uint32       { return le.Uint32(r[13:]) }

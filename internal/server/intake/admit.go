@@ -112,6 +112,9 @@ func (in *Intake) queue(s *stream, ahead int, kind shard.Kind, r *api.Report, he
 	if limit := in.shardLimit(); box.inFlight >= limit || box.inFlight >= limit/2 && ahead >= limit/8 {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
+	if len(r.Radio) > 0 && !in.cfg.KeepsRadio() {
+		r.Radio = nil
+	}
 	box.inFlight++
 	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt)
 	box.senders = append(box.senders, sender{s, r.Id})

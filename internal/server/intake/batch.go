@@ -45,7 +45,7 @@ func (d *decoder) decode(data []byte) (*api.ReportBatch, error) {
 			body, _ := protowire.ConsumeBytes(data[tagSize:])
 			r := d.reports[count]
 			d.bloated = d.bloated || len(body) > 2*api.MaxFrameBytes
-			*r = api.Report{Frame: r.Frame[:0]}
+			*r = api.Report{Frame: r.Frame[:0], Radio: r.Radio[:0]}
 			err, count = r.UnmarshalVT(body), count+1
 		}
 		if err != nil {

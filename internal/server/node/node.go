@@ -135,7 +135,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 	n.roll = newRollCall()
 	n.intake = intake.New(intake.Config{
 		Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.store,
-		Servers: n.layout.servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
+		Servers: n.layout.servers, KeepsRadio: n.raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
 	n.pool = search.New(search.Config{
 		Format: n.format, Shards: n.shards, Node: n.id, Workers: max(1, runtime.GOMAXPROCS(0)/2),
