@@ -41,6 +41,10 @@ type Feed struct {
 	filling     block // the open block, with the records that are not published
 	unpublished int
 
+	// replacing keeps a Reset apart from the mending of a block, and resets counts them.
+	replacing sync.Mutex
+	resets    atomic.Uint64
+
 	mu      sync.Mutex
 	changed sync.Cond // written, writing or closed
 	// Block numbers: first <= written <= sealed, and checkpointed <= written.
@@ -57,6 +61,8 @@ type Feed struct {
 	oldestOf     uint64
 	sending      int // images on their way out, which Trim must not outrun
 	closed       bool
+	doubted      map[uint64]bool // the first blocks of the segments that Mend should check
+	lostBefore   uint64          // the end of the newest damaged segment that no replica has
 }
 
 // page is a block in memory. Its published records never change, so readers use
@@ -69,7 +75,7 @@ type page struct {
 // New returns an empty feed that keeps its files in dir. Load attaches those
 // that are there already.
 func New(dir string) *Feed {
-	f := &Feed{Gate: disk.NewGate(func() bool { return false }), files: files(dir)}
+	f := &Feed{Gate: disk.NewGate(func() bool { return false }), files: files(dir), doubted: map[uint64]bool{}}
 	f.changed.L = &f.mu
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f
@@ -189,13 +195,17 @@ func (f *Feed) Close() {
 
 // Reset empties the feed and deletes its files.
 func (f *Feed) Reset() error {
+	f.replacing.Lock()
+	defer f.replacing.Unlock()
+	f.resets.Add(1)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	closed := f.closed
 	for f.closed = true; f.writing; {
 		f.changed.Wait()
 	}
-	f.closed, f.checkpointed, f.writeErr = closed, 0, nil
+	f.closed, f.checkpointed, f.writeErr, f.lostBefore = closed, 0, nil, 0
+	clear(f.doubted)
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return os.RemoveAll(string(f.files))
 }

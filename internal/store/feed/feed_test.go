@@ -59,6 +59,7 @@ func checkpoint(t fataler, f *Feed) []byte {
 }
 
 func TestNeededRecordsSurviveTrimsRestartsAndTransfers(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(rt *rapid.T) {
 		dir, err := os.MkdirTemp(t.TempDir(), "")
 		must(rt, err)

@@ -27,10 +27,8 @@ func roomAfter(number uint64) int { return int(segmentBlocks - number%segmentBlo
 
 // write stores aligned blocks of one segment, and syncs the segment if they fill it.
 func (d files) write(number uint64, blocks []block) error {
-	if number%segmentBlocks == 0 {
-		if err := direct.MakeDir(string(d)); err != nil {
-			return err
-		}
+	if err := direct.MakeDir(string(d)); err != nil {
+		return err
 	}
 	file, err := direct.OpenFile(d.path(number/segmentBlocks), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
@@ -70,6 +68,8 @@ func (d files) read(number uint64, buf []byte) (block, error) {
 	defer file.Close()
 	if _, err = file.ReadAt(buf, int64(number%segmentBlocks)*blockBytes); errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: cut short", ErrCorrupt)
+	} else if errors.Is(err, unix.EIO) { // a bad sector, which a write may replace
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err == nil {
 		err = block(buf).check()
 	}
@@ -79,36 +79,43 @@ func (d files) read(number uint64, buf []byte) (block, error) {
 	return buf, nil
 }
 
-// oldest returns the first block of the unbroken run of whole segments that
-// ends with the first `blocks` blocks.
-func (d files) oldest(blocks uint64) (uint64, error) {
-	first := blocks
-	for first > 0 {
-		segment := (first - 1) / segmentBlocks
-		info, err := os.Stat(d.path(segment))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return 0, err
-		}
-		if err != nil || uint64(info.Size()) < (first-segment*segmentBlocks)*blockBytes {
-			break
-		}
-		first = segment * segmentBlocks
+// survey returns the first block on disk of a feed of so many, and whether the
+// files from there on are all present and long enough.
+func (d files) survey(blocks uint64) (first uint64, complete bool, err error) {
+	starts, err := d.starts()
+	first = blocks - blocks%segmentBlocks
+	if len(starts) > 0 {
+		first = min(first, starts[0])
 	}
-	if first%segmentBlocks != 0 {
-		return 0, fmt.Errorf("%w: %s is missing or short", ErrCorrupt, d.path(first/segmentBlocks))
+	for at := first; at < blocks && err == nil; at += segmentBlocks {
+		info, missing := os.Stat(d.path(at / segmentBlocks))
+		if missing != nil || uint64(info.Size()) < min(blocks-at, segmentBlocks)*blockBytes {
+			return first, false, nil //nolint:nilerr // a file that cannot be found is damage
+		}
 	}
-	return first, nil
+	return first, true, err
 }
 
-// removeBefore deletes the segments that lie before a block.
-func (d files) removeBefore(number uint64) error {
+// starts returns the first block of each segment that has a file, in order.
+func (d files) starts() (starts []uint64, err error) {
 	entries, err := os.ReadDir(string(d))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	for _, entry := range entries {
-		if segment, bad := strconv.ParseUint(entry.Name(), 16, 64); bad == nil && segment < number/segmentBlocks {
-			err = errors.Join(err, os.RemoveAll(d.path(segment)))
+		if segment, bad := strconv.ParseUint(entry.Name(), 16, 56); bad == nil {
+			starts = append(starts, segment*segmentBlocks)
+		}
+	}
+	return starts, err
+}
+
+// remove deletes the segments whose first block is unwanted.
+func (d files) remove(unwanted func(start uint64) bool) error {
+	starts, err := d.starts()
+	for _, start := range starts {
+		if unwanted(start) {
+			err = errors.Join(err, os.RemoveAll(d.path(start/segmentBlocks)))
 		}
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"fernmoor.example/reweave/internal/store/direct"
@@ -87,7 +88,14 @@ func (im Image) Save(w io.Writer) error {
 	if err := im.encode(w); err != nil {
 		return err
 	}
-	return im.feed.files.sync(im.sealed)
+	err := im.feed.files.sync(im.sealed)
+	if errors.Is(err, fs.ErrNotExist) { // damage must not keep the log from being cut
+		im.feed.mu.Lock()
+		defer im.feed.mu.Unlock()
+		im.feed.suspect(im.sealed - 1)
+		return nil
+	}
+	return err
 }
 
 // Saved says that what Save wrote is durable, so earlier checkpoints are not
@@ -98,16 +106,23 @@ func (im Image) Saved() error {
 	f.checkpointed = min(im.sealed, f.written)
 	first := f.first
 	f.mu.Unlock()
-	return f.files.removeBefore(first)
+	return f.files.remove(func(start uint64) bool { return start < first })
 }
 
-// Load returns a new feed to the state that Save wrote.
+// RemoveLeftovers deletes the segments past the feed's end, which a Receive that
+// was never installed leaves behind. Nothing may be appended meanwhile.
+func (f *Feed) RemoveLeftovers() error {
+	sealed := f.Have()
+	return f.files.remove(func(start uint64) bool { return start >= sealed })
+}
+
+// Load returns a new feed to the state that Save wrote. Files that are missing or short leave it Damaged.
 func (f *Feed) Load(r io.Reader) error {
 	sealed, open, err := decodeImage(r)
 	if err != nil {
 		return err
 	}
-	first, err := f.files.oldest(sealed)
+	first, complete, err := f.files.survey(sealed)
 	if err != nil {
 		return err
 	}
@@ -115,11 +130,18 @@ func (f *Feed) Load(r io.Reader) error {
 	defer f.mu.Unlock()
 	f.checkpointed = sealed
 	f.moveTo(first, sealed, open)
+	if !complete {
+		f.suspect(first)
+	}
 	return nil
 }
 
 // Have returns the count of blocks that Send may leave out for this feed.
-func (f *Feed) Have() uint64 { return f.Capture().sealed }
+func (f *Feed) Have() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.sealed
+}
 
 // Send writes the image to w for another replica, which has `have` blocks.
 func (im Image) Send(w io.Writer, have uint64) error {

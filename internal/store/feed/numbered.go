@@ -33,7 +33,7 @@ func (n Numbered) Oldest() (uint64, error) {
 }
 
 // NewReader returns a reader, for one goroutine.
-func (n Numbered) NewReader() NumberedReader { return NumberedReader{n, n.feed.NewReader()} }
+func (n Numbered) NewReader() NumberedReader { return NumberedReader{n, n.feed.impatientReader()} }
 
 // NumberedReader is a Reader of a Numbered feed.
 type NumberedReader struct {

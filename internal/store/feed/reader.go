@@ -4,16 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 )
 
 // ErrExpired reports an offset that is no longer kept.
 var ErrExpired = errors.New("offset is no longer kept")
 
+// ErrStuck reports a read for a consumer that the disk has not answered within stuckAfter.
+var ErrStuck = errors.New("the disk does not answer")
+
+const stuckAfter = 3 * time.Second
+
 // Reader reads a feed. It is quickest when it goes straight on.
 type Reader struct {
-	feed *Feed
-	buf  []byte
-	next uint64 // the block after the last one read
+	feed     *Feed
+	patience time.Duration // for the disk; 0 has no end
+	buf      []byte
+	next     uint64 // the block after the last one read
 
 	page *page // in which the last run lay, if in memory
 	// The record at offset resume starts resumeAt bytes into that page's records.
@@ -23,6 +30,8 @@ type Reader struct {
 
 // NewReader returns a reader, for one goroutine.
 func (f *Feed) NewReader() *Reader { return &Reader{feed: f} }
+
+func (f *Feed) impatientReader() *Reader { return &Reader{feed: f, patience: stuckAfter} }
 
 // Read returns records from an offset on, at most a block of them, and none at
 // or past the end. They are valid until the next call.
@@ -86,22 +95,47 @@ func (r *Reader) fromMemory(offset uint64) (Run, bool) {
 	return run, true
 }
 
-// block reads a written block, which Trim may delete at any moment.
+// block reads a written block, which Trim may delete at any moment, and notes any damage.
 func (r *Reader) block(number uint64) (block, error) {
+	b, err := r.read(number)
+	missing := errors.Is(err, fs.ErrNotExist)
+	if !missing && !errors.Is(err, ErrCorrupt) {
+		return b, err
+	}
+	f := r.feed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if number < f.first || number >= f.written {
+		return nil, ErrExpired
+	}
+	f.suspect(number)
+	if missing {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil, err
+}
+
+// read leaves a read that outlasts the reader's patience to end by itself.
+func (r *Reader) read(number uint64) (block, error) {
 	if cap(r.buf) < blockBytes {
 		r.buf = make([]byte, blockBytes)
 	}
-	f := r.feed
-	b, err := f.files.read(number, r.buf[:blockBytes])
-	if errors.Is(err, fs.ErrNotExist) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if number < f.first || number >= f.written {
-			return nil, ErrExpired
-		}
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	buf, files := r.buf[:blockBytes], r.feed.files
+	if r.patience == 0 {
+		return files.read(number, buf)
 	}
-	return b, err
+	done := make(chan error, 1)
+	go func() {
+		_, err := files.read(number, buf)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return buf, err
+	case <-time.After(r.patience):
+		r.buf = nil
+		return nil, ErrStuck
+	}
 }
 
 // Oldest returns the first offset that is kept.
@@ -120,7 +154,7 @@ func (f *Feed) Oldest() (uint64, error) {
 		if !onDisk {
 			return oldest, nil
 		}
-		b, err := f.NewReader().block(first)
+		b, err := f.impatientReader().block(first)
 		if err == nil {
 			f.mu.Lock()
 			defer f.mu.Unlock()

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"time"
 )
@@ -20,26 +22,19 @@ func (f *Feed) Bytes() uint64 {
 }
 
 // Trim deletes old segments. It spares those from the end of the last
-// checkpoint on, since a restart goes on from there.
+// checkpoint on, since a restart goes on from there. It writes nothing, so it
+// works on a disk with no room.
 func (f *Feed) Trim(keep Retention) error {
 	reader := f.NewReader()
 	for {
 		f.mu.Lock()
-		first, written, checkpointed := f.first, f.written, f.checkpointed
+		first, checkpointed := f.first, f.checkpointed
 		f.mu.Unlock()
-		after, path := first+segmentBlocks, f.files.path(first/segmentBlocks)
+		after := first + segmentBlocks
 		if after >= checkpointed {
 			return nil
 		}
-		info, err := os.Stat(path)
-		if err != nil {
-			return err
-		}
-		if (written-first)*blockBytes <= keep.MaxBytes && info.ModTime().After(keep.Since) {
-			return nil
-		}
-		last, err := reader.block(after - 1)
-		if err != nil || last.end() > keep.Needed {
+		if goes, err := reader.outlived(first, keep); err != nil || !goes {
 			return err
 		}
 		f.mu.Lock()
@@ -51,8 +46,51 @@ func (f *Feed) Trim(keep Retention) error {
 		if !unmoved {
 			return nil
 		}
-		if err := os.Remove(path); err != nil {
+		if err := os.RemoveAll(f.files.path(first / segmentBlocks)); err != nil {
 			return err
 		}
 	}
+}
+
+// outlived reports whether keep lets go of the full segment that begins at block first.
+// History that is missing, or lies before damage that nobody can mend, counts as old.
+func (r *Reader) outlived(first uint64, keep Retention) (bool, error) {
+	f := r.feed
+	f.mu.Lock()
+	written, lost := f.written, first < f.lostBefore
+	f.mu.Unlock()
+	info, err := os.Stat(f.files.path(first / segmentBlocks))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	if err == nil && !lost && (written-first)*blockBytes <= keep.MaxBytes && info.ModTime().After(keep.Since) {
+		return false, nil
+	}
+	after := first + segmentBlocks
+	last, err := r.block(after - 1)
+	if err == nil {
+		return last.end() <= keep.Needed, nil
+	}
+	// A later block bounds its end too.
+	for ; errors.Is(err, ErrCorrupt) && after < written; after += segmentBlocks {
+		var next block
+		if next, err = r.block(after); err == nil {
+			return next.first() <= keep.Needed, nil
+		}
+	}
+	return false, err
+}
+
+// Start returns the first block that a replica with this retention would keep of the image.
+func (im Image) Start(keep Retention) uint64 {
+	f := im.feed
+	f.mu.Lock()
+	first, end := f.first, min(im.sealed, f.written)
+	f.mu.Unlock()
+	for reader := f.NewReader(); first+segmentBlocks < end; first += segmentBlocks {
+		if goes, _ := reader.outlived(first, keep); !goes { // Send meets any error again
+			break
+		}
+	}
+	return first
 }

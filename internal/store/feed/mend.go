@@ -1,0 +1,173 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernmoor.example/reweave/internal/store/direct"
+)
+
+// Every replica of a feed has the same blocks. So a damaged one is mended in
+// place, block by block, from whichever replica has that block whole. Nothing
+// that can still be read is ever overwritten or deleted for it.
+
+// maxFetch is the most blocks in one answer.
+const maxFetch = 32
+
+// Fetch returns what another replica's Blocks gave. It fails with ErrExpired if
+// all the others have trimmed the first block, and with ErrCorrupt if it is damaged there too.
+type Fetch func(first uint64, most int) ([]byte, error)
+
+// Blocks returns whole blocks from first on, at least one, for a replica that is being mended.
+func (f *Feed) Blocks(first uint64, most int) ([]byte, error) {
+	if first >= f.Have() {
+		return nil, fmt.Errorf("this replica has not come to block %d", first)
+	}
+	end := min(first+uint64(min(max(most, 1), maxFetch)), f.Have())
+	var data []byte
+	reader := f.NewReader()
+	for number := first; number < end; number++ {
+		b, err := reader.sealed(number)
+		if err != nil && number == first {
+			return nil, err
+		} else if err != nil {
+			break
+		}
+		data = append(data, b...)
+	}
+	return data, nil
+}
+
+// sealed is block for one that may not be written yet.
+func (r *Reader) sealed(number uint64) (block, error) {
+	f := r.feed
+	f.mu.Lock()
+	if f.written <= number && number < f.sealed {
+		defer f.mu.Unlock()
+		return slices.Clone(f.tail[len(f.tail)-int(f.sealed-number)].block), nil
+	}
+	f.mu.Unlock()
+	return r.block(number)
+}
+
+// Damaged reports whether a block has been found corrupt or missing, and is not mended yet.
+func (f *Feed) Damaged() bool { return len(f.suspects()) > 0 }
+
+// suspect notes a damaged block. The first puts every segment in doubt, since
+// damage seldom comes alone. It needs f.mu.
+func (f *Feed) suspect(number uint64) {
+	if len(f.doubted) == 0 {
+		for at := f.first; at < f.written; at += segmentBlocks {
+			f.doubted[at] = true
+		}
+	}
+	f.doubted[number-number%segmentBlocks] = true
+}
+
+// suspects returns the first block of each segment in doubt.
+func (f *Feed) suspects() []uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.doubted, func(first uint64, _ bool) bool { return first < f.first })
+	return slices.Sorted(maps.Keys(f.doubted))
+}
+
+// Mend checks the segments that are in doubt, and replaces their bad blocks. It
+// mends all that it can, and returns the first cause of the rest.
+func (f *Feed) Mend(fetch Fetch) (failure error) {
+	resets := f.resets.Load()
+	for _, first := range f.suspects() {
+		err := f.mendSegment(first, resets, fetch)
+		f.mu.Lock()
+		switch {
+		case f.resets.Load() != resets:
+		case err == nil:
+			delete(f.doubted, first)
+		case errors.Is(err, ErrExpired):
+			f.lostBefore = max(f.lostBefore, first+segmentBlocks)
+		}
+		f.mu.Unlock()
+		if failure == nil {
+			failure = err
+		}
+	}
+	return failure
+}
+
+// Extend fetches the segment before the oldest, for a feed that has lost its start.
+func (f *Feed) Extend(fetch Fetch) error {
+	resets := f.resets.Load()
+	f.mu.Lock()
+	first := f.first
+	f.mu.Unlock()
+	if first == 0 {
+		return ErrExpired
+	}
+	if err := f.mendSegment(first-segmentBlocks, resets, fetch); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.first == first && f.resets.Load() == resets {
+		f.first -= segmentBlocks
+	}
+	return nil
+}
+
+// mendSegment goes on past a block that is damaged everywhere.
+func (f *Feed) mendSegment(first, resets uint64, fetch Fetch) (failure error) {
+	f.mu.Lock()
+	end := min(first+segmentBlocks, f.written)
+	f.mu.Unlock()
+	buf := make([]byte, blockBytes)
+	whole := func(number uint64) bool {
+		_, err := f.files.read(number, buf)
+		return err == nil
+	}
+	for number := first; number < end; {
+		bad := 0
+		for bad < maxFetch && number+uint64(bad) < end && !whole(number+uint64(bad)) {
+			bad++
+		}
+		mended := 0
+		if bad > 0 {
+			data, err := fetch(number, bad)
+			if err == nil {
+				mended, err = f.replace(number, data[:min(len(data), bad*blockBytes)], resets)
+			}
+			if err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
+			if failure == nil {
+				failure = err
+			}
+		}
+		number += uint64(max(mended, 1))
+	}
+	return failure
+}
+
+// replace checks and stores blocks, durably, unless the feed has been reset since they were asked for.
+func (f *Feed) replace(number uint64, data []byte, resets uint64) (count int, err error) {
+	if len(data) == 0 || len(data)%blockBytes != 0 {
+		return 0, fmt.Errorf("%w: %d bytes came in place of blocks", ErrCorrupt, len(data))
+	}
+	var blocks []block
+	for b := range slices.Chunk(append(direct.Buffer(len(data))[:0], data...), blockBytes) {
+		if err := block(b).check(); err != nil {
+			return 0, err
+		}
+		blocks = append(blocks, b)
+	}
+	f.replacing.Lock()
+	defer f.replacing.Unlock()
+	if f.resets.Load() != resets {
+		return 0, ErrClosed
+	}
+	if err := f.files.write(number, blocks); err != nil {
+		return 0, err
+	}
+	return len(blocks), f.files.sync(number + 1)
+}
