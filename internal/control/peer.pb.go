@@ -22,6 +22,218 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Replica names a shard's history. Only a replica of the same lineage may answer.
+type Replica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Lineage       uint64                 `protobuf:"varint,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replica) Reset() {
+	*x = Replica{}
+	mi := &file_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replica) ProtoMessage() {}
+
+func (x *Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Replica) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Replica) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+// BlocksRequest asks for blocks of a feed, to mend the caller's.
+type BlocksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Verdicts      bool                   `protobuf:"varint,2,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Most          uint32                 `protobuf:"varint,4,opt,name=most,proto3" json:"most,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlocksRequest) Reset() {
+	*x = BlocksRequest{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlocksRequest) ProtoMessage() {}
+
+func (x *BlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlocksRequest.ProtoReflect.Descriptor instead.
+func (*BlocksRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BlocksRequest) GetReplica() *Replica {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *BlocksRequest) GetVerdicts() bool {
+	if x != nil {
+		return x.Verdicts
+	}
+	return false
+}
+
+func (x *BlocksRequest) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *BlocksRequest) GetMost() uint32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+// Blocks holds one or more, as they are stored.
+type Blocks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Blocks) Reset() {
+	*x = Blocks{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Blocks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Blocks) ProtoMessage() {}
+
+func (x *Blocks) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
+func (*Blocks) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Blocks) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Needed is the count of readings that every consumer has confirmed.
+type Needed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Needed) Reset() {
+	*x = Needed{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Needed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Needed) ProtoMessage() {}
+
+func (x *Needed) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Needed.ProtoReflect.Descriptor instead.
+func (*Needed) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Needed) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Clock is a node's part of a Ticket.
 type Clock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -32,7 +244,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +256,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +269,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Clock) GetNow() uint64 {
@@ -79,7 +291,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -91,7 +303,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -104,7 +316,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TraceRequest) GetDevEui() uint64 {
@@ -155,7 +367,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +379,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +392,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Beacon) GetTopologyVersion() uint64 {
@@ -273,7 +485,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +497,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +510,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lead) GetGroup() uint32 {
@@ -334,7 +546,7 @@ type Candidates struct {
 
 func (x *Candidates) Reset() {
 	*x = Candidates{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +558,7 @@ func (x *Candidates) String() string {
 func (*Candidates) ProtoMessage() {}
 
 func (x *Candidates) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +571,7 @@ func (x *Candidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
 func (*Candidates) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Candidates) GetCandidates() []*Candidate {
@@ -386,7 +598,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +610,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +623,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -439,7 +651,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +663,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +676,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -493,7 +705,7 @@ type Stray struct {
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +717,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +730,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -548,7 +760,19 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\x19\n" +
+	"feed.proto\x1a\x0etopology.proto\"9\n" +
+	"\aReplica\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\x04R\alineage\"\x8c\x01\n" +
+	"\rBlocksRequest\x125\n" +
+	"\areplica\x18\x01 \x01(\v2\x1b.reweave.control.v1.ReplicaR\areplica\x12\x1a\n" +
+	"\bverdicts\x18\x02 \x01(\bR\bverdicts\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04most\x18\x04 \x01(\rR\x04most\"\x1c\n" +
+	"\x06Blocks\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"$\n" +
+	"\x06Needed\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x19\n" +
 	"\x05Clock\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x06R\x03now\"n\n" +
 	"\fTraceRequest\x12\x17\n" +
@@ -589,13 +813,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\fR\x06report2\xdc\x02\n" +
+	"\x06report\x18\x03 \x01(\fR\x06report2\xee\x03\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12F\n" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12C\n" +
-	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.ClockB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
+	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12J\n" +
+	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12D\n" +
+	"\tGetNeeded\x12\x1b.reweave.control.v1.Replica\x1a\x1a.reweave.control.v1.NeededB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -609,45 +835,54 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_peer_proto_goTypes = []any{
-	(*Clock)(nil),                  // 0: reweave.control.v1.Clock
-	(*TraceRequest)(nil),           // 1: reweave.control.v1.TraceRequest
-	(*Beacon)(nil),                 // 2: reweave.control.v1.Beacon
-	(*Lead)(nil),                   // 3: reweave.control.v1.Lead
-	(*Candidates)(nil),             // 4: reweave.control.v1.Candidates
-	(*Candidate)(nil),              // 5: reweave.control.v1.Candidate
-	(*Resolution)(nil),             // 6: reweave.control.v1.Resolution
-	(*Stray)(nil),                  // 7: reweave.control.v1.Stray
-	(*api.SessionInfo)(nil),        // 8: reweave.v1.SessionInfo
-	(*api.GetTopologyRequest)(nil), // 9: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),      // 10: reweave.v1.StatusRequest
-	(*api.AcceptLossRequest)(nil),  // 11: reweave.v1.AcceptLossRequest
-	(*api.GetTicketRequest)(nil),   // 12: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),           // 13: reweave.v1.Topology
-	(*api.NodeStatus)(nil),         // 14: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),        // 15: reweave.v1.Explanation
-	(*api.AcceptLossResponse)(nil), // 16: reweave.v1.AcceptLossResponse
+	(*Replica)(nil),                // 0: reweave.control.v1.Replica
+	(*BlocksRequest)(nil),          // 1: reweave.control.v1.BlocksRequest
+	(*Blocks)(nil),                 // 2: reweave.control.v1.Blocks
+	(*Needed)(nil),                 // 3: reweave.control.v1.Needed
+	(*Clock)(nil),                  // 4: reweave.control.v1.Clock
+	(*TraceRequest)(nil),           // 5: reweave.control.v1.TraceRequest
+	(*Beacon)(nil),                 // 6: reweave.control.v1.Beacon
+	(*Lead)(nil),                   // 7: reweave.control.v1.Lead
+	(*Candidates)(nil),             // 8: reweave.control.v1.Candidates
+	(*Candidate)(nil),              // 9: reweave.control.v1.Candidate
+	(*Resolution)(nil),             // 10: reweave.control.v1.Resolution
+	(*Stray)(nil),                  // 11: reweave.control.v1.Stray
+	(*api.SessionInfo)(nil),        // 12: reweave.v1.SessionInfo
+	(*api.GetTopologyRequest)(nil), // 13: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),      // 14: reweave.v1.StatusRequest
+	(*api.AcceptLossRequest)(nil),  // 15: reweave.v1.AcceptLossRequest
+	(*api.GetTicketRequest)(nil),   // 16: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),           // 17: reweave.v1.Topology
+	(*api.NodeStatus)(nil),         // 18: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),        // 19: reweave.v1.Explanation
+	(*api.AcceptLossResponse)(nil), // 20: reweave.v1.AcceptLossResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	8,  // 0: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	3,  // 1: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	5,  // 2: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	9,  // 3: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	10, // 4: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	1,  // 5: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	11, // 6: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	12, // 7: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	13, // 8: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	14, // 9: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	15, // 10: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	16, // 11: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	0,  // 12: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
+	12, // 1: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	7,  // 2: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	9,  // 3: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	13, // 4: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	14, // 5: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	5,  // 6: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	15, // 7: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	16, // 8: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	1,  // 9: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 10: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	17, // 11: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	18, // 12: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	19, // 13: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	20, // 14: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	4,  // 15: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	2,  // 16: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	3,  // 17: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -661,7 +896,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,8 @@ const (
 	Peer_Trace_FullMethodName       = "/reweave.control.v1.Peer/Trace"
 	Peer_Force_FullMethodName       = "/reweave.control.v1.Peer/Force"
 	Peer_GetClock_FullMethodName    = "/reweave.control.v1.Peer/GetClock"
+	Peer_GetBlocks_FullMethodName   = "/reweave.control.v1.Peer/GetBlocks"
+	Peer_GetNeeded_FullMethodName   = "/reweave.control.v1.Peer/GetNeeded"
 )
 
 // PeerClient is the client API for Peer service.
@@ -38,6 +40,9 @@ type PeerClient interface {
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
 	GetClock(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Clock, error)
+	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
+	GetBlocks(ctx context.Context, in *BlocksRequest, opts ...grpc.CallOption) (*Blocks, error)
+	GetNeeded(ctx context.Context, in *Replica, opts ...grpc.CallOption) (*Needed, error)
 }
 
 type peerClient struct {
@@ -98,6 +103,26 @@ func (c *peerClient) GetClock(ctx context.Context, in *api.GetTicketRequest, opt
 	return out, nil
 }
 
+func (c *peerClient) GetBlocks(ctx context.Context, in *BlocksRequest, opts ...grpc.CallOption) (*Blocks, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Blocks)
+	err := c.cc.Invoke(ctx, Peer_GetBlocks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) GetNeeded(ctx context.Context, in *Replica, opts ...grpc.CallOption) (*Needed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Needed)
+	err := c.cc.Invoke(ctx, Peer_GetNeeded_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -109,6 +134,9 @@ type PeerServer interface {
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
 	GetClock(context.Context, *api.GetTicketRequest) (*Clock, error)
+	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
+	GetBlocks(context.Context, *BlocksRequest) (*Blocks, error)
+	GetNeeded(context.Context, *Replica) (*Needed, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -133,6 +161,12 @@ func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*
 }
 func (UnimplementedPeerServer) GetClock(context.Context, *api.GetTicketRequest) (*Clock, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClock not implemented")
+}
+func (UnimplementedPeerServer) GetBlocks(context.Context, *BlocksRequest) (*Blocks, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBlocks not implemented")
+}
+func (UnimplementedPeerServer) GetNeeded(context.Context, *Replica) (*Needed, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetNeeded not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -245,6 +279,42 @@ func _Peer_GetClock_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetBlocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BlocksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetBlocks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetBlocks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetBlocks(ctx, req.(*BlocksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_GetNeeded_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Replica)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetNeeded(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetNeeded_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetNeeded(ctx, req.(*Replica))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -271,6 +341,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClock",
 			Handler:    _Peer_GetClock_Handler,
+		},
+		{
+			MethodName: "GetBlocks",
+			Handler:    _Peer_GetBlocks_Handler,
+		},
+		{
+			MethodName: "GetNeeded",
+			Handler:    _Peer_GetNeeded_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -43,10 +43,10 @@ type Group struct {
 	// busy is held for as long as there is an Image, or the machine's state is being replaced.
 	busy semaphore
 
-	tickDue, beatDue, forceDue, rebuildDue atomic.Bool
-	placement                              atomic.Pointer[placement]
-	status                                 atomic.Pointer[Status]
-	statusAt                               atomic.Int64 // in the host's ticks
+	tickDue, beatDue, forceDue atomic.Bool
+	placement                  atomic.Pointer[placement]
+	status                     atomic.Pointer[Status]
+	statusAt                   atomic.Int64 // in the host's ticks
 
 	// needs is the oldest record that a restart would read, and retains the
 	// oldest that a lagging member could use. Both are log positions.
@@ -144,12 +144,6 @@ func (g *Group) Force() {
 	g.mail.Wake()
 }
 
-// Rebuild discards this replica's data and fetches it again from the others.
-func (g *Group) Rebuild() {
-	g.rebuildDue.Store(true)
-	g.mail.Wake()
-}
-
 func (g *Group) run(stored consensus.Stored) {
 	defer close(g.done)
 	p, ok := g.load()
@@ -223,7 +217,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	if len(letters) > 0 || ticked || !g.core.Outnumbered() {
 		g.host.syncDue.Store(true)
 	}
-	if g.life.Err() == nil && (g.rebuildDue.Load() || g.core.Superseded()) {
+	if g.life.Err() == nil && g.core.Superseded() {
 		g.rebuild()
 	}
 	if leader, leading := g.core.Leader(); ticked || leader != g.status.Load().Leader || leading != g.status.Load().Leading {
@@ -237,6 +231,7 @@ func (g *Group) tick() {
 		g.core.Force()
 	}
 	g.core.Slow(g.host.slow.Load())
+	g.core.Full(g.host.fullSince.Load() != 0)
 	g.core.Tick(g.beatDue.Swap(false))
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
 	if at, ok := g.core.Retains(); ok {
@@ -258,11 +253,10 @@ func (g *Group) publish() {
 	}
 }
 
-// rebuild halts the core, and replaces it with an empty one once nothing else uses the machine.
+// rebuild replaces a core that a newer lineage has halted with an empty one once nothing else uses the machine.
 func (g *Group) rebuild() {
-	g.core.Halt()
 	g.endLife()
-	aside := g.core.Superseded() && g.core.Point().Applied.Index > 0 && !g.spoilt
+	aside := g.core.Point().Applied.Index > 0 && !g.spoilt
 	g.tasks.Go(func() {
 		if g.busy.acquire(g.ctx) != nil {
 			return
@@ -275,7 +269,6 @@ func (g *Group) rebuild() {
 			stopped := g.call(func() {
 				if err = g.erase(); err == nil && g.ctx.Err() == nil {
 					g.logger.Warn("discarded this replica's data; it will be rebuilt from the others")
-					g.rebuildDue.Store(false)
 					g.begin(g.core.Empty(), consensus.Point{})
 				}
 			})

@@ -67,11 +67,12 @@ type Host struct {
 	failed chan error
 
 	// groups is replaced, never changed, so that Deliver takes no lock.
-	groups   atomic.Pointer[map[GroupID]*Group]
-	shedding atomic.Bool
-	slow     atomic.Bool   // the disk, as of the last tick
-	syncDue  atomic.Bool   // at the end of this round
-	oldest   atomic.Uint64 // the lowest position that the log keeps
+	groups    atomic.Pointer[map[GroupID]*Group]
+	shedding  atomic.Bool
+	slow      atomic.Bool   // the disk, as of the last tick
+	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
+	syncDue   atomic.Bool   // at the end of this round
+	oldest    atomic.Uint64 // the lowest position that the log keeps
 
 	mu sync.Mutex
 	// resting holds the replicas that are on disk and not running, tombstones among them.
@@ -291,6 +292,17 @@ func (h *Host) Shed(on bool) {
 	for _, g := range h.running() {
 		g.mail.Wake()
 	}
+}
+
+// Full says whether the disk's remaining room should be spared. Replicas then take no
+// entries or snapshots while their groups can do without them, and make checkpoints.
+func (h *Host) Full(on bool) {
+	if !on {
+		h.fullSince.Store(0)
+		return
+	}
+	_, head := h.log.Bounds()
+	h.fullSince.CompareAndSwap(0, max(head, 1))
 }
 
 // Health describes the log and the disk at this moment.

@@ -106,15 +106,20 @@ func TestBadDiskIsRebuilt(t *testing.T) {
 	}
 }
 
-func TestRebuildFetchesEverythingAgain(t *testing.T) {
+func TestFullNodeTakesOnlyWhatItMust(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2, smallDisk, 1, 2, 3)
 	c.place(1, 1, 2, 3)
-	c.outgrowLog()
+	c.write(5, 100)
 	c.check(1, 2, 3)
-	before := c.nodes[1].Health().SnapshotsReceived
-	c.nodes[1].groups[0].Rebuild()
-	c.await("a snapshot arrives", func() bool { return c.nodes[1].Health().SnapshotsReceived > before })
+	c.nodes[3].Full(true)
+	c.awaitStatus("waits for room", waitsFor("room"), 3)
+	c.await("it has made checkpoints, so that all it holds can be trimmed", func() bool { return c.nodes[3].Health().Checkpoints >= 2 })
+	c.write(512, 4<<10)
+	if l := c.nodes[3].ledgers[0].all(); len(l) > 256 {
+		t.Errorf("it took %d entries", len(l))
+	}
+	c.nodes[3].Full(false)
 	c.check(1, 2, 3)
 }
 

@@ -155,6 +155,20 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 	}
 }
 
+// sparingReader fails if the disk becomes full meanwhile.
+type sparingReader struct {
+	io.Reader
+	host      *Host
+	fullSince uint64
+}
+
+func (r sparingReader) Read(p []byte) (int, error) {
+	if since := r.host.fullSince.Load(); since != 0 && since != r.fullSince {
+		return 0, errors.New("it has filled the disk")
+	}
+	return r.Reader.Read(p)
+}
+
 // receiveSnapshot returns an error only if the machine is as it was.
 func (g *Group) receiveSnapshot(life context.Context, r *frameReader, w *frameWriter, have []byte) error {
 	if err := w.frame(have); err != nil {
@@ -168,7 +182,7 @@ func (g *Group) receiveSnapshot(life context.Context, r *frameReader, w *frameWr
 	if g.call(func() { wanted = g.core.Wants(p) }) != nil || !wanted {
 		return errRefused
 	}
-	install, err := g.machine.Receive(r)
+	install, err := g.machine.Receive(sparingReader{r, g.host, g.host.fullSince.Load()})
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,8 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	if oldest == nil {
 		return false
 	}
-	overdue := oldest.needs.Load()+target <= head
+	// On a full disk the log may have stopped, and a checkpoint is what lets it and the side files be trimmed.
+	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < t.fullSince.Load()
 	// On a slow disk, its several syncs would hold up the log's.
 	pressing := oldest.needs.Load()+2*target <= head
 	putOff := func() bool { return !pressing && t.log.Slow() }
@@ -128,7 +129,7 @@ func (t *trimmer) release() {
 	_, head := t.log.Bounds()
 	target := t.target(head)
 	spare := min(target+retainBytes, uint64(t.cfg.DiskBytes/4))
-	if t.log.Stats().Stalled != nil {
+	if t.log.Stats().Stalled != nil || t.fullSince.Load() != 0 {
 		spare = 0
 	}
 	keep := t.log.Durable()

@@ -125,6 +125,8 @@ type Core struct {
 	preferred NodeID
 	shedding  bool
 	slow      bool
+	full      bool
+	sparedIn  uint64 // the term whose leader last said that it can do without this replica, or 0
 
 	receiving  bool   // a snapshot is replacing the machine, so nothing may be applied
 	halted     bool   // for good

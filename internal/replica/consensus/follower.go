@@ -10,7 +10,8 @@ type peer struct {
 	heard    ticks
 	lagged   ticks // when it last said that its disk lags
 	gone     bool
-	blank    bool // as of its last reply to this replica as its leader
+	// blank and full are as of its last reply to this replica as its leader.
+	blank, full bool
 
 	// last and led come from its latest Hello, at greeted.
 	greeted ticks
@@ -75,7 +76,10 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	}
 	switch m.Kind {
 	case Heartbeat:
-		c.leaderCommit = m.Hint
+		c.leaderCommit, c.sparedIn = m.Hint, 0
+		if m.has(flagSpared) {
+			c.sparedIn = m.Term
+		}
 		if c.receiving {
 			m.Commit = 0
 		}
@@ -85,7 +89,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 		}
 	case Append:
 		c.leaderCommit = m.Commit
-		if c.receiving || c.backlogged() {
+		if c.receiving || c.backlogged() || c.standsAside() {
 			return
 		}
 	case TimeoutNow:
@@ -144,7 +148,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 // Offered says whether to take the snapshot that m offers. After a yes nothing
 // is applied until Installed or Abandon.
 func (c *Core) Offered(from NodeID, m *Message) bool {
-	if m.Kind != Offer || !c.admit(from, m) || c.receiving || !c.follows(from, m) {
+	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.standsAside() || !c.follows(from, m) {
 		return false
 	}
 	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})

@@ -54,6 +54,9 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 	led := c.role == raft.StateLeader
 	if p := c.peer(from); led && m.Term == c.Term {
 		p.answered, p.blank = c.now, m.has(flagBlank)
+		if m.Kind == HeartbeatReply {
+			p.full = m.has(flagFull)
+		}
 		if !m.has(flagStalled) {
 			p.worked = c.now
 		}

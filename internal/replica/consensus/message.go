@@ -60,7 +60,9 @@ const (
 	flagForce                      // a Hello that passes on the operator's Force
 	flagLagging                    // a write has been waiting for the sender's disk; to a leader, also that one would
 
-	flagBlank = flagOutsider // a reply from a replica that remembers nothing of the group
+	flagBlank  = flagOutsider // a reply from a replica that remembers nothing of the group
+	flagFull   = flagLed      // a HeartbeatReply from a replica whose disk is full
+	flagSpared = flagAnswer   // a Heartbeat to such a replica, while the group can do without it
 )
 
 // Message passes between two replicas of a group. On the wire it is the format

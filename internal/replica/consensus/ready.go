@@ -103,8 +103,16 @@ func (c *Core) forward(r *pb.Message) {
 		return
 	case m.Kind == Heartbeat:
 		m.Hint, m.Config = c.commit, c.members.id
-	case m.Kind == HeartbeatReply && (c.blank() || c.log.lastIndex() == 0 && c.promising()):
-		m.Flags |= flagBlank
+		if c.spares(to) {
+			m.Flags |= flagSpared
+		}
+	case m.Kind == HeartbeatReply:
+		if c.blank() || c.log.lastIndex() == 0 && c.promising() {
+			m.Flags |= flagBlank
+		}
+		if c.full {
+			m.Flags |= flagFull
+		}
 	case m.Kind == Append && len(m.Entries) == 0 && c.mute:
 		return
 	}

@@ -22,9 +22,9 @@ func (c *Core) lagging() bool {
 	return len(c.unsynced) > 0 && c.now-c.unsynced[0].since >= laggingAfter
 }
 
-// stalled says whether the disk has stopped, rather than merely being slow.
+// stalled says whether the disk has stopped or is being spared, rather than merely being slow.
 func (c *Core) stalled() bool {
-	return len(c.unsynced) > 0 && c.now-max(c.unsynced[0].since, c.syncedAt) > stalledAfter
+	return c.standsAside() || len(c.unsynced) > 0 && c.now-max(c.unsynced[0].since, c.syncedAt) > stalledAfter
 }
 
 // reachable gives the standing of each replica that could vote if its disk let it.

@@ -62,6 +62,8 @@ func (c *Core) waitingForLog() string {
 	switch {
 	case c.halted:
 		return "discarding this replica's data, to rebuild it from the others"
+	case c.standsAside():
+		return "waiting for room on this node's disk"
 	case c.stalled():
 		return "waiting for this node's disk to take writes"
 	case c.receiving:

@@ -42,9 +42,9 @@ type node struct {
 	fsync        time.Duration
 	stalledUntil time.Duration
 	// crawl, if not 0, replaces fsync. The node's other groups then keep the disk busy too.
-	crawl    time.Duration
-	shedding bool
-	life     *life
+	crawl          time.Duration
+	shedding, full bool
+	life           *life
 }
 
 // life is one run of a node's process. It does for its core what replica.Group does.
@@ -175,7 +175,7 @@ func (l *life) do(f func(*life)) {
 
 func (l *life) later(d time.Duration, f func()) { l.after(d, func() { l.do(func(*life) { f() }) }) }
 
-// replace starts again with no data, as after Rebuild, Drop or a Force elsewhere.
+// replace starts again with no data, as after a Drop or a Force elsewhere.
 func (l *life) replace(stored consensus.Stored) {
 	l.core.Halt()
 	l.persist(len(l.unsynced))
@@ -197,6 +197,7 @@ func (l *life) tick() {
 	l.later(consensus.TickInterval, l.tick)
 	l.core.Shed(l.shedding)
 	l.core.Slow(l.crawl > 0)
+	l.core.Full(l.full)
 	l.ticks++
 	l.core.Tick(l.ticks%consensus.HeartbeatEvery == 0)
 	if l.bad || *trace {

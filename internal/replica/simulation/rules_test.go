@@ -179,3 +179,28 @@ func TestFollowerThatGetsNoEntriesIsNotCurrent(t *testing.T) {
 		w.await("the end of its claim", 2500*ms, func() bool { return !n.status().Current })
 	})
 }
+
+func TestFullFollowerStandsAsideOnlyWhileItIsNotNeeded(t *testing.T) {
+	scenario(t, func(w *world) {
+		leader, full := w.leader(), w.follower()
+		other := w.node(6 - leader.id - full.id)
+		full.full = true
+		w.longestGap(time.Second)
+		stopped := full.status().LastIndex
+		if w.longestGap(time.Second); full.status().LastIndex != stopped || full.status().Current {
+			w.fail("node %d still takes entries, or says that it is current", full.id)
+		}
+		switch w.IntN(3) {
+		case 0:
+			other.crash()
+		case 1:
+			other.full = true
+		default:
+			other.full, leader.full = true, true
+		}
+		w.longestGap(15 * time.Second)
+		if !full.status().Ready {
+			w.fail("node %d is needed, and not ready", full.id)
+		}
+	})
+}

@@ -77,7 +77,7 @@ func (f *follower) seek(ctx context.Context, offset uint64) error {
 
 func (f *follower) seekOldest() (err error) {
 	if f.offset, err = f.feed.Oldest(); err != nil {
-		return status.Error(codes.Unavailable, f.Failed(err).Error())
+		return status.Error(codes.Unavailable, err.Error())
 	}
 	f.atOldest = true
 	return nil
@@ -116,7 +116,7 @@ func (f *follower) take(limit uint64) (feed.Run, error) {
 		return run, status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number)
 	}
 	if err != nil {
-		return run, status.Error(codes.Unavailable, f.Failed(err).Error())
+		return run, status.Error(codes.Unavailable, err.Error())
 	}
 	run.End = min(run.End, limit)
 	f.offset = run.End

@@ -25,21 +25,27 @@ const (
 
 // diskState is how much room the data directory has.
 type diskState struct {
+	// free leaves out the reserve, which serves checkpoints and consumers' confirmations.
 	free, total uint64
-	// While filling, history is cut short. When full, reports are refused, and
-	// the reserve that is left serves checkpoints and consumers' confirmations.
+	// While filling, history is cut short. When full, this node's leaders refuse reports.
 	filling, full bool
+	// From when nothing is free until it is no longer full, its replicas take only what their groups need them to.
+	exhausted bool
 }
 
-func measureDisk(dir string) (*diskState, error) {
+func measureDisk(dir string, was *diskState) (*diskState, error) {
 	var fs unix.Statfs_t
 	if err := unix.Statfs(dir, &fs); err != nil {
 		return nil, err
 	}
-	d := &diskState{free: fs.Bavail * uint64(fs.Bsize), total: fs.Blocks * uint64(fs.Bsize)}
-	reserve := min(d.total/8, 2<<30)
-	d.filling, d.full = d.free < 2*reserve, d.free < reserve
-	return d, nil
+	return was.next(fs.Bavail*uint64(fs.Bsize), fs.Blocks*uint64(fs.Bsize)), nil
+}
+
+func (was *diskState) next(available, total uint64) *diskState {
+	reserve := min(total/16, 1<<30)
+	d := &diskState{free: available - min(available, reserve), total: total, filling: available < 4*reserve, full: available < 2*reserve}
+	d.exhausted = d.free == 0 || was.exhausted && d.full
+	return d
 }
 
 // diskFullFor reports whether a group that this node leads lacks the room for
@@ -57,11 +63,12 @@ func (n *Node) diskFullFor(members []replica.NodeID) bool {
 // keepDisk watches the free space, and deletes what need not be kept.
 func (n *Node) keepDisk(ctx context.Context) {
 	go every(ctx, diskEvery, func() {
-		if d, err := measureDisk(n.Dir); err != nil {
+		if d, err := measureDisk(n.Dir, n.disk.Load()); err != nil {
 			n.Logger.Warn("cannot measure the disk", "error", err)
 		} else if was := n.disk.Swap(d); d.full != was.full {
 			n.Logger.Warn("disk space changed what the node accepts", "full", d.full, "free_bytes", d.free)
 		}
+		n.host.Full(n.disk.Load().exhausted)
 		var prefixes repair.Prefixes
 		for _, s := range n.hostedShards() {
 			s.group.Do(s.summarize) // if it is busy, next time
@@ -69,23 +76,21 @@ func (n *Node) keepDisk(ctx context.Context) {
 		}
 		n.pool.SetHints(repair.HintsFor(&prefixes))
 	})
-	lacking := map[*shardService]int{}
-	every(ctx, time.Second, func() {
-		shards, still := n.hostedShards(), map[*shardService]int{}
-		for _, s := range shards {
-			generation := s.generation.Load()
-			if err := s.trim(len(shards)); err != nil && generation == s.generation.Load() {
-				n.Logger.Warn("cannot trim a feed", "shard", s.number, "error", s.checkFeed(err))
-			}
-			// Just after a restart, what is needed may be out of date.
-			if !s.lacksReadings() {
-				continue
-			}
-			if still[s] = lacking[s] + 1; still[s] > 10 {
-				_ = s.checkFeed(fmt.Errorf("%w: unconfirmed readings are missing", feed.ErrCorrupt))
+	go every(ctx, time.Second, func() {
+		for _, s := range n.hostedShards() {
+			if n.disk.Load().filling && !s.group.Status().Current {
+				s.learnConfirmed(ctx)
 			}
 		}
-		lacking = still
+	})
+	every(ctx, time.Second, func() {
+		shards := n.hostedShards()
+		for _, s := range shards {
+			generation := s.generation.Load()
+			if err := s.trim(len(shards)); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
+				n.Logger.Warn("cannot trim a feed", "shard", s.number, "error", err)
+			}
+		}
 	})
 }
 
@@ -98,27 +103,28 @@ func (n *Node) hostedShards() (shards []*shardService) {
 	return shards
 }
 
+// historyRoom returns the bytes of history that the node keeps, and the readings' part of them.
+func (n *Node) historyRoom() (room, readingsRoom uint64) {
+	d := n.disk.Load()
+	if d.total == 0 { // not measured yet
+		return math.MaxUint64, math.MaxUint64 / 3
+	}
+	room = cmp.Or(n.HistoryBytes, min(d.total/4, 16<<30))
+	if d.filling {
+		return min(room, d.total/16, 1<<30), 0
+	}
+	return room, room / 3
+}
+
 // trim gives this shard an equal part of the node's history. Readings that a
 // consumer has not confirmed are never history.
 func (s *shardService) trim(shards int) error {
-	n, d := s.node, s.node.disk.Load()
-	if d.total == 0 {
-		return nil
-	}
-	room := cmp.Or(n.HistoryBytes, min(d.total/4, 16<<30))
-	readingsRoom := room / 3
-	if d.filling {
-		room, readingsRoom = min(room, d.total/16, 1<<30), 0
-	}
+	n := s.node
+	room, readingsRoom := n.historyRoom()
 	since := time.Now().Add(-n.History)
 	return errors.Join(
 		s.readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Since: since, MaxBytes: readingsRoom / uint64(shards)}),
 		s.verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Since: since, MaxBytes: (room - readingsRoom) / uint64(shards)}))
-}
-
-func (s *shardService) lacksReadings() bool {
-	oldest, err := s.readings.Oldest()
-	return s.group.Status().Ready && (errors.Is(err, feed.ErrCorrupt) || err == nil && oldest > s.summary.Load().needed)
 }
 
 // diskAlerts says what is wrong with the disk, and who is the cause.
@@ -143,6 +149,9 @@ func (n *Node) diskAlerts() (alerts []string) {
 	alert := fmt.Sprintf("The disk is filling: %d MB of %d MB are free.", d.free>>20, d.total>>20)
 	if d.full {
 		alert = fmt.Sprintf("The disk is full, so this node takes no reports for the shards that it leads: %d MB of %d MB are free.", d.free>>20, d.total>>20)
+	}
+	if d.exhausted {
+		alert += " Its replicas stop copying wherever the other two suffice, and go on by themselves when there is room."
 	}
 	if least := uint64(len(shards)) * leastDiskPerShard; d.total < least {
 		alert += fmt.Sprintf(" It is too small: %d shards need %d MB, in files that cannot be trimmed.", len(shards), least>>20)

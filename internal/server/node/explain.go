@@ -71,7 +71,7 @@ func (p peerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 		return len(found.Verdicts) < tracedVerdicts
 	})
 	if err := errors.Join(err, verdictsErr); err != nil {
-		return nil, status.Error(codes.Unavailable, s.checkFeed(err).Error())
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	slices.SortFunc(found.Verdicts, func(a, b *api.Verdict) int { return cmp.Compare(a.Offset, b.Offset) })
 	found.Complete = readingsDone && verdictsDone && len(found.Verdicts) < tracedVerdicts

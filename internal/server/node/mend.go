@@ -7,90 +7,179 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/api"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
-// A replica whose feed is corrupt is erased and fetched again. Its meters and
-// counters are still good, though, and the same fault may have hit the others:
-// so replicas go one at a time, and only while some other one is whole.
+// A replica with a damaged feed goes on voting and leading, since its meters and
+// counters are still good. It fetches the bad blocks from the shard's other replicas.
 const (
 	mendEvery = 200 * time.Millisecond
-	// mendAfter polls in a row outlast another replica's decision to go first.
-	mendAfter = 3
-	// Damage that is not met again for this long may have been trimmed away.
-	damagedFor = time.Minute
+	// mendRetry follows an attempt that left something damaged.
+	mendRetry = 2 * time.Second
+	// askPeerFor bounds one call to another replica.
+	askPeerFor = 5 * time.Second
 )
 
-// checkFeed notes the damage if err says that a feed is corrupt.
-func (s *shardService) checkFeed(err error) error {
-	if errors.Is(err, feed.ErrCorrupt) {
-		if !s.damaged() {
-			s.node.Logger.Error("a feed is corrupt", "shard", s.number, "error", err)
+func (s *shardService) damaged() bool {
+	return s.readings.Damaged() || s.verdicts.Damaged() || s.summary.Load().current && s.lacksReadings()
+}
+
+// lacksReadings reports whether unconfirmed readings are missing from the start
+// of the feed, and another replica may have them.
+func (s *shardService) lacksReadings() bool {
+	oldest, err := s.readings.Oldest()
+	return err == nil && oldest > s.summary.Load().needed && oldest != s.lostBefore.Load()
+}
+
+func (n *Node) mend(ctx context.Context) {
+	failedAt := map[int]time.Duration{} // by shard
+	every(ctx, mendEvery, func() {
+		for _, s := range n.hostedShards() {
+			at, failed := failedAt[s.number]
+			if !s.damaged() {
+				delete(failedAt, s.number)
+				continue
+			}
+			if failed && n.now()-at < mendRetry {
+				continue
+			}
+			if err := s.mend(ctx); err == nil {
+				n.Logger.Warn("a feed was corrupt or missing, and has been mended from the other replicas", "shard", s.number)
+			} else {
+				failedAt[s.number] = n.now()
+				if !failed {
+					n.Logger.Error("a feed is corrupt or missing, and cannot be mended yet", "shard", s.number, "error", err)
+				}
+			}
 		}
-		s.damagedUntil.Store(int64(s.node.now() + damagedFor))
+	})
+}
+
+func (s *shardService) mend(ctx context.Context) error {
+	readings, verdicts := s.fetcher(ctx, false), s.fetcher(ctx, true)
+	failure := errors.Join(s.readings.Mend(readings), s.verdicts.Mend(verdicts))
+	for s.summary.Load().current && s.lacksReadings() {
+		err := s.readings.Extend(readings)
+		if errors.Is(err, feed.ErrExpired) {
+			oldest, _ := s.readings.Oldest() // 0 gives up on nothing
+			s.lostBefore.Store(oldest)
+		}
+		if err != nil {
+			return errors.Join(failure, err)
+		}
+	}
+	return failure
+}
+
+// fetcher asks each of the other replicas in turn.
+func (s *shardService) fetcher(ctx context.Context, verdicts bool) feed.Fetch {
+	return func(first uint64, most int) ([]byte, error) {
+		self, others := s.siblings()
+		request := &control.BlocksRequest{Replica: self, Verdicts: verdicts, First: first, Most: uint32(most)}
+		failure, trimmed := errors.New("no other replica has answered"), 0
+		for _, id := range others {
+			blocks, err := askPeer(ctx, s.node, id, control.PeerClient.GetBlocks, request)
+			switch status.Code(err) {
+			case codes.OK:
+				return blocks.Data, nil
+			case codes.OutOfRange:
+				trimmed++
+			case codes.DataLoss:
+				failure = fmt.Errorf("%w on node %d too, at block %d", feed.ErrCorrupt, id, first)
+			}
+		}
+		if trimmed > 0 && trimmed == len(others) {
+			return nil, feed.ErrExpired
+		}
+		return nil, failure
+	}
+}
+
+// siblings names this replica's history, and lists the other nodes that hold the shard or are about to.
+func (s *shardService) siblings() (self *control.Replica, others []uint32) {
+	g := s.group.Status()
+	if len(g.Voters) == 0 { // it does not know its lineage yet
+		return nil, nil
+	}
+	for _, id := range slices.Concat(g.Voters, g.Learners, *s.members.Load()) {
+		if uint32(id) != s.node.id && !slices.Contains(others, uint32(id)) {
+			others = append(others, uint32(id))
+		}
+	}
+	return &control.Replica{Shard: uint32(s.number), Lineage: g.Lineage}, others
+}
+
+func askPeer[Request, Reply any](ctx context.Context, n *Node, id uint32,
+	method func(control.PeerClient, context.Context, Request, ...grpc.CallOption) (*Reply, error), request Request,
+) (*Reply, error) {
+	peer, err := n.peer(id)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPeerFor)
+	defer cancel()
+	return method(peer, ctx, request)
+}
+
+// onSibling runs read on this node's replica of a shard, and fails unless that
+// had the caller's history throughout. It need not be current.
+func (n *Node) onSibling(of *control.Replica, read func(*shardService) error) error {
+	refusal := status.Errorf(codes.Unavailable, "node %d has no replica of shard %d with that history", n.id, of.GetShard())
+	if of == nil || uint64(of.Shard) >= uint64(n.shards) {
+		return refusal
+	}
+	h := n.hosted[of.Shard].Load()
+	if h == nil {
+		return refusal
+	}
+	generation := h.shard.generation.Load()
+	if self, _ := h.shard.siblings(); self == nil || self.Lineage != of.Lineage {
+		return refusal
+	}
+	err := read(h.shard)
+	if generation != h.shard.generation.Load() {
+		return refusal
 	}
 	return err
 }
 
-func (s *shardService) damaged() bool { return s.node.now() < time.Duration(s.damagedUntil.Load()) }
-
-func (n *Node) damagedShards() []*shardService {
-	return slices.DeleteFunc(n.hostedShards(), func(s *shardService) bool { return !s.damaged() })
-}
-
-// mend rebuilds damaged replicas, each when its turn comes.
-func (n *Node) mend(ctx context.Context) {
-	turns := map[*shardService]int{}
-	every(ctx, mendEvery, func() {
-		damaged, still, waiting := n.damagedShards(), map[*shardService]int{}, false
-		var cluster *api.ClusterStatus
-		if len(damaged) > 0 {
-			cluster = n.clusterStatus(ctx, &api.StatusRequest{})
+func (p peerService) GetBlocks(_ context.Context, r *control.BlocksRequest) (*control.Blocks, error) {
+	blocks := &control.Blocks{}
+	err := p.n.onSibling(r.Replica, func(s *shardService) (err error) {
+		from := s.readings
+		if r.Verdicts {
+			from = s.verdicts
 		}
-		for _, s := range damaged {
-			switch whole, turn := mayRebuild(cluster, n.id, s.status()); {
-			case !whole:
-			case !turn:
-				waiting = true
-			case turns[s] < mendAfter:
-				still[s] = turns[s] + 1
-			default:
-				s.group.Rebuild()
-			}
-		}
-		// The replica that it waits for may need a snapshot, which a damaged leader cannot send.
-		n.yielding.Store(waiting)
-		turns = still
+		blocks.Data, err = from.Blocks(r.First, int(r.Most))
+		return err
 	})
+	switch {
+	case errors.Is(err, feed.ErrExpired):
+		return nil, status.Error(codes.OutOfRange, err.Error())
+	case errors.Is(err, feed.ErrCorrupt):
+		return nil, status.Error(codes.DataLoss, err.Error())
+	}
+	return blocks, err
 }
 
-// mayRebuild reports whether another voter is whole, and whether all the others
-// are ready and none is to go first.
-func mayRebuild(cluster *api.ClusterStatus, self uint32, mine *api.ReplicaStatus) (whole, turn bool) {
-	replicas := map[uint32]*api.ReplicaStatus{}
-	for _, node := range cluster.Nodes {
-		if i := slices.IndexFunc(node.Replicas, func(r *api.ReplicaStatus) bool { return r.Group == mine.Group }); i >= 0 {
-			replicas[node.Id] = node.Replicas[i]
-		}
-	}
-	turn = true
-	for _, id := range mine.Voters {
-		if r := replicas[id]; id != self {
-			whole = whole || r.GetReady() && !r.Damaged
-			turn = turn && r.GetReady() && (!r.Damaged || id > self)
-		}
-	}
-	return whole, turn
+func (c selfClient) GetBlocks(ctx context.Context, r *control.BlocksRequest, _ ...grpc.CallOption) (*control.Blocks, error) {
+	return c.service.GetBlocks(ctx, r)
 }
 
 func (n *Node) damageAlerts() []string {
 	var numbers []int
-	for _, s := range n.damagedShards() {
-		numbers = append(numbers, s.number)
+	for _, s := range n.hostedShards() {
+		if s.damaged() {
+			numbers = append(numbers, s.number)
+		}
 	}
 	if numbers == nil {
 		return nil
 	}
-	return []string{fmt.Sprintf("Feed files of shards %v are corrupt or missing. Each is rebuilt once its other replicas are ready and one is whole.", numbers)}
+	return []string{fmt.Sprintf("Feed files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers)}
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
+	"math"
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/replica"
@@ -17,10 +17,11 @@ type shardImage struct {
 	service            *shardService
 	readings, verdicts feed.Image
 	state              *shard.Image
+	needed             uint64
 }
 
 func (s *shardService) Capture() replica.Image {
-	return &shardImage{s, s.readings.Capture(), s.verdicts.Capture(), s.state.Capture()}
+	return &shardImage{s, s.readings.Capture(), s.verdicts.Capture(), s.state.Capture(), s.state.Needed()}
 }
 
 // inOrder runs steps until one fails.
@@ -46,19 +47,49 @@ func (s *shardService) Load(r io.Reader) error {
 	return inOrder(
 		func() error { return s.readings.Load(r) },
 		func() error { return s.verdicts.Load(r) },
-		func() error { return s.state.Load(r, s.tables) })
+		func() error { return s.state.Load(r, s.tables) },
+		s.removeLeftovers)
+}
+
+func (s *shardService) removeLeftovers() error {
+	if err := errors.Join(s.readings.RemoveLeftovers(), s.verdicts.RemoveLeftovers()); err != nil {
+		s.node.Logger.Warn("cannot delete what a failed snapshot left", "shard", s.number, "error", err)
+	}
+	return nil
+}
+
+// holding is what a replica tells the sender of a snapshot, little-endian. An
+// older release sends, and reads, only the counts of blocks.
+type holding struct {
+	ReadingBlocks, VerdictBlocks uint64
+	// The history that it keeps, in bytes. More might not fit its disk.
+	ReadingsRoom, VerdictsRoom uint64
 }
 
 func (s *shardService) Have() []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.readings.Have()), s.verdicts.Have())
+	room, readingsRoom := s.node.historyRoom()
+	shards := uint64(max(1, len(s.node.hostedShards())))
+	have, _ := binary.Append(nil, binary.LittleEndian, holding{s.readings.Have(), s.verdicts.Have(), readingsRoom / shards, (room - readingsRoom) / shards}) // its size is fixed
+	return have
+}
+
+func parseHolding(have []byte) (h holding) {
+	full, _ := binary.Append(nil, binary.LittleEndian, holding{ReadingsRoom: math.MaxUint64, VerdictsRoom: math.MaxUint64})
+	copy(full, have)
+	_, _ = binary.Decode(full, binary.LittleEndian, &h) // its size is fixed
+	return h
 }
 
 func (im *shardImage) Send(w io.Writer, have []byte) error {
-	have = append(slices.Clip(have), make([]byte, 16)...) // none is nothing
-	return im.service.checkFeed(inOrder(
-		func() error { return im.readings.Send(w, binary.LittleEndian.Uint64(have)) },
-		func() error { return im.verdicts.Send(w, binary.LittleEndian.Uint64(have[8:])) },
-		func() error { return im.state.Write(w) }))
+	h := parseHolding(have)
+	return inOrder(
+		func() error {
+			return im.readings.Send(w, max(h.ReadingBlocks, im.readings.Start(feed.Retention{Needed: im.needed, MaxBytes: h.ReadingsRoom})))
+		},
+		func() error {
+			return im.verdicts.Send(w, max(h.VerdictBlocks, im.verdicts.Start(feed.Retention{Needed: math.MaxUint64, MaxBytes: h.VerdictsRoom})))
+		},
+		func() error { return im.state.Write(w) })
 }
 
 func (s *shardService) Receive(r io.Reader) (func(), error) {
@@ -68,12 +99,16 @@ func (s *shardService) Receive(r io.Reader) (func(), error) {
 		func() (err error) { installReadings, err = s.readings.Receive(r); return err },
 		func() (err error) { installVerdicts, err = s.verdicts.Receive(r); return err },
 		func() error { return state.Read(r) })
+	if err != nil {
+		return nil, errors.Join(err, s.removeLeftovers())
+	}
 	return func() {
 		s.state, s.appliedAt = state, s.node.now()
 		s.renumber()
 		installReadings()
 		installVerdicts()
-	}, err
+		s.summarize()
+	}, nil
 }
 
 func (im *shardImage) Release(saved bool) {
@@ -88,7 +123,7 @@ func (im *shardImage) Release(saved bool) {
 
 func (s *shardService) Reset() error {
 	s.generation.Add(1)
-	s.damagedUntil.Store(0)
+	s.lostBefore.Store(0)
 	s.state, s.appliedAt = s.newState(), s.node.now()
 	s.summary.Store(&summary{})
 	defer s.renumber()

@@ -42,9 +42,9 @@ type shardService struct {
 	*hosted
 	readings, verdicts *feed.Feed // safe for concurrent use
 	// generation changes whenever the feeds are emptied, which ends their streams.
-	generation   atomic.Uint64
-	summary      atomic.Pointer[summary]
-	damagedUntil atomic.Int64 // on the node's clock
+	generation atomic.Uint64
+	summary    atomic.Pointer[summary]
+	lostBefore atomic.Uint64 // no replica has the readings before this position, though they are needed
 
 	tables    *ledger.Ledger // also used by the one image
 	state     *shard.State
@@ -67,7 +67,8 @@ type summary struct {
 	totals    *api.ShardTotals
 	lags      []*api.ConsumerLag
 	worst     []*api.MeterTrouble
-	needed    uint64
+	needed    uint64 // it never falls, and may be ahead of the state
+	current   bool
 	prefixes  repair.Prefixes
 }
 
@@ -89,6 +90,7 @@ func (s *shardService) newState() *shard.State {
 func (s *shardService) summarize() {
 	n := s.node
 	now := &summary{at: n.now(), delivered: s.readings.End(), totals: s.state.Totals(), lags: s.state.Lags(), needed: s.state.Needed(), prefixes: s.state.Prefixes()}
+	now.needed, now.current = max(now.needed, s.summary.Load().needed), s.group.Status().Current
 	// A node that has just begun to lead may be counting from before a replay.
 	var delivering float64
 	if was := s.summary.Load(); s.leading && now.at > was.at {

@@ -176,8 +176,6 @@ func (w *watcher) whyUnfit(alive map[uint32]*control.Beacon) string {
 		return "slow or failing disk"
 	case w.distance.far():
 		return "slow network"
-	case w.yielding.Load():
-		return "corrupt feed"
 	}
 	return ""
 }

@@ -1,0 +1,22 @@
+package consensus
+
+import "go.etcd.io/raft/v3"
+
+// A follower whose disk is full keeps its last room while the group can do without
+// it. It then counts as stalled. Once it is needed it takes entries again, since
+// they may be the very ones that free its disk.
+
+// Full says whether the node's disk is full.
+func (c *Core) Full(on bool) { c.full = on }
+
+// standsAside says whether this replica takes no entries or snapshots, to spare its disk.
+func (c *Core) standsAside() bool {
+	return c.full && c.role == raft.StateFollower && c.leader != 0 && c.sparedIn == c.Term
+}
+
+// spares says whether this leader can commit without a full follower, and without any other that is full.
+func (c *Core) spares(follower NodeID) bool {
+	return c.peer(follower).full && c.members.majority(func(id NodeID) bool {
+		return id == c.opts.ID || !c.peer(id).full && c.current(id, second)
+	})
+}
