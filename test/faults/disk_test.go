@@ -38,14 +38,24 @@ func (n *node) restoreDisk(backup string) {
 // damageDisk changes a share of the node's files, and at least one. Damage
 // returns a file's new content, or nil to delete it.
 func (n *node) damageDisk(share float64, damage func(r *rig, content []byte) []byte) {
+	n.damageFolder("", share, damage)
+}
+
+func (n *node) damageFolder(folder string, share float64, damage func(r *rig, content []byte) []byte) {
 	r := n.rig
 	var paths []string
-	r.must(filepath.Walk(n.data(), func(path string, info fs.FileInfo, err error) error {
+	r.must(filepath.Walk(filepath.Join(n.data(), folder), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 			paths = append(paths, path)
 		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
 		return err
 	}))
+	if len(paths) == 0 { // as when a rebuilt replica has not written yet
+		return
+	}
 	r.rand.Shuffle(len(paths), func(i, j int) { paths[i], paths[j] = paths[j], paths[i] })
 	paths = paths[:max(1, int(share*float64(len(paths))))]
 	for _, path := range paths {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
@@ -257,14 +256,7 @@ func TestStalledConsumerFillsDisks(t *testing.T) {
 		r.speed.Store(100)
 		time.Sleep(audit.Deadline + time.Second) // what was acknowledged must still be resolved
 
-		laggard := r.history.Reader("laggard")
-		options := client.ReadOptions{Cursors: client.Cursors{0: 0, 1: 0, 2: 0}, Concurrent: true}
-		r.follow("the laggard", func(ctx context.Context) error {
-			return r.consumer.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
-				laggard.Readings(time.Now(), b)
-				return r.consumer.Confirm(ctx, archive, client.Cursors{b.Shard: b.NextOffset})
-			})
-		})
+		r.catchUpArchive()
 		r.awaitService(patience)
 		r.await("the alert clears", patience, func() bool { return !r.alerted(r.nodes[0], archive) })
 	})

@@ -1,6 +1,7 @@
 package feedserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -80,6 +81,14 @@ func (f *follower) seekOldest() (err error) {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	f.atOldest = true
+	return f.checkComplete()
+}
+
+// checkComplete keeps readings that were lost here from passing for trimmed ones.
+func (f *follower) checkComplete() error {
+	if f.feed == f.Readings && f.Incomplete != nil && f.Incomplete() {
+		return status.Errorf(codes.Unavailable, "node %d lacks the oldest readings of shard %d", f.server.cfg.Node, f.number)
+	}
 	return nil
 }
 
@@ -113,7 +122,7 @@ func (f *follower) take(limit uint64) (feed.Run, error) {
 		return f.take(limit)
 	}
 	if errors.Is(err, feed.ErrExpired) {
-		return run, status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number)
+		return run, cmp.Or(f.checkComplete(), status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number))
 	}
 	if err != nil {
 		return run, status.Error(codes.Unavailable, err.Error())

@@ -56,6 +56,12 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 	if must(read(waiting)); last != oldest || oldest == 0 {
 		t.Errorf("it began at %d, and the oldest is %d", last, oldest)
 	}
+	begun.Incomplete = func() bool { return true }
+	for _, err := range []error{read(begun), begun.seekOldest()} {
+		if status.Code(err) != codes.Unavailable {
+			t.Errorf("a replica that has lost its oldest readings gave %v", err)
+		}
+	}
 }
 
 // endsSent keeps the feed's end that each batch gives.

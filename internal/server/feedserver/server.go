@@ -40,8 +40,8 @@ type Replica struct {
 	InTouch func() bool
 	// Replaced reports whether the feeds have been emptied or dropped since.
 	Replaced func() bool
-	// Failed is told of a feed's error, and returns it.
-	Failed func(error) error
+	// Incomplete, if set, reports whether it lacks its oldest unconfirmed readings.
+	Incomplete func() bool
 }
 
 // Server implements api.FeedServer.

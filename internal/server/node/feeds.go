@@ -44,7 +44,7 @@ func (n *Node) removeOrphanFeeds() {
 // replicaOf returns this node's replica of a shard, if it is fit to answer.
 func (n *Node) replicaOf(number uint32) (*shardService, error) {
 	if uint64(number) < uint64(n.shards) {
-		if h := n.hosted[number].Load(); h != nil && h.group.Status().Current && !h.shard.lacksReadings() {
+		if h := n.hosted[number].Load(); h != nil && h.group.Status().Current {
 			return h.shard, nil
 		}
 	}
@@ -61,7 +61,7 @@ func (n *Node) feedsOf(number uint32) (*feedserver.Replica, error) {
 		return nil, err
 	}
 	return &feedserver.Replica{
-		Readings: s.readings.Numbered(), Verdicts: s.verdicts.Numbered(),
+		Readings: s.readings.Numbered(), Verdicts: s.verdicts.Numbered(), Incomplete: s.lacksReadings,
 		InTouch:  func() bool { return s.group.Status().Current },
 		Replaced: func() bool { return generation != s.generation.Load() || n.hosted[number].Load() != s.hosted },
 	}, nil

@@ -1,0 +1,81 @@
+//go:build faults && linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/audit"
+)
+
+func (n *node) resizeDisk(bytes int64) {
+	n.rig.must(syscall.Mount("", n.data(), "", syscall.MS_REMOUNT, fmt.Sprintf("size=%d", bytes)))
+}
+
+// catchUpArchive reads and confirms every reading, from the first.
+func (r *rig) catchUpArchive() {
+	laggard := r.history.Reader("laggard")
+	options := client.ReadOptions{Cursors: client.Cursors{}, Concurrent: true}
+	for shard := range uint32(r.shards) {
+		options.Cursors[shard] = 0
+	}
+	r.follow("the laggard", func(ctx context.Context) error {
+		return r.consumer.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
+			laggard.Readings(time.Now(), b)
+			return r.consumer.Confirm(ctx, archive, client.Cursors{b.Shard: b.NextOffset})
+		})
+	})
+}
+
+// TestStalledConsumerFillsOneDisk lets unconfirmed readings outgrow the smallest disk.
+// No verdict may be late meanwhile, and the node must come back when they are confirmed.
+func TestStalledConsumerFillsOneDisk(t *testing.T) {
+	t.Parallel()
+	for name, toTheLastByte := range map[string]bool{"to-its-reserve": false, "to-the-last-byte": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, setup{diskBytes: smallDisk / 2, shards: 3, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
+				small, b, c := r.three()
+				b.resizeDisk(4 * smallDisk)
+				c.resizeDisk(4 * smallDisk)
+				r.await("the small disk is full", 3*patience, func() bool { return r.alerted(small, "stop copying") })
+				time.Sleep(audit.Deadline)
+				var disk syscall.Statfs_t
+				if r.must(syscall.Statfs(small.data(), &disk)); disk.Bavail == 0 {
+					r.Error("the node has kept no reserve")
+				}
+				if toTheLastByte {
+					defer small.fillDisk()()
+				}
+				r.awaitDemotion(small)
+				time.Sleep(audit.Deadline)
+				r.awaitService(audit.Deadline)
+				r.catchUpArchive()
+				r.awaitReady(r.nodes...)
+				r.awaitService(audit.Deadline)
+			})
+		})
+	}
+}
+
+// TestFeedsBlockOnOneNode makes a node's feeds unwritable while its log goes on. Its replicas
+// then block in the middle of an entry, and consumers must move before any verdict is late.
+func TestFeedsBlockOnOneNode(t *testing.T) {
+	run(t, setup{shards: 3, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
+		n := r.shuffled()[0]
+		feeds := n.data() + "/feeds"
+		r.await("the feeds have files", patience, func() bool { return syscall.Access(feeds, 0) == nil })
+		r.must(syscall.Mount(feeds, feeds, "", syscall.MS_BIND, ""))
+		r.must(syscall.Mount("", feeds, "", syscall.MS_BIND|syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+		r.await("the node says that it is not ready", patience, func() bool { return !n.in(r.status()).GetReady() })
+		time.Sleep(audit.Deadline * 3 / 2)
+		r.awaitService(audit.Deadline)
+		r.must(syscall.Unmount(feeds, syscall.MNT_DETACH))
+		r.awaitReady(r.nodes...)
+	})
+}
