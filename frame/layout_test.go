@@ -38,6 +38,8 @@ func TestVersion1IsFrozen(t *testing.T) {
 		{frame.Lean, 1, "341201e0ae046ed2fd24a38b4a720e91"},
 		{frame.Strong, 1, "34124100bb92c04dfa7e92f12e282e506277d87d5c6fe47a64"},
 		{frame.Lean, 27, "3412016095ab8cb7b2bfce16875c7a8f789a24b4ec3db7c8de71e21d9e07cb363c75ce349e0701c8fe92"},
+		{frame.Spread, 40, "341201d0967c15c7ef16f68fdb6c7c1217db3e081b8d8a5815eb3eeba5dccee11cdd131f1f389acb1a439d095c9233ebabb86fb10f3212"},
+		{frame.Spread, 1, "341201b025e026ed9f6428e264235e9f"},
 		{frame.Strong, 27, "34120160954b65bc95fd39dbe2904bef114f7324b4ec9e5b647bc78977789e6069c353e74ca3cf83121ea1b22807e55a2d9304"},
 	} {
 		f, _ := frame.NewFormat(c.readingLen)

@@ -10,7 +10,7 @@ import (
 type clusterUpCmd struct {
 	Dir          string     `arg:"" optional:"" default:"reweave-cluster" type:"path" help:"Directory for the cluster's files, which are kept for the next time (default: ${default})."`
 	Local        localFlags `embed:""`
-	ReadingBytes int        `placeholder:"40" help:"Length of a lean or strong reading."`
+	ReadingBytes int        `placeholder:"40" help:"Length of a reading, for meters that are given none."`
 }
 
 func (c *clusterUpCmd) Run(ctx context.Context) error {

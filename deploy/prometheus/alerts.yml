@@ -92,7 +92,7 @@ groups:
           summary: "{{ $labels.consumer }} is over 15 minutes of readings behind, and none of them can be deleted."
       - alert: ReweaveMetersMisregistered
         expr: >
-          sum by (reason) (rate(reweave_reports_unrecoverable_total{reason=~"bad_tag|counter_reset|counter_too_old"}[30m]))
+          sum by (reason) (rate(reweave_reports_unrecoverable_total{reason=~"bad_tag|wrong_length|wrong_profile|counter_reset|counter_too_old"}[30m]))
           > 0.001 * scalar(sum(rate(reweave_verdicts_total[30m])))
         for: 30m
         labels: {severity: warning}
