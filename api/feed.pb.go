@@ -151,20 +151,26 @@ const (
 	Reason_REASON_WRONG_LENGTH Reason = 7
 	// Intact, but of a profile that the meter at its address is not registered with.
 	Reason_REASON_WRONG_PROFILE Reason = 8
+	// Its counter has a reading, of too long ago to tell whether this is a copy of it.
+	Reason_REASON_COUNTER_USED Reason = 9
+	// Intact, but two registered meters have its address and network key.
+	Reason_REASON_SHARED_KEYS Reason = 10
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_TOO_DAMAGED",
-		2: "REASON_NOISE",
-		3: "REASON_UNKNOWN_METER",
-		4: "REASON_BAD_TAG",
-		5: "REASON_COUNTER_TOO_OLD",
-		6: "REASON_COUNTER_RESET",
-		7: "REASON_WRONG_LENGTH",
-		8: "REASON_WRONG_PROFILE",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_TOO_DAMAGED",
+		2:  "REASON_NOISE",
+		3:  "REASON_UNKNOWN_METER",
+		4:  "REASON_BAD_TAG",
+		5:  "REASON_COUNTER_TOO_OLD",
+		6:  "REASON_COUNTER_RESET",
+		7:  "REASON_WRONG_LENGTH",
+		8:  "REASON_WRONG_PROFILE",
+		9:  "REASON_COUNTER_USED",
+		10: "REASON_SHARED_KEYS",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -176,6 +182,8 @@ var (
 		"REASON_COUNTER_RESET":   6,
 		"REASON_WRONG_LENGTH":    7,
 		"REASON_WRONG_PROFILE":   8,
+		"REASON_COUNTER_USED":    9,
+		"REASON_SHARED_KEYS":     10,
 	}
 )
 
@@ -1592,7 +1600,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_CLEAN\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_RECOVERED\x10\x02\x12\x19\n" +
-	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xe1\x01\n" +
+	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\x92\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_TOO_DAMAGED\x10\x01\x12\x10\n" +
@@ -1602,7 +1610,10 @@ const file_feed_proto_rawDesc = "" +
 	"\x16REASON_COUNTER_TOO_OLD\x10\x05\x12\x18\n" +
 	"\x14REASON_COUNTER_RESET\x10\x06\x12\x17\n" +
 	"\x13REASON_WRONG_LENGTH\x10\a\x12\x18\n" +
-	"\x14REASON_WRONG_PROFILE\x10\b2\xe8\x05\n" +
+	"\x14REASON_WRONG_PROFILE\x10\b\x12\x17\n" +
+	"\x13REASON_COUNTER_USED\x10\t\x12\x16\n" +
+	"\x12REASON_SHARED_KEYS\x10\n" +
+	"2\xe8\x05\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +

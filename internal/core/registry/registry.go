@@ -32,6 +32,12 @@ func (g Registry) shardOf(addr uint32) int {
 	return shard.OfAddr(frame.DevAddr(addr).NwkAddr(), g.Shards.Count)
 }
 
+// inHomeShards runs a command on sessions, in their meters' home shards.
+func (g Registry) inHomeShards(ctx context.Context, refs []*control.SessionRef, build func(*control.SessionRefs) *control.Command) ([]*control.Result, error) {
+	return control.Scatter(ctx, g.Shards, refs, func(ref *control.SessionRef) int { return g.homeOf(ref.DevEui) },
+		func(refs []*control.SessionRef) *control.Command { return build(&control.SessionRefs{Refs: refs}) })
+}
+
 // inSessionShards runs a command on sessions, in their own shards.
 func (g Registry) inSessionShards(ctx context.Context, refs []*control.SessionRef, build func(*control.SessionRefs) *control.Command) ([]*control.Result, error) {
 	return control.Scatter(ctx, g.Shards, refs, func(ref *control.SessionRef) int { return g.shardOf(ref.DevAddr) },
@@ -45,13 +51,14 @@ func allRefs(results []*control.Result) (refs []*control.SessionRef) {
 	return refs
 }
 
-// describe returns the sessions that exist, each with its meter, in the order of refs.
-func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo)) error {
+// describe gives the sessions that have a row, each with its meter, in the order
+// of refs. It returns those that are buried.
+func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo)) ([]*control.SessionRef, error) {
 	results, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Describe{Describe: refs}}
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, ref := range refs {
 		number := g.shardOf(ref.DevAddr)
@@ -60,7 +67,7 @@ func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each
 			each(ref.DevEui, rest[0])
 		}
 	}
-	return nil
+	return allRefs(results), nil
 }
 
 func checkCount(meters int) error {
@@ -68,94 +75,6 @@ func checkCount(meters int) error {
 		return status.Errorf(codes.InvalidArgument, "%d meters are over the limit of %d a call", meters, api.MaxMetersPerCall)
 	}
 	return nil
-}
-
-// PutMeters adds or re-keys meters.
-func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
-	if err := checkCount(len(r.Meters)); err != nil {
-		return nil, err
-	}
-	refs := make([]*control.SessionRef, len(r.Meters))
-	var lengths []uint32
-	for i, m := range r.Meters {
-		if err := checkMeter(m); err != nil {
-			return nil, status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
-		}
-		if g.Upgrading && shard.NeedsSecondLevel(m) {
-			return nil, status.Errorf(codes.FailedPrecondition, "meter %s: %s", frame.EUI64(m.DevEui), shard.NotYetUpgraded)
-		}
-		refs[i] = &control.SessionRef{DevEui: m.DevEui, DevAddr: m.DevAddr, ShortId: shard.ShortID(shard.SessionID(m))}
-		lengths = m.AppendNewLengths(lengths)
-	}
-	if g.AddLengths != nil && len(lengths) > 0 {
-		if err := g.AddLengths(ctx, lengths); err != nil {
-			return nil, err
-		}
-	}
-	homes, err := control.Scatter(ctx, g.Shards, refs, func(ref *control.SessionRef) int { return g.homeOf(ref.DevEui) },
-		func(refs []*control.SessionRef) *control.Command {
-			return &control.Command{Op: &control.Command_Enrol{Enrol: &control.SessionRefs{Refs: refs}}}
-		})
-	if err != nil {
-		return nil, err
-	}
-	var counts [control.Standing_STANDING_SUPERSEDED + 1]uint32
-	var overtaken []*control.SessionRef
-	for _, ref := range refs {
-		home := homes[g.homeOf(ref.DevEui)]
-		standing := home.Standings[0]
-		home.Standings = home.Standings[1:]
-		if counts[standing]++; standing == control.Standing_STANDING_SUPERSEDED {
-			overtaken = append(overtaken, ref)
-		}
-	}
-	needed, err := g.withoutStored(ctx, r.Meters, overtaken)
-	if err != nil {
-		return nil, err
-	}
-	earlier := allRefs(homes)
-	if err := g.putSessions(ctx, needed, earlier); err != nil {
-		return nil, err
-	}
-	earlier = append(earlier, overtaken...)
-	_, err = g.inSessionShards(ctx, earlier, func(refs *control.SessionRefs) *control.Command {
-		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
-	})
-	return &api.PutMetersResponse{
-		Added: counts[control.Standing_STANDING_ADDED], Rekeyed: counts[control.Standing_STANDING_REKEYED],
-		Known: counts[control.Standing_STANDING_KNOWN], Superseded: counts[control.Standing_STANDING_SUPERSEDED],
-	}, err
-}
-
-// withoutStored leaves out the overtaken sessions that their shards have, since
-// putting one again would revive it. One that they lack was listed by a call that
-// then failed, and is still owed its grace.
-func (g Registry) withoutStored(ctx context.Context, meters []*api.Meter, overtaken []*control.SessionRef) ([]*api.Meter, error) {
-	stored := map[uint64]bool{}
-	err := g.describe(ctx, overtaken, func(_ uint64, session *api.SessionInfo) { stored[session.Session] = true })
-	return slices.DeleteFunc(meters, func(m *api.Meter) bool { return len(stored) > 0 && stored[shard.SessionID(m)] }), err
-}
-
-// putSessions stores sessions. Each takes the settings that it lacks from its
-// meter's last earlier session, which may be in the same call.
-func (g Registry) putSessions(ctx context.Context, meters []*api.Meter, earlier []*control.SessionRef) error {
-	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has an earlier session
-	for _, ref := range earlier {
-		last[ref.DevEui] = nil
-	}
-	if err := g.describe(ctx, earlier, func(eui uint64, session *api.SessionInfo) { last[eui] = session }); err != nil {
-		return err
-	}
-	sessions := make([]completed, len(meters))
-	for i, m := range meters {
-		was, rekeyed := last[m.DevEui]
-		sessions[i] = complete(m, was)
-		if rekeyed {
-			last[m.DevEui] = settingsOf(m)
-		}
-	}
-	_, err := control.Scatter(ctx, g.Shards, sessions, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
-	return err
 }
 
 // RemoveMeters ends every session of some meters.
@@ -179,7 +98,7 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	return response, err
 }
 
-// GetMeter describes every session that a meter has had.
+// GetMeter describes a meter's sessions, but for those that ended over shard.KeepEnded ago.
 func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.MeterInfo, error) {
 	home, err := g.Shards.Execute(ctx, g.homeOf(r.DevEui), &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: []uint64{r.DevEui}}}})
 	if err != nil {
@@ -189,8 +108,9 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 		return nil, status.Errorf(codes.NotFound, "meter %s has never been registered", frame.EUI64(r.DevEui))
 	}
 	info := &api.MeterInfo{DevEui: r.DevEui}
-	return info, g.describe(ctx, home.Refs, func(_ uint64, session *api.SessionInfo) {
+	_, err = g.describe(ctx, home.Refs, func(_ uint64, session *api.SessionInfo) {
 		// A session that was removed and added again is listed twice.
 		info.Sessions = append(slices.DeleteFunc(info.Sessions, func(old *api.SessionInfo) bool { return old.Session == session.Session }), session)
 	})
+	return info, err
 }

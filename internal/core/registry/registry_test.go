@@ -70,12 +70,16 @@ func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
 				t.Fatal("the repeat failed")
 			}
 		}
-		var joins uint32
+		var joins, sinceRemoval uint32
 		var current *api.Meter
 		t.Repeat(map[string]func(*rapid.T){
 			"join": func(t *rapid.T) {
 				before, registered := joins, current != nil
 				joins += uint32(rapid.IntRange(1, 3).Draw(t, "sessions in the call"))
+				if !registered {
+					sinceRemoval = 0
+				}
+				sinceRemoval += joins - before
 				twice(t, func() error {
 					var sessions []*api.Meter
 					for join := before + 1; join <= joins; join++ {
@@ -98,7 +102,8 @@ func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				info, _ := g.GetMeter(t.Context(), &api.GetMeterRequest{DevEui: 1})
-				if len(info.GetSessions()) != int(joins) {
+				const earlierListed = 4
+				if len(info.GetSessions()) != int(min(joins, sinceRemoval+earlierListed)) {
 					t.Fatalf("after %d joins: %v", joins, info)
 				}
 				for _, s := range info.GetSessions() {

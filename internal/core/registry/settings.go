@@ -58,11 +58,12 @@ func checkOtherFormats(m *api.Meter) error {
 type completed struct {
 	*api.Meter
 	noProfile, noType, noLength bool
+	replaces                    bool // its meter has another session
 }
 
 // complete gives m the settings that it lacks, from its earlier session if it had one.
 func complete(m *api.Meter, was *api.SessionInfo) completed {
-	c := completed{m, m.Profile == api.Profile_PROFILE_UNSPECIFIED, m.Type == nil, m.ReadingBytes == 0}
+	c := completed{Meter: m, noProfile: m.Profile == api.Profile_PROFILE_UNSPECIFIED, noType: m.Type == nil, noLength: m.ReadingBytes == 0}
 	switch {
 	case c.noProfile && was == nil:
 		m.Profile = api.Profile_PROFILE_PLAIN
@@ -90,6 +91,7 @@ func putCommand(meters []completed) *control.Command {
 	for _, m := range meters {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)
+		put.Replaces = append(put.Replaces, m.replaces)
 	}
 	return &control.Command{Op: &control.Command_Put{Put: put}}
 }

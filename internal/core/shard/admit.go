@@ -167,7 +167,7 @@ func (l *Leader) choose(u *unknown) {
 }
 
 func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
-	if m := u.likeliest; m != nil && !m.is(flagEnded) {
+	if m := u.likeliest; m != nil && m.usable() {
 		header, _ := l.state.usualFor(m, u.layout)
 		l.keys = append(l.keys[:0], m.keys(header))
 		if result := l.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &l.keys[0], Next: m.next()}); result.OK {

@@ -171,34 +171,28 @@ func (s *State) fits(p proof, layout *frame.Layout) bool {
 // The finding is valid until the next call.
 func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, rebuilt bool, l *Leader) Finding {
 	m := session(s.sessions.at(p.session))
-	if m.is(flagEnded) {
+	switch {
+	case m.is(flagEnded):
 		return Finding{Reason: api.Reason_REASON_UNKNOWN_METER}
+	case m.is(flagTwin) && s.modern():
+		return Finding{Reason: api.Reason_REASON_SHARED_KEYS}
 	}
 	f := Finding{EUI: m.eui(), Session: m.id(), FCnt: p.fcnt, Frame: data}
-	state, keys := m.counter(p.fcnt), m.keys(p.usual)
-	// Most copies are of an unconfirmed reading that is out already.
-	s.phy = s.phy[:0]
-	if state == counterOpen || p.fcnt < 2 || keys.Usual.Confirmed || layout.Profile() == frame.Plain {
-		s.phy = layout.AppendPHYPayload(s.phy, data, &keys, p.fcnt)
-	}
-	var digest byte
-	var confirmed []byte
-	if len(s.phy) > 0 {
-		if digest = s.phy[len(s.phy)-1]; s.phy[0]>>5 == mtypeConfirmedUp {
-			confirmed = s.phy
-		}
-	}
-	switch {
-	case state == counterOpen:
-		m = s.sessions.editVolatile(p.session)
-		m.deliver(p.fcnt, digest, rebuilt)
+	state, keys := s.counter(p.session, p.fcnt), m.keys(p.usual)
+	s.phy = layout.AppendPHYPayload(s.phy[:0], data, &keys, p.fcnt)
+	if state == counterOpen {
+		s.useCounter(p.session, p.fcnt, s.phy, rebuilt)
 		s.appendReading(m, layout, data, &keys, p.fcnt, reports, rebuilt)
-	case m.looksReset(p.fcnt, digest):
-		s.sessions.editVolatile(p.session)[flagsAt] |= flagReset
-		f.Reason, confirmed = api.Reason_REASON_COUNTER_RESET, nil
-	case state == counterClosed:
-		f.Reason, confirmed = api.Reason_REASON_COUNTER_TOO_OLD, nil
-	default:
+	} else {
+		f.Reason = s.whyUndelivered(p.session, p.fcnt, s.phy)
+	}
+	// A meter waits for the acknowledgement of its latest frame alone.
+	outdated := s.modern() && (m.is(flagSuperseded) || p.fcnt < m.next()-1)
+	var confirmed []byte
+	if s.phy[0]>>5 == mtypeConfirmedUp && f.Reason == api.Reason_REASON_UNSPECIFIED && !outdated {
+		confirmed = s.phy
+	}
+	if state != counterOpen {
 		f.Repeat = confirmed
 	}
 	if l != nil {
@@ -278,6 +272,10 @@ func (s *State) execute(command *control.Command) *control.Result {
 		return s.list(op.Strike.GetDevEuis(), true)
 	case *control.Command_List:
 		return s.list(op.List.GetDevEuis(), false)
+	case *control.Command_Unlist:
+		return s.unlist(op.Unlist.GetRefs())
+	case *control.Command_Bury:
+		return s.bury(op.Bury.GetRows())
 	case *control.Command_Put:
 		return s.put(op.Put)
 	case *control.Command_Supersede:

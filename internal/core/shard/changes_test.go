@@ -113,7 +113,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 
 // twoParts returns a checkpoint whose ledger has a whole copy and then changes.
 func twoParts(t *testing.T) (checkpoint []byte, dir, file string) {
-	r, dir := newRig(t), t.TempDir()
+	r, dir := newFirstLevelRig(t), t.TempDir()
 	tables := ledger.New(dir)
 	r.register(0, 1000)
 	r.save(tables)

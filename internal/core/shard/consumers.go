@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 
@@ -11,8 +12,16 @@ import (
 )
 
 const (
-	maxConsumers = 256
-	maxInDoubt   = 1024 // spans, for each consumer
+	// A credential may have namesOfOneOwner consumers. Once a shard has crowdedAt, it
+	// may have only ownersFirstNames, so that a few owners cannot lock the rest out.
+	namesOfOneOwner  = 256
+	ownersFirstNames = 4
+	crowdedAt        = 1024
+	maxConsumers     = 4096
+	// firstMaxConsumers is the only limit at the first level.
+	firstMaxConsumers = 256
+
+	maxInDoubt = 1024 // spans, for each consumer
 )
 
 type span struct{ from, to uint64 }
@@ -86,8 +95,8 @@ const HolderTieBits = 24
 // registered again.
 func (s *State) register(name string) *control.Result {
 	if s.consumer(name) == nil {
-		if len(s.consumers) >= maxConsumers {
-			return failure(codes.ResourceExhausted, fmt.Sprintf("at most %d consumers may be registered", maxConsumers))
+		if why := s.noRoomFor(name); why != "" {
+			return failure(codes.ResourceExhausted, why)
 		}
 		s.consumers = append(s.consumers, &consumer{name: name, confirmed: s.needed, sent: s.needed})
 	}
@@ -96,6 +105,32 @@ func (s *State) register(name string) *control.Result {
 	// The present holder's ticket may be another shard's, which has since lost data.
 	result.Holder = max(s.tickets, s.consumer(name).holder>>HolderTieBits+1) << HolderTieBits
 	return result
+}
+
+// ownerOf returns the name of the consumer credential that may use a consumer's name.
+func ownerOf(name string) string {
+	owner, _, _ := strings.Cut(name, "/")
+	return owner
+}
+
+// noRoomFor says why a new consumer cannot be registered, if it cannot.
+func (s *State) noRoomFor(name string) string {
+	most, owner, owned := maxConsumers, ownerOf(name), 0
+	if !s.modern() {
+		most = firstMaxConsumers
+	}
+	for _, c := range s.consumers {
+		if ownerOf(c.name) == owner {
+			owned++
+		}
+	}
+	switch {
+	case len(s.consumers) >= most:
+		return fmt.Sprintf("at most %d consumers may be registered", most)
+	case owned >= namesOfOneOwner, owned >= ownersFirstNames && len(s.consumers) >= crowdedAt:
+		return fmt.Sprintf("%q has %d consumers, which is its quota: unregister some", owner, owned)
+	}
+	return ""
 }
 
 func (s *State) unregister(name string) *control.Result {

@@ -84,8 +84,8 @@ func TestReadingsAreKeptForTheSlowestConsumerAndForDoubts(t *testing.T) {
 
 func TestConsumersAndDoubtsAreBounded(t *testing.T) {
 	s := commandState()
-	for i := range maxConsumers + 1 {
-		if r := s.register(fmt.Sprint(i)); (r.Code == uint32(codes.ResourceExhausted)) != (i == maxConsumers) {
+	for i := range firstMaxConsumers + 1 {
+		if r := s.register(fmt.Sprint(i)); (r.Code == uint32(codes.ResourceExhausted)) != (i == firstMaxConsumers) {
 			t.Fatalf("consumer %d got %v", i, r)
 		}
 	}

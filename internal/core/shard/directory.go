@@ -11,7 +11,7 @@ import (
 // addresses put them. The newest listing that is not struck is the current one.
 //
 //	| meter EUI (8) | address (4) | short session id (31 bits), struck (1 bit) |
-type listing []byte
+type listing [listingBytes]byte
 
 const (
 	listingBytes = 16
@@ -20,15 +20,56 @@ const (
 
 func listingKey(row []byte) uint64 { return le.Uint64(row) }
 
+// listings returns a meter's listings, oldest first, in memory that lasts until the next call.
+func (s *State) listings(eui uint64) []listing {
+	s.listed = s.listed[:0]
+	for _, r := range s.listingRows(eui) {
+		s.listed = append(s.listed, listing(s.directory.at(r)))
+	}
+	return s.listed
+}
+
+func listingOf(ref *control.SessionRef) (l listing) {
+	le.AppendUint32(le.AppendUint32(le.AppendUint64(l[:0], ref.DevEui), ref.DevAddr), ref.ShortId)
+	return l
+}
+
 func (l listing) struck() bool { return le.Uint32(l[12:])&struckBit != 0 }
 
 func (l listing) ref() *control.SessionRef {
-	return &control.SessionRef{DevEui: le.Uint64(l), DevAddr: le.Uint32(l[8:]), ShortId: le.Uint32(l[12:]) &^ struckBit}
+	return &control.SessionRef{DevEui: le.Uint64(l[:]), DevAddr: le.Uint32(l[8:]), ShortId: le.Uint32(l[12:]) &^ struckBit}
 }
 
-// maxReplaced bounds the answer for a meter that has joined thousands of times.
-// Each of its older sessions has been named that many times already.
-const maxReplaced = 16
+// listingRows returns a meter's rows in the order of their numbers, which is that of its listings.
+func (s *State) listingRows(eui uint64) []row {
+	s.listedRows = slices.AppendSeq(s.listedRows[:0], s.directory.find(eui))
+	slices.Sort(s.listedRows)
+	return s.listedRows
+}
+
+// setListings replaces a meter's listings, of which there is at most one more than before.
+func (s *State) setListings(eui uint64, all []listing) {
+	rows := s.listingRows(eui)
+	if len(all) > len(rows) {
+		s.directory.add(all[len(all)-1][:])
+		rows = s.listingRows(eui)
+	}
+	for i, r := range rows {
+		if i >= len(all) {
+			s.directory.remove(r)
+		} else if listing(s.directory.at(r)) != all[i] {
+			copy(s.directory.edit(r), all[i][:])
+		}
+	}
+}
+
+const (
+	// maxReplaced bounds the answer for a meter that has joined thousands of times.
+	// Each of its older sessions has been named that many times already.
+	maxReplaced = 16
+	// maxStruck is how many of a removed meter's sessions stay listed when it is added again.
+	maxStruck = 4
+)
 
 // enrol lists sessions. It names the newest of those that they replace even when
 // it has listed them before, because the caller may have failed before it acted.
@@ -37,22 +78,22 @@ func (s *State) enrol(refs []*control.SessionRef) *control.Result {
 		return errFull
 	}
 	result := &control.Result{Standings: make([]control.Standing, len(refs))}
-	var live []listing
 	for i, ref := range refs {
-		live = live[:0]
-		for r := range s.directory.find(ref.DevEui) {
-			if l := listing(s.directory.at(r)); !l.struck() {
-				live = append(live, l)
-			}
+		all, wanted := s.listings(ref.DevEui), listingOf(ref)
+		struck := 0 // which come first
+		for struck < len(all) && all[struck].struck() {
+			struck++
 		}
-		var buf [listingBytes]byte
-		wanted := le.AppendUint32(le.AppendUint32(le.AppendUint64(buf[:0], ref.DevEui), ref.DevAddr), ref.ShortId)
-		switch at := slices.IndexFunc(live, func(l listing) bool { return string(l) == string(wanted) }); {
+		live := all[struck:]
+		switch at := slices.Index(live, wanted); {
 		case at < 0:
 			if len(live) > 0 {
 				result.Standings[i] = control.Standing_STANDING_REKEYED
 			}
-			s.directory.add(wanted)
+			if s.modern() {
+				all = all[max(0, struck-maxStruck):]
+			}
+			s.setListings(ref.DevEui, append(all, wanted))
 		case at == len(live)-1:
 			result.Standings[i], live = control.Standing_STANDING_KNOWN, live[:at]
 		default:
@@ -66,20 +107,26 @@ func (s *State) enrol(refs []*control.SessionRef) *control.Result {
 	return result
 }
 
-// list returns every session that the meters have had, and may strike them.
+// unlist forgets sessions that were refused, or are buried.
+func (s *State) unlist(refs []*control.SessionRef) *control.Result {
+	for _, ref := range refs {
+		s.setListings(ref.DevEui, slices.DeleteFunc(s.listings(ref.DevEui), func(l listing) bool { return l == listingOf(ref) }))
+	}
+	return &control.Result{}
+}
+
+// list returns the meters' sessions, and may strike them.
 func (s *State) list(euis []uint64, strike bool) *control.Result {
 	result := &control.Result{}
 	for _, eui := range euis {
-		registered := false
-		for r := range s.directory.find(eui) {
-			l := listing(s.directory.at(r))
+		all, registered := s.listings(eui), false
+		for i, l := range all {
 			result.Refs = append(result.Refs, l.ref())
-			if strike && !l.struck() {
-				registered = true
-				le.PutUint32(s.directory.edit(r)[12:], le.Uint32(l[12:])|struckBit)
-			}
+			registered = registered || !l.struck()
+			le.PutUint32(all[i][12:], le.Uint32(l[12:])|struckBit)
 		}
-		if registered {
+		if strike && registered {
+			s.setListings(eui, all)
 			result.Struck = append(result.Struck, eui)
 		}
 	}

@@ -210,7 +210,10 @@ func (s *State) Load(r io.Reader, from Ledger) error {
 			t.reindex()
 		}
 	}
-	s.countPrefixes()
+	if s.modern() && s.digests.rows != s.sessions.rows {
+		return ErrMalformed
+	}
+	s.survey()
 	return nil
 }
 

@@ -111,30 +111,33 @@ func (s *State) kindOf(m session) *kind {
 	return &s.kinds.byNumber[0]
 }
 
-// setKind gives a session m's settings, but for those that it keeps. It reports false if there is no room.
-func (s *State) setKind(target session, m *api.Meter, keeps keeps) bool {
-	k := *s.kindOf(target)
-	if !keeps.deviceType {
+// with returns the kind with m's settings, but for those that it keeps.
+func (k kind) with(m *api.Meter, keep keeps) kind {
+	if !keep.deviceType {
 		k.deviceType = m.GetType()[:min(len(m.GetType()), MaxTypeBytes)]
 	}
-	if !keeps.length {
+	if !keep.length {
 		k.readingLen = uint8(m.ReadingBytes)
 	}
-	if !keeps.header {
+	if !keep.header {
 		clear(k.others[:])
 		for i, f := range m.OtherFormats[:min(len(m.OtherFormats), MaxOtherFormats)] {
 			k.others[i] = otherFormat{uint8(f.ReadingBytes), usual{headerFlags(f.Confirmed, f.Adr), byte(f.Fport)}}
 		}
 	}
-	n, ok := s.kinds.number(k)
-	if !ok {
-		s.freeUnusedKinds()
-		n, ok = s.kinds.number(k)
+	return k
+}
+
+// numberKind returns a kind's number, or false if there is no room for it. The first level has only number 0.
+func (s *State) numberKind(k kind) (uint16, bool) {
+	if !s.modern() {
+		return 0, true
 	}
-	if ok {
-		le.PutUint16(target[kindAt:], n)
+	if n, ok := s.kinds.number(k); ok {
+		return n, true
 	}
-	return ok
+	s.freeUnusedKinds()
+	return s.kinds.number(k)
 }
 
 // freeUnusedKinds frees the numbers that no live session has. Ended ones lose their kinds.

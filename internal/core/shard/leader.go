@@ -57,6 +57,7 @@ type Leader struct {
 	recent   recent
 	suspects lineup
 	worst    worst
+	sweep    sweep
 
 	strangers []stranger // by number
 	newFrom   []row      // for each stranger whose opHold is not applied yet
@@ -76,7 +77,7 @@ type Leader struct {
 func NewLeader(s *State, appliedAt, now time.Duration, settings Settings) *Leader {
 	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: newLineup(settings.MaxHeld)}
 	l.heldFrom = map[uint64]int{}
-	l.since = now + l.skew
+	l.since, l.sweep.at = now+l.skew, now+l.skew
 	l.recent = newRecent(settings.RecentBytes)
 	for _, h := range s.held {
 		if h != nil {
@@ -116,7 +117,7 @@ func (l *Leader) metersAt(layout *frame.Layout, addr frame.DevAddr, wanted func(
 	l.proofs, l.keys, l.meters = l.proofs[:0], l.keys[:0], l.meters[:0]
 	for r := range l.state.sessions.find(uint64(addr)) {
 		m := session(l.state.sessions.at(r))
-		if !wanted(r, m.next()) || m.is(flagEnded) {
+		if !wanted(r, m.next()) || !m.usable() {
 			continue
 		}
 		if header, ok := l.state.usualFor(m, layout); ok {
@@ -197,6 +198,7 @@ func (l *Leader) executed(result *control.Result) { pop(&l.commands)(result) }
 func (l *Leader) Flush(now time.Duration) []byte {
 	clock := now + l.skew
 	l.giveUp(clock)
+	l.buryDue(clock)
 	var entry []byte
 	var waiting []func(stored bool)
 	switch {

@@ -20,17 +20,21 @@ func (s *State) raise() {
 		return
 	}
 	s.raised, s.sessions.stored = true, sessionShape
+	s.digests.follow(s.sessions)
+	s.findTwins()
 }
 
 // appendModernHead ends the head of a raised shard's image. After the forks it has
-// the kinds, and the lengths that have traces.
+// the kinds, the digests' head, the gaps' hand (8), and the lengths that have traces.
 func (s *State) appendModernHead(head []byte) []byte {
 	head = s.kinds.append(head)
+	head = appendWords(s.digests.append(head), uint64(s.gaps.hand))
 	return s.traces.append(head)
 }
 
 func (s *State) readModernHead(c *cursor) error {
 	s.kinds.read(c)
+	s.digests, s.gaps.hand = readDigests(c), row(c.u64())
 	s.traces.read(c)
 	return c.err()
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/hugepage"
 )
@@ -92,12 +94,23 @@ func (r *recent) match(addr frame.NwkAddr, test func(verified []byte) bool) (Fin
 	const depth = 32 // bounds the cost at a crowded address
 	cell, found := r.cell(addr)
 	size := uint64(len(r.ring))
+	var space [4]Finding
+	newer := space[:0]
 	for at, left := *cell&positionMask, depth; found && at != 0 && r.end-at <= size && left > 0; left-- {
 		c := cursor{data: r.ring[at%size:]}
 		at = c.u64()
-		if f := c.finding(); test(f.Frame) {
+		f := c.finding()
+		if test(f.Frame) {
+			if len(f.Repeat) > 0 && slices.ContainsFunc(newer, f.isBefore) {
+				f.Repeat = nil // its meter has moved on
+			}
 			return f, true
 		}
+		newer = append(newer, f)
 	}
 	return Finding{}, false
+}
+
+func (f *Finding) isBefore(other Finding) bool {
+	return other.Session == f.Session && other.FCnt > f.FCnt
 }

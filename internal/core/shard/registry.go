@@ -36,55 +36,6 @@ func (s *State) lookUp(ref *control.SessionRef) (row, bool) {
 	return 0, false
 }
 
-func (s *State) put(put *control.Put) *control.Result {
-	if s.sessions.used()+len(put.Meters) > maxSessions {
-		return errFull
-	}
-	for i, m := range put.Meters {
-		r := s.findOrAdd(m)
-		target := session(s.sessions.edit(r))
-		keeps := keepsOf(put, i, target)
-		if s.modern() && !s.setKind(target, m, keeps) {
-			return errTooManyKinds
-		}
-		if !keeps.header {
-			target.configure(m)
-		}
-		if target.is(flagEnded) {
-			target[flagsAt] &^= flagEnded
-			s.totals.sessions++
-			s.prefixes[target.addr().Prefix()]++
-		}
-		if s.modern() {
-			target.noteCounterUnknown(m.CounterUnknown)
-		}
-		target.rekey(m)
-	}
-	return &control.Result{}
-}
-
-// keeps says which of a live session's settings a put leaves as they are.
-type keeps struct{ header, deviceType, length bool }
-
-func keepsOf(put *control.Put, i int, target session) keeps {
-	set := func(flags []bool) bool { return i < len(flags) && flags[i] && !target.is(flagEnded) }
-	return keeps{set(put.KeepSettings), set(put.KeepType), set(put.KeepLength)}
-}
-
-// findOrAdd returns a session's row. A new one has ended, until put revives it.
-func (s *State) findOrAdd(m *api.Meter) row {
-	id := SessionID(m)
-	for r := range s.sessions.find(uint64(m.DevAddr)) {
-		if known := session(s.sessions.at(r)); known.id() == id && known.eui() == m.DevEui {
-			return r
-		}
-	}
-	var fresh [sessionBytes]byte
-	session(fresh[:]).init(m, id)
-	session(fresh[:]).end()
-	return s.sessions.add(fresh[:])
-}
-
 func (s *State) supersede(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
 		if r, ok := s.lookUp(ref); ok && !session(s.sessions.at(r)).is(flagEnded|flagSuperseded) {
@@ -112,12 +63,23 @@ func (s *State) end(refs []*control.SessionRef) *control.Result {
 }
 
 func (s *State) endSession(r row) {
-	if m := session(s.sessions.at(r)); !m.is(flagEnded) {
-		s.prefixes[m.addr().Prefix()]--
-		session(s.sessions.edit(r)).end()
-		s.traces.forget(r)
-		s.totals.sessions--
+	if session(s.sessions.at(r)).is(flagEnded) {
+		return
 	}
+	var twins []row
+	m := session(s.sessions.edit(r))
+	if m.is(flagTwin) {
+		twins, _ = s.twinsOfRow(r)
+	}
+	if s.modern() {
+		m.endAt(s.clock)
+	} else {
+		m.end()
+	}
+	s.leaveTwins(r, twins)
+	s.traces.forget(r)
+	s.prefixes[m.addr().Prefix()]--
+	s.totals.sessions--
 }
 
 func (s *State) endExpired() {
@@ -132,6 +94,9 @@ func (s *State) describe(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
 		r, ok := s.lookUp(ref)
 		if !ok {
+			if s.isBuried(ref) {
+				result.Refs = append(result.Refs, ref)
+			}
 			continue
 		}
 		m := session(s.sessions.at(r))
@@ -157,10 +122,19 @@ func apiProfile(p frame.Profile) api.Profile { return api.Profile_PROFILE_PLAIN 
 // Prefixes returns how many live sessions have each address prefix.
 func (s *State) Prefixes() repair.Prefixes { return s.prefixes }
 
-func (s *State) countPrefixes() {
+// survey works out what follows from a session table that has just been loaded.
+func (s *State) survey() {
 	for r := range row(s.sessions.rows) {
-		if m := session(s.sessions.at(r)); !m.is(flagEnded) {
-			s.prefixes[m.addr().Prefix()]++
+		m := session(s.sessions.at(r))
+		if m.is(flagEnded) || isFree(m) {
+			continue
 		}
+		s.prefixes[m.addr().Prefix()]++
+		if m.is(flagTwin) {
+			s.twins[r] = true
+		}
+	}
+	if !s.modern() {
+		s.findTwins()
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // session is a row of the session table: one meter at one address under one
-// network key. The row outlives the session, without its keys, so that adding
-// the session again cannot reopen a counter.
+// network key. The row outlives the session, without its keys, and a tombstone
+// outlives the row, so that adding the session again cannot reopen a counter.
 //
 //	 0 address (4)       24 window (16)        73 flags (1)
 //	 4 next counter (4)  40 network key (16)   74 usual header (2)
@@ -22,8 +22,8 @@ import (
 // The first level stores only the first 80 bytes.
 //
 // Bit i of the window is set if counter next-1-i was delivered. Only its low
-// `tracked` bits count: counters below those are closed, because they left the
-// window or were used before the meter was registered.
+// `tracked` bits count: counters below those left the window, and are closed
+// unless a gap has them, or were used before the meter was registered.
 type session []byte
 
 const (
@@ -36,6 +36,8 @@ const (
 	flagLastUsed   = 1 << 3 // the highest counter, which next cannot pass, was delivered
 	// flagCounterUnknown says that next is only a lower bound.
 	flagCounterUnknown = 1 << 4
+	// flagTwin says that another live session has its address and network key.
+	flagTwin = 1 << 7
 
 	kindAt = 80
 
@@ -55,6 +57,7 @@ func (s session) next() uint32        { return le.Uint32(s[4:]) }
 func (s session) eui() uint64         { return le.Uint64(s[8:]) }
 func (s session) id() uint64          { return le.Uint64(s[16:]) }
 func (s session) kind() uint16        { return le.Uint16(s[kindAt:]) }
+func (s session) nwkSKey() []byte     { return s[40:56] }
 func (s session) is(flag byte) bool   { return s[flagsAt]&flag != 0 }
 
 func (s session) profile() frame.Profile { return frame.Profile(s[profileAt]) }
@@ -188,8 +191,9 @@ func (s session) deliver(fcnt uint32, digest byte, recovered bool) {
 		s.advance(fcnt + 1)
 		s[flagsAt] &^= flagReset | flagCounterUnknown
 	}
-	back := s.next() - 1 - fcnt
-	s[24+back/8] |= 1 << (back % 8)
+	if back := s.next() - 1 - fcnt; back < windowBits {
+		s[24+back/8] |= 1 << (back % 8)
+	}
 	if fcnt < 2 {
 		s[digestsAt+fcnt] = digest
 	}
@@ -199,8 +203,8 @@ func (s session) deliver(fcnt uint32, digest byte, recovered bool) {
 }
 
 // looksReset guesses whether a verified frame whose counter is not open comes
-// from a meter that began counting again, and is not just late. The guess only
-// chooses a verdict's reason.
+// from a meter that began counting again, and is not just late. It is the
+// first level's guess, and only chooses a verdict's reason.
 func (s session) looksReset(fcnt uint32, digest byte) bool {
 	const small = 16
 	if s.counter(fcnt) == counterDelivered {

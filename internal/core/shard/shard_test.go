@@ -38,7 +38,7 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 				r.admit(r.heard(m, fcnt, 0))
 				r.admit(r.heard(m, fcnt, 0))
 				r.commit()
-				if fcnt >= floor && int64(fcnt) >= int64(next)-windowBits && !slices.Contains(want, fcnt) {
+				if fcnt >= floor && !slices.Contains(want, fcnt) {
 					want, next = append(want, fcnt), max(next, fcnt+1)
 				}
 			}

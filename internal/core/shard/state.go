@@ -27,12 +27,16 @@ type State struct {
 
 	// clock is the last entry's. It runs at the pace of some leader's monotonic
 	// clock, and never back, so deadlines survive failover and stepped clocks.
-	clock     time.Duration
-	sessions  *table
-	directory *table
-	kinds     kinds
-	expiries  []expiry // by time; entries are never changed in place
-	prefixes  repair.Prefixes
+	clock      time.Duration
+	sessions   *table
+	directory  *table
+	kinds      kinds
+	gaps       gaps
+	digests    digests
+	tombstones *table
+	twins      map[row]bool // those with flagTwin
+	expiries   []expiry     // by time; entries are never changed in place
+	prefixes   repair.Prefixes
 	// held[i] has the number firstHeld+i, and is nil once it has its verdict.
 	// held[0] is never nil.
 	held      []*Held
@@ -48,8 +52,10 @@ type State struct {
 
 	readingForks, verdictForks numbering.Forks
 
-	record, phy, payload []byte // scratch
-	warmed               byte   // keeps the compiler from dropping the reads that only warm the cache
+	listed               []listing // scratch
+	listedRows           []row     // scratch
+	record, phy, payload []byte    // scratch
+	warmed               byte      // keeps the compiler from dropping the reads that only warm the cache
 }
 
 // Held is a damaged copy, or a stranger, that is stored and has no verdict yet.
@@ -77,6 +83,7 @@ func New(format *frame.Format, readings, verdicts Feed) *State {
 	s := &State{
 		format: format, readings: readings, verdicts: verdicts,
 		sessions: newTable(sessionBytes, sessionKey), directory: newTable(listingBytes, listingKey), kinds: newKinds(),
+		gaps: newGaps(), digests: newDigests(windowBits), tombstones: newTable(tombstoneBytes, sessionKey), twins: map[row]bool{},
 	}
 	s.sessions.stored = firstSessionShape
 	return s
@@ -84,7 +91,10 @@ func New(format *frame.Format, readings, verdicts Feed) *State {
 
 // tables returns the tables that an image holds.
 func (s *State) tables() []*table {
-	return append([]*table{s.sessions, s.directory}, s.traces.tables...)
+	if !s.modern() {
+		return []*table{s.sessions, s.directory}
+	}
+	return append([]*table{s.sessions, s.directory, s.gaps.table, s.digests.table, s.tombstones}, s.traces.tables...)
 }
 
 func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }
@@ -98,6 +108,7 @@ func (s *State) Totals() *api.ShardTotals {
 	return &api.ShardTotals{
 		Sessions: t.sessions, Held: t.held, ReadingsClean: t.clean, ReadingsRecovered: t.recovered,
 		Verdicts: t.verdicts, Unrecoverable: t.unrecoverable[:reasons],
+		KeyConflicts: uint64(len(s.twins)), KeyConflict: s.exampleOfTwins(),
 		AirtimeUs: t.airtime, AirtimeRecoveredUs: t.airtimeRecovered, AirtimeAsPlainUs: t.airtimePlain,
 	}
 }

@@ -57,7 +57,7 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 	for _, r := range rows {
 		if int64(r) < int64(s.sessions.rows) {
 			data := s.sessions.at(r)
-			sum += data[0] + data[sessionBytes-1] + s.sessions.changes.warm(r)
+			sum += data[0] + data[sessionBytes-1] + s.sessions.changes.warm(r) + s.digests.warm(r)
 		}
 	}
 	sum += s.traces.warm(rows)

@@ -1,0 +1,209 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// name is a control.SessionRef that can be compared.
+type name struct {
+	eui           uint64
+	addr, shortID uint32
+}
+
+func nameOf(ref *control.SessionRef) name { return name{ref.DevEui, ref.DevAddr, ref.ShortId} }
+
+// check says what is wrong with a call's meters, whatever is stored.
+func (g Registry) check(meters []*api.Meter) error {
+	if err := checkCount(len(meters)); err != nil {
+		return err
+	}
+	type sender struct {
+		addr uint32
+		key  frame.Key
+	}
+	senders := make(map[sender]uint64, len(meters))
+	for _, m := range meters {
+		if err := checkMeter(m); err != nil {
+			return status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
+		}
+		if g.Upgrading && shard.NeedsSecondLevel(m) {
+			return status.Errorf(codes.FailedPrecondition, "meter %s: %s", frame.EUI64(m.DevEui), shard.NotYetUpgraded)
+		}
+		from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
+		if other, seen := senders[from]; seen && other != m.DevEui {
+			return status.Errorf(codes.InvalidArgument, "meters %s and %s have the same address and network key, so their frames could not be told apart",
+				frame.EUI64(other), frame.EUI64(m.DevEui))
+		}
+		senders[from] = m.DevEui
+	}
+	return nil
+}
+
+// PutMeters adds or re-keys meters. It lists their sessions at home, stores them
+// at their addresses, takes those that were refused there off the list again,
+// and marks the sessions that the rest replace.
+func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
+	if err := g.check(r.Meters); err != nil {
+		return nil, err
+	}
+	refs := make([]*control.SessionRef, len(r.Meters))
+	var lengths []uint32
+	for i, m := range r.Meters {
+		refs[i], lengths = shard.RefOf(m), m.AppendNewLengths(lengths)
+	}
+	if g.AddLengths != nil && len(lengths) > 0 {
+		if err := g.AddLengths(ctx, lengths); err != nil {
+			return nil, err
+		}
+	}
+	listed, err := g.enrol(ctx, refs)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := g.store(ctx, r.Meters, listed)
+	if err != nil {
+		return nil, err
+	}
+	response := listed.count(stored)
+	if _, err := g.inHomeShards(ctx, stored.unlist, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Unlist{Unlist: refs}}
+	}); err != nil {
+		return nil, err
+	}
+	if len(stored.refused) > 0 { // they replace nothing after all
+		listed, err = g.enrol(ctx, slices.DeleteFunc(refs, func(ref *control.SessionRef) bool { return stored.leftOut(ref) }))
+		if err != nil {
+			return nil, err
+		}
+	}
+	if _, err := g.inSessionShards(ctx, append(listed.earlier, listed.overtaken...), func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
+	}); err != nil {
+		return nil, err
+	}
+	if len(response.Conflicts) > 0 {
+		return nil, conflictError(response)
+	}
+	return response, nil
+}
+
+func conflictError(response *api.PutMetersResponse) error {
+	first := response.Conflicts[0]
+	message := fmt.Sprintf("meter %s was refused: meter %s has the same address and network key. If that EUI is a mistake, remove it first",
+		frame.EUI64(first.DevEui), frame.EUI64(first.OtherDevEui))
+	if more := len(response.Conflicts) - 1; more > 0 {
+		message += fmt.Sprintf(" (and %d more)", more)
+	}
+	detailed, err := status.New(codes.AlreadyExists, message).WithDetails(response)
+	if err != nil {
+		return err
+	}
+	return detailed.Err()
+}
+
+// enrolment is what home shards say of some sessions.
+type enrolment struct {
+	refs      []*control.SessionRef
+	standings []control.Standing
+	earlier   []*control.SessionRef // which they replace
+	overtaken []*control.SessionRef // those of refs that a later session has replaced
+}
+
+func (g Registry) enrol(ctx context.Context, refs []*control.SessionRef) (enrolment, error) {
+	homes, err := g.inHomeShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Enrol{Enrol: refs}}
+	})
+	if err != nil {
+		return enrolment{}, err
+	}
+	e := enrolment{refs: refs, standings: make([]control.Standing, len(refs)), earlier: allRefs(homes)}
+	for i, ref := range refs {
+		home := homes[g.homeOf(ref.DevEui)]
+		e.standings[i], home.Standings = home.Standings[0], home.Standings[1:]
+		if e.standings[i] == control.Standing_STANDING_SUPERSEDED {
+			e.overtaken = append(e.overtaken, ref)
+		}
+	}
+	return e, nil
+}
+
+func (e enrolment) count(s storing) *api.PutMetersResponse {
+	var counts [control.Standing_STANDING_SUPERSEDED + 1]uint32
+	for i, ref := range e.refs {
+		if outdated, refused := s.refused[nameOf(ref)]; outdated {
+			counts[control.Standing_STANDING_SUPERSEDED]++
+		} else if !refused {
+			counts[e.standings[i]]++
+		}
+	}
+	return &api.PutMetersResponse{
+		Added: counts[control.Standing_STANDING_ADDED], Rekeyed: counts[control.Standing_STANDING_REKEYED],
+		Known: counts[control.Standing_STANDING_KNOWN], Superseded: counts[control.Standing_STANDING_SUPERSEDED], Conflicts: s.conflicts,
+	}
+}
+
+// storing is what the shards of their addresses say of some sessions.
+type storing struct {
+	refused   map[name]bool // true if it is outdated, and false if it has a twin
+	conflicts []*api.KeyConflict
+	unlist    []*control.SessionRef
+}
+
+func (s storing) leftOut(ref *control.SessionRef) bool {
+	_, refused := s.refused[nameOf(ref)]
+	return refused
+}
+
+// store puts sessions in their shards. It leaves out the overtaken ones that
+// their shards have, since putting one again would revive it. One that they lack
+// was listed by a call that then failed, and is still owed its grace.
+func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment) (storing, error) {
+	present := map[name]bool{}
+	if _, err := g.describe(ctx, listed.overtaken, func(eui uint64, s *api.SessionInfo) { present[name{eui, s.DevAddr, shard.ShortID(s.Session)}] = true }); err != nil {
+		return storing{}, err
+	}
+	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has an earlier session
+	for _, ref := range listed.earlier {
+		last[ref.DevEui] = nil
+	}
+	buried, err := g.describe(ctx, listed.earlier, func(eui uint64, session *api.SessionInfo) { last[eui] = session })
+	if err != nil {
+		return storing{}, err
+	}
+	// Each takes the settings that it lacks from its meter's last earlier session, which may be in the same call.
+	sessions := make([]completed, 0, len(meters))
+	for i, m := range meters {
+		if present[nameOf(listed.refs[i])] {
+			continue
+		}
+		was, rekeyed := last[m.DevEui]
+		c := complete(m, was)
+		c.replaces = rekeyed || listed.standings[i] == control.Standing_STANDING_SUPERSEDED
+		sessions = append(sessions, c)
+		if rekeyed {
+			last[m.DevEui] = settingsOf(m)
+		}
+	}
+	results, err := control.Scatter(ctx, g.Shards, sessions, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
+	s := storing{refused: map[name]bool{}, unlist: buried}
+	for _, result := range results {
+		s.conflicts, s.unlist = append(s.conflicts, result.GetConflicts()...), slices.Concat(s.unlist, result.GetRefs(), result.GetOutdated())
+		for _, ref := range result.GetRefs() {
+			s.refused[nameOf(ref)] = false
+		}
+		for _, ref := range result.GetOutdated() {
+			s.refused[nameOf(ref)] = true
+		}
+	}
+	return s, err
+}

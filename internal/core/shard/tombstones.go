@@ -1,0 +1,157 @@
+package shard
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// KeepEnded is how long a session's row outlives it. Then the row is freed, and a tombstone is all that is left.
+const KeepEnded = 72 * time.Hour
+
+// tombstone is a row of the tombstone table. It keeps the counters of an address
+// and network key closed for good, whichever meter they are given to.
+//
+//	| address (4) | key print (6) | next counter (4) | short id of the last session (31 bits), highest counter used (1 bit) |
+type tombstone []byte
+
+const (
+	tombstoneBytes = 18
+	lastUsedBit    = 1 << 31
+)
+
+func (t tombstone) print() keyPrint { return keyPrint(t[4:]) }
+func (t tombstone) next() uint32    { return le.Uint32(t[10:]) }
+func (t tombstone) shortID() uint32 { return le.Uint32(t[14:]) &^ lastUsedBit }
+
+// asSession returns a row in which the tombstone's counters are closed.
+func (t tombstone) asSession() session {
+	m := make(session, sessionBytes)
+	le.PutUint32(m[4:], t.next())
+	if le.Uint32(t[14:])&lastUsedBit != 0 {
+		m[flagsAt] = flagLastUsed
+	}
+	return m
+}
+
+// keyPrint tells the network keys at one address apart, and does not give them away.
+type keyPrint [6]byte
+
+func printOf(addr frame.DevAddr, nwkSKey []byte) keyPrint {
+	var buf [4 + len(frame.Key{})]byte
+	le.PutUint32(buf[:], uint32(addr))
+	copy(buf[4:], nwkSKey)
+	sum := sha256.Sum256(buf[:])
+	return keyPrint(sum[:])
+}
+
+// endAt ends a session at the second level, where its row then has
+// | key print (6) | when it is due for burial (8) | in place of the keys.
+func (s session) endAt(clock time.Duration) {
+	sum := printOf(s.addr(), s.nwkSKey())
+	s.end()
+	copy(s[40:], sum[:])
+	le.PutUint64(s[46:], uint64(clock+KeepEnded))
+}
+
+// isDue is never true of a session that ended at the first level, which has no key print.
+func (s session) isDue(clock time.Duration) bool {
+	due := time.Duration(le.Uint64(s[46:]))
+	return s.is(flagEnded) && due != 0 && due <= clock
+}
+
+// tombstoneOf returns the tombstone of a meter's address and network key.
+func (s *State) tombstoneOf(m *api.Meter) (row, bool) {
+	for r := range s.tombstones.find(uint64(m.DevAddr)) {
+		if tombstone(s.tombstones.at(r)).print() == printOf(frame.DevAddr(m.DevAddr), m.NwkSKey) {
+			return r, true
+		}
+	}
+	return 0, false
+}
+
+func (s *State) isBuried(ref *control.SessionRef) bool {
+	for r := range s.tombstones.find(uint64(ref.DevAddr)) {
+		if tombstone(s.tombstones.at(r)).shortID() == ref.ShortId {
+			return true
+		}
+	}
+	return false
+}
+
+// bury frees those of some rows that are due.
+func (s *State) bury(rows []uint32) *control.Result {
+	for _, r := range rows {
+		if int64(r) < int64(s.sessions.rows) && session(s.sessions.at(row(r))).isDue(s.clock) {
+			s.addTombstone(s.sessions.at(row(r)))
+			s.freeRow(row(r))
+		}
+	}
+	return &control.Result{}
+}
+
+func (s *State) addTombstone(m session) {
+	next, last := m.next(), ShortID(m.id())
+	if m.is(flagLastUsed) {
+		last |= lastUsedBit
+	}
+	var space [tombstoneBytes]byte
+	name := append(le.AppendUint32(space[:0], uint32(m.addr())), m[40:46]...)
+	for r := range s.tombstones.find(uint64(m.addr())) {
+		if twin := tombstone(s.tombstones.at(r)); bytes.HasPrefix(twin, name) {
+			next, last = max(next, twin.next()), last|le.Uint32(twin[14:])&lastUsedBit
+			s.tombstones.remove(r)
+			break
+		}
+	}
+	s.tombstones.add(le.AppendUint32(le.AppendUint32(name, next), last))
+}
+
+// freeRow drops all that is kept by a session's row, which the next new session may get.
+func (s *State) freeRow(r row) {
+	s.gaps.drop(r)
+	clear(s.digests.edit(r))
+	s.sessions.remove(r)
+}
+
+// sweep is a leader's way round the session table, in search of rows that are due.
+type sweep struct {
+	next row
+	at   time.Duration // when it last moved, on the shard's clock
+}
+
+// sweepTakes is the time for one round.
+const sweepTakes = 10 * time.Minute
+
+// buryDue is the leader's work, and not Apply's, because a proof names a row. The
+// leader proves nothing for a row that it sees ended, so no proof can follow the row's burial in the log.
+func (l *Leader) buryDue(clock time.Duration) {
+	s := l.state
+	if !s.modern() || uint64(s.sessions.used()) == s.totals.sessions {
+		l.sweep.at = clock
+		return
+	}
+	rows := int64(s.sessions.rows) * min(clock-l.sweep.at, sweepTakes).Milliseconds() / sweepTakes.Milliseconds()
+	if rows <= 0 {
+		return
+	}
+	const perCommand = 1 << 16
+	var due []uint32
+	for ; rows > 0 && len(due) < perCommand; rows-- {
+		l.sweep.next = (l.sweep.next + 1) % row(s.sessions.rows)
+		if session(s.sessions.at(l.sweep.next)).isDue(clock) {
+			due = append(due, uint32(l.sweep.next))
+		}
+	}
+	l.sweep.at = clock
+	if len(due) == 0 {
+		return
+	}
+	if command, err := (&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Rows: due}}}).MarshalVT(); err == nil {
+		l.Execute(command, func(*control.Result) {})
+	}
+}
