@@ -7,23 +7,22 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 )
 
 // A rival proposes frames for two or more copies. It may propose frames that
 // fail the checks: those are dropped before they cost a tag trial.
 type rival struct {
-	format  *frame.Format
 	propose func(l *frame.Layout, copies []repair.Copy) [][]byte
 }
 
 // Candidates implements score.Method. A rival searches once, when all copies are
 // in, which is the cheapest for it in time and trials.
-func (r rival) Candidates(p frame.Profile, copies []repair.Copy, _ repair.Hints, effort repair.Effort) (found []repair.Candidate) {
+func (r rival) Candidates(l *frame.Layout, copies []repair.Copy, _ *infer.Match, _ repair.Hints, effort repair.Effort) (found []repair.Candidate) {
 	if effort == repair.Quick || len(copies) < 2 {
 		return nil
 	}
-	l := r.format.Layout(p)
 	for _, f := range r.propose(l, copies) {
 		if l.Intact(f) && len(found) < repair.MaxCandidates {
 			found = append(found, repair.Candidate{Frame: f, Likely: len(found) == 0})
@@ -33,10 +32,10 @@ func (r rival) Candidates(p frame.Profile, copies []repair.Copy, _ repair.Hints,
 }
 
 // Noise implements score.Method. No rival has a test for noise.
-func (rival) Noise(frame.Profile, repair.Copy, repair.Hints) bool { return false }
+func (rival) Noise(*frame.Layout, repair.Copy, repair.Hints) bool { return false }
 
 // Learn implements score.Method. No rival learns.
-func (rival) Learn(*repair.Habits, frame.Profile, repair.Copy, []byte) {}
+func (rival) Learn(*repair.Habits, *frame.Layout, repair.Copy, []byte) {}
 
 func drop(*frame.Layout, []repair.Copy) [][]byte { return nil }
 

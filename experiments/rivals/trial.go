@@ -20,6 +20,13 @@ type method struct {
 
 var reweave = method{name: "Reweave"}
 
+func (m method) score(fleet sim.Fleet, log []sim.Transmission) score.Result {
+	if m.propose == nil {
+		return score.Log(fleet, log)
+	}
+	return score.With(fleet, log, func() score.Method { return rival{m.propose} })
+}
+
 // study says how much to measure.
 type study struct {
 	Seed  uint64 `default:"1" help:"First seed."`
@@ -41,12 +48,7 @@ func (s study) measure(p frame.Profile, name string, adjust func(*sim.Scenario),
 			return nil, err
 		}
 		for j, m := range methods {
-			r := score.With(fleet, log, func() score.Method {
-				if m.propose == nil {
-					return repair.NewSolver(fleet.Format)
-				}
-				return rival{fleet.Format, m.propose}
-			})
+			r := m.score(fleet, log)
 			if err := r.Err(); err != nil {
 				return nil, fmt.Errorf("%s on %s, seed %d: %w", m.name, name, fleet.Seed, err)
 			}

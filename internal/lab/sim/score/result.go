@@ -112,8 +112,8 @@ type tally struct {
 func (t *tally) countReading(fleet sim.Fleet, r sim.Reading, delivered bool, took time.Duration) {
 	t.readings++
 	for _, sent := range r.Sent {
-		t.airtime += fleet.Layout().Airtime(sent.SF).Seconds()
-		t.plainAirtime += fleet.Format.Layout(frame.Plain).Airtime(sent.SF).Seconds()
+		t.airtime += fleet.LayoutOf(sent).Airtime(sent.SF).Seconds()
+		t.plainAirtime += fleet.FormatOf(sent).Layout(frame.Plain).Airtime(sent.SF).Seconds()
 	}
 	if r.HasCleanCopy() {
 		if !delivered {

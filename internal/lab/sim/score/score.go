@@ -1,72 +1,112 @@
 // Package score measures repair alone on a reception log.
 //
 // The method under test is told which copies belong together, but not who sent
-// them. It sees what a node would see: each copy's bytes, the station's marks and
-// the signal quality. Candidates go through the real tag check and risk budget,
-// against a registry of the whole fleet. The truth is used only to count.
+// them. It sees what a node would see: each copy's bytes, the station's marks, the
+// signal quality, and the readings delivered so far. Candidates go through the real
+// tag check and risk budget, against a registry of the whole fleet. The truth is
+// used only to count.
 package score
 
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
-// Method proposes frames for a group of damaged copies. The product's is
-// *repair.Solver, which documents the calls.
+// Method proposes frames for a group of damaged copies. The product's is an
+// *infer.Searcher and its *repair.Solver, which document the calls.
 type Method interface {
-	Candidates(frame.Profile, []repair.Copy, repair.Hints, repair.Effort) []repair.Candidate
-	Noise(frame.Profile, repair.Copy, repair.Hints) bool
-	Learn(*repair.Habits, frame.Profile, repair.Copy, []byte)
+	Candidates(*frame.Layout, []repair.Copy, *infer.Match, repair.Hints, repair.Effort) []repair.Candidate
+	Noise(*frame.Layout, repair.Copy, repair.Hints) bool
+	Learn(*repair.Habits, *frame.Layout, repair.Copy, []byte)
+}
+
+type product struct {
+	*infer.Searcher
+	solver *repair.Solver
+}
+
+func (p product) Noise(l *frame.Layout, c repair.Copy, hints repair.Hints) bool {
+	return p.solver.For(l).Noise(l.Profile(), c, hints)
+}
+
+func (p product) Learn(h *repair.Habits, l *frame.Layout, c repair.Copy, sent []byte) {
+	p.solver.For(l).Learn(h, l.Profile(), c, sent)
 }
 
 // Log scores the product's repair. All of the result but the times depends only
 // on the fleet and the log.
 func Log(fleet sim.Fleet, log []sim.Transmission) Result {
-	return With(fleet, log, func() Method { return repair.NewSolver(fleet.Format) })
+	return With(fleet, log, func() Method {
+		solver := repair.NewSolver(fleet.Format)
+		return product{infer.NewSearcher(solver), solver}
+	})
 }
 
-// With scores another method. Each that newMethod returns is used by one goroutine.
+// With scores another method. Each that newMethod returns is used by one goroutine at a time.
 func With(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method) Result {
-	lowest := sim.LowestCounters(log)
-	var highest uint32
-	for meter := range lowest {
-		highest = max(highest, meter)
-	}
+	meters := newRegistry(fleet, log)
 	shards := make([]*shard, topology.DefaultShards)
 	for i := range shards {
-		shards[i] = newShard(fleet, lowest, highest, len(shards))
+		shards[i] = newShard(meters, len(shards))
+	}
+	methods := make([]Method, min(runtime.GOMAXPROCS(0), len(shards)))
+	for i := range methods {
+		methods[i] = newMethod()
+	}
+
+	// The shards work side by side on a batch, while the registry stands still. No
+	// meter is in a batch twice, so each reading finds the one before it delivered.
+	const maxBatch = 4096
+	batch := map[uint32]bool{}
+	finish := func() {
+		runAll(shards, methods)
+		for _, s := range shards {
+			meters.deliver(s.delivered)
+		}
+		meters.fit()
+		clear(batch)
 	}
 	readings := sim.Readings(log)
 	for i := range log {
 		t := &log[i]
 		if len(readings) > 0 && readings[0].Sent[0] == t {
+			if batch[t.Meter] || len(batch) >= min(maxBatch, meters.history.fitEvery()) {
+				finish()
+			}
 			s := shards[int(fleet.Addr(t.Meter))%len(shards)]
-			s.work, readings = append(s.work, readings[0]), readings[1:]
+			s.work, readings, batch[t.Meter] = append(s.work, readings[0]), readings[1:], true
 		} else if t.Noise && len(t.Copies) > 0 {
 			s := shards[i%len(shards)]
 			s.work = append(s.work, sim.Reading{Sent: []*sim.Transmission{t}})
 		}
 	}
+	runAll(shards, methods)
 
+	var sum tally
+	for _, s := range shards {
+		s.tally.Totals = s.budget.Totals()
+		sum.add(&s.tally)
+	}
+	return sum.result(fleet.Layout())
+}
+
+// runAll does the work of every shard, with a goroutine for each method.
+func runAll(shards []*shard, methods []Method) {
 	var workers sync.WaitGroup
-	n := min(runtime.GOMAXPROCS(0), len(shards))
-	for first := range n {
+	var next atomic.Int32
+	for _, method := range methods {
 		workers.Go(func() {
-			method := newMethod()
-			for i := first; i < len(shards); i += n {
-				shards[i].run(method)
+			for i := int(next.Add(1)); i <= len(shards); i = int(next.Add(1)) {
+				shards[i-1].run(method)
 			}
 		})
 	}
 	workers.Wait()
-	var sum tally
-	for _, s := range shards {
-		sum.add(&s.tally)
-	}
-	return sum.result(fleet.Layout())
 }

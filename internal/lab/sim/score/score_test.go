@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -79,13 +80,13 @@ func TestStormIsScoredTheSameEachTime(t *testing.T) {
 // forger proposes a valid frame that was never sent.
 type forger struct{ frame []byte }
 
-func (f forger) Candidates(frame.Profile, []repair.Copy, repair.Hints, repair.Effort) []repair.Candidate {
+func (f forger) Candidates(*frame.Layout, []repair.Copy, *infer.Match, repair.Hints, repair.Effort) []repair.Candidate {
 	return []repair.Candidate{{Frame: f.frame, Likely: true}}
 }
 
-func (forger) Learn(*repair.Habits, frame.Profile, repair.Copy, []byte) {}
+func (forger) Learn(*repair.Habits, *frame.Layout, repair.Copy, []byte) {}
 
-func (forger) Noise(frame.Profile, repair.Copy, repair.Hints) bool { return false }
+func (forger) Noise(*frame.Layout, repair.Copy, repair.Hints) bool { return false }
 
 func TestAWrongDeliveryIsCaught(t *testing.T) {
 	fleet := fleetOf(frame.Lean)

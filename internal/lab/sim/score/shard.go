@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -18,22 +19,21 @@ const fleetRate = 30_000
 
 // A shard scores the readings of some addresses in order, under one risk budget.
 type shard struct {
-	work     []sim.Reading // a line of noise is a Reading of that one line
-	layout   *frame.Layout
-	registry registry
-	method   Method
-	hints    repair.Hints
-	budget   *verify.Budget
-	rate     float64
-	now      time.Duration
-	tally    tally
+	work      []sim.Reading // a line of noise is a Reading of that one line
+	delivered []delivery    // by the last run
+	registry  lookup
+	method    Method
+	hints     repair.Hints
+	budget    *verify.Budget
+	rate      float64
+	now       time.Duration
+	tally     tally
 }
 
-func newShard(fleet sim.Fleet, lowest map[uint32]uint32, highest uint32, shards int) *shard {
+func newShard(meters *registry, shards int) *shard {
 	rate := fleetRate / float64(shards)
 	return &shard{
-		layout:   fleet.Layout(),
-		registry: registry{fleet: fleet, lowest: lowest, highest: highest, next: map[uint32]uint32{}},
+		registry: lookup{registry: meters},
 		budget:   verify.NewBudget(0, rate),
 		rate:     rate,
 		hints:    repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix},
@@ -60,41 +60,42 @@ type outcome struct {
 }
 
 func (s *shard) run(method Method) {
-	s.method = method
+	s.method, s.delivered = method, s.delivered[:0]
 	for _, r := range s.work {
 		reports := s.hear(r)
 		out, took := s.timed(reports)
 		if out.delivered && out.held > 0 {
-			s.method.Learn(&s.hints.Habits, s.layout.Profile(), reports[0].Copy, out.frame)
+			s.method.Learn(&s.hints.Habits, s.registry.layoutOf(out.frame), reports[0].Copy, out.frame)
 		}
 		s.count(r, out, took)
 	}
-	s.tally.Totals = s.budget.Totals()
+	s.work = s.work[:0]
 }
 
 // hear does the stations' part, and gives their reports in the order offered.
 func (s *shard) hear(r sim.Reading) []report {
 	sent := s.registry.fleet.AppendFrame(nil, r.Sent[0])
+	l := s.registry.fleet.LayoutOf(r.Sent[0])
 	var reports []report
 	for _, t := range r.Sent {
 		last := len(reports)
 		for _, c := range t.Copies {
 			heard := c.AppendHeard(nil, sent)
-			marks := s.layout.Marks(heard)
+			marks := s.registry.layoutOf(heard).Marks(heard)
 			reports = append(reports, report{
 				Copy:    repair.Copy{Frame: heard, Marks: marks, SF: uint8(t.SF), RSSI: c.RSSI, SNR: c.SNR},
 				offered: t.At + c.Lag,
 				station: verify.Station(c.Station),
-				badCRC:  s.layout.Profile() == frame.Plain && !c.Clean(),
+				badCRC:  l.Profile() == frame.Plain && !c.Clean(),
 			})
 			if t.Noise || !c.Clean() {
-				reports[len(reports)-1].Counters = s.registry.countersAt(s.layout.NwkAddr(heard))
+				reports[len(reports)-1].Counters = s.registry.countersAt(l.NwkAddr(heard))
 			}
 			if t.At+c.Lag >= reports[last].offered {
 				last = len(reports) - 1
 			}
 			if !t.Noise && !c.Clean() {
-				s.tally.countMarks(s.layout, marks, c.Flip)
+				s.tally.countMarks(l, l.Marks(heard), c.Flip)
 			}
 		}
 		reports[last].lastOfTry = true
@@ -122,34 +123,41 @@ func (s *shard) timed(reports []report) (outcome, time.Duration) {
 
 // resolve takes reports as a node does: an intact copy is verified at once, each
 // new damaged one sets off a quick search, and the full search waits for a
-// transmission's last copy. Copies that all look like noise are not searched.
+// transmission's last copy. Copies that all look like noise, and like no
+// meter's next frame, are not searched.
 func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
-	l, p := s.layout, s.layout.Profile()
+	var match infer.Match
 	var held []repair.Copy
 	defer func() { out.held = len(held) }()
 	ours, news := false, false // some copy does not look like noise; Full has yet to see them all
 	search := func(from verify.Station, effort repair.Effort) bool {
 		var meters []verify.Meter
 		var metersAddr frame.DevAddr
-		for i, c := range s.method.Candidates(p, held, s.hints, effort) {
+		for i, c := range s.method.Candidates(s.registry.layoutOf(held[0].Frame), held, &match, s.hints, effort) {
+			l := s.registry.layoutOf(c.Frame)
 			if addr := l.Addr(c.Frame); i == 0 || addr != metersAddr { // most share one
 				meters, metersAddr = s.registry.at(addr), addr
 			}
-			if out = s.open(c.Frame, budget.Candidate(s.now, from, l, c.Frame, meters, c.Likely, i)); out.delivered {
+			if out = s.open(l, c.Frame, budget.Candidate(s.now, from, l, c.Frame, meters, c.Likely, i)); out.delivered {
 				return true
 			}
 		}
 		return false
 	}
 	for _, r := range reports {
+		l := s.registry.layoutOf(r.Frame)
 		if !r.badCRC && l.Intact(r.Frame) {
 			meters := s.registry.at(l.Addr(r.Frame))
-			if out = s.open(r.Frame, budget.Clean(s.now, r.station, l, r.Frame, meters)); out.delivered {
+			if out = s.open(l, r.Frame, budget.Clean(s.now, r.station, l, r.Frame, meters)); out.delivered {
 				return out
 			}
 		}
 		if !slices.ContainsFunc(held, func(c repair.Copy) bool { return bytes.Equal(c.Frame, r.Frame) }) {
-			if p == frame.Plain || s.method.Noise(p, r.Copy, s.hints) {
+			if l.Profile() == frame.Plain {
+				continue
+			}
+			match = s.registry.pick(match, r.Copy)
+			if !match.Found() && s.method.Noise(l, r.Copy, s.hints) {
 				r.Counters = repair.Counters{} // a leader does not look them up
 			} else {
 				ours = true
@@ -173,7 +181,7 @@ func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 }
 
 // open decrypts a frame if it was verified against the registry's last answer.
-func (s *shard) open(data []byte, v verify.Result) outcome {
+func (s *shard) open(l *frame.Layout, data []byte, v verify.Result) outcome {
 	if !v.OK {
 		return outcome{}
 	}
@@ -181,7 +189,7 @@ func (s *shard) open(data []byte, v verify.Result) outcome {
 		delivered: true,
 		frame:     slices.Clone(data),
 		id:        sim.ReadingID{Meter: s.registry.index[v.Meter], FCnt: v.FCnt},
-		payload:   s.layout.Decrypt(nil, data, &s.registry.sessions[v.Meter], v.FCnt).Payload,
+		payload:   l.Decrypt(nil, data, &s.registry.sessions[v.Meter], v.FCnt).Payload,
 	}
 }
 
@@ -189,7 +197,7 @@ func (s *shard) open(data []byte, v verify.Result) outcome {
 func (s *shard) count(r sim.Reading, out outcome, took time.Duration) {
 	t, noise := &s.tally, r.Sent[0].Noise
 	right := out.delivered && !noise && out.id == r.ReadingID &&
-		bytes.Equal(out.payload, s.registry.fleet.AppendReading(nil, r.Meter, r.FCnt))
+		bytes.Equal(out.payload, s.registry.fleet.AppendPayload(nil, r.Sent[0]))
 	if out.delivered && !right {
 		t.wrong++
 	}
@@ -199,7 +207,7 @@ func (s *shard) count(r sim.Reading, out outcome, took time.Duration) {
 	}
 	s.now += time.Duration(float64(time.Second) / s.rate)
 	if right {
-		s.registry.delivered(out.id)
+		s.delivered = append(s.delivered, delivery{out.id, out.payload})
 	}
 	if right && out.late {
 		t.late++

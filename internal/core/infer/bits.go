@@ -1,0 +1,69 @@
+package infer
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+	"math/bits"
+
+	"fernmoor.example/reweave/frame"
+)
+
+const (
+	maxWords = (frame.MaxSize + 7) / 8
+	maxBits  = 64 * maxWords
+)
+
+// A bitset is a frame, a set of its bits or a set of cells, as little-endian words.
+type bitset [maxWords]uint64
+
+func (s *bitset) flip(i int)       { s[i>>6] ^= 1 << (i & 63) }
+func (s *bitset) set(i int)        { s[i>>6] |= 1 << (i & 63) }
+func (s *bitset) bit(i int) uint64 { return s[i>>6] >> (i & 63) & 1 }
+
+func (s *bitset) load(data []byte) {
+	var padded [8 * maxWords]byte
+	copy(padded[:], data)
+	for i := range (len(data) + 7) / 8 {
+		s[i] = binary.LittleEndian.Uint64(padded[8*i:])
+	}
+}
+
+// appendBytes appends the first size bytes of s to dst.
+func (s *bitset) appendBytes(dst []byte, size int) []byte {
+	end := len(dst) + size
+	for _, w := range s[:(size+7)/8] {
+		dst = binary.LittleEndian.AppendUint64(dst, w)
+	}
+	return dst[:end]
+}
+
+// ones yields the positions of the set bits in words.
+func ones(words []uint64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, w := range words {
+			for ; w != 0; w &= w - 1 {
+				if !yield(64*i + bits.TrailingZeros64(w)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// log2 is good to 0.01. It reads the exponent, and bends the mantissa.
+func log2(x float32) float32 {
+	b := math.Float32bits(x)
+	m := float32(b&(1<<23-1)) / (1 << 23)
+	return float32(int32(b>>23)-127) + m + 0.346*m*(1-m)
+}
+
+// exp2 is the reverse of log2. It treats powers beyond ±100 as ±100.
+func exp2(x float32) float32 {
+	x = min(max(x, -100), 100) + 127
+	whole := uint32(x)
+	m := x - float32(whole)
+	return math.Float32frombits(whole<<23) * (1 + m - 0.343*m*(1-m))
+}
+
+func abs(x float32) float32 { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }

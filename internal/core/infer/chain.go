@@ -1,0 +1,190 @@
+package infer
+
+import (
+	"math"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+const minSF, maxSF = 7, 12
+
+// A grid divides a frame into cells, in the order in which a burst takes them.
+type grid struct {
+	bit    []uint16 // the frame's bits, cell by cell
+	start  []uint16 // where each cell starts in bit, and the end
+	cellOf []uint16
+	width  int // of a whole cell
+}
+
+func (g *grid) cells() int            { return len(g.start) - 1 }
+func (g *grid) words() int            { return (g.cells() + 63) / 64 }
+func (g *grid) bitsOf(k int) []uint16 { return g.bit[g.start[k]:g.start[k+1]] }
+
+func newGrid(bits, width int) *grid {
+	return &grid{start: []uint16{0}, cellOf: make([]uint16, bits), width: width}
+}
+
+func (g *grid) addCell(from, to, step int) {
+	for i := from; i < to; i += step {
+		g.bit, g.cellOf[i] = append(g.bit, uint16(i)), uint16(g.cells())
+	}
+	g.start = append(g.start, uint16(len(g.bit)))
+}
+
+// runGrid has cells of consecutive bits.
+func runGrid(bits, width int) *grid {
+	g := newGrid(bits, width)
+	for from := 0; from < bits; from += width {
+		g.addCell(from, min(from+width, bits), 1)
+	}
+	return g
+}
+
+// symbolGrid has LoRa's symbols as cells. The first whole block starts at nibble
+// offset. A block is width nibbles, and its symbol k holds bit k of each.
+func symbolGrid(bits, width, offset int) *grid {
+	g := newGrid(bits, width)
+	for from, to := 0, 4*offset; from < bits; from, to = to, min(to+4*width, bits) {
+		for k := 0; k < 4 && from < to; k++ {
+			g.addCell(from+k, to, 4)
+		}
+	}
+	return g
+}
+
+// A shape says how one kind of damage lies. The figures are broad on purpose:
+// they only order the search.
+type shape struct {
+	bursts float64 // the mean number in a frame, counting frames with none
+	length float64 // the mean, in bits on a run grid and in cells on a symbol grid
+	before float64 // the chance that one has begun before the frame does
+}
+
+var (
+	bitBursts     = shape{bursts: 0.65, length: 40, before: 0.06}
+	lostTail      = shape{bursts: 0.5, length: 1e9}
+	symbolBursts  = shape{bursts: 0.6, length: 3.3}
+	sparseSymbols = shape{bursts: 3, length: 1.4}
+	scatteredBits = shape{bursts: 4.5, length: 1}
+)
+
+// A chain is a kind of damage as a Markov chain along a grid. Each cell is clear
+// or in a burst, which makes its bits random.
+type chain struct {
+	*grid
+	takes repair.Shares // how much of each of the habits' kinds is of this one
+
+	// The chance of a burst in the first cell, after a clear cell, and after a burst.
+	first, enter, stay float64
+	none               float64 // the chance of no burst at all
+	prices             prices
+}
+
+func newChain(g *grid, s shape, cellLength float64) *chain {
+	c := &chain{grid: g, enter: s.bursts / float64(g.cells())}
+	c.first, c.stay = c.enter+s.before, max(c.enter, 1-cellLength/s.length)
+	c.none = (1 - c.first) * math.Pow(1-c.enter, float64(g.cells()-1))
+	return c
+}
+
+// newChains returns the kinds of damage for each spreading factor.
+func newChains(bits int) (chains [maxSF + 1][]*chain) {
+	// Runs of bits are located to the nibble, which is four times as fast, and priced to the bit.
+	single, nibbles := runGrid(bits, 1), runGrid(bits, 4)
+	runs := func(g *grid, s shape, takes repair.Shares) *chain {
+		c := newChain(g, s, float64(g.width))
+		c.takes, c.prices = takes, newPrices(newChain(single, s, 1))
+		return c
+	}
+	symbols := func(g *grid, s shape, part, headed, aligned float32) *chain {
+		c := newChain(g, s, 1)
+		c.takes, c.prices = repair.Shares{HeadedSymbols: part * headed, AlignedSymbols: part * aligned}, newPrices(c)
+		return c
+	}
+	anySF := []*chain{
+		runs(nibbles, bitBursts, repair.Shares{BitBursts: 1}),
+		runs(nibbles, lostTail, repair.Shares{LostTails: 1}),
+		runs(single, scatteredBits, repair.Shares{ScatteredBits: 1}),
+	}
+	for sf := range chains {
+		chains[sf] = append(chains[sf], anySF...)
+		add := func(offset int, headed, aligned float32) {
+			g := symbolGrid(bits, frame.BitsPerSymbol(sf), offset)
+			chains[sf] = append(chains[sf], symbols(g, symbolBursts, 0.75, headed, aligned), symbols(g, sparseSymbols, 0.25, headed, aligned))
+		}
+		// An explicit header's block takes the first SF-7 nibbles.
+		if sf == minSF {
+			add(0, 1, 1)
+		} else if sf > minSF {
+			add(sf-minSF, 1, 0)
+			add(0, 0, 1)
+		}
+	}
+	return chains
+}
+
+// maxChains is the most that one spreading factor has.
+const maxChains = 7
+
+// share returns how much of the network's damage is of this kind.
+func (c *chain) share(of *repair.Shares) float32 {
+	t := &c.takes
+	return t.BitBursts*of.BitBursts + t.LostTails*of.LostTails + t.ScatteredBits*of.ScatteredBits +
+		t.HeadedSymbols*of.HeadedSymbols + t.AlignedSymbols*of.AlignedSymbols
+}
+
+// prices give the chance of a pattern of flips under a chain. A cell with a flip
+// is in a burst for certain, so only the distances between such cells matter.
+// All are costs: a cost of c bits is a chance of 2^-c.
+type prices struct {
+	*grid
+	lead  []float32 // of the first flipped cell, by the cells before it
+	gap   []float32 // of each later one, by the cells between
+	trail []float32 // of the cells after the last
+}
+
+func newPrices(c *chain) prices {
+	p, silent := prices{grid: c.grid}, math.Exp2(-float64(c.width))
+	// walk follows cells without flips, from a given chance of a burst in the first.
+	walk := func(burst float64, visit func(burst, either float64)) {
+		quiet := 1 - burst
+		for range c.cells() {
+			visit(burst, quiet+burst)
+			burst *= silent
+			quiet, burst = quiet*(1-c.enter)+burst*(1-c.stay), quiet*c.enter+burst*c.stay
+		}
+	}
+	walk(c.first, func(burst, _ float64) { p.lead = append(p.lead, float32(-math.Log2(burst/(1-c.none)))) })
+	walk(c.stay, func(burst, either float64) {
+		p.gap, p.trail = append(p.gap, float32(-math.Log2(burst))), append(p.trail, float32(-math.Log2(either)))
+	})
+	return p
+}
+
+// neverCost is the cost of what cannot be.
+const neverCost = 1e6
+
+// cost returns the cost of a damaged copy having exactly these flips.
+func (p *prices) cost(flips []uint64) (cost float32) {
+	if p.width > 1 {
+		var hit [maxCellWords]uint64
+		for at := range ones(flips) {
+			k := p.cellOf[at]
+			hit[k>>6] |= 1 << (k & 63)
+		}
+		flips = hit[:p.words()]
+	}
+	table, next, random := p.lead, 0, uint16(0)
+	for k := range ones(flips) {
+		cost += table[k-next]
+		table, next, random = p.gap, k+1, random+p.start[k+1]-p.start[k]
+	}
+	if next == 0 {
+		return neverCost
+	}
+	return cost + float32(random) + p.trail[p.cells()-next]
+}
+
+// maxCellWords holds a bit for each symbol of the longest frame.
+const maxCellWords = maxWords/minSF + 1

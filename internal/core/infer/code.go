@@ -1,0 +1,94 @@
+package infer
+
+import (
+	"slices"
+	"sync"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// headerBits is how many of a syndrome's top bits the sender and counter fix.
+const headerBits = 128 - frame.SyndromePrefixAt
+
+// vec is a value for each equation, or a choice among as many unknowns.
+type vec = frame.Syndrome
+
+// code is a layout as the decoder sees it. Once the sender and counter are
+// known, the address is too, and the prefix and counter are equations like the
+// checks: 43 in all for lean and spread, and 115 for strong. It is immutable.
+type code struct {
+	layout      *frame.Layout
+	bits, words int
+	equations   int
+	columns     []vec // what flipping each bit does to them
+
+	addrAt    []uint16 // the frame bit of each bit of the NwkAddr
+	readingAt []uint16 // and of the reading
+	readingOf []uint16 // the reverse, for the bits in inReading
+	inReading bitset
+	chunkOf   []uint8
+
+	halves, units []float32 // one for each bit
+
+	chains [maxSF + 1][]*chain // by spreading factor
+}
+
+// codes maps a codeKey to its *code, for the whole process.
+var codes sync.Map
+
+type codeKey struct {
+	profile frame.Profile
+	size    int
+	spec    frame.Spec
+}
+
+func codeFor(l *frame.Layout) *code {
+	key := codeKey{l.Profile(), l.Size(), l.Spec()}
+	c, ok := codes.Load(key)
+	if !ok {
+		c, _ = codes.LoadOrStore(key, newCode(l))
+	}
+	return c.(*code)
+}
+
+func newCode(l *frame.Layout) *code {
+	c := &code{layout: l, bits: 8 * l.Size(), words: (l.Size() + 7) / 8, equations: l.Spec().CheckBits() + headerBits}
+	for k := range l.Chunks() {
+		from, to := l.Chunk(k)
+		for i := 8 * from; i < 8*to; i++ {
+			c.columns, c.chunkOf = append(c.columns, compact(l.Column(i))), append(c.chunkOf, uint8(k))
+		}
+	}
+	for at := range c.bits {
+		if l.Field(at) == frame.FieldAddr {
+			c.addrAt = append(c.addrAt, uint16(at))
+		}
+	}
+	c.readingOf = make([]uint16, c.bits)
+	for i := range 8 * l.ReadingLen() {
+		at := l.ReadingBit(i)
+		c.readingAt, c.readingOf[at] = append(c.readingAt, uint16(at)), uint16(i)
+		c.inReading.set(at)
+	}
+	c.halves, c.units, c.chains = slices.Repeat([]float32{0.5}, c.bits), slices.Repeat([]float32{1}, c.bits), newChains(c.bits)
+	return c
+}
+
+// compact puts a syndrome's header beside its checks, so that the equations of
+// a short frame fit one word.
+func compact(s frame.Syndrome) vec {
+	return vec{Lo: s.Lo<<headerBits | s.Hi>>(64-headerBits), Hi: s.Hi<<headerBits | s.Lo>>(64-headerBits)}
+}
+
+// syndrome returns what the flips that mend a frame must add up to.
+func (c *code) syndrome(data []byte, addr frame.DevAddr, fcnt uint32) vec {
+	return compact(c.layout.Syndrome(data).Xor(frame.HeaderSyndrome(addr, fcnt)))
+}
+
+// evidence returns how unlikely it is, in bits, that other damage gives the same
+// syndrome. Chunk checks count for less than their length, because most damage
+// leaves most of them at zero.
+func (c *code) evidence(marks frame.Marks) float32 {
+	spec := c.layout.Spec()
+	return float32(spec.ChecksumBits()+headerBits+max(spec.ChunkCheckBits-1, 0)*marks.Count()) + 0.85*float32(spec.Chunks)
+}

@@ -1,0 +1,62 @@
+package infer
+
+import (
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+// A decoder holds the scratch space of searches with a prediction.
+type decoder struct {
+	*code
+	of         *frame.Layout // the code's
+	shares     repair.Shares
+	prediction history.Prediction
+	ones       [][8]float32 // the chance that each bit of the clear reading is set
+
+	ranked []repair.Copy
+	copies []heard
+	heard  [maxCopies]heard
+
+	plan        *plan
+	work, limit int
+	sure        bool // an offer is so likely that looking further is wasted
+
+	views     []*view
+	groupNorm float32 // see view.norm
+	odd, sent surprises
+	bursts    []span
+	erased    []float32
+	system    system
+
+	offers  []offer
+	offered []byte
+	out     []repair.Candidate
+}
+
+// candidates returns what the copies may have been if m sent them, likeliest
+// first. Full and Deep leave out what Quick gives. The result is valid until the
+// next call.
+func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Shares, effort repair.Effort) []repair.Candidate {
+	if d.of != m.Layout {
+		d.of, d.code = m.Layout, codeFor(m.Layout)
+	}
+	m.Model.Predict(&d.prediction, m.Trace, m.FCnt)
+	d.hear(copies, m)
+	d.sure = false
+	if len(d.copies) == 0 {
+		return nil
+	}
+	d.ones = resize(d.ones, d.layout.ReadingLen())
+	for i := range d.ones {
+		d.ones[i] = d.prediction.Bytes[i].Ones()
+	}
+	d.shares, d.work, d.offers, d.offered = shares, 0, d.offers[:0], d.offered[:0]
+	d.views, d.groupNorm = d.views[:0], neverCost
+	d.search(repair.Quick, 0)
+	if effort != repair.Quick {
+		d.give()
+		d.search(effort, plans[repair.Quick].rounds)
+	}
+	return d.give()
+}

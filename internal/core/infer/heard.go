@@ -1,0 +1,61 @@
+package infer
+
+import (
+	"bytes"
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+// maxCopies is how many of a group's copies are used, those with the fewest marks.
+const maxCopies = 4
+
+// heard is a copy, read as if the supposed sender had sent it.
+type heard struct {
+	bits   bitset
+	marks  frame.Marks
+	chains []*chain
+
+	addrFlips bitset // what puts the address right
+	target    vec    // and what the other flips must then add up to
+
+	norm float32 // see view.norm
+
+	reading []byte    // decrypted
+	costs   []float32 // of each byte of it under the prediction
+}
+
+// hear takes the best copies that have the layout's length.
+func (d *decoder) hear(copies []repair.Copy, m *Match) {
+	l := m.Layout
+	d.ranked = d.ranked[:0]
+	for _, c := range copies[:min(len(copies), repair.MaxCopies)] {
+		if len(c.Frame) == l.Size() && !slices.ContainsFunc(d.ranked, func(o repair.Copy) bool { return bytes.Equal(o.Frame, c.Frame) }) {
+			c.Marks = l.Marks(c.Frame) // the station may have taken it for another profile
+			d.ranked = append(d.ranked, c)
+		}
+	}
+	slices.SortStableFunc(d.ranked, func(a, b repair.Copy) int { return a.Marks.Count() - b.Marks.Count() })
+	d.copies = d.heard[:min(len(d.ranked), maxCopies)]
+	for i := range d.copies {
+		h, c := &d.copies[i], &d.ranked[i]
+		h.bits.load(c.Frame)
+		h.norm = neverCost
+		h.marks, h.chains, h.target = c.Marks, d.chains[0], d.syndrome(c.Frame, m.Addr, m.FCnt)
+		if c.SF <= maxSF {
+			h.chains = d.chains[c.SF]
+		}
+		clear(h.addrFlips[:d.words])
+		for bit := range ones([]uint64{uint64(l.NwkAddr(c.Frame) ^ m.Addr.NwkAddr())}) {
+			h.addrFlips.flip(int(d.addrAt[bit]))
+			h.target = h.target.Xor(d.columns[d.addrAt[bit]])
+		}
+		h.reading = l.AppendCipher(h.reading[:0], c.Frame)
+		h.costs = resize(h.costs, len(h.reading))
+		for j := range h.reading {
+			h.reading[j] ^= m.stream[j]
+			h.costs[j] = -log2(d.prediction.Bytes[j].P(h.reading[j]))
+		}
+	}
+}

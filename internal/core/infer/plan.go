@@ -1,0 +1,112 @@
+package infer
+
+import "fernmoor.example/reweave/internal/core/repair"
+
+// This file says which views each effort takes, and how long it stays with each.
+
+// A plan sets how far an effort goes. Work is counted in about nanoseconds.
+type plan struct {
+	candidates int
+	least      float32 // the least odds of one
+	work       int
+	rarest     float32 // the least share of a kind of damage that is looked for
+	rounds     int     // how many of them it runs
+}
+
+var plans = [...]plan{
+	repair.Quick: {candidates: 8, least: -4, work: 60_000, rarest: 0.07, rounds: 1},
+	repair.Full:  {candidates: 48, least: -10, work: 500_000, rarest: 0.01, rounds: 4},
+	repair.Deep:  {candidates: repair.MaxCandidates, least: -12, work: 800_000, rarest: 0.01, rounds: 5},
+}
+
+// A round takes every trail a step further, so that a long shot on a likely one
+// waits for the easy solutions of all the others.
+type round struct {
+	// draws is how many guesses a trail that is certain has had by the round's end.
+	// One with a chance of p has had √p as many.
+	draws float32
+	// excess is how many more unknowns than equations such a guess may have.
+	excess float32
+	// faintest is log2 of the least chance of a trail that is followed at all.
+	faintest float32
+}
+
+var rounds = [...]round{
+	{draws: 10, excess: 0, faintest: -5},
+	{draws: 10, excess: 0, faintest: -14},
+	{draws: 50, excess: 2, faintest: -14},
+	{draws: 150, excess: 4, faintest: -16},
+	{draws: 250, excess: 7, faintest: -16},
+}
+
+func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
+
+// search runs the rounds of an effort from the given one on.
+func (d *decoder) search(effort repair.Effort, from int) {
+	d.plan, d.sure = &plans[effort], false
+	d.limit = d.work + d.plan.work
+	for r := from; r < d.plan.rounds && !d.done(); r++ {
+		for _, v := range d.views {
+			if r == from {
+				d.sweepAll(v, v.base)
+			}
+			d.follow(v, &rounds[r])
+		}
+		d.widen(r, func(base int, helped bool, sent surprises) {
+			if !d.done() && len(d.views) < maxViews {
+				d.follow(d.look(base, helped, sent), &rounds[r])
+			}
+		})
+	}
+}
+
+// widen gives the views that a round adds.
+func (d *decoder) widen(round int, add func(base int, helped bool, sent surprises)) {
+	lone := func(sent surprises) { add(0, false, sent) }
+	if len(d.copies) == 1 {
+		switch round {
+		case 0:
+			lone(nil)
+		case 1:
+			d.wholeSurprises(&d.copies[0], lone)
+		case 2:
+			d.partSurprises(&d.copies[0], lone)
+		}
+		return
+	}
+	switch round {
+	case 0:
+		if agreed := d.agreed(); len(agreed) > 0 {
+			add(0, true, agreed)
+		}
+		add(0, true, nil)
+	case 1:
+		for base := 1; base < len(d.copies); base++ {
+			add(base, true, d.agreed())
+		}
+		// The copies may be wrong alike, or one may be a stranger.
+		add(0, false, nil)
+		add(1, false, nil)
+	case 2:
+		for base := range 2 {
+			d.wholeSurprises(&d.copies[base], func(sent surprises) { add(base, true, sent) })
+		}
+	}
+}
+
+const (
+	// outclassed is how many bits behind its view's other trails one is dropped.
+	outclassed = 7
+	// excessPerChance is what a trail loses of a round's excess for each halving of its chance.
+	excessPerChance = 0.5
+)
+
+// follow takes a view's trails through a round.
+func (d *decoder) follow(v *view, r *round) {
+	for _, t := range v.trails {
+		chance := t.fit - v.fit + *v.norm - v.cost
+		if chance >= r.faintest && t.fit-v.fit > -outclassed && !d.done() {
+			d.guess(v, t, uint32(r.draws*exp2(chance/2)), r.excess+chance*excessPerChance)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+// Package infer repairs damaged copies with a prediction of the reading.
+//
+// A meter's history says what its next reading will probably be. Encrypted for the
+// expected counter, that is one more copy, with a confidence for each bit. It shows
+// who sent a frame, where most damage is, and what belongs there. The keyless checks
+// settle what is left.
+//
+// A [Picker] finds the sender, and a [Searcher] the candidates. The package is pure,
+// and counts work rather than time. It never holds a network key, so the tag cannot
+// help to build a candidate, and still judges each alone.
+package infer
+
+import (
+	"bytes"
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+// A Searcher is all of repair: the search with a prediction, and the blind one of
+// package repair where that may find more. Use one for each goroutine.
+type Searcher struct {
+	blind   *repair.Solver
+	decoder decoder
+	copies  []repair.Copy
+	out     []repair.Candidate
+}
+
+// NewSearcher returns a searcher that shares a blind solver, which must not be
+// used while its result is.
+func NewSearcher(blind *repair.Solver) *Searcher { return &Searcher{blind: blind} }
+
+// Candidates returns what the copies may have been, likeliest first. Their layout
+// is l, unless m has found a sender. Without one, it is the blind solver's result.
+// Full and Deep leave out what Quick gives for the same arguments. The result is
+// valid until the next call.
+func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, hints repair.Hints, effort repair.Effort) []repair.Candidate {
+	if !m.Found() {
+		return s.blind.For(l).Candidates(l.Profile(), copies, hints, effort)
+	}
+	s.out = append(s.out[:0], s.decoder.candidates(copies, m, hints.Habits.Shares(), effort)...)
+	if s.decoder.sure || m.Certain() && effort != repair.Quick && !s.needsBlind(m) {
+		return s.out
+	}
+	if m.Certain() {
+		l, copies = m.Layout, s.withSender(copies, m)
+	}
+	found := len(s.out)
+	for _, c := range s.blind.For(l).Candidates(l.Profile(), copies, hints, effort) {
+		stranger := m.Certain() && (l.Addr(c.Frame) != m.Addr || l.Counter(c.Frame) != m.FCnt&0xff)
+		if !stranger && !slices.ContainsFunc(s.out[:found], func(o repair.Candidate) bool { return bytes.Equal(o.Frame, c.Frame) }) {
+			s.out = append(s.out, c)
+		}
+	}
+	slices.SortStableFunc(s.out, func(a, b repair.Candidate) int { return rankOf(a) - rankOf(b) })
+	return s.out[:min(len(s.out), repair.MaxCandidates)]
+}
+
+func rankOf(c repair.Candidate) int {
+	if c.Likely {
+		return 0
+	}
+	return 1
+}
+
+// needsBlind reports whether the blind solver's dear searches can add anything:
+// it knows more ways to splice copies, and is better at damage that nothing shows,
+// of which there is much where over a third of a frame cannot be predicted.
+func (s *Searcher) needsBlind(m *Match) bool {
+	d := &s.decoder
+	unseen := d.bits - len(d.addrAt) - len(d.readingAt) + int(m.Model.Surprise())
+	return len(d.copies) > 1 || 3*unseen > d.bits
+}
+
+// withSender returns the copies with what the match says of their addresses.
+func (s *Searcher) withSender(copies []repair.Copy, m *Match) []repair.Copy {
+	s.copies = append(s.copies[:0], copies...)
+	for i := range s.copies {
+		c := &s.copies[i]
+		c.Counters = repair.NoMeters()
+		if m.Layout.NwkAddr(c.Frame) == m.Addr.NwkAddr() {
+			c.Counters.Add(m.FCnt)
+		}
+	}
+	return s.copies
+}

@@ -1,0 +1,179 @@
+package infer
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A view is one way to read the evidence: a copy to mend, the copies that help,
+// and the surprises that were sent. It says where that copy is probably wrong.
+type view struct {
+	base    *heard
+	helpers []helper
+	isSent  bitset // the bytes of the surprises
+
+	wrong  []float32 // the chance that a bit of the base is wrong, by all but the base
+	ratios []float32 // how much likelier it is in a burst than in the clear
+	trails []*trail  // likeliest first
+	swept  uint8     // a bit for each of the chains that has one
+	room   [maxChains]trail
+
+	// baseCost is that of the base's reading being what was sent. Costs of readings
+	// leave out the tag and checks, which are the same for all.
+	baseCost float32
+	// cost is that of the copies being heard as they were, whatever was sent.
+	cost float32
+	fit  float32 // of all the trails together
+	// norm is the least cost among the views of the same copies.
+	norm *float32
+}
+
+// A helper is another copy, with the kinds of damage that it may have.
+type helper struct {
+	*heard
+	swept uint8
+}
+
+const (
+	// sure bounds how certain any one bit is taken to be.
+	sure = 1e-5
+	// allowedCost is the highest cost of a byte that the prediction allows.
+	allowedCost = 14
+)
+
+// maxViews bounds the views of one search.
+const maxViews = 32
+
+// look adds a view.
+func (d *decoder) look(base int, helped bool, sent surprises) *view {
+	d.views = slices.Grow(d.views, 1)[:len(d.views)+1]
+	if d.views[len(d.views)-1] == nil {
+		d.views[len(d.views)-1] = new(view)
+	}
+	v := d.views[len(d.views)-1]
+	v.base, v.helpers, v.norm = &d.copies[base], v.helpers[:0], &d.copies[base].norm
+	if helped {
+		v.norm = &d.groupNorm
+	}
+	clear(v.isSent[:len(v.base.reading)/64+1])
+	for _, run := range sent {
+		for i := run.from; i < run.to; i++ {
+			v.isSent.set(i)
+		}
+	}
+	v.baseCost = sent.cost() + v.readingCost()
+	var last *heard
+	weigh := func(h *heard) {
+		if last == nil {
+			v.cost = sent.cost() + d.fromPrediction(v, h)
+		} else {
+			v.cost += d.fromCopy(v, last, h)
+		}
+		v.trails, v.swept, v.fit, last = v.trails[:0], 0, 0, h
+		d.sweepAll(v, h)
+	}
+	for i := len(d.copies) - 1; i >= 0 && helped; i-- {
+		if i != base {
+			weigh(&d.copies[i])
+			v.helpers = append(v.helpers, helper{last, v.swept})
+		}
+	}
+	weigh(v.base)
+	for _, at := range d.addrAt {
+		v.wrong[at] = 0 // addrFlips has put it right
+	}
+	*v.norm = min(*v.norm, v.cost)
+	return v
+}
+
+// readingCost returns the cost of the bytes of the base's reading.
+func (v *view) readingCost() (cost float32) {
+	for i, c := range v.base.costs {
+		if v.isSent.bit(i) == 1 {
+			c = 8
+		}
+		cost += c
+	}
+	return cost
+}
+
+// fromPrediction sets wrong and ratios for a copy, and returns the cost that they
+// give to its having no damage.
+func (d *decoder) fromPrediction(v *view, h *heard) (cost float32) {
+	v.wrong, v.ratios = resize(v.wrong, d.bits), resize(v.ratios, d.bits)
+	copy(v.wrong, d.halves)
+	copy(v.ratios, d.units)
+	for _, at := range d.addrAt {
+		v.wrong[at], v.ratios[at] = sure, 0.5
+		if h.addrFlips.bit(int(at)) == 1 {
+			v.wrong[at], v.ratios[at], cost = 1-sure, 0.5/sure, cost-log2(sure)
+		}
+	}
+	for i, value := range h.reading {
+		if v.isSent.bit(i) == 1 {
+			cost += 8
+			continue
+		}
+		positions, product := d.readingAt[8*i:][:8], float32(1)
+		for j, one := range &d.ones[i] {
+			right := max(abs(float32(^value>>j&1)-one), sure)
+			v.wrong[positions[j]], v.ratios[positions[j]], product = 1-right, 0.5/right, product*right
+		}
+		// A carry changes many bits, and is one event. So the bits of a value that
+		// the prediction allows are made to cost what the value does.
+		apart, whole := -log2(max(product, 1e-37)), h.costs[i]
+		if whole < allowedCost && abs(apart-whole) > 0.5 {
+			for _, at := range positions {
+				v.ratios[at] = exp2(log2(2*v.ratios[at])*whole/apart - 1)
+			}
+			apart = whole
+		}
+		cost += apart
+	}
+	d.work += 3 * d.bits
+	return cost
+}
+
+// fromCopy is fromPrediction for a later copy, given the sweeps of the last.
+func (d *decoder) fromCopy(v *view, last, h *heard) (cost float32) {
+	erased := v.ratios
+	clear(erased)
+	for _, s := range v.trails {
+		if share := exp2(s.fit - v.fit); share > 1e-3 {
+			inside := s.locate()
+			for at, k := range s.cellOf {
+				erased[at] += share * inside[k]
+			}
+			d.work += d.bits
+		}
+	}
+	product := 1.0
+	for at, e := range erased {
+		right := abs(float32(1^last.bits.bit(at)^h.bits.bit(at)) - min(max(e*v.wrong[at], sure), 1-sure))
+		v.wrong[at], v.ratios[at], product = 1-right, 0.5/right, product*float64(right)
+		if product < 1e-30 {
+			cost, product = cost-log2(float32(product)), 1
+		}
+	}
+	d.work += 3 * d.bits
+	return cost - log2(float32(product))
+}
+
+// sweepAll starts a trail for each kind of damage that the plan looks for and the
+// view has none for yet.
+func (d *decoder) sweepAll(v *view, h *heard) {
+	for i, c := range h.chains {
+		if share := c.share(&d.shares); v.swept>>i&1 == 0 && (share >= d.plan.rarest || i == 0) {
+			v.room[i].begin(c, share, v.ratios)
+			v.trails, v.swept = append(v.trails, &v.room[i]), v.swept|1<<i
+			d.work += d.bits + 5*c.cells()
+		}
+	}
+	slices.SortStableFunc(v.trails, func(a, b *trail) int { return cmp.Compare(b.fit, a.fit) })
+	var sum float32
+	for _, t := range v.trails {
+		sum += exp2(t.fit - v.trails[0].fit)
+	}
+	fit := v.trails[0].fit + log2(sum)
+	v.cost, v.fit = v.cost+v.fit-fit, fit
+}
