@@ -135,6 +135,22 @@ func TestMetersFollowASeriesFromPlacesOfTheirOwn(t *testing.T) {
 	}
 }
 
+func TestOnlyAKnownLayoutShowsALeak(t *testing.T) {
+	line := `{"device":1,"fcnt":1,"time":7201,"hex":"211c0000` + `00` + `10000000` + `100e0000` + strings.Repeat("00", 27) + `"}`
+	source, err := readSeries(strings.NewReader(line))
+	if err != nil || Leak.check(source) != nil {
+		t.Fatal(err, Leak.check(source))
+	}
+	p := Population{Sources: []Source{source}}.Reading(1, 2, 3).Payload
+	Leak.apply(p, &source, 4)
+	if litres := uint32(binary.LittleEndian.Uint16(p[37:])); p[4] == 0 || litres < 300 || binary.LittleEndian.Uint32(p[5:]) != 16+2*litres {
+		t.Errorf("the leak is %x", p)
+	}
+	if other, err := readSeries(strings.NewReader(strings.Replace(line, "100e", "110e", 1))); err != nil || Leak.check(other) == nil {
+		t.Errorf("another layout is given a leak: %v", err)
+	}
+}
+
 func FuzzReadSeries(f *testing.F) {
 	f.Add(sampleSeries)
 	f.Fuzz(func(t *testing.T, text string) {

@@ -35,16 +35,28 @@ func (s *series) reading(p []byte, key uint64, n uint32) uint32 {
 	return uint32(at/rows)*s.span + s.rows[at%rows].counter - s.rows[first].counter
 }
 
-// axiomaSeries is a series in the 40-byte layout of the Axioma W1 water meter. It is
-// known by its first field, the time.
+// axiomaSeries is a series in the 40-byte layout of the Axioma W1 water meter.
 type axiomaSeries struct{ *series }
 
+// Where its little-endian fields begin. The time is at 0.
+const axiomaStatus, axiomaTotal, axiomaLogTime, axiomaLatestHour = 4, 5, 9, 37
+
+// isAxioma knows the layout by its two times: the reading's own, and the hour at which its log begins.
+func isAxioma(r recorded) bool {
+	const month = 31 * 24 * 3600
+	if len(r.payload) != 40 {
+		return false
+	}
+	now, logged := binary.LittleEndian.Uint32(r.payload), binary.LittleEndian.Uint32(r.payload[axiomaLogTime:])
+	return float64(now) == r.time && logged%3600 == 0 && now-logged < month
+}
+
 func (axiomaSeries) leak(p []byte, litres uint32) {
-	const status, total, latestHour, leakAndBurst = 4, 5, 37, 0xb0
-	le := binary.LittleEndian
-	p[status] = leakAndBurst
-	le.PutUint32(p[total:], le.Uint32(p[total:])+2*litres) // it has gone on since the last logged hour
-	le.PutUint16(p[latestHour:], le.Uint16(p[latestHour:])+uint16(litres))
+	const leakAndBurst = 0xb0
+	le, total, hour := binary.LittleEndian, p[axiomaTotal:], p[axiomaLatestHour:]
+	p[axiomaStatus] = leakAndBurst
+	le.PutUint32(total, le.Uint32(total)+2*litres) // it has gone on since the last logged hour
+	le.PutUint16(hour, le.Uint16(hour)+uint16(litres))
 }
 
 // loadSeries reads a file, whose name without the extension names the type.
@@ -118,7 +130,7 @@ func joinSeries(devices [][]recorded) (_ device, digest uint64) {
 			s.rows = append(s.rows, row{s.span, r.payload})
 			s.span++
 			digest = digestOf(digest+uint64(s.span), r.payload)
-			axioma = axioma && len(r.payload) == 40 && float64(binary.LittleEndian.Uint32(r.payload)) == r.time
+			axioma = axioma && isAxioma(r)
 		}
 	}
 	if axioma {
