@@ -24,6 +24,10 @@ depend on `--seed`, which then varies only the traffic, and each scenario shifts
 last one's. A second run of 27M meters spends 0.02 s on registering. A log fixes its own counters, so
 only the meters that speak in it get new keys.
 
+Shifting every counter stopped being enough once readings followed one another. A run of 30 s hears one meter
+in 30, so the other 29 would have seemed to miss a reading for each run. A second such meter now notes how far the round has got, and
+a digest of the payloads. The order of turns is the fleet's, not the seed's, so the next run takes it up there.
+
 ## A mistake
 
 The first version used the whole 32-bit address for the size. Repair learns the address prefix from

@@ -44,7 +44,7 @@ func New(options Options, out io.Writer) (*Demo, error) {
 		return nil, err
 	}
 	// Small enough for three nodes and the fleet to share two cores.
-	s.Meters, s.Stations, s.StormStations = 200_000, 600, 1.0/3
+	s.Meters, s.Stations, s.StormStations = 100_000, 600, 1.0/3
 	s.Seed, s.Rate, s.Duration, s.StormFrom = options.Seed, options.Rate, options.Duration, options.Duration/5
 	s.Population = sim.Population{Sources: []sim.Source{sim.Water()}, Earlier: sim.DefaultEarlier, Missed: sim.DefaultMissed}
 	traffic, err := play.FromScenario(fleet, s)

@@ -19,6 +19,9 @@ const (
 	earlierStations = 256
 	// earlierBatch is how many meters a station sends for at a time.
 	earlierBatch = 512
+	// earlierRest stands for the hour or so between a meter's readings. Nodes learn
+	// from them in the background.
+	earlierRest = 3 * time.Second
 	// earlierPatience bounds the wait for a batch's acknowledgements.
 	earlierPatience = 2 * time.Minute
 )
@@ -71,8 +74,11 @@ func (r *run) sendEarlier(ctx context.Context) error {
 	res.Earlier = sent.Load()
 	res.EarlierDelivered, err = r.awaitEarlier(ctx, before)
 	res.EarlierSeconds = time.Since(began).Seconds()
+	if err != nil {
+		return err
+	}
 	r.Logf("Sent %d earlier readings in %.1f s, and %d were delivered.", res.Earlier, res.EarlierSeconds, res.EarlierDelivered)
-	return err
+	return sleepUntil(ctx, time.Now().Add(earlierRest))
 }
 
 // sendWave sends the earlier readings of the cast's members in [from, to).

@@ -73,20 +73,20 @@ func TestSeriesBeginWithEarlierReadingsAndGoOnAcrossRuns(t *testing.T) {
 
 func TestALogsEarlierReadingsCountInNoFigure(t *testing.T) {
 	cluster, _ := smallCluster(t)
-	random, err := sim.OpenSource("random", frame.DefaultReadingLen)
+	gas, err := sim.OpenSource("gas", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	fleet, _, log := scenario(t, frame.Lean, func(s *sim.Scenario) {
 		watered(s)
-		s.Damaged, s.Population.Sources = 0.6, append(s.Population.Sources, random)
+		s.Damaged, s.Population.Sources = 0.6, append(s.Population.Sources, gas)
 	})
 	r, err := Run(t.Context(), Config{Traffic: FromLog(fleet, log, 4000), Local: cluster})
 	// The log's meters have two each, and the silent ones one.
 	if want := int64(4000 + len(log)); err != nil || r.Err() != nil || r.Registered != 4000 || r.EarlierDelivered != want || r.Readings != int64(len(log)) {
 		t.Fatalf("%v, %v, for %d lines: %+v", err, r.Err(), len(log), r)
 	}
-	a, b := r.ByType["water"], r.ByType["random"]
+	a, b := r.ByType["water"], r.ByType["gas"]
 	if a.Recovered == 0 || b.Recovered == 0 || a.Recovered+b.Recovered != r.Recovered || a.NoCleanCopy+b.NoCleanCopy != r.NoCleanCopy {
 		t.Errorf("recovered %d of %d, and by type %+v", r.Recovered, r.NoCleanCopy, r.ByType)
 	}
