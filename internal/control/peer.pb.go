@@ -234,6 +234,87 @@ func (x *Needed) GetPosition() uint64 {
 	return 0
 }
 
+type GetModelsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetModelsRequest) Reset() {
+	*x = GetModelsRequest{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetModelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetModelsRequest) ProtoMessage() {}
+
+func (x *GetModelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetModelsRequest.ProtoReflect.Descriptor instead.
+func (*GetModelsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+// Models is what a node has learned of readings, as package history saves it.
+type Models struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Saved         []byte                 `protobuf:"bytes,1,opt,name=saved,proto3" json:"saved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Models) Reset() {
+	*x = Models{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Models) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Models) ProtoMessage() {}
+
+func (x *Models) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Models.ProtoReflect.Descriptor instead.
+func (*Models) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Models) GetSaved() []byte {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
 // Clock is a node's part of a Ticket.
 type Clock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -244,7 +325,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +337,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +350,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Clock) GetNow() uint64 {
@@ -291,7 +372,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +384,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +397,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TraceRequest) GetDevEui() uint64 {
@@ -367,7 +448,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +460,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +473,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Beacon) GetTopologyVersion() uint64 {
@@ -485,7 +566,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +578,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +591,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lead) GetGroup() uint32 {
@@ -539,14 +620,17 @@ type Candidates struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Candidates []*Candidate           `protobuf:"bytes,1,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// The stored form of the reports that they were built from, oldest first.
-	Reports       []byte `protobuf:"bytes,2,opt,name=reports,proto3" json:"reports,omitempty"`
+	Reports []byte `protobuf:"bytes,2,opt,name=reports,proto3" json:"reports,omitempty"`
+	// Where they were built with a meter's history: its address, and the reading that was expected.
+	ExpectedFrom  uint32 `protobuf:"fixed32,3,opt,name=expected_from,json=expectedFrom,proto3" json:"expected_from,omitempty"`
+	Expected      []byte `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Candidates) Reset() {
 	*x = Candidates{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +642,7 @@ func (x *Candidates) String() string {
 func (*Candidates) ProtoMessage() {}
 
 func (x *Candidates) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +655,7 @@ func (x *Candidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
 func (*Candidates) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Candidates) GetCandidates() []*Candidate {
@@ -588,6 +672,20 @@ func (x *Candidates) GetReports() []byte {
 	return nil
 }
 
+func (x *Candidates) GetExpectedFrom() uint32 {
+	if x != nil {
+		return x.ExpectedFrom
+	}
+	return 0
+}
+
+func (x *Candidates) GetExpected() []byte {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
 type Candidate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Frame         []byte                 `protobuf:"bytes,1,opt,name=frame,proto3" json:"frame,omitempty"`
@@ -598,7 +696,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +708,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +721,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -651,7 +749,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +761,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +774,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -693,19 +791,22 @@ func (x *Resolution) GetFinding() []byte {
 	return nil
 }
 
-// Stray is a held copy, offered to the node that gathers its radio channel.
+// Stray is a held copy, offered to the node that gathers its radio channel, or
+// to one that may know its sender.
 type Stray struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Held          uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
-	Report        []byte                 `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Held   uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	Report []byte                 `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// In a referral: the NwkAddr of a meter that may have sent it.
+	Sender        uint32 `protobuf:"varint,4,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +818,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +831,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -754,6 +855,13 @@ func (x *Stray) GetReport() []byte {
 	return nil
 }
 
+func (x *Stray) GetSender() uint32 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -772,7 +880,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x06Blocks\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"$\n" +
 	"\x06Needed\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x19\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x12\n" +
+	"\x10GetModelsRequest\"\x1e\n" +
+	"\x06Models\x12\x14\n" +
+	"\x05saved\x18\x01 \x01(\fR\x05saved\"\x19\n" +
 	"\x05Clock\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x06R\x03now\"n\n" +
 	"\fTraceRequest\x12\x17\n" +
@@ -796,30 +907,34 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"e\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\xa6\x01\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x1d.reweave.control.v1.CandidateR\n" +
 	"candidates\x12\x18\n" +
-	"\areports\x18\x02 \x01(\fR\areports\"9\n" +
+	"\areports\x18\x02 \x01(\fR\areports\x12#\n" +
+	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\x12\x1a\n" +
+	"\bexpected\x18\x04 \x01(\fR\bexpected\"9\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
 	"\x06likely\x18\x02 \x01(\bR\x06likely\":\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +
-	"\afinding\x18\x02 \x01(\fR\afinding\"I\n" +
+	"\afinding\x18\x02 \x01(\fR\afinding\"a\n" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\fR\x06report2\xee\x03\n" +
+	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender2\xbd\x04\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12F\n" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12C\n" +
-	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12J\n" +
+	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
+	"\tGetModels\x12$.reweave.control.v1.GetModelsRequest\x1a\x1a.reweave.control.v1.Models\x12J\n" +
 	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12D\n" +
 	"\tGetNeeded\x12\x1b.reweave.control.v1.Replica\x1a\x1a.reweave.control.v1.NeededB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
@@ -835,51 +950,55 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),          // 1: reweave.control.v1.BlocksRequest
 	(*Blocks)(nil),                 // 2: reweave.control.v1.Blocks
 	(*Needed)(nil),                 // 3: reweave.control.v1.Needed
-	(*Clock)(nil),                  // 4: reweave.control.v1.Clock
-	(*TraceRequest)(nil),           // 5: reweave.control.v1.TraceRequest
-	(*Beacon)(nil),                 // 6: reweave.control.v1.Beacon
-	(*Lead)(nil),                   // 7: reweave.control.v1.Lead
-	(*Candidates)(nil),             // 8: reweave.control.v1.Candidates
-	(*Candidate)(nil),              // 9: reweave.control.v1.Candidate
-	(*Resolution)(nil),             // 10: reweave.control.v1.Resolution
-	(*Stray)(nil),                  // 11: reweave.control.v1.Stray
-	(*api.SessionInfo)(nil),        // 12: reweave.v1.SessionInfo
-	(*api.GetTopologyRequest)(nil), // 13: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),      // 14: reweave.v1.StatusRequest
-	(*api.AcceptLossRequest)(nil),  // 15: reweave.v1.AcceptLossRequest
-	(*api.GetTicketRequest)(nil),   // 16: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),           // 17: reweave.v1.Topology
-	(*api.NodeStatus)(nil),         // 18: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),        // 19: reweave.v1.Explanation
-	(*api.AcceptLossResponse)(nil), // 20: reweave.v1.AcceptLossResponse
+	(*GetModelsRequest)(nil),       // 4: reweave.control.v1.GetModelsRequest
+	(*Models)(nil),                 // 5: reweave.control.v1.Models
+	(*Clock)(nil),                  // 6: reweave.control.v1.Clock
+	(*TraceRequest)(nil),           // 7: reweave.control.v1.TraceRequest
+	(*Beacon)(nil),                 // 8: reweave.control.v1.Beacon
+	(*Lead)(nil),                   // 9: reweave.control.v1.Lead
+	(*Candidates)(nil),             // 10: reweave.control.v1.Candidates
+	(*Candidate)(nil),              // 11: reweave.control.v1.Candidate
+	(*Resolution)(nil),             // 12: reweave.control.v1.Resolution
+	(*Stray)(nil),                  // 13: reweave.control.v1.Stray
+	(*api.SessionInfo)(nil),        // 14: reweave.v1.SessionInfo
+	(*api.GetTopologyRequest)(nil), // 15: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),      // 16: reweave.v1.StatusRequest
+	(*api.AcceptLossRequest)(nil),  // 17: reweave.v1.AcceptLossRequest
+	(*api.GetTicketRequest)(nil),   // 18: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),           // 19: reweave.v1.Topology
+	(*api.NodeStatus)(nil),         // 20: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),        // 21: reweave.v1.Explanation
+	(*api.AcceptLossResponse)(nil), // 22: reweave.v1.AcceptLossResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
-	12, // 1: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	7,  // 2: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	9,  // 3: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	13, // 4: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	14, // 5: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	5,  // 6: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	15, // 7: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	16, // 8: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	1,  // 9: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 10: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	17, // 11: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	18, // 12: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	19, // 13: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	20, // 14: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	4,  // 15: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	2,  // 16: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	3,  // 17: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	14, // 1: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	9,  // 2: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	11, // 3: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	15, // 4: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	16, // 5: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	7,  // 6: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	17, // 7: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	18, // 8: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	4,  // 9: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 10: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 11: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	19, // 12: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	20, // 13: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	21, // 14: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	22, // 15: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	6,  // 16: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	5,  // 17: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	2,  // 18: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	3,  // 19: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -896,7 +1015,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

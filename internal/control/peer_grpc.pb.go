@@ -25,6 +25,7 @@ const (
 	Peer_Trace_FullMethodName       = "/reweave.control.v1.Peer/Trace"
 	Peer_Force_FullMethodName       = "/reweave.control.v1.Peer/Force"
 	Peer_GetClock_FullMethodName    = "/reweave.control.v1.Peer/GetClock"
+	Peer_GetModels_FullMethodName   = "/reweave.control.v1.Peer/GetModels"
 	Peer_GetBlocks_FullMethodName   = "/reweave.control.v1.Peer/GetBlocks"
 	Peer_GetNeeded_FullMethodName   = "/reweave.control.v1.Peer/GetNeeded"
 )
@@ -40,6 +41,7 @@ type PeerClient interface {
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
 	GetClock(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Clock, error)
+	GetModels(ctx context.Context, in *GetModelsRequest, opts ...grpc.CallOption) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(ctx context.Context, in *BlocksRequest, opts ...grpc.CallOption) (*Blocks, error)
 	GetNeeded(ctx context.Context, in *Replica, opts ...grpc.CallOption) (*Needed, error)
@@ -103,6 +105,16 @@ func (c *peerClient) GetClock(ctx context.Context, in *api.GetTicketRequest, opt
 	return out, nil
 }
 
+func (c *peerClient) GetModels(ctx context.Context, in *GetModelsRequest, opts ...grpc.CallOption) (*Models, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Models)
+	err := c.cc.Invoke(ctx, Peer_GetModels_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) GetBlocks(ctx context.Context, in *BlocksRequest, opts ...grpc.CallOption) (*Blocks, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Blocks)
@@ -134,6 +146,7 @@ type PeerServer interface {
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
 	GetClock(context.Context, *api.GetTicketRequest) (*Clock, error)
+	GetModels(context.Context, *GetModelsRequest) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(context.Context, *BlocksRequest) (*Blocks, error)
 	GetNeeded(context.Context, *Replica) (*Needed, error)
@@ -161,6 +174,9 @@ func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*
 }
 func (UnimplementedPeerServer) GetClock(context.Context, *api.GetTicketRequest) (*Clock, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClock not implemented")
+}
+func (UnimplementedPeerServer) GetModels(context.Context, *GetModelsRequest) (*Models, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetModels not implemented")
 }
 func (UnimplementedPeerServer) GetBlocks(context.Context, *BlocksRequest) (*Blocks, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBlocks not implemented")
@@ -279,6 +295,24 @@ func _Peer_GetClock_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetModels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetModelsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetModels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetModels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetModels(ctx, req.(*GetModelsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_GetBlocks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BlocksRequest)
 	if err := dec(in); err != nil {
@@ -341,6 +375,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetClock",
 			Handler:    _Peer_GetClock_Handler,
+		},
+		{
+			MethodName: "GetModels",
+			Handler:    _Peer_GetModels_Handler,
 		},
 		{
 			MethodName: "GetBlocks",
