@@ -566,9 +566,12 @@ type Reading struct {
 	// For information only.
 	TimeUnixMs int64 `protobuf:"varint,14,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	// For a recovered reading: the on-air frame as it was sent.
-	RebuiltFrame  []byte `protobuf:"bytes,15,opt,name=rebuilt_frame,json=rebuiltFrame,proto3" json:"rebuilt_frame,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RebuiltFrame []byte `protobuf:"bytes,15,opt,name=rebuilt_frame,json=rebuiltFrame,proto3" json:"rebuilt_frame,omitempty"`
+	// For a reading that was rebuilt with the meter's history: the payload that
+	// history expected. It only helped to build candidates, and proves nothing.
+	ExpectedPayload []byte `protobuf:"bytes,16,opt,name=expected_payload,json=expectedPayload,proto3" json:"expected_payload,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -702,6 +705,13 @@ func (x *Reading) GetTimeUnixMs() int64 {
 func (x *Reading) GetRebuiltFrame() []byte {
 	if x != nil {
 		return x.RebuiltFrame
+	}
+	return nil
+}
+
+func (x *Reading) GetExpectedPayload() []byte {
+	if x != nil {
+		return x.ExpectedPayload
 	}
 	return nil
 }
@@ -1513,7 +1523,7 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06replay\x18\x05 \x01(\bR\x06replay\x12+\n" +
-	"\bin_doubt\x18\x06 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\"\xde\x03\n" +
+	"\bin_doubt\x18\x06 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\"\x89\x04\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -1534,7 +1544,8 @@ const file_feed_proto_rawDesc = "" +
 	"receptions\x12 \n" +
 	"\ftime_unix_ms\x18\x0e \x01(\x03R\n" +
 	"timeUnixMs\x12#\n" +
-	"\rrebuilt_frame\x18\x0f \x01(\fR\frebuiltFrameB\b\n" +
+	"\rrebuilt_frame\x18\x0f \x01(\fR\frebuiltFrame\x12)\n" +
+	"\x10expected_payload\x18\x10 \x01(\fR\x0fexpectedPayloadB\b\n" +
 	"\x06_fport\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +

@@ -364,6 +364,15 @@ func (m *Reading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ExpectedPayload) > 0 {
+		i -= len(m.ExpectedPayload)
+		copy(dAtA[i:], m.ExpectedPayload)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpectedPayload)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.RebuiltFrame) > 0 {
 		i -= len(m.RebuiltFrame)
 		copy(dAtA[i:], m.RebuiltFrame)
@@ -1368,6 +1377,10 @@ func (m *Reading) SizeVT() (n int) {
 	l = len(m.RebuiltFrame)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ExpectedPayload)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2768,6 +2781,40 @@ func (m *Reading) UnmarshalVT(dAtA []byte) error {
 			m.RebuiltFrame = append(m.RebuiltFrame[:0], dAtA[iNdEx:postIndex]...)
 			if m.RebuiltFrame == nil {
 				m.RebuiltFrame = []byte{}
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedPayload", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedPayload = append(m.ExpectedPayload[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExpectedPayload == nil {
+				m.ExpectedPayload = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -116,7 +116,11 @@ func (l *Leader) heldCount() int { return int(l.state.totals.held) + l.holding }
 
 // sibling returns the finding for the recent frame that data is a copy of.
 func (l *Leader) sibling(layout *frame.Layout, data []byte) (Finding, bool) {
-	return l.recent.match(layout.NwkAddr(data), func(verified []byte) bool { return repair.CopyOf(layout, data, verified) })
+	return l.siblingAt(layout.NwkAddr(data), layout, data)
+}
+
+func (l *Leader) siblingAt(addr frame.NwkAddr, layout *frame.Layout, data []byte) (Finding, bool) {
+	return l.recent.match(addr, func(verified []byte) bool { return repair.CopyOf(layout, data, verified) })
 }
 
 // registered reports whether a meter has this address under a prefix in use.
@@ -130,12 +134,22 @@ func (l *Leader) registered(addr frame.NwkAddr) bool {
 // sessionsAt yields the sessions at an address, under every prefix in use.
 func (l *Leader) sessionsAt(addr frame.NwkAddr) iter.Seq[session] {
 	return func(yield func(session) bool) {
+		for r := range l.rowsAt(addr) {
+			if !yield(l.state.sessions.at(r)) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Leader) rowsAt(addr frame.NwkAddr) iter.Seq[row] {
+	return func(yield func(row) bool) {
 		for prefix, sessions := range &l.state.prefixes {
 			if sessions == 0 {
 				continue
 			}
 			for r := range l.state.sessions.find(uint64(addr.WithPrefix(prefix))) {
-				if !yield(l.state.sessions.at(r)) {
+				if !yield(r) {
 					return
 				}
 			}

@@ -23,6 +23,7 @@ import (
 //	opGiveUp     the number before which held copies are given up (8)
 //	opCommand    a control.Command, after its length (4)
 //	opCleanHeld  proof | held copy's number (8)
+//	opInferred   the reading that history expected, after its length (1) | as opRecovered
 const (
 	entryVersion = 1
 	entryHeader  = 9
@@ -37,6 +38,7 @@ const (
 	opGiveUp
 	opCommand
 	opCleanHeld
+	opInferred
 )
 
 // proof is the leader's word that a frame's tag holds. It carries the header
@@ -85,6 +87,7 @@ func (s *State) Apply(entry []byte, l *Leader) error {
 }
 
 func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
+	s.expected = nil
 	switch c.u8() {
 	case opClean:
 		p, r := c.proof(), c.report()
@@ -105,6 +108,9 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 			f.Frame = nil
 			s.release(h, &f, l)
 		}
+	case opInferred:
+		s.expected = c.small()
+		fallthrough
 	case opRecovered:
 		p, rebuilt, reports := c.proof(), c.small(), c.large()
 		layout := rebuiltLayout(s.format, rebuilt, reports)
@@ -182,7 +188,7 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 	s.phy = layout.AppendPHYPayload(s.phy[:0], data, &keys, p.fcnt)
 	if state == counterOpen {
 		s.useCounter(p.session, p.fcnt, s.phy, rebuilt)
-		s.appendReading(m, layout, data, &keys, p.fcnt, reports, rebuilt)
+		s.appendReading(p.session, layout, data, &keys, p.fcnt, reports, rebuilt)
 	} else {
 		f.Reason = s.whyUndelivered(p.session, p.fcnt, s.phy)
 	}
@@ -206,9 +212,11 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 
 const mtypeConfirmedUp = 4 // in the top three bits of a LoRaWAN frame
 
-func (s *State) appendReading(m session, layout *frame.Layout, data []byte, keys *frame.Session, fcnt uint32, reports []byte, rebuilt bool) {
+func (s *State) appendReading(r row, layout *frame.Layout, data []byte, keys *frame.Session, fcnt uint32, reports []byte, rebuilt bool) {
+	m := session(s.sessions.at(r))
 	uplink := layout.Decrypt(s.payload[:0], data, keys, fcnt)
 	s.payload = uplink.Payload
+	s.remember(r, m, &uplink)
 	const radioCRC = 2
 	var airtime, asPlain uint64
 	if sf := int(Report(reports).SF()); sf >= 7 && sf <= 12 {
@@ -226,7 +234,7 @@ func (s *State) appendReading(m session, layout *frame.Layout, data []byte, keys
 		s.totals.clean++
 		data = nil
 	}
-	s.record = appendReading(s.record[:0], m, layout.SentBy(keys).Profile(), &uplink, s.phy, data, reports)
+	s.record = appendReading(s.record[:0], m, layout.SentBy(keys).Profile(), &uplink, s.phy, data, s.expected, reports)
 	s.readings.Append(s.record)
 }
 

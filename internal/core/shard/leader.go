@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -24,6 +25,8 @@ type Settings struct {
 	SparseBelow uint64
 	// Noise tells a foreign frame from a damaged one.
 	Noise func(Report, *frame.Layout) bool
+	// Models predict readings. Without them, no Suspect has Senders.
+	Models *history.Models
 	// Search is given each held copy that no recent frame explains.
 	Search func(*Suspect)
 	// Released hears how long each held copy waited.
@@ -166,12 +169,20 @@ func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*
 			continue
 		}
 		if result := l.Budget.Candidate(now, newest.Station(), layout, c.Frame, meters, c.Likely, i); result.OK {
-			l.entry = appendLarge(appendSmall(l.proof(result).append(l.op(opRecovered)), c.Frame), request.Reports)
+			l.entry = appendLarge(appendSmall(l.proof(result).append(l.recoveryOp(request, l.addrs[i])), c.Frame), request.Reports)
 			l.recoveries = append(l.recoveries, done)
 			return true
 		}
 	}
 	return false
+}
+
+// recoveryOp starts the operation for a candidate from an address.
+func (l *Leader) recoveryOp(request *control.Candidates, addr uint64) []byte {
+	if n := len(request.Expected); n > 0 && n <= frame.MaxReadingLen && uint64(request.ExpectedFrom) == addr && l.modern() {
+		return appendSmall(l.op(opInferred), request.Expected)
+	}
+	return l.op(opRecovered)
 }
 
 func (l *Leader) recovered(f Finding) { pop(&l.recoveries)(&f) }

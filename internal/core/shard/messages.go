@@ -98,6 +98,10 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 	c := cursor{data: record}
 	eui, id, fcnt, addr, profile, flags, port := c.u64(), c.u64(), c.u32(), c.u32(), c.u8(), c.u8(), c.u8()
 	payload, phy, rebuilt := c.small(), c.small(), c.small()
+	var expected []byte
+	if flags&readingExpected != 0 {
+		expected = c.small()
+	}
 
 	m, start := message(batch).open(recordsField)
 	m = m.varint(1, offset).fixed64(2, eui).fixed32(3, addr).fixed64(4, id).varint(5, uint64(fcnt))
@@ -113,7 +117,7 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 		reception, start := m.open(13)
 		m, unixMs = reception.fixed64(1, r.Station()).report(2, r).close(start), r.unixMs()
 	}
-	return m.varint(14, uint64(unixMs)).bytes(15, rebuilt).close(start), c.err()
+	return m.varint(14, uint64(unixMs)).bytes(15, rebuilt).bytes(16, expected).close(start), c.err()
 }
 
 // Decoder collects records as clients see them.

@@ -81,7 +81,7 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			FCnt: r.Fcnt, Payload: r.Payload, NoPort: r.Fport == nil,
 			Header: frame.Header{Confirmed: r.Confirmed, ADR: r.Adr, Port: uint8(r.GetFport())},
 		}
-		got, err := AppendReading(nil, r.Offset, appendReading(nil, m, profile, &uplink, r.PhyPayload, r.RebuiltFrame, reports))
+		got, err := AppendReading(nil, r.Offset, appendReading(nil, m, profile, &uplink, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, reports))
 		if err != nil {
 			t.Fatal(err)
 		}

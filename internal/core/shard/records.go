@@ -77,21 +77,27 @@ func VerdictStation(record []byte) uint64 {
 // A record of the reading feed:
 //
 //	| EUI (8) | session (8) | counter (4) | address (4) | profile (1) | flags (1) | port (1) |
-//	| payload | standard frame | rebuilt frame | reports, to the end |
+//	| payload | standard frame | rebuilt frame | expected payload, if flagged | reports, to the end |
 //
-// The three fields of bytes each follow their length (1). A clean reading has
+// The fields of bytes each follow their length (1). A clean reading has
 // no rebuilt frame, and one report, whose own frame is left out.
-const readingNoPort = 4 // a flag, beside those of a usual header
+const readingNoPort, readingExpected = 4, 8 // flags, beside those of a usual header
 
-func appendReading(dst []byte, m session, p frame.Profile, u *frame.Uplink, phy, rebuilt, reports []byte) []byte {
+func appendReading(dst []byte, m session, p frame.Profile, u *frame.Uplink, phy, rebuilt, expected, reports []byte) []byte {
 	dst = le.AppendUint64(le.AppendUint64(dst, m.eui()), m.id())
 	dst = le.AppendUint32(le.AppendUint32(dst, u.FCnt), uint32(m.addr()))
 	flags := headerFlags(u.Header.Confirmed, u.Header.ADR)
 	if u.NoPort {
 		flags |= readingNoPort
 	}
+	if len(expected) > 0 {
+		flags |= readingExpected
+	}
 	dst = append(dst, byte(p), flags, u.Header.Port)
 	dst = appendSmall(appendSmall(appendSmall(dst, u.Payload), phy), rebuilt)
+	if len(expected) > 0 {
+		dst = appendSmall(dst, expected)
+	}
 	if rebuilt == nil {
 		return Report(reports).appendWithoutFrame(dst)
 	}
@@ -107,12 +113,15 @@ func ReadingIs(record []byte, session uint64, fcnt uint32) bool {
 
 // ReadingReports returns the reports in a record of the reading feed, for Reports.
 func ReadingReports(record []byte) []byte {
-	const fixed = 27
+	const flagsAt, fixed = 25, 27
 	c := cursor{data: record}
-	c.take(fixed)
+	flags := c.take(fixed)[flagsAt]
 	c.small()
 	c.small()
 	c.small()
+	if flags&readingExpected != 0 {
+		c.small()
+	}
 	return c.data
 }
 

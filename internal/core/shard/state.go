@@ -46,9 +46,10 @@ type State struct {
 	tickets   uint64 // how many holder numbers have been given out
 	totals    totals
 
-	traces  traces
-	learner Learner // may be nil
-	lesson  Lesson  // scratch
+	traces   traces
+	learner  Learner // may be nil
+	lesson   Lesson  // scratch
+	expected []byte  // the reading that history expected, during an opInferred
 
 	readingForks, verdictForks numbering.Forks
 

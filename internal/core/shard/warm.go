@@ -28,6 +28,9 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 		case opClean:
 			rows = append(rows, c.proof().session)
 			addrs = l.appendAddr(addrs, c.report())
+		case opInferred:
+			c.small()
+			fallthrough
 		case opRecovered:
 			rows = append(rows, c.proof().session)
 			c.small()

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/history"
-	"fernmoor.example/reweave/internal/core/shard"
 )
 
 const (
@@ -50,15 +49,12 @@ func New(cfg Config) *Historian {
 	return &Historian{Models: history.NewModels(), Index: history.NewIndex(), cfg: cfg}
 }
 
-// Attach returns the queue for one replica's lessons. Visit must run its argument
-// soon, on the goroutine that owns the state, or else report false.
-func (h *Historian) Attach(visit func(func(*shard.State)) bool) *Queue {
-	q := &Queue{visit: visit}
+// Attach starts to take one replica's lessons, beginning with all its traces.
+func (h *Historian) Attach(q *Queue) {
 	q.refill()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.queues = append(slices.Clip(h.queues), q)
-	return q
 }
 
 // Detach forgets a replica that has gone. Its entries in the index age out.

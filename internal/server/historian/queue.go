@@ -32,6 +32,10 @@ type Queue struct {
 	seen    *shard.State
 }
 
+// NewQueue returns an empty queue. Visit must run its argument soon, on the
+// goroutine that owns the replica's state, or else report false.
+func NewQueue(visit func(func(*shard.State)) bool) *Queue { return &Queue{visit: visit} }
+
 // lessons have their traces in one array.
 type lessons struct {
 	items  []shard.Lesson

@@ -65,6 +65,9 @@ func (n *Node) startGroup(number int) *hosted {
 	}
 	h.members.Store(&[]replica.NodeID{})
 	h.group = n.host.Start(replica.GroupID(number), h.service)
+	if h.shard != nil {
+		n.historian.Attach(h.shard.lessons)
+	}
 	n.hosted[number].Store(h)
 	return h
 }
@@ -78,6 +81,7 @@ func (n *Node) dropGroup(h *hosted) {
 
 func (h *hosted) close() {
 	if h.shard != nil {
+		h.node.historian.Detach(h.shard.lessons)
 		h.shard.readings.Close()
 		h.shard.verdicts.Close()
 	}

@@ -23,6 +23,7 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/feedserver"
+	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/metrics"
@@ -50,18 +51,19 @@ type Node struct {
 	format *frame.Format
 	shards int // and so the number of the metadata group
 
-	layout  *layout
-	gate    *gate
-	peers   *peers
-	mesh    *mesh.Mesh
-	view    *view
-	courier *courier
-	roll    *rollCall
-	host    *replica.Host
-	intake  *intake.Intake
-	pool    *search.Pool
-	feeds   *feedserver.Server
-	metrics *metrics.Node
+	layout    *layout
+	gate      *gate
+	peers     *peers
+	mesh      *mesh.Mesh
+	view      *view
+	courier   *courier
+	roll      *rollCall
+	host      *replica.Host
+	intake    *intake.Intake
+	pool      *search.Pool
+	historian *historian.Historian
+	feeds     *feedserver.Server
+	metrics   *metrics.Node
 
 	hosted    []atomic.Pointer[hosted] // by group; nil where there is no replica here
 	wanted    []atomic.Bool            // by group: it has asked for this node's vote, and does not run here
@@ -137,6 +139,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 		Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.store,
 		Servers: n.layout.servers, KeepsRadio: n.raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
+	n.historian = n.newHistorian()
 	n.pool = search.New(search.Config{
 		Format: n.format, Shards: n.shards, Node: n.id, Workers: max(1, runtime.GOMAXPROCS(0)/2),
 		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray,
@@ -164,7 +167,7 @@ func (n *Node) run(ctx context.Context, listener net.Listener) error {
 	}
 	n.removeOrphanFeeds()
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.raiseLevel, n.followLengths, n.remind, n.pool.Run, n.metrics.Run, paceCollector} {
+	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.raiseLevel, n.followLengths, n.remind, n.pool.Run, n.historian.Run, n.metrics.Run, paceCollector} {
 		loops.Go(func() { loop(life) })
 	}
 	loops.Go(func() { n.accept(life, listener) })

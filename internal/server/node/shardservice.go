@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/ledger"
@@ -48,6 +49,7 @@ type shardService struct {
 
 	tables    *ledger.Ledger // also used by the one image
 	state     *shard.State
+	lessons   *historian.Queue // safe for concurrent use
 	appliedAt time.Duration
 	budget    *verify.Budget
 	reported  verify.Totals
@@ -76,6 +78,7 @@ func newShardService(h *hosted) *shardService {
 	dir := h.node.feedDir(h.number)
 	s := &shardService{hosted: h, readings: feed.New(filepath.Join(dir, "readings")), verdicts: feed.New(filepath.Join(dir, "verdicts"))}
 	s.readings.Gate, s.verdicts.Gate = h.node.host.Gate(), h.node.host.Gate()
+	s.lessons = historian.NewQueue(func(visit func(*shard.State)) bool { return h.group.Do(func() { visit(s.state) }) })
 	s.state, s.tables = s.newState(), ledger.New(h.node.tablesDir(h.number))
 	s.budget = verify.NewBudget(h.node.now(), 0)
 	s.summary.Store(&summary{})
@@ -83,7 +86,9 @@ func newShardService(h *hosted) *shardService {
 }
 
 func (s *shardService) newState() *shard.State {
-	return shard.New(s.node.format, s.readings, s.verdicts)
+	state := shard.New(s.node.format, s.readings, s.verdicts)
+	state.SetLearner(s.lessons)
+	return state
 }
 
 // summarize refreshes the summary, and what else changes slowly.
@@ -130,6 +135,7 @@ func (s *shardService) Lead() {
 	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
 		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format), RecentBytes: recentBytes / n.shards,
 		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
+		Models: n.historian.Models,
 		Search: func(suspect *shard.Suspect) {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.id, Suspect: suspect})
 		},
