@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,4 +91,28 @@ func TestALogsEarlierReadingsCountInNoFigure(t *testing.T) {
 	if a.Recovered == 0 || b.Recovered == 0 || a.Recovered+b.Recovered != r.Recovered || a.NoCleanCopy+b.NoCleanCopy != r.NoCleanCopy {
 		t.Errorf("recovered %d of %d, and by type %+v", r.Recovered, r.NoCleanCopy, r.ByType)
 	}
+}
+
+func TestSharesOfANewClusterEachSendTheirOwnEarlierReadings(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	fleet, s, _ := scenario(t, frame.Lean, watered)
+	together := func(do func(context.Context, Config) (Result, error), start time.Time, earlier int64) {
+		var shares sync.WaitGroup
+		for index := range 2 {
+			s.Share = sim.Share{Index: index, Of: 2}
+			traffic, err := FromScenario(fleet, s)
+			if err != nil {
+				t.Fatal(err)
+			}
+			shares.Go(func() {
+				r, err := do(t.Context(), Config{Traffic: traffic, Admin: cluster.Admin, Authority: cluster.Authority, StartAt: start})
+				if err != nil || r.Err() != nil || r.EarlierDelivered != earlier || r.Delivered != r.Readings || earlier == 0 && r.Readings == 0 {
+					t.Errorf("share %d: %v, %v: %+v", index, err, r.Err(), r)
+				}
+			})
+		}
+		shares.Wait()
+	}
+	together(Register, time.Time{}, 1500)
+	together(Run, time.Now().Add(5*time.Second), 0)
 }
