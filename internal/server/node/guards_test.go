@@ -1,0 +1,146 @@
+package node
+
+import (
+	"io"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+const stored = api.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+
+func TestALeaderWithAFullDiskRefusesReportsAndTakesCommands(t *testing.T) {
+	l := newLone(t)
+	l.disk.Store(new(diskState).next(100<<20, 1<<30))
+	l.inTurn(l.shard.summarize)
+	l.requireOutcome(l.offer(), api.RefusalReason_REFUSAL_REASON_DISK_FULL)
+	l.run(&control.Command{Op: &control.Command_Register{Register: "billing"}})
+
+	l.disk.Store(new(diskState).next(500<<20, 1<<30))
+	l.inTurn(l.shard.summarize)
+	l.requireOutcome(l.offer(), stored)
+}
+
+func TestALeaderWhoseCommitsAreLateRefusesReports(t *testing.T) {
+	l := newLone(t)
+	var first, second chan intake.Outcome
+	l.inTurn(func() {
+		first = l.offer()
+		l.shard.turn()
+		l.shard.sentAt[0] -= 2 * maxCommitWait
+		second = l.offer()
+		l.shard.turn()
+	})
+	l.requireOutcome(first, stored)
+	l.requireOutcome(second, api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE)
+	l.requireOutcome(l.offer(), stored)
+}
+
+func TestALeaderWithManyUnproposedEntriesDeclines(t *testing.T) {
+	l := newLone(t)
+	var outcome chan intake.Outcome
+	l.inTurn(func() {
+		unsent := l.shard.unsent
+		l.shard.unsent = make([][]byte, maxUnsent+1) // empty ones, which the group never takes
+		outcome = l.offer()
+		if l.shard.turn(); l.declined() != 1 {
+			t.Error("the request was taken")
+		}
+		l.shard.unsent = unsent
+	})
+	l.requireOutcome(outcome, stored)
+}
+
+// Its resend may have been served already, and a later command after that.
+func TestARequestForAnEarlierTermIsDeclined(t *testing.T) {
+	l := newLone(t)
+	var outcome chan intake.Outcome
+	l.inTurn(func() {
+		outcome = l.offer()
+		l.shard.inbox[0].term--
+		if l.shard.turn(); l.declined() != 1 {
+			t.Error("the request was served")
+		}
+	})
+	l.requireOutcome(outcome, stored)
+}
+
+func TestOnlyConfirmedReadingsAreTrimmed(t *testing.T) {
+	const records, confirmed = 400, 200 // a block each, so three segments
+	l := newLone(t)
+	l.disk.Store(new(diskState).next(0, 1<<30))
+	l.inTurn(func() {
+		for range records {
+			l.shard.readings.Append(make([]byte, feed.MaxRecord))
+		}
+		l.shard.readings.Publish()
+	})
+	image := l.shard.readings.Capture()
+	l.check(image.Save(io.Discard))
+	l.check(image.Saved())
+	l.check(l.shard.trim(1))
+	if oldest := must(l.shard.readings.Oldest()); oldest != 0 {
+		t.Errorf("%d readings that nobody had confirmed were deleted", oldest)
+	}
+	l.shard.summary.Store(&summary{needed: confirmed})
+	l.check(l.shard.trim(1))
+	if oldest := must(l.shard.readings.Oldest()); oldest == 0 || oldest > confirmed {
+		t.Errorf("with %d confirmed, the oldest is %d", confirmed, oldest)
+	}
+}
+
+func TestRequestsGoRoundASilentLink(t *testing.T) {
+	l := newLone(t)
+	l.view.hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 99}}})
+	w := &watcher{Node: l.Node}
+	for _, vouches := range []bool{true, false} {
+		w.findGoBetween(l.layout.get(), map[uint32]*control.Beacon{3: {GoBetween: vouches}})
+		report, command := l.waysTo(0).of(&parcel{}), l.waysTo(0).of(&parcel{direct: true})
+		if (report.node == 3) != vouches || command.node != 2 {
+			t.Errorf("node 3 reaches the leader: %t; a report goes to node %d, and a command to node %d", vouches, report.node, command.node)
+		}
+	}
+}
+
+// Their stations can then take them to another node, and need not wait for the timeout.
+func TestANodeThatIsCutOffGivesBackItsReportsAtOnce(t *testing.T) {
+	l := newLone(t)
+	l.view.hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 99}}})
+	refused := false
+	l.courier.send(0, errandStore, nil, 1<<60, func(_ []byte, ok bool) { refused = !ok })
+	w := &watcher{Node: l.Node}
+	l.pulseUntil("the refusal", func() bool {
+		w.tick()
+		return refused
+	})
+}
+
+func TestAFullDiskIsSparedUntilItHasRoomAgain(t *testing.T) {
+	d := new(diskState)
+	for _, step := range []struct {
+		availableMB     uint64
+		full, exhausted bool
+	}{{500, false, false}, {100, true, false}, {64, true, true}, {100, true, true}, {130, false, false}, {100, true, false}} {
+		if d = d.next(step.availableMB<<20, 1<<30); d.full != step.full || d.exhausted != step.exhausted {
+			t.Errorf("%+v gave %+v", step, d)
+		}
+	}
+}
+
+func TestANodeStartsAGroupThatAsksForItsVote(t *testing.T) {
+	l := newLone(t)
+	p := &placer{Node: l.Node, top: l.layout.get(), leaders: []uint32{0, 0}}
+	elsewhere := &api.Placement{Nodes: []uint32{2, 3, 4}}
+	if p.placeGroup(1, elsewhere, nil); l.hosted[1].Load() != nil {
+		t.Fatal("it started a group that is placed elsewhere")
+	}
+	request := consensus.Message{Kind: consensus.PreVote, Boot: 1, Term: 5}
+	l.deliver(2, kindReplica, request.AppendTo([]byte{1, 0, 0, 0}))
+	if p.placeGroup(1, elsewhere, nil); l.hosted[1].Load() == nil {
+		t.Error("the group cannot have its vote")
+	}
+}

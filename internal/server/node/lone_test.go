@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/intake"
+)
+
+// lone is node 1 of three, and the only member of the only shard. It has no
+// network and runs no loops: the test makes each step.
+type lone struct {
+	*Node
+	t     *testing.T
+	shard *shardService
+}
+
+func newLone(t *testing.T) *lone {
+	t.Parallel()
+	top := must(topology.Genesis([]*api.Node{{Id: 1, Address: "one.invalid:1"}, {Id: 2, Address: "two.invalid:1"}, {Id: 3, Address: "three.invalid:1"}}, 1, 40))
+	credential := must(must(pki.NewAuthority()).Issue(pki.NodeIdentity(1), topology.Addresses(top), pki.DefaultValidity))
+	n := &Node{Config: Config{Credential: credential, Dir: t.TempDir(), StationRate: 1000, Logger: slog.New(slog.DiscardHandler)}, id: 1, start: time.Now()}
+	n.layout, n.format = newLayout(n.Dir, n.id), frame.Default()
+	n.layout.top.Store(top)
+	l := &lone{Node: n, t: t}
+	l.check(replica.Bootstrap(replicaDir(n.Dir), map[replica.GroupID][]replica.NodeID{0: {1}}))
+	l.check(n.assemble(&net.TCPAddr{}))
+	l.shard = n.startGroup(0).shard
+	t.Cleanup(func() {
+		l.shard.close()
+		l.check(n.host.Close())
+	})
+	l.pulseUntil("the shard has a leader", func() bool { return n.view.route(0).node == n.id })
+	return l
+}
+
+func (l *lone) check(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *lone) pulseUntil(what string, done func() bool) {
+	l.t.Helper()
+	await.Until(l.t, what, func() bool {
+		l.courier.pulse()
+		l.shard.pulse()
+		return done()
+	})
+}
+
+// inTurn runs f on the shard's goroutine, so that nothing commits meanwhile.
+func (l *lone) inTurn(f func()) {
+	done := make(chan struct{})
+	if !l.shard.group.Do(func() { f(); close(done) }) {
+		l.t.Fatal("the group has stopped")
+	}
+	<-done
+}
+
+func (l *lone) run(command *control.Command) {
+	l.t.Helper()
+	done := make(chan error, 1)
+	go func() {
+		_, err := l.execute(context.Background(), 0, command)
+		done <- err
+	}()
+	l.pulseUntil("a command's result", func() bool { return len(done) > 0 })
+	l.check(<-done)
+}
+
+// offer hands the shard one report, and returns where its outcome will come.
+func (l *lone) offer() chan intake.Outcome {
+	outcome := make(chan intake.Outcome, 1)
+	report := &api.Report{Id: randomID(), Frame: make([]byte, 55), DataRate: 9}
+	l.store(0, shard.AppendReport(nil, report, 1, 0), func(o intake.Outcome) { outcome <- o })
+	return outcome
+}
+
+func (l *lone) requireOutcome(outcome chan intake.Outcome, want api.RefusalReason) {
+	l.t.Helper()
+	l.pulseUntil("an outcome", func() bool { return len(outcome) > 0 })
+	if got := <-outcome; got.All != want || len(got.Some) > 0 {
+		l.t.Errorf("the outcome is %+v, want %v", got, want)
+	}
+}
+
+// declined counts the requests that wait to be sent again.
+func (l *lone) declined() (count int) {
+	l.courier.mu.Lock()
+	defer l.courier.mu.Unlock()
+	for _, p := range l.courier.parcels {
+		if p.again {
+			count++
+		}
+	}
+	return count
+}
