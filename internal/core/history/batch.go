@@ -45,9 +45,11 @@ func (b *Batch) Enter(ms *Models, kind Kind, addr frame.DevAddr, key *frame.Key,
 		if !kind.fits(t) {
 			continue
 		}
-		clear(b.space[:featureCount(kind.Len)])
 		v := unpack(t, b.space[:])
-		m := f.pick(&v)
+		m := f.layouts[0].model // an odd meter's entries cost less than looking for it
+		if len(f.layouts) > 1 {
+			m = f.pick(&v)
+		}
 		if m == nil || len(m.masks) == 0 {
 			continue
 		}

@@ -19,10 +19,11 @@ const (
 	// maxPackedShift is the furthest, in bits, that a log of packed entries is sought.
 	maxPackedShift = 36
 	maxNumberWidth = 4
+	// asItWas is the place, in every list, of the guess that the byte stays.
+	asItWas = 0
 )
 
-// candidates returns a short list of guesses for each byte. The first is always
-// the byte as it was.
+// candidates returns a short list of guesses for each byte.
 func candidates(rows []row) [][]candidate {
 	n := rows[0].n
 	lists, shifts := make([][]candidate, n), make([]guess, n)

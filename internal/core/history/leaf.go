@@ -1,6 +1,9 @@
 package history
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // A leaf is a byte's distribution in one kind of case: offsets from a main guess,
 // up to two rival guesses that are either right or wrong, and a floor.
@@ -83,7 +86,10 @@ func (c *column) draft(rows []uint16) *draft {
 			d = &draft{main: k, mode: h.mode(), offsets: h, bits: bits}
 		}
 	}
-	for len(d.rivals) < maxRivals && d.bits > rivalBits && c.addRival(d, rows) {
+	for len(d.rivals) < maxRivals && d.bits > rivalBits {
+		if !c.addRival(d, rows) {
+			break
+		}
 	}
 	return d
 }
@@ -141,10 +147,22 @@ func (c *column) rightRival(d *draft, r uint16) int {
 	return -1
 }
 
-func (c *column) leaf(d *draft) *leaf {
+// agree reports whether candidate k always guessed what d expects.
+func (c *column) agree(d *draft, k int, rows []uint16) bool {
+	return !slices.ContainsFunc(rows, func(r uint16) bool {
+		return c.guessed[k][r] != displace(c.guessed[d.main][r], d.mode, c.candidates[d.main].decimal)
+	})
+}
+
+func (c *column) leaf(d *draft, rows []uint16) *leaf {
 	l := &leaf{main: c.candidates[d.main].guess, mode: d.mode}
 	for j, k := range d.rivals {
 		l.rivals = append(l.rivals, rival{c.candidates[k].guess, d.chances[j]})
+	}
+	// A sample may never show the main guess apart from the byte as it was, as
+	// with the top of a total that is always 0 so far. Either may then be right.
+	if d.main != asItWas && len(d.rivals) == 0 && c.agree(d, asItWas, rows) {
+		l.rivals = append(l.rivals, rival{c.candidates[asItWas].guess, 0.3})
 	}
 	s := d.offsets.smooth()
 	share, kept := 1-leastFloor-0.25/(s.total+1), 0

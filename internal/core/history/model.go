@@ -45,14 +45,26 @@ func fitModel(rows []row) *Model {
 	if foreseen < leastForeseen {
 		return nil
 	}
-	all := features(rows)
+	all, meters := features(rows), metersOf(rows)
 	for i, c := range columns {
-		g := grower{column: c, features: near(all, i, n)}
+		g := grower{column: c, features: near(all, i, n), meters: meters}
 		m.trees[i] = g.grow(slices.Clone(order), drafts[i], 0)
 		m.bits += max(g.bits, 0) / float32(len(rows))
 	}
 	m.fitSketches(rows, columns)
 	return m
+}
+
+// metersOf returns each row's meter, or nil if there are only a few.
+func metersOf(rows []row) []uint32 {
+	meters := make([]uint32, len(rows))
+	for r := range rows {
+		meters[r] = rows[r].meter
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(meters)))) < 5 {
+		return nil
+	}
+	return meters
 }
 
 // usualGap returns 1, unless readings of this kind hardly ever come that close,

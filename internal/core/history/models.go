@@ -23,34 +23,20 @@ func (k Kind) compare(other Kind) int {
 type Models struct {
 	learners atomic.Pointer[map[Kind]*learner] // replaced, never changed
 	adding   sync.Mutex
-	fitting  sync.Mutex
-}
 
-// A learner is all that is known of one kind.
-type learner struct {
-	family  atomic.Pointer[family]
-	offered atomic.Uint32 // readings since the last call of Fit
-	stride  atomic.Uint32 // one reading in this many is sampled
-
-	mu        sync.Mutex
-	reservoir reservoir
-
-	// These are Fit's.
-	recent float64 // readings offered, fading over turnoverFits
-	idle   int     // calls since one was
+	fitting sync.Mutex
+	credit  int // the samples that Fit may refit
 }
 
 const (
 	// Types beyond maxTypedKinds are learned with the untyped meters, and kinds
 	// beyond maxKinds not at all, until an idle kind has made way.
-	maxTypedKinds, maxKinds = 448, 512
+	maxTypedKinds, maxKinds = 960, 1024
 	// idleFits is how many calls of Fit without a reading make a kind idle: two days.
 	idleFits = 2 * 24 * 3600
-	// A kind's sample is at most kindBytes of readings, and all of them about totalBytes.
-	kindBytes, totalBytes = 160 << 10, 4 << 20
-	maxSamples            = 4096
-	// turnoverFits is how many calls of Fit a busy kind takes to renew its sample.
-	turnoverFits = 600
+	// rowsPerFit is how many samples a call of Fit may refit, on average, in kinds
+	// whose samples have stopped growing. It holds that work to 1% of a core.
+	rowsPerFit = 256
 )
 
 // NewModels returns models that know nothing.
@@ -85,16 +71,10 @@ func (ms *Models) add(kind Kind) *learner {
 	if len(learners) >= maxTypedKinds {
 		kind.Type = ""
 	}
-	l := &learner{reservoir: newReservoir()}
-	l.stride.Store(1)
+	l := newLearner(capacity(kind.Len, 1/float64(len(learners)+1)))
 	learners[kind] = l
 	ms.learners.Store(&learners)
 	return l
-}
-
-// capacity returns how many samples a kind of n-byte readings may keep.
-func (ms *Models) capacity(n int) int {
-	return min(maxSamples, max(4*leastRows, min(kindBytes, totalBytes/len(*ms.learners.Load()))/n))
 }
 
 // Learn offers a delivered reading, with the meter's trace from before it was
@@ -104,17 +84,8 @@ func (ms *Models) Learn(kind Kind, meter uint64, t Trace, fcnt uint32, reading [
 	if !kind.fits(t) || len(reading) != kind.Len || t.Gap(fcnt) <= 0 {
 		return
 	}
-	l := ms.add(kind)
-	if l == nil {
-		return
-	}
-	// A burst, as when a log is replayed, is thinned before Fit has seen it.
-	stride := max(l.stride.Load(), l.offered.Add(1)/maxSamples)
-	if id := mix(meter); stride == 1 || uint32(mix(id+uint64(fcnt)))%stride == 0 {
-		s := sample{meter: uint32(id), gap: uint16(t.Gap(fcnt)), data: slices.Concat(t, reading)}
-		l.mu.Lock()
-		l.reservoir.add(s, ms.capacity(kind.Len))
-		l.mu.Unlock()
+	if l := ms.add(kind); l != nil {
+		l.offer(meter, t, fcnt, reading)
 	}
 }
 
@@ -143,26 +114,41 @@ func (ms *Models) familyOf(kind Kind) *family {
 	return nil
 }
 
-// Fit refits the kinds whose samples have changed enough, which takes about a
-// tenth of a second each. Call it about once a second, away from anything urgent:
-// it is also the models' clock. It reports whether some meters now have other
-// fingerprints, so that the Index should be refilled from the traces.
+// Fit refits the kinds whose samples have changed enough, which takes up to a few
+// tenths of a second each. Call it about once a second, away from anything urgent:
+// it is also the models' clock. It reports whether some meters have fingerprints
+// for the first time, so that the Index should be refilled from the traces.
 func (ms *Models) Fit() (refill bool) {
 	ms.fitting.Lock()
 	defer ms.fitting.Unlock()
 	learners := *ms.learners.Load()
-	var due []Kind
+	readings := 1.0
+	for _, l := range learners {
+		l.tick()
+		readings += l.recent
+	}
+	type work struct {
+		kind Kind
+		need
+	}
+	var due []work
 	for kind, l := range learners {
-		if l.tick(ms.capacity(kind.Len)) {
-			due = append(due, kind)
-		}
 		if l.idle > idleFits && len(learners) >= maxTypedKinds {
 			ms.drop(kind)
+			continue
+		}
+		share := max(1/float64(len(learners)), l.recent/readings)
+		if need := l.plan(capacity(kind.Len, share)); need.staleness >= 1 {
+			due = append(due, work{kind, need})
 		}
 	}
-	slices.SortFunc(due, Kind.compare)
-	for _, kind := range due {
-		refill = ms.refit(kind, learners[kind]) || refill
+	slices.SortFunc(due, func(a, b work) int { return cmp.Or(cmp.Compare(b.staleness, a.staleness), a.kind.compare(b.kind)) })
+	ms.credit = min(ms.credit+rowsPerFit, maxSamples)
+	for _, w := range due {
+		if w.growing || ms.credit > 0 {
+			refill = ms.refit(w.kind, learners[w.kind]) || refill
+			ms.credit = max(ms.credit-w.cost, -maxSamples)
+		}
 	}
 	return refill
 }
@@ -175,40 +161,23 @@ func (ms *Models) drop(kind Kind) {
 	ms.learners.Store(&learners)
 }
 
-// tick sets the stride from the rate of readings, and reports whether a fit is due.
-func (l *learner) tick(capacity int) bool {
-	offered := l.offered.Swap(0)
-	l.recent += float64(offered) - l.recent/turnoverFits
-	l.stride.Store(max(1, uint32(l.recent)/uint32(capacity)))
-	l.idle++
-	if offered > 0 {
-		l.idle = 0
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.reservoir.trim(capacity)
-	return l.reservoir.fresh >= max(leastRows, len(l.reservoir.samples)/3)
-}
-
-// refit reports whether the kind has a mask that it did not have.
+// refit reports whether one of the kind's layouts has only masks that are new to the kind.
 func (ms *Models) refit(kind Kind, l *learner) (refill bool) {
-	l.mu.Lock()
-	samples := slices.Clone(l.reservoir.samples)
-	l.reservoir.fresh = 0
-	l.mu.Unlock()
-	f := fitFamily(rowsOf(samples, kind.Len))
+	f := l.fit(kind.Len)
 	had, used := l.family.Load().masks(), ms.masks(kind.Len)
 	predictable := false
 	for _, layout := range f.layouts {
-		if layout.model != nil {
-			used, predictable = layout.model.chooseMasks(had, used), true
+		if m := layout.model; m != nil {
+			used, predictable = m.chooseMasks(had, used), true
+			kept := slices.ContainsFunc(m.masks, func(m *mask) bool { return slices.ContainsFunc(had, m.equal) })
+			refill = refill || len(m.masks) > 0 && !kept
 		}
 	}
 	if !predictable {
 		f = nil
 	}
 	l.family.Store(f)
-	return slices.ContainsFunc(f.masks(), func(m *mask) bool { return !slices.ContainsFunc(had, m.equal) })
+	return refill
 }
 
 // masks returns those that the models for n-byte readings use.

@@ -17,31 +17,31 @@ type sample struct {
 // much more than its share. Most of it is recent. A quarter turns over slowly, so
 // that it holds other times of day.
 type reservoir struct {
-	samples []sample
-	held    map[uint32]int // by meter
-	fresh   int            // samples taken since the last fit
-	random  *rand.Rand
+	samples  []sample
+	held     map[uint32]int // by meter
+	fresh    int            // samples taken since the last fit
+	capacity int
+	random   *rand.Rand
 }
 
 // slowTurnover is how much longer samples stay in the slow quarter.
 const slowTurnover = 32
 
-func newReservoir() reservoir {
-	return reservoir{held: map[uint32]int{}, random: rand.New(rand.NewPCG(1, 1))}
+func newReservoir(capacity int) reservoir {
+	return reservoir{capacity: capacity, held: map[uint32]int{}, random: rand.New(rand.NewPCG(1, 1))}
 }
 
-func (r *reservoir) add(s sample, capacity int) {
-	r.trim(capacity)
+func (r *reservoir) add(s sample) {
 	held := r.held[s.meter]
 	switch {
 	case held > 2+2*len(r.samples)/max(len(r.held), 1):
-		r.samples[r.oneOf(s.meter)] = s
+		r.samples[r.oneOf(s.meter)] = s // and that is no reason to refit
 		return
-	case len(r.samples) < capacity:
+	case len(r.samples) < r.capacity:
 		r.samples = append(r.samples, s)
 	default:
-		slow := capacity / 4
-		slot := slow + r.random.IntN(capacity-slow)
+		slow := r.capacity / 4
+		slot := slow + r.random.IntN(r.capacity-slow)
 		if r.random.IntN(3*slowTurnover) == 0 {
 			slot = r.random.IntN(slow)
 		}
@@ -68,7 +68,8 @@ func (r *reservoir) release(meter uint32) {
 	}
 }
 
-func (r *reservoir) trim(capacity int) {
+func (r *reservoir) resize(capacity int) {
+	r.capacity = capacity
 	if len(r.samples) > capacity {
 		for _, s := range r.samples[capacity:] {
 			r.release(s.meter)
@@ -77,25 +78,31 @@ func (r *reservoir) trim(capacity int) {
 	}
 }
 
-// rowsOf shuffles samples, and unpacks them. A meter that had the reservoir to
-// itself for a while gives no more than a few times what the median meter does.
+// rowsOf unpacks samples, which it reorders, into rows in random order. A meter that
+// had the reservoir to itself for a while gives at most twice what the median meter does.
 func rowsOf(samples []sample, n int) []row {
-	rand.New(rand.NewPCG(2, 2)).Shuffle(len(samples), func(a, b int) { samples[a], samples[b] = samples[b], samples[a] })
+	random := rand.New(rand.NewPCG(2, 2))
+	shuffle(random, samples)
 	held := map[uint32]int{}
 	for _, s := range samples {
 		held[s.meter]++
 	}
 	counts := slices.Sorted(maps.Values(held))
-	most := max(4*counts[len(counts)/2], leastRows/2)
+	most := max(2*counts[len(counts)/2], leastRows/2)
 	clear(held)
 	rows, space := make([]row, 0, len(samples)), make([]byte, len(samples)*featureCount(n))
 	for _, s := range samples {
 		held[s.meter]++
 		if held[s.meter] <= most {
-			r := row{unpack(s.data[:TraceSize(n)], space), s.data[TraceSize(n):]}
+			r := row{unpack(s.data[:TraceSize(n)], space), s.data[TraceSize(n):], s.meter}
 			r.ask(int(s.gap), 1)
 			rows, space = append(rows, r), space[featureCount(n):]
 		}
 	}
+	shuffle(random, rows) // such a meter's came first
 	return rows
+}
+
+func shuffle[T any](random *rand.Rand, all []T) {
+	random.Shuffle(len(all), func(a, b int) { all[a], all[b] = all[b], all[a] })
 }

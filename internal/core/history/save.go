@@ -30,10 +30,7 @@ func (ms *Models) MarshalBinary() ([]byte, error) {
 		if len(kind.Type) > 0xffff {
 			return nil, fmt.Errorf("a type's name has %d bytes", len(kind.Type))
 		}
-		l := learners[kind]
-		l.mu.Lock()
-		samples := slices.Clone(l.reservoir.samples)
-		l.mu.Unlock()
+		samples := learners[kind].samples()
 		data = append(data, byte(kind.Len), kind.Port)
 		data = binary.LittleEndian.AppendUint16(data, uint16(len(kind.Type)))
 		data = binary.LittleEndian.AppendUint16(data, uint16(len(samples)))
@@ -64,23 +61,10 @@ func (ms *Models) UnmarshalBinary(data []byte) error {
 	// The untyped kinds come last, since there is always room for them.
 	for _, kind := range slices.SortedFunc(maps.Keys(saved), func(a, b Kind) int { return cmp.Or(cmp.Compare(b.Type, a.Type), a.compare(b)) }) {
 		if l := ms.add(kind); l != nil {
-			l.adopt(saved[kind], ms.capacity(kind.Len))
+			l.adopt(saved[kind])
 		}
 	}
 	return nil
-}
-
-func (l *learner) adopt(samples []sample, capacity int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if r := &l.reservoir; len(samples) > len(r.samples) {
-		*r = newReservoir()
-		r.samples, r.fresh = samples, len(samples)
-		for _, s := range samples {
-			r.held[s.meter]++
-		}
-		r.trim(capacity)
-	}
 }
 
 func parseKinds(data []byte) (map[Kind][]sample, error) {
@@ -93,14 +77,15 @@ func parseKinds(data []byte) (map[Kind][]sample, error) {
 		name, count := int(binary.LittleEndian.Uint16(data[2:])), int(binary.LittleEndian.Uint16(data[4:]))
 		size := sampleHeader + TraceSize(kind.Len) + kind.Len
 		data = data[kindHeader:]
-		if kind.Len < 1 || kind.Len > maxLen || len(data) < name+count*size {
+		if kind.Len < 1 || kind.Len > maxLen || count > maxSamples || len(data) < name+count*size {
 			return nil, errDamaged
 		}
 		kind.Type, data = string(data[:name]), data[name:]
+		var samples []sample
 		for s := range slices.Chunk(data[:count*size], size) {
-			saved[kind] = append(saved[kind], sample{binary.LittleEndian.Uint32(s), binary.LittleEndian.Uint16(s[4:]), slices.Clone(s[sampleHeader:])})
+			samples = append(samples, sample{binary.LittleEndian.Uint32(s), binary.LittleEndian.Uint16(s[4:]), slices.Clone(s[sampleHeader:])})
 		}
-		data = data[count*size:]
+		saved[kind], data = samples, data[count*size:]
 	}
 	return saved, nil
 }

@@ -113,7 +113,7 @@ func differing(a, b []byte) (set byte) {
 // With few changes, a byte may be named twice.
 func eachStep(changed []byte, slots int, visit func(slot, i int)) {
 	slot := 0
-	for k := 0; k < len(changed); k++ {
+	for k := range changed {
 		for set := changed[k]; set != 0 && slot < slots-slots/3; set &= set - 1 {
 			visit(slot, 8*k+bits.TrailingZeros8(set))
 			slot++

@@ -88,7 +88,8 @@ func binTops(h *histogram, rows int) (tops []byte) {
 type grower struct {
 	*column
 	features []feature
-	bits     float32 // what the rows cost in the leaves so far
+	meters   []uint32 // by row, or nil if there are too few to speak of an odd one
+	bits     float32  // what the rows cost in the leaves so far
 }
 
 // near returns the features that the tree of byte i of n may use.
@@ -110,7 +111,7 @@ func (g *grower) grow(rows []uint16, d *draft, depth int) *node {
 				}
 			}
 			low, high := g.draft(rows[:cut]), g.draft(rows[cut:])
-			if low.bits+high.bits+splitBits < d.bits {
+			if low.bits+high.bits+splitBits < d.bits && !g.mostlyOneMeter(rows[:cut]) && !g.mostlyOneMeter(rows[cut:]) {
 				return &node{
 					feature: uint16(f.index), threshold: f.tops[bin],
 					low: g.grow(rows[:cut], low, depth+1), high: g.grow(rows[cut:], high, depth+1),
@@ -119,7 +120,33 @@ func (g *grower) grow(rows []uint16, d *draft, depth int) *node {
 		}
 	}
 	g.bits += d.bits
-	return &node{leaf: g.leaf(d)}
+	return &node{leaf: g.leaf(d, rows)}
+}
+
+// mostlyOneMeter reports whether one meter sent more than half of some rows. An odd
+// meter must not get a leaf of its own, into which others would stray.
+func (g *grower) mostlyOneMeter(rows []uint16) bool {
+	if g.meters == nil {
+		return false
+	}
+	var leader uint32 // by Boyer and Moore's majority vote
+	lead, count := 0, 0
+	for _, r := range rows {
+		switch {
+		case lead == 0:
+			leader, lead = g.meters[r], 1
+		case g.meters[r] == leader:
+			lead++
+		default:
+			lead--
+		}
+	}
+	for _, r := range rows {
+		if g.meters[r] == leader {
+			count++
+		}
+	}
+	return 2*count > len(rows) && count > 2
 }
 
 // An outcome is roughly how a draft did on a row: which rival was right, which of

@@ -1,6 +1,10 @@
 package history
 
-import "fernmoor.example/reweave/frame"
+import (
+	"encoding/binary"
+
+	"fernmoor.example/reweave/frame"
+)
 
 const maxLen = frame.MaxReadingLen
 
@@ -32,23 +36,33 @@ func featureCount(n int) int { return perByte*n + perReading }
 // viewSpace is room for any view's features.
 type viewSpace [perByte*maxLen + perReading]byte
 
-// unpack returns t's view, with its features in space, which must be zero.
+// unpack returns t's view, with its features in space.
 func unpack(t Trace, space []byte) view {
 	last, changed, earlier, steps := t.parts()
 	n := len(last)
 	v := view{n: n, x: space[:featureCount(n)]}
 	copy(v.x, last)
 	step, activity := v.x[stepOf*n:][:n], v.x[activityOf*n:][:n]
+	clear(step)
 	eachStep(changed, len(steps), func(slot, i int) {
 		if i < n {
 			step[i] = steps[slot]
 		}
 	})
-	for i := range activity {
+	for k := range n / 8 {
+		binary.LittleEndian.PutUint64(activity[8*k:], bytesOf(changed[k])<<1|bytesOf(earlier[k]))
+	}
+	for i := n &^ 7; i < n; i++ {
 		activity[i] = changed[i/8]>>(i%8)&1<<1 | earlier[i/8]>>(i%8)&1
 	}
 	v.x[perByte*n+lastGapFeature] = t[gapAt]
 	return v
+}
+
+// bytesOf returns a word with each bit of b in a byte of its own.
+func bytesOf(b byte) uint64 {
+	const ones = 0x0101010101010101
+	return (uint64(b)*ones&0x8040201008040201 + 0x7f*ones) >> 7 & ones
 }
 
 // ask sets the gap. A period is the usual gap between readings of this kind.
@@ -69,4 +83,5 @@ func (v *view) lastGap() int     { return int(v.x[perByte*v.n+lastGapFeature]) }
 type row struct {
 	view
 	reading []byte
+	meter   uint32
 }

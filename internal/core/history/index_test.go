@@ -1,0 +1,146 @@
+package history
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func (ix *Index) entries() (count int) {
+	for words := range slices.Chunk(ix.table.Load().words, bucketWords) {
+		b := (*bucket)(words)
+		for k := range bucketEntries {
+			if b.entry(k, b.nibbles()) != 0 {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestABucketKeepsTheNewestEntries(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var b bucket
+		var want []uint64
+		for range 200 {
+			k := rapid.Uint64Range(1, 24).Draw(t, "entry")
+			e := k<<32&(1<<36-1) | k/3 + 1
+			switch {
+			case rapid.IntRange(0, 3).Draw(t, "action") == 0:
+				b.remove(e)
+				want = slices.DeleteFunc(want, func(other uint64) bool { return other == e })
+			case !slices.Contains(want, e):
+				want = slices.Insert(want, 0, e)[:min(len(want)+1, bucketEntries)]
+				fallthrough
+			default:
+				b.insert(e)
+			}
+			var got []uint64
+			for k := range bucketEntries {
+				if e := b.entry(k, b.nibbles()); e != 0 {
+					got = append(got, e)
+				}
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("the bucket holds %x, want %x", got, want)
+			}
+		}
+	})
+}
+
+func TestABurstFromTheAddressOnLeavesAFingerprint(t *testing.T) {
+	f := newFleet(1, 100, shiftedLog)
+	n := trained(f, 1000)
+	readings, found := f.send(90), 0
+	for _, s := range readings {
+		cipher := s.cipher()
+		clear(cipher[:16])
+		if addr, _ := s.session(); slices.Contains(n.index.Lookup(nil, cipher), addr.NwkAddr()) {
+			found++
+		}
+	}
+	if found < 85 {
+		t.Errorf("%d of %d senders were found", found, len(readings))
+	}
+}
+
+func TestEntriesAreReplacedAndRemoved(t *testing.T) {
+	f := newFleet(2, 100, shiftedLog)
+	n := trained(f, 1000)
+	before := n.index.entries()
+	n.play(f.send(1000))
+	if after := n.index.entries(); after < 290 || after > before+60 {
+		t.Fatalf("100 meters' entries went from %d to %d", before, after)
+	}
+	before = n.index.entries()
+	for _, h := range f.homes {
+		addr, key := sent{meter: h.id}.session()
+		n.batch.Enter(n.models, Kind{Len: 40}, addr, key, h.fcnt, n.traces[h.id], nil)
+	}
+	n.batch.Flush()
+	if removed := before - n.index.entries(); removed < 280 {
+		t.Errorf("removing 100 meters removed %d entries", removed)
+	}
+}
+
+// fill enters meters that all have the trace of one of a fleet's, each with its own key.
+func fill(n *testNode, next []sent, meters int) {
+	for meter := range meters {
+		s := next[meter%len(next)]
+		trace := n.traces[s.meter]
+		s.meter = meter
+		addr, key := s.session()
+		n.batch.Enter(n.models, s.kind(), addr, key, s.fcnt, nil, trace)
+	}
+	n.batch.Flush()
+}
+
+// hitRates returns the share of fill's meters that are found, and the false hits of a look-up.
+func hitRates(n *testNode, next []sent, meters int) (found, others float64) {
+	const tries = 20_000
+	r := rand.New(rand.NewPCG(1, 1))
+	for range tries {
+		meter := r.IntN(meters)
+		s := next[meter%len(next)]
+		s.meter = meter
+		hits := n.index.Lookup(nil, s.cipher())
+		others += float64(len(hits))
+		if addr, _ := s.session(); slices.Contains(hits, addr.NwkAddr()) {
+			found++
+		}
+	}
+	return found / tries, (others - found) / tries
+}
+
+func TestAFullIndexFindsItsMetersAndFewOthers(t *testing.T) {
+	t.Parallel()
+	const meters = 100_000
+	f := newFleet(3, 100, shiftedLog)
+	n := trained(f, 1000)
+	if !n.index.Reserve(meters) || n.index.Reserve(meters+1000) || n.index.Bytes() > 20*meters {
+		t.Fatalf("the index takes %d bytes", n.index.Bytes())
+	}
+	// These entries are stale, and fill the table.
+	stale := f.send(90)
+	fill(n, stale, meters)
+	n.play(slices.Concat(stale, f.send(500)))
+	next := f.send(90)
+	fill(n, next, meters)
+	if found, others := hitRates(n, next, meters); found < 0.97 || others > 0.025 {
+		t.Errorf("%.3f of senders were found, and %.3f others a look-up", found, others)
+	}
+}
+
+func TestAnUnusedMaskIsRetired(t *testing.T) {
+	ix := NewIndex()
+	table, old, current := ix.table.Load(), newMask(5, []int{1}), newMask(5, []int{2})
+	ix.use(table, old, 0)
+	for round := 1; round <= maskLife+1; round++ {
+		ix.use(table, current, ix.count(table, table.meters))
+		if masks := *table.masks.Load(); (len(masks) == 1) != (round > maskLife) {
+			t.Fatalf("%d masks after %d rounds", len(masks), round)
+		}
+	}
+}

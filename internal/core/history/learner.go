@@ -1,0 +1,122 @@
+package history
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// A learner is all that is known of one kind.
+type learner struct {
+	family  atomic.Pointer[family]
+	offered atomic.Uint32 // readings since the last call of Fit
+	stride  atomic.Uint32 // one reading in this many is sampled
+
+	mu        sync.Mutex
+	reservoir reservoir
+
+	// These are Fit's.
+	recent       float64 // readings offered, fading over turnoverFits
+	idle         int     // calls since one was
+	rows, meters int     // in the last fit
+}
+
+const (
+	// A kind's sample is at most kindBytes of readings, and all of them at most twice totalBytes.
+	kindBytes, totalBytes    = 160 << 10, 4 << 20
+	leastSamples, maxSamples = 4 * leastRows, 4096
+	// turnoverFits is how many calls of Fit a busy kind takes to renew its sample.
+	turnoverFits = 600
+)
+
+// capacity returns how many n-byte readings a kind may keep, given its share of the room.
+func capacity(n int, share float64) int {
+	return min(maxSamples, max(leastSamples, min(kindBytes, int(share*totalBytes))/n))
+}
+
+func newLearner(capacity int) *learner {
+	l := &learner{reservoir: newReservoir(capacity)}
+	l.stride.Store(1)
+	return l
+}
+
+func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte) {
+	// A burst, as when a log is replayed, is thinned before Fit has seen it.
+	stride := max(l.stride.Load(), l.offered.Add(1)/maxSamples)
+	id := mix(meter)
+	if uint32(mix(id+uint64(fcnt)))%stride != 0 {
+		return
+	}
+	s := sample{meter: uint32(id), gap: uint16(t.Gap(fcnt)), data: slices.Concat(t, reading)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reservoir.add(s)
+}
+
+func (l *learner) tick() {
+	offered := l.offered.Swap(0)
+	l.recent += float64(offered) - l.recent/turnoverFits
+	l.idle++
+	if offered > 0 {
+		l.idle = 0
+	}
+}
+
+// A need is how much a kind wants refitting.
+type need struct {
+	staleness float64 // at 1 it is due
+	growing   bool    // there is much more to learn from than last time
+	cost      int     // in samples
+}
+
+// plan sets the size of the sample, and the stride that renews it in good time.
+func (l *learner) plan(capacity int) need {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := &l.reservoir
+	r.resize(capacity)
+	if len(r.samples) == capacity {
+		l.stride.Store(uint32(max(1, l.recent/float64(capacity))))
+	} else {
+		l.stride.Store(1)
+	}
+	enough := max(leastRows, l.rows/3)
+	if len(r.held) > 2*l.meters {
+		enough = leastRows // what the first few meters sent may have been odd
+	}
+	return need{
+		staleness: float64(r.fresh) / float64(enough),
+		growing:   4*l.rows < 3*capacity,
+		cost:      max(len(r.samples), 2*screenRows),
+	}
+}
+
+func (l *learner) samples() []sample {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.reservoir.samples)
+}
+
+// fit fits the sample, which is of n-byte readings.
+func (l *learner) fit(n int) *family {
+	l.mu.Lock()
+	samples := slices.Clone(l.reservoir.samples)
+	l.reservoir.fresh, l.meters = 0, len(l.reservoir.held)
+	l.mu.Unlock()
+	rows := rowsOf(samples, n)
+	l.rows = len(rows)
+	return fitFamily(rows)
+}
+
+// adopt takes over saved samples, unless it has as many.
+func (l *learner) adopt(samples []sample) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r := &l.reservoir; len(samples) > len(r.samples) {
+		*r = newReservoir(max(r.capacity, len(samples))) // until the next Fit
+		r.samples, r.fresh = samples, len(samples)
+		for _, s := range samples {
+			r.held[s.meter]++
+		}
+	}
+}
