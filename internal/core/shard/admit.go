@@ -71,7 +71,7 @@ func (l *Leader) sort(index int, r Report) api.RefusalReason {
 	}
 	layout, data := r.Layout(l.state.format), r.Frame()
 	if layout == nil {
-		l.judge(r, &Finding{Reason: api.Reason_REASON_NOISE})
+		l.judge(r, &Finding{Reason: l.whyNoLayout(r)})
 		return taken
 	}
 	nwkAddr, sound := layout.NwkAddr(data), r.crc() != api.RadioCRC_RADIO_CRC_BAD

@@ -71,7 +71,7 @@ func (r Report) AppendAs(dst []byte, l *frame.Layout) []byte {
 
 // Kind is what a node makes of a report before it is stored.
 type Kind struct {
-	layout *frame.Layout
+	layout *frame.Layout // to read the address with
 	stamp  stamp
 	// Damaged says that the frame is not as it was sent.
 	Damaged bool
@@ -93,6 +93,8 @@ func KindOf(f *frame.Format, lengths frame.Lengths, r *api.Report) Kind {
 		k.stamp = stampOf(l) | stampUnsure
 	} else if l != nil && l.ReadingLen() != f.ReadingLen() {
 		k.stamp = stampOf(l)
+	} else if l == nil { // for whyNoLayout
+		k.layout = frame.LayoutOf(frame.Lean, len(r.Frame))
 	}
 	return k
 }

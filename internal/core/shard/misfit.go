@@ -38,6 +38,18 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 	return api.Reason_REASON_BAD_TAG
 }
 
+// whyNoLayout returns the reason for a frame that is not intact, and whose size
+// no meter is registered with. Only in a sparse fleet does its address say that
+// it is a meter's.
+func (l *Leader) whyNoLayout(r Report) api.Reason {
+	if l.modern() && r.crc() == api.RadioCRC_RADIO_CRC_ABSENT && l.state.totals.sessions < l.SparseBelow {
+		if lean := frame.LayoutOf(frame.Lean, len(r.Frame())); lean != nil && l.registered(lean.NwkAddr(r.Frame())) {
+			return api.Reason_REASON_WRONG_LENGTH
+		}
+	}
+	return api.Reason_REASON_NOISE
+}
+
 // signed reports whether a frame bears a session's tag, under the given header.
 func signed(m session, header usual, u unknown) bool {
 	keys := m.keys(header)
