@@ -45,6 +45,8 @@ func (l *ledger) all() []uint64 {
 	return slices.Clip(l.numbers)
 }
 
+func (l *ledger) machine(*replica.Group) replica.Machine { return l }
+
 func (l *ledger) Lead()                  {}
 func (l *ledger) Follow()                {}
 func (l *ledger) Have() []byte           { return nil }
@@ -156,7 +158,7 @@ func (c *cluster) start(ids ...replica.NodeID) {
 		n := &node{Host: h}
 		for g := range c.acked {
 			n.ledgers = append(n.ledgers, new(ledger))
-			n.groups = append(n.groups, h.Start(replica.GroupID(g), n.ledgers[g]))
+			n.groups = append(n.groups, h.Start(replica.GroupID(g), n.ledgers[g].machine))
 			n.groups[g].Place(c.members, 0)
 		}
 		c.mu.Lock()

@@ -75,9 +75,9 @@ type placement struct {
 	preferred NodeID
 }
 
-func newGroup(h *Host, id GroupID, m Machine) *Group {
+func newGroup(h *Host, id GroupID) *Group {
 	g := &Group{
-		id: id, host: h, machine: m, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
+		id: id, host: h, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
 		halted: make(chan struct{}), done: make(chan struct{}), busy: make(semaphore, 1),
 	}
 	g.mail.seat = h.crew.seat(g.takeTurn)

@@ -211,7 +211,8 @@ func (h *Host) Stored() []GroupID {
 
 // Start runs this node's replica of a group, or returns it if it runs already.
 // It loads in the background. With no data it waits to be filled by a leader.
-func (h *Host) Start(id GroupID, m Machine) *Group {
+// machineFor is called first, so that the machine knows its group from the start.
+func (h *Host) Start(id GroupID, machineFor func(*Group) Machine) *Group {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if g := h.running()[id]; g != nil {
@@ -219,7 +220,8 @@ func (h *Host) Start(id GroupID, m Machine) *Group {
 	}
 	stored := *h.rest(id)
 	delete(h.resting, id)
-	g := newGroup(h, id, m)
+	g := newGroup(h, id)
+	g.machine = machineFor(g)
 	groups := maps.Clone(h.running())
 	groups[id] = g
 	h.groups.Store(&groups)

@@ -257,7 +257,7 @@ func TestAnotherReleasesCheckpointIsLeftAlone(t *testing.T) {
 	c.stop(1)
 	h, err := replica.Open(replica.Config{ID: 1, Dir: c.path(1), Transport: link{c, 1}})
 	c.must(err)
-	h.Start(0, &ledger{loadError: errors.ErrUnsupported})
+	h.Start(0, (&ledger{loadError: errors.ErrUnsupported}).machine)
 	if err := <-h.Failed(); !errors.Is(err, errors.ErrUnsupported) {
 		t.Errorf("failed with %v", err)
 	}

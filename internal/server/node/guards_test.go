@@ -3,6 +3,7 @@ package node
 import (
 	"io"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -113,10 +114,13 @@ func TestANodeThatIsCutOffGivesBackItsReportsAtOnce(t *testing.T) {
 	refused := false
 	l.courier.send(0, errandStore, nil, 1<<60, func(_ []byte, ok bool) { refused = !ok })
 	w := &watcher{Node: l.Node}
-	l.pulseUntil("the refusal", func() bool {
+	for range 2 * time.Second / watchEvery {
 		w.tick()
-		return refused
-	})
+	}
+	time.Sleep(declinedWait)
+	if l.courier.pulse(); !refused {
+		t.Error("the report still waits")
+	}
 }
 
 func TestAFullDiskIsSparedUntilItHasRoomAgain(t *testing.T) {

@@ -64,7 +64,10 @@ func (n *Node) startGroup(number int) *hosted {
 		h.service = h.shard
 	}
 	h.members.Store(&[]replica.NodeID{})
-	h.group = n.host.Start(replica.GroupID(number), h.service)
+	n.host.Start(replica.GroupID(number), func(g *replica.Group) replica.Machine {
+		h.group = g
+		return h.service
+	})
 	if h.shard != nil {
 		n.historian.Attach(h.shard.lessons)
 	}
