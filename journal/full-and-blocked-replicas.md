@@ -1,0 +1,42 @@
+# Replicas that are full or blocked
+
+## Problem
+
+One small disk filled with unconfirmed readings. Its replicas blocked in the middle of an entry, waiting for room
+in a feed. A status was published at the end of each turn, so the last one, "current", stood for ever. Consumers
+stayed, and 15,965 verdicts were up to 45 s late. When the consumer did confirm, the entry that said so lay
+behind more readings than the disk could hold, and the node never came back.
+
+## A status that expires
+
+Making the feed report its own trouble would have mended one cause. A status now expires after 20 of the host's
+ticks without a turn, whatever the cause. Ticks, and not the clock, so that a paused process does not fail all its
+streams on waking. Two more ways to look current and not be were found by reading:
+
+- A follower that got heartbeats and no entries counted as current until it was 256 entries behind. At one entry a
+  pulse that is 5 s, and on a quiet shard far longer. It now also has 2 s to apply what the leader has committed.
+- A stream checks its replica between reads, so a read that hangs kept it open. A consumer's read now has 3 s.
+
+A node is not made unfit to lead by one expired status: under overload that would add elections.
+
+## Getting out of a full disk
+
+| option | result |
+|---|---|
+| A ballast file, deleted in need | Also guards against other programs, but costs every node up to 1 GB, in every backup too, and one release of it only moves the wall |
+| Stop taking entries at a threshold | Keeps a reserve, but never reaches the confirmation either. If all three stop, none can be committed |
+| Erase the replica and fetch it again | The snapshot holds the leader's history, which may be larger than this disk |
+| **Ask the others what is confirmed, and trim that** | Chosen. The figure is committed and never falls, and trimming needs no write, so it works with no byte free |
+
+The threshold was kept as well, for checkpoints and whatever else shares the disk. My first design let the node
+decide from beacons whether two other members had room. That deadlocks when one of them is a learner: the full
+voter is needed to promote it. So the leader decides, in each heartbeat, from who is really current.
+
+Three more things had to hold before it resumed in every case. A full node makes checkpoints although its log has
+stopped, since nothing after the last one can be trimmed. A receiver says how much history it keeps, and is sent no
+more. A transfer that fails deletes what it wrote.
+
+What a replica learns is capped at its own end. After an accepted loss, other readings may take the positions beyond.
+
+At 10,000 packets a second on a 128 MB disk, the node was ready 22 s after the consumer began to catch up, and 27 s
+with its reserve taken by another program. No verdict took over 6.2 s (`TestStalledConsumerFillsOneDisk`).
