@@ -93,21 +93,44 @@ type forwardMQTTCmd struct {
 	URL         string `arg:"" help:"mqtt://[user@]host[:port], or mqtts://. A password goes in REWEAVE_MQTT_PASSWORD."`
 	Application string `default:"reweave" help:"Application id in the topics."`
 	CA          string `type:"existingfile" placeholder:"FILE" help:"PEM certificates that vouch for the broker. Default: the system's."`
+	Cert        string `type:"existingfile" placeholder:"FILE" help:"PEM certificate to show the broker."`
+	Key         string `type:"existingfile" placeholder:"FILE" help:"Its private key. Default: in the same file."`
 
 	AllowUnsubscribed bool `help:"Go on when the broker has no subscriber for a reading, and so drops it."`
 }
 
-func (c *forwardMQTTCmd) Run(ctx context.Context) error {
-	config := mqtt.Config{URL: c.URL, Password: os.Getenv("REWEAVE_MQTT_PASSWORD"), Application: c.Application, AllowUnsubscribed: c.AllowUnsubscribed}
+// tls gives nil if no flag asks for anything.
+func (c *forwardMQTTCmd) tls() (*tls.Config, error) {
+	if c.CA == "" && c.Cert == "" && c.Key == "" {
+		return nil, nil
+	}
+	config := new(tls.Config)
 	if c.CA != "" {
 		pem, err := os.ReadFile(c.CA)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if config.TLS = (&tls.Config{RootCAs: x509.NewCertPool()}); !config.TLS.RootCAs.AppendCertsFromPEM(pem) {
-			return fmt.Errorf("%s holds no PEM certificate", c.CA)
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", c.CA)
 		}
 	}
+	if c.Cert != "" || c.Key != "" {
+		pair, err := tls.LoadX509KeyPair(cmp.Or(c.Cert, c.Key), cmp.Or(c.Key, c.Cert))
+		if err != nil {
+			return nil, fmt.Errorf("--cert and --key: %w", err)
+		}
+		config.Certificates = []tls.Certificate{pair}
+	}
+	return config, nil
+}
+
+func (c *forwardMQTTCmd) Run(ctx context.Context) error {
+	secure, err := c.tls()
+	if err != nil {
+		return err
+	}
+	config := mqtt.Config{URL: c.URL, Password: os.Getenv("REWEAVE_MQTT_PASSWORD"), TLS: secure,
+		Application: c.Application, AllowUnsubscribed: c.AllowUnsubscribed, Log: slog.Default()}
 	broker, err := mqtt.New(config)
 	if err != nil {
 		return err

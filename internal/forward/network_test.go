@@ -119,7 +119,7 @@ func TestFromDamagedDatagramsToEveryTarget(t *testing.T) {
 	await.Until(t, "both readings in each target", func() bool {
 		return len(published()) >= 2 && db.stored() >= 2 && c.unconfirmed("network-server")+c.unconfirmed("mqtt")+c.unconfirmed("postgres") == 0
 	})
-	if record := server.Record(); len(record.Uplinks) != forwarded+2 || record.Routes != len(gateways) || record.TxAcks != 4 {
+	if record := server.Record(); len(record.Uplinks) != forwarded+4 || record.Routes != len(gateways) || record.TxAcks != 4 {
 		t.Errorf("the network server has %+v", record)
 	}
 	var event struct {

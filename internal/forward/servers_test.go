@@ -37,7 +37,8 @@ func find(t testing.TB, program, debian string) string {
 
 type mosquitto struct {
 	*localcluster.Process
-	address string
+	address    string
+	subscriber string // its user name, if it needs one
 }
 
 func startMosquitto(t testing.TB, settings ...string) *mosquitto {
@@ -66,7 +67,7 @@ func (m *mosquitto) subscribe(t testing.TB) (received func() []*paho.Publish) {
 			messages = append(messages, p.Packet)
 			return true, nil
 		}}})
-	must(subscriber.Connect(context.Background(), &paho.Connect{ClientID: "test", CleanStart: true}))
+	must(subscriber.Connect(context.Background(), &paho.Connect{ClientID: "test", Username: m.subscriber, UsernameFlag: m.subscriber != "", CleanStart: true}))
 	t.Cleanup(func() { _ = subscriber.Disconnect(&paho.Disconnect{}) })
 	must(subscriber.Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: "application/+/device/+/event/up"}}}))
 	return func() []*paho.Publish {
@@ -78,7 +79,7 @@ func (m *mosquitto) subscribe(t testing.TB) (received func() []*paho.Publish) {
 
 type database struct {
 	*localcluster.Process
-	url string
+	url, port string
 }
 
 func startPostgres(t testing.TB, settings ...string) *database {
@@ -94,7 +95,7 @@ func startPostgres(t testing.TB, settings ...string) *database {
 	address := must(localcluster.FreeAddress())
 	host, port, _ := strings.Cut(address, ":")
 	db := &database{start(t, append(append(as, find(t, "postgres", debian), "-D", dir, "-h", host, "-p", port, "-k", ""), settings...)...),
-		"postgres://test@" + address + "/postgres"}
+		"postgres://test@" + address + "/postgres", port}
 	t.Cleanup(func() { db.crash(t) })
 	await.Until(t, "PostgreSQL", func() bool { return db.count("SELECT 1") == 1 })
 	return db

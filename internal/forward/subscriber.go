@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -18,6 +21,8 @@ const (
 	// A stopping forwarder finishes the readings in hand, unless it gets nowhere
 	// for stopGrace.
 	stopGrace = 5 * time.Second
+	// pollEvery is how often the fates of parcels in a connection's care are looked at.
+	pollEvery = 20 * time.Millisecond
 )
 
 // Source is the part of a feed that a forwarder reads, and under what name.
@@ -45,27 +50,30 @@ func (s Source) CheckNew(ctx context.Context, reach func() error) error {
 // Subscriber gives a Target each reading of a named subscription once, or
 // leaves it on the subscription's in-doubt list.
 //
-// The cluster lists a reading as in doubt when the subscription is taken anew
-// before the reading is confirmed. So when the target fails, the subscriber ends
-// its subscription, finishes the readings in hand when the target is back,
-// confirms up to the first unsure one, subscribes again, and settles those
-// beyond it that it knows to have arrived.
+// A confirmation covers all before it, and the cluster lists a reading as in
+// doubt when the subscription is taken anew before the reading is confirmed. So
+// to get past a reading that is unsure or set aside, the subscriber ends its
+// subscription, finishes the readings in hand, subscribes again, and settles
+// those that it knows to have arrived. When it stops, it gives back the unsent.
 type Subscriber struct {
 	Source
 	Target Target
-	// CaughtUp, if set, is told each time the target has all of a shard's feed.
-	CaughtUp func(shard uint32)
+	// Behind, if set, is told how many readings of a shard follow those that the
+	// target has been given.
+	Behind func(shard uint32, readings uint64)
 
-	conn     Conn
-	retrier  *Retrier
-	toSettle map[uint32][]*api.Span // delivered, but behind an unsure reading
-	sent     atomic.Uint64
+	conn      Conn
+	retrier   *Retrier
+	settler   *settler
+	unlisted  map[uint32][]*Parcel // left unconfirmed, until the shard is taken again
+	delivered atomic.Uint64
+	doubtNote rate.Sometimes
 }
 
 // Run forwards until ctx ends, another forwarder takes the name, or the cluster
 // refuses for good. It waits for a failed target without end.
 func (s *Subscriber) Run(ctx context.Context) error {
-	s.retrier, s.toSettle = NewRetrier(s.Log), map[uint32][]*api.Span{}
+	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Log), map[uint32][]*Parcel{}, time.Minute
 	defer s.disconnect()
 	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
 		return err
@@ -78,17 +86,29 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	defer abandon()
 	defer context.AfterFunc(ctx, func() {
 		for moving := true; moving; {
-			before := s.sent.Load()
+			before := s.delivered.Load()
 			time.Sleep(stopGrace)
-			moving = s.sent.Load() > before
+			moving = s.delivered.Load() > before
 		}
 		abandon()
 	})()
-	for err == nil && ctx.Err() == nil && s.connect(ctx) {
-		s.Log.Info("forwarding", "consumer", s.Name)
+	s.settler = &settler{Source: s.Source}
+	var settling sync.WaitGroup
+	settling.Go(func() { s.settler.run(work) })
+	for first := true; err == nil && ctx.Err() == nil && s.connect(ctx); first = false {
+		if first {
+			s.Log.Info("forwarding", "consumer", s.Name)
+		}
 		err = s.hold(ctx, work, len(topology.Shards))
 	}
-	s.Log.Info("stopped", "forwarded", s.sent.Load())
+	s.disconnect()
+	abandon()
+	settling.Wait()
+	for _, parcels := range s.unlisted { // which the subscription has listed as it ended, if it could
+		s.settler.add(parcels)
+	}
+	s.settler.settle(context.WithoutCancel(ctx))
+	s.Log.Info("stopped", "forwarded", s.delivered.Load())
 	return err
 }
 
@@ -129,140 +149,97 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 			ended = err
 		}
 	}()
-	blocked := map[uint32]bool{} // shards with a reading that must not be confirmed
-	for {
-		var lost <-chan struct{}
+	book := newLedger(subscription.Confirm, &s.delivered)
+	ticker := time.NewTicker(pollEvery)
+	defer ticker.Stop()
+	for arriving := received; work.Err() == nil && (arriving != nil || book.underWay()); {
+		alive := context.Background()
 		if s.conn != nil {
-			lost = s.conn.Lost()
+			alive = s.conn.Alive()
 		}
 		select {
-		case <-lost:
-			s.Log.Warn("the connection to the target is lost")
+		case <-alive.Done():
 			unsubscribe()
-			s.disconnect()
-		case first, open := <-received:
-			if !open {
-				s.flush(work, subscription)
-				return ended
+			s.fail(work, context.Cause(alive))
+		case first, open := <-arriving:
+			if open {
+				s.forward(work, book, Gather(first, received, groupReadings), unsubscribe)
+			} else {
+				arriving = nil
 			}
-			group := Gather(first, received, groupReadings)
-			parcels := parcelsOf(group, false)
-			s.send(work, parcels, unsubscribe)
-			for _, b := range group {
-				s.review(work, b)
-				s.account(subscription, b, parcels[:len(b.Readings)], blocked)
-				parcels = parcels[len(b.Readings):]
+		case now := <-ticker.C:
+			if book.confirmDelivered(); book.isBlocked(now) {
+				unsubscribe()
 			}
+		}
+	}
+	if work.Err() != nil {
+		s.disconnect() // so that no fate changes
+	}
+	for b := range received {
+		book.add(b, time.Now())
+	}
+	s.end(work, subscription, book)
+	return ended
+}
+
+// forward gives the target a group of batches.
+func (s *Subscriber) forward(ctx context.Context, book *ledger, group []*api.ReadingBatch, failed func()) {
+	var unsent []*Parcel
+	for _, b := range group {
+		s.review(b)
+		unsent = append(unsent, book.add(b, time.Now())...)
+	}
+	for len(unsent) > 0 && ctx.Err() == nil && s.connect(ctx) {
+		err := s.conn.Send(ctx, unsent)
+		if err == nil {
+			break
+		}
+		failed()
+		book.confirmDelivered()
+		s.fail(ctx, err)
+		unsent = slices.DeleteFunc(unsent, func(p *Parcel) bool { return p.Fate() != Unsent })
+	}
+	book.confirmDelivered()
+	for _, b := range group {
+		if s.Behind != nil {
+			s.Behind(b.Shard, b.EndOffset-min(b.EndOffset, b.NextOffset))
 		}
 	}
 }
 
-func (s *Subscriber) flush(ctx context.Context, subscription *client.Subscription) {
+func (s *Subscriber) fail(ctx context.Context, cause error) {
+	s.disconnect()
+	s.retrier.Pause(ctx, cause)
+}
+
+// end tells the cluster what became of an ended subscription's readings.
+func (s *Subscriber) end(ctx context.Context, subscription *client.Subscription, book *ledger) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
+	left, unsentFrom := book.close()
+	for shard, parcels := range left {
+		s.unlisted[shard] = append(s.unlisted[shard], parcels...)
+	}
 	if err := subscription.Flush(ctx); err != nil {
 		s.Log.Warn("the last readings could not be confirmed, and will be listed as in doubt", "error", err)
 	}
-}
-
-func parcelsOf(batches []*api.ReadingBatch, replay bool) []*Parcel {
-	var parcels []*Parcel
-	for _, b := range batches {
-		for _, r := range b.Readings {
-			parcels = append(parcels, &Parcel{Reading: r, Replay: replay})
-		}
+	if len(unsentFrom) == 0 {
+		return
 	}
-	return parcels
-}
-
-// send tries until no parcel is unsent or ctx ends. It calls failed at each
-// failure of the target.
-func (s *Subscriber) send(ctx context.Context, parcels []*Parcel, failed func()) {
-	for unsent := slices.Clone(parcels); len(unsent) > 0 && ctx.Err() == nil && s.connect(ctx); {
-		err := s.conn.Send(ctx, unsent)
-		if err == nil {
-			return
-		}
-		failed()
-		s.disconnect()
-		s.retrier.Pause(ctx, err)
-		unsent = slices.DeleteFunc(unsent, func(p *Parcel) bool { return p.Fate != Unsent })
+	if err := subscription.Release(ctx, unsentFrom); err != nil {
+		s.Log.Warn("unsent readings could not be given back, and will be listed as in doubt", "error", err)
 	}
 }
 
 // review deals with the in-doubt list, which comes in a shard's first batch.
-func (s *Subscriber) review(ctx context.Context, b *api.ReadingBatch) {
-	if len(b.InDoubt) == 0 {
-		return
-	}
-	known := s.toSettle[b.Shard]
-	delete(s.toSettle, b.Shard)
-	if len(known) > 0 && s.Client.Settle(ctx, s.Name, known...) != nil {
-		known = nil // they stay in doubt, which is safe
-	}
-	if doubtful := count(b.InDoubt) - count(known); doubtful > 0 {
-		s.Log.Warn("readings are in doubt; --replay sends them again", "consumer", s.Name, "shard", b.Shard, "readings", doubtful)
-	}
-}
-
-func count(spans []*api.Span) (readings int64) {
-	for _, span := range spans {
-		readings += int64(span.To - span.From)
-	}
-	return readings
-}
-
-// account confirms a batch, unless that would hide a reading that may be missing.
-func (s *Subscriber) account(subscription *client.Subscription, b *api.ReadingBatch, parcels []*Parcel, blocked map[uint32]bool) {
-	if slices.ContainsFunc(parcels, func(p *Parcel) bool { return p.Fate != Delivered }) {
-		blocked[b.Shard] = true
-	}
-	if !blocked[b.Shard] {
-		s.sent.Add(uint64(len(parcels)))
-		subscription.Confirm(b)
-		if s.CaughtUp != nil && b.NextOffset >= b.EndOffset {
-			s.CaughtUp(b.Shard)
-		}
-		return
-	}
-	spans := s.toSettle[b.Shard]
-	for _, p := range parcels {
-		if p.Fate != Delivered {
-			continue
-		}
-		s.sent.Add(1)
-		if last := len(spans) - 1; last >= 0 && spans[last].To == p.Reading.Offset {
-			spans[last].To++
-		} else {
-			spans = append(spans, &api.Span{Shard: b.Shard, From: p.Reading.Offset, To: p.Reading.Offset + 1})
-		}
-	}
-	s.toSettle[b.Shard] = spans
-}
-
-// Replay sends the readings that are in doubt again, labelled as replays, and
-// settles them. It does not take the subscription, so a forwarder may be running.
-func Replay(ctx context.Context, from Source, to Target) error {
-	consumer, err := from.Client.GetConsumer(ctx, from.Name)
-	if err != nil {
-		return err
-	}
-	conn, err := to.Connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	for _, span := range consumer.InDoubt {
-		err := from.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
-			if err := conn.Send(ctx, parcelsOf([]*api.ReadingBatch{b}, true)); err != nil {
-				return err
-			}
-			return from.Client.Settle(ctx, from.Name, &api.Span{Shard: span.Shard, From: span.From, To: b.NextOffset})
+func (s *Subscriber) review(b *api.ReadingBatch) {
+	left := s.unlisted[b.Shard]
+	delete(s.unlisted, b.Shard)
+	s.settler.add(left)
+	if count(b.InDoubt) > count(deliveredSpans(left)) {
+		s.doubtNote.Do(func() {
+			s.Log.Warn("readings are in doubt; `reweave consumers list` counts them, and --replay sends them again", "consumer", s.Name)
 		})
-		if err != nil {
-			return fmt.Errorf("replaying shard %d: %w", span.Shard, err)
-		}
 	}
-	from.Log.Info("replayed", "consumer", from.Name, "readings", count(consumer.InDoubt))
-	return nil
 }

@@ -4,10 +4,7 @@ package forward
 
 import (
 	"context"
-	"log/slog"
-	"time"
-
-	"golang.org/x/time/rate"
+	"sync/atomic"
 
 	"fernmoor.example/reweave/api"
 )
@@ -20,54 +17,48 @@ type Target interface {
 
 // Conn is one connection to a Target. It is not used again after an error.
 type Conn interface {
-	// Send sets the fate of each parcel that it tries. It returns nil only if all
-	// were delivered.
+	// Send sets the fate of each parcel that it tries. After nil, each is either
+	// delivered or in the connection's care, and its fate may change until Close.
 	Send(ctx context.Context, parcels []*Parcel) error
-	// Lost is closed when the connection is known to have failed. It may be nil.
-	Lost() <-chan struct{}
+	// Alive ends, with the cause, when the connection is known to have failed.
+	Alive() context.Context
 	Close()
 }
 
 // Parcel is a reading on its way to a Target.
 type Parcel struct {
 	Reading *api.Reading
+	Shard   uint32
 	Replay  bool // it was in doubt, and the target may have it already
-	Fate    Fate
+	fate    atomic.Int32
 }
+
+// Fate returns what is known of the parcel.
+func (p *Parcel) Fate() Fate { return Fate(p.fate.Load()) }
+
+// SetFate may be called on any goroutine.
+func (p *Parcel) SetFate(f Fate) { p.fate.Store(int32(f)) }
 
 // Fate is what is known of a parcel.
-type Fate int
+type Fate int32
 
-// Only an Unsent parcel is tried again.
+// Only an Unsent parcel is given to a Target again.
 const (
 	Unsent Fate = iota
+	Sent        // and an answer is expected
 	Delivered
-	Unsure
+	Unsure   // for good
+	SetAside // the target takes others but not this one, and it is still being tried
 )
 
-// Retrier paces the attempts on a system that is down, and logs a few of them.
-type Retrier struct {
-	log       *slog.Logger
-	complaint rate.Sometimes
-}
+func (f Fate) underWay() bool { return f == Unsent || f == Sent }
 
-// NewRetrier returns a retrier that logs to log.
-func NewRetrier(log *slog.Logger) *Retrier {
-	return &Retrier{log, rate.Sometimes{Interval: 10 * time.Second}}
-}
-
-// Pause waits after a failure, and says whether to try again.
-func (r *Retrier) Pause(ctx context.Context, failure error) bool {
-	if ctx.Err() != nil {
-		return false
+func parcelsOf(b *api.ReadingBatch, replay bool) []*Parcel {
+	parcels := make([]*Parcel, len(b.Readings))
+	for i, r := range b.Readings {
+		parcels[i] = &Parcel{Reading: r, Shard: b.Shard, Replay: replay}
 	}
-	r.complaint.Do(func() { r.log.Warn("the target has failed; trying again", "error", failure) })
-	select {
-	case <-time.After(500 * time.Millisecond):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return parcels
 }
 
 // Gather returns first and the batches that wait behind it, up to about limit

@@ -22,7 +22,7 @@ import (
 const (
 	totalsEvery = 5 * time.Minute
 	// heardQueue datagrams wait for an outbox whose spool is still being opened.
-	heardQueue = 4096
+	heardQueue = 1024
 	// serverSpool is the directory, within the spool's, for the network server's frames.
 	serverSpool = "network-server"
 )

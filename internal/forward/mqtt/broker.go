@@ -12,8 +12,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,8 +26,9 @@ import (
 )
 
 const (
-	// Mosquitto allows a connection only 20 messages in flight. A meter keeps to
-	// one connection, so that its readings stay in order.
+	// Mosquitto allows a connection only 20 messages in flight. A shard keeps to
+	// one connection, so that its readings stay in order, and those unsent at a
+	// failure are its last.
 	connections = 8
 	timeout     = 10 * time.Second
 )
@@ -39,6 +42,7 @@ type Config struct {
 	// AllowUnsubscribed counts a message as delivered even if the broker says
 	// that nobody subscribes to it. Otherwise the reading waits for someone.
 	AllowUnsubscribed bool
+	Log               *slog.Logger
 }
 
 // Broker is a forward.Target.
@@ -46,6 +50,7 @@ type Broker struct {
 	config  Config
 	url     *url.URL
 	address string
+	lanes   int // the connections that it last kept
 }
 
 // New checks a configuration, and does not yet connect.
@@ -65,25 +70,42 @@ func New(config Config) (*Broker, error) {
 		return nil, errors.New("other users can read a command line: put the password in REWEAVE_MQTT_PASSWORD, not in the URL")
 	}
 	port := cmp.Or(u.Port(), map[string]string{"mqtt": "1883", "mqtts": "8883"}[u.Scheme])
-	return &Broker{config, u, net.JoinHostPort(u.Hostname(), port)}, nil
+	return &Broker{config, u, net.JoinHostPort(u.Hostname(), port), connections}, nil
 }
 
-// Connect implements forward.Target.
+// Connect implements forward.Target. It makes do with as many connections as the
+// broker keeps. One may limit them, or take the user's name for the client id, so
+// that each new connection ends the one before.
 func (b *Broker) Connect(ctx context.Context) (forward.Conn, error) {
 	c := &conn{config: &b.config}
-	c.alive, c.lose = context.WithCancelCause(context.Background())
-	for range connections {
-		s, err := b.open(ctx, c.lose)
-		if err != nil {
-			c.Close()
-			return nil, fmt.Errorf("the broker at %s: %w", b.address, err)
+	var cause error
+	for cause == nil && len(c.sessions) < connections {
+		var s *session
+		if s, cause = b.open(ctx); cause == nil {
+			c.sessions = slices.DeleteFunc(c.sessions, func(earlier *session) bool {
+				err := earlier.ping()
+				cause = cmp.Or(cause, err)
+				return err != nil
+			})
+			c.sessions = append(c.sessions, s)
 		}
-		c.sessions = append(c.sessions, s)
+	}
+	if len(c.sessions) == 0 {
+		return nil, fmt.Errorf("the broker at %s: %w", b.address, cause)
+	}
+	if cause != nil && len(c.sessions) != b.lanes {
+		b.config.Log.Warn("the broker limits connections, or takes the user name for the client id; using fewer, which is slower",
+			"connections", len(c.sessions), "cause", cause)
+	}
+	b.lanes = len(c.sessions)
+	c.alive, c.lose = context.WithCancelCause(context.Background())
+	for _, s := range c.sessions {
+		context.AfterFunc(s.alive, func() { c.lose(context.Cause(s.alive)) })
 	}
 	return c, nil
 }
 
-func (b *Broker) open(ctx context.Context, lose func(error)) (*session, error) {
+func (b *Broker) open(ctx context.Context) (*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	dial := new(net.Dialer).DialContext
@@ -98,7 +120,7 @@ func (b *Broker) open(ctx context.Context, lose func(error)) (*session, error) {
 	s, err := openSession(socket, &packets.Connect{
 		ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: "reweave" + rand.Text()[:16], CleanStart: true, KeepAlive: uint16(2 * timeout / time.Second),
 		Username: user, UsernameFlag: user != "", Password: []byte(b.config.Password), PasswordFlag: b.config.Password != "",
-	}, lose)
+	})
 	if err != nil {
 		socket.Close()
 	}
@@ -112,27 +134,28 @@ type conn struct {
 	lose     context.CancelCauseFunc
 }
 
-func (c *conn) Lost() <-chan struct{} { return c.alive.Done() }
+func (c *conn) Alive() context.Context { return c.alive }
 
 func (c *conn) Close() {
 	for _, s := range c.sessions {
 		s.close()
 	}
-	c.lose(nil)
 }
 
 func (c *conn) Send(ctx context.Context, parcels []*forward.Parcel) error {
 	if err := context.Cause(c.alive); err != nil {
 		return err
 	}
-	var shares [connections][]*forward.Parcel
+	shares, laneOf := make([][]*forward.Parcel, len(c.sessions)), map[uint32]int{}
 	for _, p := range parcels {
-		i := p.Reading.DevEui * 0x9e3779b97f4a7c15 >> 32 % connections
-		shares[i] = append(shares[i], p)
+		if _, known := laneOf[p.Shard]; !known {
+			laneOf[p.Shard] = len(laneOf) % len(shares)
+		}
+		shares[laneOf[p.Shard]] = append(shares[laneOf[p.Shard]], p)
 	}
 	var all errgroup.Group
 	for i, s := range c.sessions {
 		all.Go(func() error { return s.publish(ctx, c.config, shares[i]) })
 	}
-	return errors.Join(all.Wait(), context.Cause(c.alive))
+	return cmp.Or(all.Wait(), context.Cause(c.alive))
 }

@@ -43,29 +43,45 @@ type tags struct {
 }
 
 type rxInfo struct {
-	GatewayID string  `json:"gatewayId"`
-	RSSI      int32   `json:"rssi"`
-	SNR       float32 `json:"snr"`
-	Context   []byte  `json:"context"` // tmst, as ChirpStack's gateway bridge has it
-	CRCStatus string  `json:"crcStatus"`
+	GatewayID   string    `json:"gatewayId"`
+	GatewayTime time.Time `json:"gwTime,omitzero"`
+	RSSI        int32     `json:"rssi"`
+	SNR         float32   `json:"snr"`
+	Channel     uint32    `json:"channel,omitempty"`
+	RFChain     uint32    `json:"rfChain,omitempty"`
+	Context     []byte    `json:"context"` // tmst, as ChirpStack's gateway bridge has it
+	CRCStatus   string    `json:"crcStatus"`
 }
 
 type txInfo struct {
 	Frequency  uint32 `json:"frequency"`
 	Modulation struct {
-		LoRa lora `json:"lora,omitzero"`
-		FSK  fsk  `json:"fsk,omitzero"`
+		LoRa   lora   `json:"lora,omitzero"`
+		FSK    fsk    `json:"fsk,omitzero"`
+		LRFHSS lrFHSS `json:"lrFhss,omitzero"`
 	} `json:"modulation"`
 }
 
 type lora struct {
 	Bandwidth       uint32 `json:"bandwidth"`
 	SpreadingFactor uint32 `json:"spreadingFactor"`
-	CodeRate        string `json:"codeRate"`
+	CodeRate        string `json:"codeRate,omitempty"`
 }
 
 type fsk struct {
 	Datarate uint32 `json:"datarate"`
+}
+
+type lrFHSS struct {
+	OperatingChannelWidth uint32 `json:"operatingChannelWidth"`
+	CodeRate              string `json:"codeRate,omitempty"`
+	GridSteps             uint32 `json:"gridSteps"`
+}
+
+// codeRates are ChirpStack's names for a forwarder's codr.
+var codeRates = map[string]string{
+	"4/5": "CR_4_5", "4/6": "CR_4_6", "2/3": "CR_4_6", "4/7": "CR_4_7", "4/8": "CR_4_8", "1/2": "CR_4_8", "3/8": "CR_3_8", "1/3": "CR_2_6", "2/6": "CR_2_6",
+	"1/4": "CR_1_4", "1/6": "CR_1_6", "5/6": "CR_5_6", "4/5LI": "CR_LI_4_5", "4/6LI": "CR_LI_4_6", "4/8LI": "CR_LI_4_8",
 }
 
 var crcStatus = map[api.RadioCRC]string{
@@ -102,9 +118,9 @@ func message(application string, r *api.Reading, replay bool) (topic string, pay
 		e.DeviceInfo.Tags.Replay = "true"
 	}
 	for _, reception := range r.Receptions {
-		report := reception.Report
-		e.RxInfo = append(e.RxInfo, rxInfo{frame.EUI64(reception.Station).String(), report.RssiDbm,
-			float32(report.SnrQuarterDb) / 4, binary.BigEndian.AppendUint32(nil, report.Tmst), crcStatus[report.Crc]})
+		report, radio := reception.Report, reception.Report.DecodeRadio()
+		e.RxInfo = append(e.RxInfo, rxInfo{frame.EUI64(reception.Station).String(), semtech.TimeOf(radio), report.RssiDbm,
+			float32(semtech.SNR(report, radio)), radio.Chan, radio.Rfch, binary.BigEndian.AppendUint32(nil, report.Tmst), crcStatus[report.Crc]})
 		e.TxInfo = txInfoOf(report)
 	}
 	payload, _ = json.Marshal(e) // fails only for a time past the year 9999
@@ -113,10 +129,13 @@ func message(application string, r *api.Reading, replay bool) (topic string, pay
 
 func txInfoOf(report *api.Report) txInfo {
 	info := txInfo{Frequency: report.FrequencyHz}
-	if m := semtech.ModulationOf(report); m.SpreadingFactor != 0 {
-		info.Modulation.LoRa = lora{m.BandwidthKHz * 1000, m.SpreadingFactor, "CR_4_5"}
-	} else {
-		info.Modulation.FSK = fsk{semtech.FSKBitRate}
+	switch m := semtech.ModulationOf(report); {
+	case m.SpreadingFactor != 0:
+		info.Modulation.LoRa = lora{m.BandwidthKHz * 1000, m.SpreadingFactor, codeRates[m.CodeRate]}
+	case m.ChannelWidthKHz != 0:
+		info.Modulation.LRFHSS = lrFHSS{m.ChannelWidthKHz * 1000, codeRates[m.CodeRate], m.GridSteps}
+	default:
+		info.Modulation.FSK = fsk{m.BitRate}
 	}
 	return info
 }

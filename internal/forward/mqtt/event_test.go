@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/station/semtech"
 )
 
 func TestMessageIsChirpStacks(t *testing.T) {
@@ -27,6 +28,23 @@ func TestMessageIsChirpStacks(t *testing.T) {
 		`"txInfo":{"frequency":868100000,"modulation":{"lora":{"bandwidth":250000,"spreadingFactor":7,"codeRate":"CR_4_5"}}}}`
 	if string(payload) != want {
 		t.Errorf("got  %s\nwant %s", payload, want)
+	}
+}
+
+func TestRadioDetailsArePublishedAsHeard(t *testing.T) {
+	for members, want := range map[string]string{
+		`"modu":"LR-FHSS","datr":"M0CW137","codr":"2/6","hpw":8`:                       `{"lrFhss":{"operatingChannelWidth":137000,"codeRate":"CR_2_6","gridSteps":8}}`,
+		`"modu":"FSK","datr":9600`:                                                     `{"fsk":{"datarate":9600}}`,
+		`"modu":"LORA","datr":"SF8BW125","codr":"4/7"`:                                 `"spreadingFactor":8,"codeRate":"CR_4_7"`,
+		`"time":"2020-10-01T09:30:52.592567Z","rssi":-35,"lsnr":5.1,"chan":2,"rfch":1`: `"gwTime":"2020-10-01T09:30:52.592567Z","rssi":-35,"snr":5.1,"channel":2,"rfChain":1`,
+	} {
+		push, err := semtech.ParsePush([]byte(`{"rxpk":[{"stat":1,"data":"AQI=",` + members + `}]}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, payload := message("a", &api.Reading{Receptions: []*api.Reception{{Report: push.Uplinks[0].Report}}}, false); !strings.Contains(string(payload), want) {
+			t.Errorf("published %s, want %s", payload, want)
+		}
 	}
 }
 

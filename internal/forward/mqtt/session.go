@@ -3,11 +3,14 @@ package mqtt
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -27,12 +30,14 @@ type session struct {
 	// A broker hangs up on a larger message, which would put all in flight in doubt.
 	maxBytes int64
 	acks     chan *packets.Puback
+	pongs    chan struct{}
 	lastID   uint16
+	alive    context.Context // ends with the cause of the failure
 }
 
-// openSession logs in over a socket. It calls lose when the connection fails.
-func openSession(socket net.Conn, login *packets.Connect, lose func(error)) (*session, error) {
-	s := &session{socket: socket, window: maxInFlight, maxBytes: math.MaxInt64, acks: make(chan *packets.Puback, maxInFlight)}
+// openSession logs in over a socket.
+func openSession(socket net.Conn, login *packets.Connect) (*session, error) {
+	s := &session{socket: socket, window: maxInFlight, maxBytes: math.MaxInt64, acks: make(chan *packets.Puback, maxInFlight), pongs: make(chan struct{}, 1)}
 	in := bufio.NewReader(socket)
 	if err := s.send(login); err != nil {
 		return nil, err
@@ -60,7 +65,13 @@ func openSession(socket net.Conn, login *packets.Connect, lose func(error)) (*se
 	if seconds := ack.Properties.ServerKeepAlive; seconds != nil && *seconds > 0 {
 		pingEvery = min(pingEvery, time.Duration(*seconds)*time.Second/2)
 	}
-	go func() { lose(s.listen(in)) }()
+	var lose context.CancelCauseFunc
+	s.alive, lose = context.WithCancelCause(context.Background())
+	go func() {
+		lose(fmt.Errorf("the connection to the broker is lost: %w", s.listen(in)))
+		close(s.acks)
+		socket.Close()
+	}()
 	go func() { // ends with the socket
 		for time.Sleep(pingEvery); s.send(&packets.Pingreq{}) == nil; {
 			time.Sleep(pingEvery)
@@ -85,18 +96,24 @@ func (s *session) write(b []byte) error {
 }
 
 func (s *session) listen(in *bufio.Reader) error {
-	defer close(s.acks)
 	for {
 		if in.Buffered() == 0 {
 			_ = s.socket.SetReadDeadline(time.Now().Add(2 * timeout)) // as above
 		}
 		packet, err := packets.ReadPacket(in)
-		if err != nil {
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+			return errors.New("it hung up, as when it stops, or another client has the same id or user name")
+		} else if err != nil {
 			return err
 		}
 		switch p := packet.Content.(type) {
 		case *packets.Disconnect:
-			return fmt.Errorf("the broker disconnects: %s", p.Reason())
+			return fmt.Errorf("it disconnects: %s", p.Reason())
+		case *packets.Pingresp:
+			select {
+			case s.pongs <- struct{}{}:
+			default:
+			}
 		case *packets.Puback:
 			select {
 			case s.acks <- p:
@@ -107,7 +124,21 @@ func (s *session) listen(in *bufio.Reader) error {
 	}
 }
 
-var errLost = errors.New("the connection to the broker is lost")
+// ping sees whether the broker still serves the connection.
+func (s *session) ping() error {
+	if len(s.pongs) > 0 {
+		<-s.pongs
+	}
+	if s.send(&packets.Pingreq{}) != nil {
+		s.socket.Close()
+	}
+	select {
+	case <-s.pongs:
+		return nil
+	case <-s.alive.Done(): // at the latest by listen's deadline
+		return context.Cause(s.alive)
+	}
+}
 
 // publish sends parcels in order, with a window of them in flight. After a
 // refusal it sends no more, but hears the answers to those in flight.
@@ -131,10 +162,11 @@ func (s *session) publish(ctx context.Context, config *Config, parcels []*forwar
 					parcels, refused = nil, fmt.Errorf("a message has %d bytes, and the broker takes at most %d", size, s.maxBytes)
 					break
 				}
-				inFlight[s.lastID], parcels[0].Fate = parcels[0], forward.Unsure
+				inFlight[s.lastID] = parcels[0]
+				parcels[0].SetFate(forward.Unsure)
 			}
 			if err := s.write(out.Bytes()); err != nil {
-				return err
+				return cmp.Or(context.Cause(s.alive), err)
 			}
 			silence.Reset(timeout)
 			continue
@@ -142,7 +174,7 @@ func (s *session) publish(ctx context.Context, config *Config, parcels []*forwar
 		select {
 		case ack, open := <-s.acks:
 			if !open {
-				return errLost
+				return context.Cause(s.alive)
 			}
 			p := inFlight[ack.PacketID]
 			if p == nil {
@@ -151,11 +183,13 @@ func (s *session) publish(ctx context.Context, config *Config, parcels []*forwar
 			delete(inFlight, ack.PacketID)
 			switch {
 			case ack.ReasonCode >= packets.PubackUnspecifiedError:
-				p.Fate, parcels, refused = forward.Unsent, nil, fmt.Errorf("the broker refuses a message: %s", ack.Reason())
+				p.SetFate(forward.Unsent)
+				parcels, refused = nil, fmt.Errorf("the broker refuses a message: %s", ack.Reason())
 			case ack.ReasonCode == packets.PubackNoMatchingSubscribers && !config.AllowUnsubscribed:
-				p.Fate, parcels, refused = forward.Unsent, nil, fmt.Errorf("nobody subscribes to meter %016x, so readings wait (see --allow-unsubscribed)", p.Reading.DevEui)
+				p.SetFate(forward.Unsent)
+				parcels, refused = nil, fmt.Errorf("nobody subscribes to meter %016x, so readings wait (see --allow-unsubscribed)", p.Reading.DevEui)
 			default:
-				p.Fate = forward.Delivered
+				p.SetFate(forward.Delivered)
 			}
 		case <-silence.C:
 			return fmt.Errorf("the broker has not acknowledged in %v", timeout)

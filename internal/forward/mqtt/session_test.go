@@ -32,13 +32,13 @@ func TestAMessageOverTheBrokersLimitIsNotSent(t *testing.T) {
 			}
 		}
 	}()
-	s, err := openSession(near, &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5}, func(error) {})
+	s, err := openSession(near, &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5})
 	if err != nil {
 		t.Fatal(err)
 	}
 	small, large := &forward.Parcel{Reading: &api.Reading{}}, &forward.Parcel{Reading: &api.Reading{Fport: new(uint32(1)), Payload: make([]byte, limit)}}
 	err = s.publish(t.Context(), &Config{Application: "a"}, []*forward.Parcel{small, large})
-	if err == nil || !strings.Contains(err.Error(), "at most 700") || small.Fate != forward.Delivered || large.Fate != forward.Unsent {
-		t.Errorf("fates %v and %v: %v", small.Fate, large.Fate, err)
+	if err == nil || !strings.Contains(err.Error(), "at most 700") || small.Fate() != forward.Delivered || large.Fate() != forward.Unsent {
+		t.Errorf("fates %v and %v: %v", small.Fate(), large.Fate(), err)
 	}
 }

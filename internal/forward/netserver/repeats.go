@@ -22,9 +22,11 @@ const (
 
 // uplink names a frame, however often it is transmitted.
 type uplink struct {
-	devEUI, session uint64
-	fcnt            uint32
+	meter
+	fcnt uint32
 }
+
+type meter struct{ devEUI, session uint64 }
 
 // sighting is one station's copy of a transmission.
 type sighting struct {
@@ -36,6 +38,24 @@ type sighting struct {
 
 func sightingOf(station uint64, report *api.Report, unixMs int64) sighting {
 	return sighting{station, report.Tmst, report.FrequencyHz, time.UnixMilli(unixMs)}
+}
+
+// seemsApartFrom reports whether two stations' sightings are of different
+// transmissions. Meters hop to another channel for each.
+func (s sighting) seemsApartFrom(other sighting) bool {
+	gap := s.arrived.Sub(other.arrived).Abs()
+	return gap > copiesWithin || gap > ghostsWithin && s.frequencyHz != other.frequencyHz
+}
+
+// since times two receptions by one station. Its counter needs no setting for
+// that. It wraps, and starts afresh when the forwarder does.
+func (s sighting) since(earlier sighting) time.Duration {
+	return time.Duration(int32(s.tmst-earlier.tmst)) * time.Microsecond
+}
+
+// follows reports whether one station's sighting is of a later transmission than another of its own.
+func (s sighting) follows(earlier sighting) bool {
+	return s.since(earlier) >= ghostsWithin && s.since(earlier) < 3*staleAfter
 }
 
 type history struct {
@@ -50,16 +70,37 @@ type repeats struct {
 	// Each frame stays for one to two times staleAfter. Whatever comes later and
 	// is not stale cannot be a copy of what was forgotten.
 	young, old map[uplink]*history
-	rotated    time.Time
+	// The highest counters seen lately. The cluster knows them too, but may have
+	// judged a copy just before the next frame came.
+	youngCounters, oldCounters map[meter]uint32
+	rotated                    time.Time
 }
 
-func (r *repeats) knows(u uplink) bool { return r.young[u] != nil || r.old[u] != nil }
+func (r *repeats) rotate(now time.Time) {
+	if now.Sub(r.rotated) > staleAfter {
+		r.young, r.old, r.rotated = map[uplink]*history{}, r.young, now
+		r.youngCounters, r.oldCounters = map[meter]uint32{}, r.youngCounters
+	}
+}
+
+func (r *repeats) noteCounter(u uplink, now time.Time) {
+	r.rotate(now)
+	r.youngCounters[u.meter] = max(r.youngCounters[u.meter], u.fcnt)
+}
+
+func (r *repeats) isLatest(u uplink) bool {
+	return u.fcnt >= max(r.youngCounters[u.meter], r.oldCounters[u.meter])
+}
+
+// isOfForwarded reports whether a sighting, which observe has just had, is not
+// known to be of a transmission before the one forwarded.
+func (r *repeats) isOfForwarded(u uplink, s sighting) bool {
+	return !slices.ContainsFunc(r.young[u].latest, func(later sighting) bool { return later.station == s.station && later.follows(s) })
+}
 
 // observe records a sighting, and says whether it is the first of a transmission.
 func (r *repeats) observe(u uplink, s sighting, now time.Time) bool {
-	if now.Sub(r.rotated) > staleAfter {
-		r.young, r.old, r.rotated = map[uplink]*history{}, r.young, now
-	}
+	r.rotate(now)
 	h := r.young[u]
 	if h == nil {
 		if h = r.old[u]; h == nil {
@@ -68,15 +109,10 @@ func (r *repeats) observe(u uplink, s sighting, now time.Time) bool {
 		}
 		r.young[u] = h
 	}
-	gap := s.arrived.Sub(h.forwarded.arrived)
-	// Meters hop to another channel for each transmission.
-	isNew := gap > copiesWithin || gap > ghostsWithin && s.frequencyHz != h.forwarded.frequencyHz
+	isNew := s.arrived.After(h.forwarded.arrived) && s.seemsApartFrom(h.forwarded)
 	if i := slices.IndexFunc(h.latest, func(earlier sighting) bool { return earlier.station == s.station }); i >= 0 {
-		// A station's own counter needs no setting to time two of its receptions.
-		// It wraps, and starts afresh when the forwarder does.
 		earlier := h.latest[i]
-		since := time.Duration(int32(s.tmst-earlier.tmst)) * time.Microsecond
-		if since < ghostsWithin && since > -3*staleAfter {
+		if since := s.since(earlier); since < ghostsWithin && since > -3*staleAfter {
 			return false // a resend, a ghost, or an earlier transmission come late
 		}
 		// If its earlier sighting was of the forwarded transmission, this is a later one.

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
@@ -21,41 +22,46 @@ func start(t *testing.T) (*Server, *semtechtest.NetworkServer) {
 	return s, mock
 }
 
-func reception(station uint64, tmst, frequencyHz uint32, crc api.RadioCRC) *api.Reception {
-	return &api.Reception{Station: station, Report: &api.Report{Tmst: tmst, FrequencyHz: frequencyHz, DataRate: 9, Crc: crc}}
+func reception(station uint64, tmst, frequencyHz uint32, rssi int32) *api.Reception {
+	return &api.Reception{Station: station, Report: &api.Report{Tmst: tmst, FrequencyHz: frequencyHz, DataRate: 9, RssiDbm: rssi}}
 }
 
-func parcel(receptions ...*api.Reception) *forward.Parcel {
-	return &forward.Parcel{Reading: &api.Reading{PhyPayload: []byte{0x80, 1}, Confirmed: true, Receptions: receptions, TimeUnixMs: time.Now().UnixMilli()}}
+// parcel's counter is its last reception's tmst.
+func parcel(at time.Time, receptions ...*api.Reception) *forward.Parcel {
+	return &forward.Parcel{Reading: &api.Reading{Fcnt: receptions[len(receptions)-1].Report.Tmst, PhyPayload: []byte{0x80, 1},
+		Confirmed: true, Receptions: receptions, TimeUnixMs: at.UnixMilli()}}
 }
 
-func tmsts(mock *semtechtest.NetworkServer) (got []uint32) {
-	for _, u := range mock.Record().Uplinks {
-		got = append(got, u.Tmst)
-	}
-	slices.Sort(got)
-	return slices.Compact(got) // a busy machine may cause a resend
-}
-
-func TestOnlyTheLastCopyGoesToTheServer(t *testing.T) {
-	s, mock := start(t)
-	parcels := []*forward.Parcel{
-		parcel(reception(1, 10, 868_100_000, api.RadioCRC_RADIO_CRC_GOOD)),
-		parcel(reception(1, 20, 868_100_000, 0), reception(2, 21, 868_300_000, 0), reception(2, 22, 868_300_000, 0), reception(3, 23, 868_300_000, 0)),
-	}
-	if err := (conn{s}).Send(t.Context(), parcels); err != nil || parcels[0].Fate != forward.Delivered || parcels[1].Fate != forward.Delivered {
+func send(t *testing.T, s *Server, parcels ...*forward.Parcel) {
+	if err := s.Send(t.Context(), parcels); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func awaitFate(t *testing.T, want forward.Fate, parcels ...*forward.Parcel) {
+	t.Helper()
+	await.Until(t, "the parcels' fate", func() bool {
+		return !slices.ContainsFunc(parcels, func(p *forward.Parcel) bool { return p.Fate() != want })
+	})
+}
+
+func TestTheServerGetsTheStandardFrameInTheGatewaysName(t *testing.T) {
+	s, mock := start(t)
+	plain := reception(1, 10, 868_100_000, -90)
+	plain.Report.Crc = api.RadioCRC_RADIO_CRC_GOOD
+	parcels := []*forward.Parcel{parcel(time.Now(), plain), parcel(time.Now(), reception(2, 22, 868_100_000, -80), reception(3, 23, 868_300_000, -99))}
+	send(t, s, parcels...)
+	awaitFate(t, forward.Delivered, parcels...)
 	record := mock.Record()
-	if got := tmsts(mock); !slices.Equal(got, []uint32{23}) || record.Routes != 0 {
-		t.Fatalf("got %+v", record)
-	}
-	if u := record.Uplinks[0]; u.Stat != 1 || u.Freq != 868.3 || u.Datr != "SF9BW125" || u.Gateway != uint64(u.Tmst-20) || u.Size != 2 {
-		t.Errorf("got %+v", u)
+	for _, u := range record.Uplinks { // a busy machine may cause a resend
+		if u.Tmst != 23 || u.Stat != 1 || u.Freq != 868.3 || u.Datr != "SF9BW125" || u.Gateway != 3 || u.Size != 2 || record.Routes != 0 {
+			t.Errorf("got %+v", record)
+		}
 	}
 }
 
 func TestConnectNeedsAnAnswer(t *testing.T) {
+	t.Parallel()
 	s, mock := start(t)
 	if _, err := s.Connect(t.Context()); err != nil {
 		t.Error(err)
@@ -63,59 +69,63 @@ func TestConnectNeedsAnAnswer(t *testing.T) {
 	if record := mock.Record(); len(record.Uplinks)+record.Routes+record.Statuses > 0 {
 		t.Errorf("the probe left its mark: %+v", record)
 	}
+	s, mock = start(t)
 	mock.SetDeaf(true)
 	if _, err := s.Connect(t.Context()); err == nil {
 		t.Error("a server that never answers was reached")
 	}
 }
 
-func TestUnacknowledgedFrameIsSentAgain(t *testing.T) {
+func TestFramesOutwaitAServerThatIsDown(t *testing.T) {
+	t.Parallel()
 	s, mock := start(t)
 	mock.SetDeaf(true)
-	p := parcel(reception(1, 10, 868_100_000, 0))
-	if err := (conn{s}).Send(t.Context(), []*forward.Parcel{p}); err == nil || p.Fate != forward.Unsent {
-		t.Fatalf("a deaf server gave %v, %v", p.Fate, err)
+	first, second := parcel(time.Now(), reception(1, 10, 1, 0)), parcel(time.Now(), reception(1, 11, 1, 0))
+	send(t, s, first)
+	await.Until(t, "some tries", func() bool { return mock.Record().Unheard >= 4 })
+	send(t, s, second)
+	await.Until(t, "another", func() bool { return mock.Record().Unheard >= 6 })
+	if first.Fate() != forward.Sent || second.Fate() != forward.Unsent {
+		t.Errorf("fates %v and %v", first.Fate(), second.Fate())
 	}
-	time.AfterFunc(resendAfter/2, func() { mock.SetDeaf(false) })
-	if err := (conn{s}).Send(t.Context(), []*forward.Parcel{p}); err != nil || p.Fate != forward.Delivered {
-		t.Fatalf("got %v, %v", p.Fate, err)
-	}
+	mock.SetDeaf(false)
+	awaitFate(t, forward.Delivered, first, second)
 }
 
-func TestWhichVerdictsAreForwarded(t *testing.T) {
+func TestOnlyIgnoredGatewaysWait(t *testing.T) {
+	t.Parallel()
+	const ignored = 200 // more than the window holds
 	s, mock := start(t)
-	s.caughtUp[0] = true
-	verdict := func(shard, fcnt uint32, heard *api.Reception, age time.Duration) {
-		s.consider(t.Context(), shard, &api.Verdict{Fcnt: fcnt, Station: heard.Station, Report: heard.Report,
-			PhyPayload: []byte{0x80, 1}, TimeUnixMs: time.Now().Add(-age).UnixMilli()})
+	var gateways []uint64
+	var waiting, others []*forward.Parcel
+	for n := range uint32(3 * ignored) {
+		gateways = append(gateways, uint64(n%ignored))
+		waiting = append(waiting, parcel(time.Now(), reception(uint64(n%ignored), n, 1, 0)))
+		others = append(others, parcel(time.Now(), reception(1000, 1000+n, 1, 0)))
 	}
-	first := parcel(reception(1, 10, 1, 0))
-	if err := (conn{s}).Send(t.Context(), []*forward.Parcel{first}); err != nil {
-		t.Fatal(err)
-	}
-	verdict(0, 0, reception(2, 11, 1, 0), 0)                           // a copy
-	verdict(0, 0, reception(1, 7_000_000, 2, 0), 0)                    // a retransmission
-	verdict(0, 1, reception(1, 12, 1, 0), time.Minute)                 // stale
-	verdict(0, 2, reception(1, 13, 1, api.RadioCRC_RADIO_CRC_GOOD), 0) // passed by the agent
-	verdict(1, 3, reception(1, 14, 1, 0), 0)                           // in a shard that is behind
-	verdict(0, 4, reception(1, 15, 1, 0), 0)                           // of a reading from before a restart
-	_ = s.underWay.Wait()
-	if got := tmsts(mock); !slices.Equal(got, []uint32{10, 15, 7_000_000}) {
-		t.Errorf("forwarded %v", got)
-	}
+	mock.Ignore(gateways...)
+	send(t, s, append(slices.Clone(waiting), others...)...)
+	awaitFate(t, forward.Delivered, others...)
+	awaitFate(t, forward.SetAside, waiting...)
+
+	shared := parcel(time.Now(), reception(1, 5000, 1, -50))
+	s.consider(&api.VerdictBatch{Verdicts: []*api.Verdict{verdict(5000, reception(1000, 5001, 1, -90), time.Now(), false)}})
+	send(t, s, shared)
+	awaitFate(t, forward.Delivered, shared)
+	mock.Ignore()
+	awaitFate(t, forward.Delivered, waiting...)
 }
 
 func TestOneGatewaysBacklogGoesInOrderAndPaced(t *testing.T) {
 	s, mock := start(t)
 	var parcels []*forward.Parcel
 	for tmst := range uint32(800) {
-		parcels = append(parcels, parcel(reception(1, tmst, 868_100_000, 0)))
+		parcels = append(parcels, parcel(time.Now().Add(-time.Hour), reception(1, tmst, 868_100_000, 0)))
 	}
 	began := time.Now()
-	if err := (conn{s}).Send(t.Context(), parcels); err != nil {
-		t.Fatal(err)
-	}
-	if took := time.Since(began); took < 80*gatewaySpacing { // a datagram holds under ten
+	send(t, s, parcels...)
+	awaitFate(t, forward.Delivered, parcels...)
+	if took := time.Since(began); took < 160*time.Millisecond { // a datagram holds under ten, and one goes in 2 ms
 		t.Errorf("it took only %v", took)
 	}
 	var next uint32

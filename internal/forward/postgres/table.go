@@ -100,6 +100,9 @@ func New(url, table string) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A pooler such as PgBouncer may give each transaction another connection, where
+	// a named statement is unknown, or is another client's.
+	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	if table = strings.ToLower(table); !tableName.MatchString(table) { // folded, as SQL does
 		return nil, fmt.Errorf("the table %q must be [schema.]name, with a name of up to 55 letters, digits and underscores", table)
 	}

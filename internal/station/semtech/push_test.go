@@ -21,6 +21,11 @@ func usualReport() *api.Report {
 		FrequencyHz: 868_100_000, DataRate: 7, RssiDbm: -35, SnrQuarterDb: 21, Tmst: 3512348611}
 }
 
+func withoutRadio(r *api.Report) *api.Report {
+	r.Radio = nil
+	return r
+}
+
 func TestQuirksAreReadAsUsual(t *testing.T) {
 	same := func(*api.Report) {}
 	for _, c := range []struct {
@@ -52,7 +57,7 @@ func TestQuirksAreReadAsUsual(t *testing.T) {
 			}
 			want := usualReport()
 			c.want(want)
-			if got := push.Uplinks[0]; !proto.Equal(got.Report, want) || !json.Valid([]byte(got.RXPK)) {
+			if got := push.Uplinks[0]; !proto.Equal(withoutRadio(got.Report), want) || !json.Valid([]byte(got.RXPK)) {
 				t.Errorf("got %v as %s, want %v", got.Report, got.RXPK, want)
 			}
 		})
@@ -76,7 +81,7 @@ func TestCutDatagramYieldsNoPartOfAFrame(t *testing.T) {
 	whole := PushJSON([]string{usual, usual}, "")
 	for n := len(`{"rxpk":[`) + len(usual); n < len(whole)-2; n++ {
 		push, err := ParsePush(whole[:n])
-		if err != nil || len(push.Uplinks) != 1 || !proto.Equal(push.Uplinks[0].Report, usualReport()) {
+		if err != nil || len(push.Uplinks) != 1 || !proto.Equal(withoutRadio(push.Uplinks[0].Report), usualReport()) {
 			t.Fatalf("cut to %s: got %+v, %v", whole[:n], push, err)
 		}
 	}
@@ -140,7 +145,8 @@ func FuzzParse(f *testing.F) {
 		push, _ := ParsePush(d.JSON)
 		var rxpks []string
 		for _, u := range push.Uplinks {
-			if n := len(u.Report.Frame); n < 1 || n > api.MaxFrameBytes || u.Report.SizeVT()+6 > n+32 {
+			if n := len(u.Report.Frame); n < 1 || n > api.MaxFrameBytes || len(u.Report.Radio) > api.MaxRadioBytes ||
+				!json.Valid([]byte(RXPK(u.Report))) || withoutRadio(u.Report).SizeVT()+6 > n+32 {
 				t.Fatalf("report out of bounds: %v", u.Report)
 			}
 			rxpks = append(rxpks, u.RXPK)

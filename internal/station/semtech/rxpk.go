@@ -12,22 +12,8 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// Modulation is the unpacked form of a report's data_rate.
-type Modulation struct {
-	SpreadingFactor uint32 // 0 for FSK
-	BandwidthKHz    uint32
-}
-
-// FSKBitRate is the only FSK rate in LoRaWAN's regional plans.
-const FSKBitRate = 50_000
-
-// ModulationOf unpacks a report's data_rate.
-func ModulationOf(r *api.Report) Modulation {
-	return Modulation{SpreadingFactor: r.DataRate & 15, BandwidthKHz: 125 << (r.DataRate >> 4 & 3)}
-}
-
 // dataRates maps each LoRa `datr` to a report's data_rate. Any other modulation
-// is left as 0, like FSK: nothing that depends on it can apply.
+// is left as 0, and named in the radio details.
 var dataRates = func() map[string]uint32 {
 	rates := map[string]uint32{}
 	for sf := uint32(5); sf <= 12; sf++ {
@@ -79,7 +65,7 @@ func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
 	if !rssi.Exists() { // gateways with several antennas list the levels by antenna
 		rssi, snr = rxpk.Get("rsig.0.rssic"), rxpk.Get("rsig.0.lsnr")
 	}
-	return &api.Report{
+	report := &api.Report{
 		Frame:        frame,
 		Crc:          crc,
 		FrequencyHz:  uint32(within(rxpk.Get("freq").Float()*1e6, 0, math.MaxUint32)),
@@ -87,7 +73,11 @@ func parseRXPK(rxpk gjson.Result) (*api.Report, error) {
 		RssiDbm:      int32(within(rssi.Float(), -255, 255)),
 		SnrQuarterDb: int32(within(snr.Float()*4, -255, 255)),
 		Tmst:         uint32(rxpk.Get("tmst").Int()), // right too if it was printed as signed
-	}, nil
+	}
+	if crc != api.RadioCRC_RADIO_CRC_BAD { // which is never delivered
+		report.Radio = radioOf(rxpk, snr, report)
+	}
+	return report, nil
 }
 
 // within rounds x, or gives 0 if it is out of range or not a number.
@@ -96,22 +86,4 @@ func within(x, lowest, highest float64) int64 {
 		return int64(math.Round(x))
 	}
 	return 0
-}
-
-// RXPK writes a report as the JSON object that a packet forwarder would send.
-// Reports carry no coding rate, so it is LoRaWAN's 4/5.
-func RXPK(r *api.Report) string {
-	modulation := fmt.Sprintf(`"modu":"FSK","datr":%d`, FSKBitRate)
-	if m := ModulationOf(r); m.SpreadingFactor != 0 {
-		modulation = fmt.Sprintf(`"modu":"LORA","datr":"SF%dBW%d","codr":"4/5","lsnr":%g`,
-			m.SpreadingFactor, m.BandwidthKHz, float64(r.SnrQuarterDb)/4)
-	}
-	var stat string
-	for s, crc := range crcByStat {
-		if crc == r.Crc {
-			stat = s
-		}
-	}
-	return fmt.Sprintf(`{"tmst":%d,"chan":0,"rfch":0,"freq":%.6f,"stat":%s,%s,"rssi":%d,"size":%d,"data":"%s"}`,
-		r.Tmst, float64(r.FrequencyHz)/1e6, stat, modulation, r.RssiDbm, len(r.Frame), base64.StdEncoding.EncodeToString(r.Frame))
 }

@@ -1,0 +1,105 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+)
+
+// framesAt counts the distinct readings of c.load that a server has.
+func framesAt(server *semtechtest.NetworkServer) int {
+	distinct := map[uint32]bool{}
+	for _, u := range server.Record().Uplinks {
+		distinct[u.Tmst] = true
+	}
+	return len(distinct)
+}
+
+func TestOneIgnoredGatewayHoldsUpNoOther(t *testing.T) {
+	const rate, stations = 1000, 11
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	server.Ignore(1)
+	forwarder := c.forward("network-server", server.Address())
+	stop := c.load(1, rate) // so that one shard takes far more than it may send ahead
+	await.Until(t, "the others' frames", func() bool { return framesAt(server) > 2*api.SubscriptionAhead })
+	sent := stop()
+	ignored := (sent + stations - 1) / stations
+	await.Until(t, "just the ignored gateway's readings to be in doubt", func() bool {
+		return framesAt(server) == sent-ignored && c.unconfirmed("network-server") == 0 && len(c.inDoubt("network-server")) == ignored
+	})
+	awaitLogged(t, forwarder, "gateway=0000000000000001")
+	server.Ignore()
+	await.Until(t, "them to follow", func() bool { return framesAt(server) == sent && len(c.inDoubt("network-server")) == 0 })
+}
+
+func TestAnIgnoredGatewaysReadingsOutliveTheForwarder(t *testing.T) {
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	server.Ignore(1)
+	forwarder := c.forward("network-server", server.Address())
+	stop := c.load(100, 100)
+	await.Until(t, "the other gateway's frames", func() bool { return framesAt(server) > 20 })
+	sent := stop()
+	await.Until(t, "the rest of them", func() bool { return framesAt(server) == sent/2 })
+	check(forwarder.Stop(t.Context()))
+	if doubtful := len(c.inDoubt("network-server")); doubtful != sent-sent/2 {
+		t.Errorf("%d of %d readings are in doubt", doubtful, sent)
+	}
+	server.Ignore()
+	run(t, c.forwardArgs("network-server", server.Address(), "--replay")...)
+	if framesAt(server) != sent || len(c.inDoubt("network-server")) > 0 {
+		t.Errorf("the server has %d of %d", framesAt(server), sent)
+	}
+}
+
+func TestTheServerGetsEachGatewaysBestCopyOfTheLatestFrame(t *testing.T) {
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	meter := &frame.Session{Addr: 0x26011f2a, NwkSKey: frame.Key{1}, AppSKey: frame.Key{2}, Profile: frame.Lean, Usual: frame.Header{Port: 1, Confirmed: true}}
+	c.reweave("meters", "import", "--profile", "lean", "--confirmed", file(t, "meters.csv",
+		fmt.Sprintf("dev_eui;dev_addr;f_nwk_s_int_key;app_s_key;last_f_cnt_up\n70b3d57ed0000001;%v;%x;%x;40\n", meter.Addr, meter.NwkSKey[:], meter.AppSKey[:])))
+	forwarder := c.forward("network-server", server.Address())
+	far, near := c.startGateway(1, server.Address()), c.startGateway(2, server.Address())
+	awaitLogged(t, far.agent, "connected")
+	awaitLogged(t, near.agent, "connected")
+	hear := func(g gateway, fcnt, tmst uint32, mhz float64, rssi int) {
+		onAir, _, err := frame.Default().Encode(nil, meter, frame.Uplink{FCnt: fcnt, Header: meter.Usual, Payload: make([]byte, 40)})
+		check(err)
+		g.PushJSON(fmt.Sprintf(`{"rxpk":[{"tmst":%d,"freq":%g,"rssi":%d,"stat":0,"modu":"LORA","datr":"SF7BW125","codr":"4/6","data":%q}]}`,
+			tmst, mhz, rssi, base64.StdEncoding.EncodeToString(onAir)))
+	}
+	tmsts := func() (got []uint32) {
+		for _, u := range server.Record().Uplinks {
+			if got = append(got, u.Tmst); u.Codr != "4/6" {
+				t.Fatalf("got %+v", u)
+			}
+		}
+		slices.Sort(got)
+		return slices.Compact(got)
+	}
+	hear(near, 41, 1, 867.3, -100)
+	hear(far, 41, 2, 868.3, -120)
+	hear(near, 41, 3, 868.3, -35)
+	await.Until(t, "both gateways' copies", func() bool { return len(tmsts()) >= 2 })
+	hear(near, 42, 60_000_000, 868.1, -35)
+	await.Until(t, "the next frame", func() bool { return len(tmsts()) >= 3 && c.unconfirmed("network-server") == 0 })
+
+	// Only the cluster now knows the latest counter. A gateway's buffer gives up old copies.
+	check(forwarder.Stop(t.Context()))
+	c.forward("network-server", server.Address())
+	time.Sleep(time.Second)
+	hear(far, 41, 70_000_000, 868.5, -120)
+	time.Sleep(time.Second)
+	hear(far, 42, 80_000_000, 868.5, -120)
+	await.Until(t, "the retransmission", func() bool { return slices.Contains(tmsts(), 80_000_000) })
+	if got := tmsts(); !slices.Equal(got, []uint32{2, 3, 60_000_000, 80_000_000}) {
+		t.Errorf("the server got the copies %v", got)
+	}
+}

@@ -1,0 +1,61 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+// Replay sends the readings that are in doubt again, labelled as replays, and
+// settles them. It does not take the subscription, so a forwarder may be running.
+func Replay(ctx context.Context, from Source, to Target) error {
+	consumer, err := from.Client.GetConsumer(ctx, from.Name)
+	if err != nil {
+		return err
+	}
+	conn, err := to.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var settled int64
+	for _, span := range consumer.InDoubt {
+		err := from.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
+			parcels := parcelsOf(b, true)
+			err := conn.Send(ctx, parcels)
+			if err == nil {
+				err = awaitAnswers(ctx, parcels)
+			}
+			spans := deliveredSpans(parcels)
+			settled += count(spans)
+			return errors.Join(err, from.settle(ctx, spans))
+		})
+		if err != nil {
+			return fmt.Errorf("replaying shard %d: %w", span.Shard, err)
+		}
+	}
+	from.Log.Info("replayed", "consumer", from.Name, "readings", settled)
+	if left := count(consumer.InDoubt) - settled; left > 0 {
+		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)
+	}
+	return nil
+}
+
+// awaitAnswers returns once no parcel is under way, or with an error if none moves.
+func awaitAnswers(ctx context.Context, parcels []*Parcel) error {
+	for movedAt := time.Now(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+		switch first := slices.IndexFunc(parcels, func(p *Parcel) bool { return p.Fate().underWay() }); {
+		case first < 0:
+			return nil
+		case first > 0:
+			parcels, movedAt = parcels[first:], time.Now()
+		case time.Since(movedAt) > stopGrace:
+			return errors.New("the target does not answer")
+		}
+	}
+	return ctx.Err()
+}

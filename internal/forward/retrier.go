@@ -1,0 +1,47 @@
+package forward
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	firstPause, longestPause = 250 * time.Millisecond, 5 * time.Second
+	// A target that has lasted this long since the last pause is well again.
+	wellAfter = 30 * time.Second
+)
+
+// Retrier paces the attempts on a system that is down, and logs a few of them.
+type Retrier struct {
+	log       *slog.Logger
+	complaint rate.Sometimes
+	pause     time.Duration
+	failedAt  time.Time
+}
+
+// NewRetrier returns a retrier that logs to log.
+func NewRetrier(log *slog.Logger) *Retrier {
+	return &Retrier{log: log, complaint: rate.Sometimes{First: 3, Interval: 10 * time.Second}}
+}
+
+// Pause waits after a failure, longer with each, and says whether to try again.
+func (r *Retrier) Pause(ctx context.Context, failure error) bool {
+	if ctx.Err() != nil {
+		return false
+	}
+	if time.Since(r.failedAt) > r.pause+wellAfter {
+		r.pause = 0
+	}
+	r.pause, r.failedAt = min(max(2*r.pause, firstPause), longestPause), time.Now()
+	r.complaint.Do(func() { r.log.Warn("the target has failed; trying again", "error", failure) })
+	select {
+	case <-time.After(r.pause - rand.N(r.pause/4)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,103 @@
+package forward
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+)
+
+const (
+	settleEvery = 250 * time.Millisecond
+	// settleSpans are well within what one call may carry.
+	settleSpans = 1024
+)
+
+// settler takes readings off the in-doubt list once they are delivered.
+type settler struct {
+	Source
+	mu     sync.Mutex
+	listed []*Parcel
+}
+
+func (s *settler) add(parcels []*Parcel) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listed = append(s.listed, parcels...)
+}
+
+func (s *settler) run(ctx context.Context) {
+	for ticks := time.Tick(settleEvery); ; {
+		select {
+		case <-ticks:
+			s.settle(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *settler) settle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stopGrace)
+	defer cancel()
+	delivered := map[uint32][]*Parcel{}
+	s.mu.Lock()
+	s.listed = slices.DeleteFunc(s.listed, func(p *Parcel) bool {
+		fate := p.Fate()
+		if fate == Delivered {
+			delivered[p.Shard] = append(delivered[p.Shard], p)
+		}
+		return fate != SetAside
+	})
+	s.mu.Unlock()
+	var shards errgroup.Group
+	for _, parcels := range delivered {
+		shards.Go(func() error {
+			err := s.Source.settle(ctx, deliveredSpans(parcels))
+			if passing := ctx.Err() != nil || status.Code(err) == codes.Unavailable; !passing {
+				return err
+			}
+			s.add(parcels)
+			return nil
+		})
+	}
+	if err := shards.Wait(); err != nil {
+		s.Log.Warn("some delivered readings stay listed as in doubt", "error", err)
+	}
+}
+
+func (s Source) settle(ctx context.Context, spans []*api.Span) error {
+	for some := range slices.Chunk(spans, settleSpans) {
+		if err := s.Client.Settle(ctx, s.Name, some...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deliveredSpans names those of one shard's parcels that are delivered.
+func deliveredSpans(parcels []*Parcel) (spans []*api.Span) {
+	for _, p := range parcels {
+		switch last, offset := len(spans)-1, p.Reading.Offset; {
+		case p.Fate() != Delivered:
+		case last >= 0 && spans[last].To == offset:
+			spans[last].To++
+		default:
+			spans = append(spans, &api.Span{Shard: p.Shard, From: offset, To: offset + 1})
+		}
+	}
+	return spans
+}
+
+func count(spans []*api.Span) (readings int64) {
+	for _, span := range spans {
+		readings += int64(span.To - span.From)
+	}
+	return readings
+}
