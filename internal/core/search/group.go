@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 )
 
@@ -14,8 +15,9 @@ const maxEchoes = 64
 // group is the copies that seem to be of one transmission. A wrong grouping
 // wastes time and nothing else, since the tag judges every candidate.
 type group struct {
-	copies  []*Copy // oldest first
-	finding []byte  // once a candidate has held
+	copies  []*Copy      // oldest first
+	finding []byte       // once a candidate has held
+	match   *infer.Match // its likeliest sender by history, if any
 
 	news  bool // it has gained a fresh copy since its last Full search
 	fulls uint8
@@ -33,13 +35,18 @@ func (g *group) known() []byte {
 	return found
 }
 
-// worthSearching is false for a foreign frame by itself, and for strays that
-// all come from one node, which has searched them already.
+// worthSearching reports whether a search may find the group's transmission.
 func (g *group) worthSearching() bool {
-	return slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.travels() || c.Origin != g.copies[0].Origin }) && g.known() == nil
+	return (g.worthBlindSearch() || identified(g.match, g.referred()) || slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.unmatched })) && g.known() == nil
 }
 
-// take adds a copy, and reports whether it is fresh.
+// worthBlindSearch is false for a foreign frame by itself, and for strays that
+// all come from one node, which has searched them already.
+func (g *group) worthBlindSearch() bool {
+	return slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.travels() || c.Origin != g.copies[0].Origin })
+}
+
+// take adds a copy, and reports whether it brings new bytes or new senders.
 func (g *group) take(c *Copy) bool {
 	c.group, c.votes, c.fresh = g, true, true
 	voters := 0
@@ -63,7 +70,8 @@ func (g *group) take(c *Copy) bool {
 	if c.votes || len(g.copies)-voters < maxEchoes {
 		g.copies = append(g.copies, c)
 	}
-	return c.fresh
+	c.unmatched = c.fresh && c.Suspect != nil || len(c.Referred) > 0 && !g.certain()
+	return c.fresh || c.unmatched
 }
 
 // drop takes out a copy that is being forgotten.
@@ -95,7 +103,7 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 			for _, moved := range theirs.copies {
 				news = g.take(moved) || news
 			}
-			g.fulls = max(g.fulls, theirs.fulls)
+			g.fulls, g.match = max(g.fulls, theirs.fulls), betterMatch(g.match, theirs.match)
 			*theirs = group{}
 		}
 	}

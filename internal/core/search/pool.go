@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
 )
@@ -23,14 +24,14 @@ import (
 const patience = 400 * time.Millisecond
 
 // MaxBytes bounds a pool's memory, with everything that its copies keep alive.
-const MaxBytes = 40_000_000
+const MaxBytes = 80_000_000
 
 const fixedBytes = indexBytes + (int(laneCount)+2)*queueBytes
 
 // copyBytes is the most that a copy keeps alive: itself, a group, the shard's
-// records of it, and a finding.
+// records of it, a finding, and a sender with its trace and match.
 func copyBytes(f *frame.Format) int {
-	const records, framesEach = 385, 3
+	const records, framesEach = 640, 5
 	return records + framesEach*f.Layout(frame.Strong).Size()*9/8 // the allocator rounds up
 }
 
@@ -42,6 +43,8 @@ type Copy struct {
 	// Suspect is set if this node leads the shard. Origin is the one that does.
 	Suspect *shard.Suspect
 	Origin  uint32
+	// Referred are the meters here that may have sent a copy of another address.
+	Referred []infer.Sender
 
 	arrived time.Duration
 	group   *group
@@ -50,6 +53,8 @@ type Copy struct {
 	// A copy with a vote is searched. One without is a report sent again, or one
 	// too many, and only shares the verdict. A fresh one brought new bytes.
 	votes, fresh bool
+	unmatched    bool // it has yet to be compared with history
+	soughtAfar   bool
 	queued       uint8 // a bit for each lane in which it stands for its group
 }
 
@@ -68,6 +73,9 @@ type Config struct {
 	// living nodes in turn. SendStray passes one to it.
 	Gatherer  func(channel uint64) uint32
 	SendStray func(to uint32, stray *control.Stray)
+	// Seek looks a copy up in this node's index of senders, and refers it to their
+	// shards. SeekElsewhere has other nodes do so, if they may know more.
+	Seek, SeekElsewhere func(stray *control.Stray)
 	// Busy reports whether the node needs its CPU for acknowledging reports.
 	Busy func() bool
 	// Searched and Dropped feed the metrics.
@@ -202,7 +210,8 @@ func (p *Pool) Run(ctx context.Context) {
 	})
 	var workers sync.WaitGroup
 	for range p.cfg.Workers {
-		workers.Go((&worker{Pool: p, solver: repair.NewSolver(p.cfg.Format), ctx: ctx}).run)
+		solver := repair.NewSolver(p.cfg.Format)
+		workers.Go((&worker{Pool: p, solver: solver, searcher: infer.NewSearcher(solver), ctx: ctx}).run)
 	}
 	workers.Wait()
 }

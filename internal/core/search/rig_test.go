@@ -84,6 +84,7 @@ func (r *rig) locked(f func()) {
 func (r *rig) config(node uint32) search.Config {
 	return search.Config{
 		Format: format, Shards: shards, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Busy: r.busy.Load,
+		Seek: func(*control.Stray) {}, SeekElsewhere: func(*control.Stray) {},
 		Gatherer: func(uint64) (to uint32) {
 			r.locked(func() { to = r.gatherer + 1 })
 			return to

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 )
 
@@ -54,7 +55,8 @@ type job struct {
 	copy   *Copy // of the group
 	effort repair.Effort
 	late   time.Duration
-	likely bool // once done: it gave a candidate that will probably hold
+	likely bool         // once done: it gave a candidate that will probably hold
+	match  *infer.Match // once done
 }
 
 // schedule decides which group is searched next, and how hard.
@@ -83,9 +85,9 @@ func (s *schedule) add(g *group, l lane, now time.Duration) {
 // after queues the Full search that follows a Quick one.
 func (s *schedule) after(j job, now time.Duration) {
 	g := j.copy.group
-	named := slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Counters.Vacant() })
+	named := g.certain() || slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Counters.Vacant() })
 	strong := j.copy.Report.Layout(s.cfg.Format).Profile() == frame.Strong
-	if named && (strong || slices.ContainsFunc(g.copies[1:], func(c *Copy) bool { return c.fresh })) {
+	if named && (strong || g.certain() || slices.ContainsFunc(g.copies[1:], func(c *Copy) bool { return c.fresh })) {
 		s.add(g, goodLane, now)
 	} else {
 		s.add(g, poorLane, now)

@@ -24,11 +24,15 @@ func channelOf(r shard.Report) uint64 {
 // travels reports whether this node sends a copy on as a stray.
 func (c *Copy) travels() bool { return c.Suspect != nil && !c.Suspect.Foreign }
 
+func (c *Copy) stray() *control.Stray {
+	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}
+}
+
 // sendStray sends a copy to its gatherer, unless that has it already.
 func (p *Pool) sendStray(c *Copy) {
 	to := p.cfg.Gatherer(channelOf(c.Report))
 	if to != p.cfg.Node && to != c.sentTo {
-		p.cfg.SendStray(to, &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report})
+		p.cfg.SendStray(to, c.stray())
 	}
 	c.sentTo = to
 }
@@ -48,6 +52,10 @@ func (p *Pool) sendEarly(g *group) {
 func (p *Pool) sendStrays(now time.Duration) {
 	for c := range p.strays.due(now, &p.index) {
 		if !p.settled(c.group) && now-c.arrived <= shard.HoldFor {
+			if c.fresh && !c.soughtAfar && !c.group.certain() {
+				c.soughtAfar = true
+				p.cfg.SeekElsewhere(c.stray())
+			}
 			p.sendStray(c)
 			p.strays.push(now+patience, c)
 		}

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
 )
@@ -19,11 +21,18 @@ var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair
 
 type worker struct {
 	*Pool
-	ctx    context.Context
-	solver *repair.Solver
+	ctx      context.Context
+	solver   *repair.Solver
+	searcher *infer.Searcher
+	picker   infer.Picker
 
 	// Scratch for one search.
 	hints      repair.Hints
+	blind      bool // it is worth a search with no sender
+	referred   bool
+	match      *infer.Match
+	senders    []infer.Sender
+	unsought   []*Copy // those not yet looked up in the index of senders
 	voters     []*Copy
 	copies     []repair.Copy
 	reports    []byte
@@ -42,6 +51,7 @@ func (w *worker) run() {
 		}
 		began := w.now()
 		j.likely = w.search(j.copy.ticket, j.effort)
+		j.match = w.match
 		took := w.now() - began
 		w.cfg.Searched(effortNames[j.effort], took)
 		if worked, done = worked+took, j; worked > yieldEvery {
@@ -57,6 +67,11 @@ func (w *worker) next(done job) (job, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	clear(w.voters)
+	clear(w.senders)
+	clear(w.unsought)
+	if done.copy != nil && done.match.Found() {
+		done.copy.group.match = betterMatch(done.copy.group.match, done.match)
+	}
 	if done.copy != nil && done.effort == repair.Quick && done.copy.group.worthSearching() {
 		w.schedule.after(done, w.now())
 		if !done.likely && !w.cfg.Busy() {
@@ -81,6 +96,10 @@ func (w *worker) next(done job) (job, bool) {
 			g.habits = w.habits.Load()
 		}
 		w.hints = w.hintsWith(g.habits)
+		w.match, w.blind, w.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
+		if j.effort == repair.Quick {
+			w.noteSenders(g)
+		}
 		w.voters = slices.DeleteFunc(append(w.voters[:0], g.copies...), func(c *Copy) bool { return !c.votes })
 		if len(w.voters) == 0 { // only echoes are left
 			w.voters = append(w.voters, j.copy)
@@ -96,15 +115,31 @@ func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
 	w.copies, w.reports = w.copies[:0], w.reports[:0]
 	layout := w.layout()
 	for _, c := range w.voters {
-		w.copies, w.reports = append(w.copies, c.forRepair(layout)), c.Report.AppendAs(w.reports, layout)
+		w.copies = append(w.copies, c.forRepair(layout))
+	}
+	if effort == repair.Quick {
+		w.identify()
+	}
+	if !w.blind && !identified(w.match, w.referred) {
+		return false
+	}
+	if w.match.Certain() {
+		layout = w.match.Layout.Code()
+	}
+	w.request.Expected = w.request.Expected[:0]
+	for _, c := range w.voters {
+		w.reports = c.Report.AppendAs(w.reports, layout)
 	}
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range w.solver.For(layout).Candidates(layout.Profile(), w.copies, w.hints, effort) {
+	for i, c := range w.searcher.Candidates(layout, w.copies, w.match, w.hints, effort) {
 		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))
 	}
 	if len(w.waiting) > 0 {
+		if w.match.Found() {
+			w.request.ExpectedFrom, w.request.Expected = uint32(w.match.Addr), w.match.AppendExpected(w.request.Expected)
+		}
 		w.send(func(finding []byte) { w.found(t, finding) })
 	}
 	return likely

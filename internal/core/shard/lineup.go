@@ -25,11 +25,18 @@ func (l lineup) add(s *Suspect) {
 	}
 }
 
+// link returns what points to a copy's suspect, or else the end of its chain.
+func (l lineup) link(addr frame.NwkAddr, h *Held) **Suspect {
+	link := l.chain(addr)
+	for *link != nil && (*link).Held != h {
+		link = &(*link).next
+	}
+	return link
+}
+
 func (l lineup) remove(addr frame.NwkAddr, h *Held) {
-	for link := l.chain(addr); *link != nil; link = &(*link).next {
-		if s := *link; s.Held == h {
-			*link, s.next = s.next, nil
-			return
-		}
+	link := l.link(addr, h)
+	if s := *link; s != nil {
+		*link, s.next = s.next, nil
 	}
 }

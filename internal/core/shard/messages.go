@@ -13,11 +13,15 @@ import (
 // API's structs first, and then sizing and marshalling them, costs several times
 // as much. The bytes are those that the generated code would write.
 
-// message is a protobuf message that is being written. Its fields' numbers are
-// below 16, and, as in proto3, a zero is left out.
+// message is a protobuf message that is being written. As in proto3, a zero is left out.
 type message []byte
 
-func (m message) tag(field byte, t protowire.Type) message { return append(m, field<<3|byte(t)) }
+func (m message) tag(field byte, t protowire.Type) message {
+	if field >= 16 {
+		return append(m, field<<3|byte(t)|0x80, field>>4)
+	}
+	return append(m, field<<3|byte(t))
+}
 
 func (m message) varint(field byte, v uint64) message {
 	if v == 0 {

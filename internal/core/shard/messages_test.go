@@ -66,7 +66,7 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			Payload: drawBytes(t, 0), PhyPayload: drawBytes(t, 1), Receptions: []*api.Reception{drawReception(t)},
 		}
 		if r.Recovered {
-			r.RebuiltFrame = drawBytes(t, 1)
+			r.RebuiltFrame, r.ExpectedPayload = drawBytes(t, 1), drawBytes(t, 0)
 			r.Receptions = append(r.Receptions, rapid.SliceOfN(rapid.Custom(drawReception), 0, 80).Draw(t, "more")...)
 		}
 		var reports []byte

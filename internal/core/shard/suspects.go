@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 )
 
@@ -29,7 +30,9 @@ type Suspect struct {
 	Spare bool
 	// Counters are those of the meters at the address that it shows, unless it is Foreign.
 	Counters repair.Counters
-	finding  atomic.Pointer[[]byte]
+	// Senders are the meters there whose next reading can be predicted.
+	Senders []infer.Sender
+	finding atomic.Pointer[[]byte]
 
 	addr frame.NwkAddr
 	next *Suspect // in its lineup
@@ -55,15 +58,16 @@ func (l *Leader) watch(h *Held) {
 	}
 	layout, data := h.Report.Layout(l.state.format), h.Report.Frame()
 	if f, ok := l.sibling(layout, data); ok {
-		l.Resolve(h.Number, &f)
+		l.resolve(h, &f)
 		return
 	}
 	s := &Suspect{Held: h, addr: layout.NwkAddr(data)}
 	l.suspects.add(s)
 	if layout.Profile() != frame.Plain {
 		s.Foreign = h.reason == api.Reason_REASON_NOISE && l.Noise(h.Report, layout)
+		s.Senders, s.Spare = l.sendersAt(s.addr, len(data)), l.Budget.Spare()
 		if !s.Foreign {
-			s.Counters, s.Spare = l.countersAt(layout, s.addr), l.Budget.Spare()
+			s.Counters = l.countersAt(layout, s.addr)
 		}
 		l.Search(s)
 	}
@@ -96,7 +100,7 @@ func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool
 	for s := *l.suspects.chain(addr); s != nil; s = s.next {
 		if s.addr == addr && s.Finding() == nil && l.isOf(s.Held, &f) {
 			s.Explain(&f)
-			l.Resolve(s.Number, &f)
+			l.resolve(s.Held, &f)
 		}
 	}
 	if delivered {
@@ -108,11 +112,27 @@ func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool
 	l.recent.add(addr, &f)
 }
 
-// Resolve gives a held copy the verdict of the transmission that it is of.
+// Resolve gives a held copy the verdict of the transmission that it is of, and ends its search.
 func (l *Leader) Resolve(number uint64, f *Finding) {
-	if h := l.state.heldCopy(number); h != nil && l.isOf(h, f) {
-		l.entry = f.Append(le.AppendUint64(l.op(opResolve), number))
+	h := l.state.heldCopy(number)
+	if h == nil || !l.isOf(h, f) {
+		return
 	}
+	if s := *l.suspects.link(l.addrOf(h), h); s != nil {
+		if s.Finding() != nil {
+			return
+		}
+		s.Explain(f)
+	}
+	l.resolve(h, f)
+}
+
+func (l *Leader) resolve(h *Held, f *Finding) {
+	l.entry = f.Append(le.AppendUint64(l.op(opResolve), h.Number))
+}
+
+func (l *Leader) addrOf(h *Held) frame.NwkAddr {
+	return h.Report.Layout(l.state.format).NwkAddr(h.Report.Frame())
 }
 
 func (l *Leader) isOf(h *Held, f *Finding) bool {
@@ -125,7 +145,7 @@ func (l *Leader) released(h *Held) {
 	if l.heldFrom[station]--; l.heldFrom[station] == 0 {
 		delete(l.heldFrom, station)
 	}
-	l.suspects.remove(h.Report.Layout(l.state.format).NwkAddr(h.Report.Frame()), h)
+	l.suspects.remove(l.addrOf(h), h)
 }
 
 // giveUp ends the wait of the copies whose time has run out.

@@ -37,8 +37,9 @@ type Historian struct {
 	Models *history.Models
 	Index  *history.Index
 
-	cfg     Config
-	learned atomic.Uint64 // readings
+	cfg      Config
+	learned  atomic.Uint64 // readings
+	predicts atomic.Bool
 
 	mu     sync.Mutex
 	queues []*Queue // never changed in place
@@ -69,6 +70,9 @@ func (h *Historian) attached() []*Queue {
 	defer h.mu.Unlock()
 	return h.queues
 }
+
+// Predicts reports whether any readings have proved predictable.
+func (h *Historian) Predicts() bool { return h.predicts.Load() }
 
 // Indexed returns how many replicas have all their senders in the index.
 func (h *Historian) Indexed() (replicas int) {
@@ -125,6 +129,9 @@ func (h *Historian) study(ctx context.Context) {
 func (h *Historian) fit(ctx context.Context) {
 	for sleep(ctx, fitEvery) {
 		refill := h.Models.Fit()
+		if refill {
+			h.predicts.Store(true)
+		}
 		var sessions, traces int
 		for _, q := range h.attached() {
 			q.count()

@@ -26,3 +26,6 @@ func (s *stream) tellLengths() {
 	s.receipt.ReadingBytes = s.intake.lengths.Load().readingBytes
 	s.dueBy(1)
 }
+
+// Lengths returns the reading lengths in use.
+func (in *Intake) Lengths() frame.Lengths { return in.lengths.Load().Lengths }

@@ -14,6 +14,7 @@ const (
 	errandTry                       // control.Candidates; the reply is a finding, or empty
 	errandResolve                   // control.Resolution; the reply is empty
 	errandExecute                   // control.Command; the reply is a control.Result
+	errandRefer                     // control.Stray; the reply is empty
 )
 
 // On the mesh, little-endian:

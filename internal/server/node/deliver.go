@@ -22,6 +22,7 @@ const (
 	kindTopology // api.Topology, to a peer whose beacon shows an older one
 	kindStray    // control.Stray
 	kindGathered // empty: the sender has sent all of this pulse's reports
+	kindSeek     // control.Stray, to be looked up in the index of senders
 )
 
 func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
@@ -46,6 +47,10 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 	case kind == kindTopology:
 		if top := new(api.Topology); top.UnmarshalVT(body) == nil && len(top.Shards) == n.shards {
 			n.layout.adopt(top)
+		}
+	case kind == kindSeek:
+		if stray := new(control.Stray); stray.UnmarshalVT(body) == nil {
+			n.seek(stray)
 		}
 	case kind == kindStray:
 		if stray := new(control.Stray); stray.UnmarshalVT(body) == nil && int(stray.Shard) < n.shards {

@@ -142,7 +142,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 	n.historian = n.newHistorian()
 	n.pool = search.New(search.Config{
 		Format: n.format, Shards: n.shards, Node: n.id, Workers: max(1, runtime.GOMAXPROCS(0)/2),
-		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray,
+		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray, Seek: n.seek, SeekElsewhere: n.seekElsewhere,
 		Busy: n.intake.Busy, Searched: n.metrics.Searched, Dropped: n.metrics.SearchDropped,
 	})
 	n.useLengths(n.layout.get())

@@ -173,6 +173,8 @@ func (s *shardService) serve(r request) {
 		s.try(now, r)
 	case r.errand == errandResolve:
 		s.resolve(r)
+	case r.errand == errandRefer:
+		s.consider(r)
 	case r.errand == errandExecute:
 		if refusal := s.order.Admit(s.node.ticketClock(), r.body); refusal != nil {
 			r.reply(encode(refusal))

@@ -9,13 +9,13 @@ import (
 // Copies that wait take at most maxWaitingBytes of a node: the search's part,
 // and the rest held in the shards.
 const (
-	maxWaitingBytes = 100_000_000
+	maxWaitingBytes = 150_000_000
 	maxHeldBytes    = maxWaitingBytes - search.MaxBytes
 )
 
 // heldBytes is the most that a held copy of a repairable frame takes, at its leader.
 func heldBytes(f *frame.Format) int {
-	const records = 168                                // Held, Suspect, their slots, and the report's header
+	const records = 200                                // Held, Suspect, their slots, and the report's header
 	return records + f.Layout(frame.Strong).Size()*9/8 // the allocator rounds up
 }
 

@@ -1,0 +1,96 @@
+package search
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/infer"
+)
+
+// A group is first compared with the history of the meters at the addresses that
+// its copies show. If none of them sent it, each copy is looked up in the index
+// of senders, and referred to the shard of any meter that may have. That shard's
+// leader adds it to its own pool, where it also meets any sibling with a sound address.
+
+// senders returns the meters that came with a copy.
+func (c *Copy) senders() []infer.Sender {
+	if c.Suspect != nil {
+		return c.Suspect.Senders
+	}
+	return c.Referred
+}
+
+// noteSenders copies out what identify needs of a group. p.mu must be held.
+func (w *worker) noteSenders(g *group) {
+	w.senders, w.unsought = w.senders[:0], w.unsought[:0]
+	for _, c := range g.copies {
+		for _, s := range c.senders() {
+			if !slices.ContainsFunc(w.senders, func(other infer.Sender) bool { return other.Addr == s.Addr && other.AppKey == s.AppKey }) {
+				w.senders = append(w.senders, s)
+			}
+		}
+		if c.unmatched && c.Suspect != nil {
+			w.unsought = append(w.unsought, c)
+		}
+		c.unmatched = false
+	}
+}
+
+// identify looks for the sender of w.copies, unless that is certain already.
+func (w *worker) identify() {
+	if w.match.Certain() {
+		return
+	}
+	if len(w.senders) > 0 {
+		if better := w.picker.Pick(*w.match, w.copies, w.senders); better.Likeness > w.match.Likeness {
+			w.match = &better
+		}
+	}
+	if !w.match.Certain() {
+		for _, c := range w.unsought {
+			w.cfg.Seek(c.stray())
+		}
+	}
+}
+
+var noMatch = new(infer.Match)
+
+// betterMatch takes nil for none.
+func betterMatch(a, b *infer.Match) *infer.Match {
+	if a == nil || b != nil && b.Likeness > a.Likeness {
+		return b
+	}
+	return a
+}
+
+func (g *group) certain() bool { return g.match != nil && g.match.Certain() }
+
+// identified reports whether a match makes a group worth searching, whatever
+// its copies look like. A fingerprint in the index adds to the likeness.
+func identified(m *infer.Match, referred bool) bool {
+	return m != nil && (m.Certain() || referred && m.Found())
+}
+
+func (g *group) referred() bool {
+	return slices.ContainsFunc(g.copies, func(c *Copy) bool { return len(c.Referred) > 0 })
+}
+
+// Addresses returns the addresses, other than the one that it shows, of the meters
+// that were expected to send what a frame carries.
+func Addresses(index *history.Index, lengths frame.Lengths, data []byte) (addrs []frame.NwkAddr) {
+	var space [frame.MaxReadingLen]byte
+	lookUp := func(l *frame.Layout) {
+		addrs = index.Lookup(addrs, l.AppendCipher(space[:0], data))
+		addrs = slices.DeleteFunc(addrs, func(addr frame.NwkAddr) bool { return addr == l.NwkAddr(data) })
+	}
+	lean, strong := lengths.Layouts(len(data))
+	if lean != nil {
+		lookUp(lean)
+		lookUp(lean.Format().Layout(frame.Spread))
+	}
+	if strong != nil {
+		lookUp(strong)
+	}
+	return addrs
+}
