@@ -906,9 +906,11 @@ func (x *SessionInfo) GetOtherFormats() []*UplinkFormat {
 }
 
 type ExplainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
-	Fcnt          uint32                 `protobuf:"varint,2,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DevEui uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	Fcnt   uint32                 `protobuf:"varint,2,opt,name=fcnt,proto3" json:"fcnt,omitempty"`
+	// Only this session. If 0, the meter's last three.
+	Session       uint64 `protobuf:"fixed64,3,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -953,6 +955,13 @@ func (x *ExplainRequest) GetDevEui() uint64 {
 func (x *ExplainRequest) GetFcnt() uint32 {
 	if x != nil {
 		return x.Fcnt
+	}
+	return 0
+}
+
+func (x *ExplainRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
 }
@@ -2175,10 +2184,11 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\bR\x03adr\x12\x12\n" +
 	"\x04type\x18\v \x01(\tR\x04type\x12#\n" +
 	"\rreading_bytes\x18\f \x01(\rR\freadingBytes\x12=\n" +
-	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\"=\n" +
+	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\"W\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
-	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\"\xb8\x01\n" +
+	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +
+	"\asession\x18\x03 \x01(\x06R\asession\"\xb8\x01\n" +
 	"\vExplanation\x12+\n" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +

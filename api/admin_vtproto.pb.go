@@ -783,6 +783,12 @@ func (m *ExplainRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Session != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Session))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.Fcnt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fcnt))
 		i--
@@ -2197,6 +2203,9 @@ func (m *ExplainRequest) SizeVT() (n int) {
 	}
 	if m.Fcnt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fcnt))
+	}
+	if m.Session != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4359,6 +4368,16 @@ func (m *ExplainRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Session", wireType)
+			}
+			m.Session = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Session = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -52,12 +53,16 @@ func (c *Client) PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutM
 // calls in flight to every node at once. Calls may overtake each other, so name
 // each meter once. The sequence may reuse its Meter. Progress, if set, is given
 // the count stored so far. With an error come the totals of what was stored.
+// A meter with another's address and network key is left out, and listed in the
+// totals' Conflicts. The rest are stored, and the error's code is AlreadyExists.
 func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], progress func(stored int)) (*api.PutMetersResponse, error) {
 	var (
 		turns  sync.RWMutex
 		mu     sync.Mutex
 		total  = &api.PutMetersResponse{}
 		stored int
+		// conflict is the first call's refusal of twins, which does not stop the others.
+		conflict error
 	)
 	calls, callCtx := errgroup.WithContext(ctx)
 	put := func(request encoded, count int) {
@@ -66,10 +71,15 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 				return request.with(&api.PutMetersRequest{Ticket: ticket})
 			})
 			if err != nil {
+				r = storedInSpiteOf(err)
+			}
+			if r == nil {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			conflict = cmp.Or(conflict, err)
+			total.Conflicts = append(total.Conflicts, r.Conflicts...)
 			total.Added += r.Added
 			total.Rekeyed += r.Rekeyed
 			total.Known += r.Known
@@ -105,7 +115,20 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	if count > 0 {
 		put(request, count)
 	}
-	return total, calls.Wait()
+	if err := calls.Wait(); err != nil {
+		return total, err
+	}
+	return total, conflict
+}
+
+// storedInSpiteOf returns the response of a call that stored all its meters but for some conflicts, or nil.
+func storedInSpiteOf(err error) *api.PutMetersResponse {
+	for _, detail := range status.Convert(err).Details() {
+		if r, ok := detail.(*api.PutMetersResponse); ok {
+			return r
+		}
+	}
+	return nil
 }
 
 // RemoveMeters ends every session of some meters, and returns how many had one.

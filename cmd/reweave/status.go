@@ -64,13 +64,14 @@ func (u unhealthy) ExitCode() int {
 
 type explainCmd struct {
 	reporting
-	EUI  frame.EUI64     `arg:"" name:"eui" help:"The meter's DevEUI."`
-	FCnt explain.Counter `arg:"" name:"fcnt" help:"The frame counter, all 32 bits of it."`
+	EUI     frame.EUI64       `arg:"" name:"eui" help:"The meter's DevEUI."`
+	FCnt    explain.Counter   `arg:"" name:"fcnt" help:"The frame counter, all 32 bits of it."`
+	Session explain.SessionID `placeholder:"ID" help:"An earlier session, as 'meters show' lists it."`
 }
 
 func (c *explainCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
-		request := &api.ExplainRequest{DevEui: uint64(c.EUI), Fcnt: uint32(c.FCnt)}
+		request := &api.ExplainRequest{DevEui: uint64(c.EUI), Fcnt: uint32(c.FCnt), Session: uint64(c.Session)}
 		explanation, err := admin.Explain(ctx, request)
 		if err != nil {
 			return err

@@ -22,6 +22,7 @@ type cluster struct {
 	leaders []*shard.Leader
 	orders  []*Order
 	clock   uint64
+	now     time.Duration
 	left    int
 }
 
@@ -52,7 +53,7 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 		return nil, errors.New(refusal.Error)
 	}
 	c.leaders[number].Execute(encoded, func(r *control.Result) { result = r })
-	err = c.states[number].Apply(c.leaders[number].Flush(time.Second), c.leaders[number])
+	err = c.states[number].Apply(c.leaders[number].Flush(c.now), c.leaders[number])
 	return result, err
 }
 

@@ -35,6 +35,7 @@ func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool,
 	var refused []Refused
 	count := 0
 	l.unknown, l.addrs = l.unknown[:0], l.addrs[:0]
+	l.recent.age(now)
 	l.warmReports(reports)
 	for r := range Reports(reports) {
 		if reason := l.sort(count, r); reason != taken {
@@ -120,7 +121,11 @@ func (l *Leader) sibling(layout *frame.Layout, data []byte) (Finding, bool) {
 }
 
 func (l *Leader) siblingAt(addr frame.NwkAddr, layout *frame.Layout, data []byte) (Finding, bool) {
-	return l.recent.match(addr, func(verified []byte) bool { return repair.CopyOf(layout, data, verified) })
+	return l.recent.matchAged(addr, func(verified []byte, lately bool) bool { return isCopy(layout, data, verified, lately) })
+}
+
+func isCopy(layout *frame.Layout, heard, verified []byte, lately bool) bool {
+	return repair.CopyOf(layout, heard, verified) && !repair.MayBeRival(layout, heard, verified, lately)
 }
 
 // registered reports whether a meter has this address under a prefix in use.

@@ -205,3 +205,21 @@ func TestARepeatedClaimDoesNotLetAStreamSendAnothersReadings(t *testing.T) {
 		t.Errorf("the first stream may send up to %d", r.Sent)
 	}
 }
+
+func TestNoOwnersCanLockTheOthersOut(t *testing.T) {
+	s := raisedState(0, 0)
+	for owner, want := range []int{256, 256, 256, 256, 4, 4} {
+		got := 0
+		for s.register(fmt.Sprintf("pilot%d/%d", owner, got)).Code == uint32(codes.OK) {
+			got++
+		}
+		if got != want {
+			t.Errorf("owner %d has %d names, want %d", owner, got, want)
+		}
+	}
+	for _, name := range []string{"billing", "pilot0/7"} {
+		if r := s.register(name); r.Code != uint32(codes.OK) {
+			t.Errorf("%s got %v", name, r)
+		}
+	}
+}

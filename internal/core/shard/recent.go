@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/hugepage"
@@ -18,6 +19,9 @@ type recent struct {
 	// A cell holds an address above the position of its newest finding. An
 	// address may be in any cell of its bucket.
 	cells []uint64
+	// Findings from position `lately` on are seconds old. mark was the end at markedAt.
+	lately, mark uint64
+	markedAt     time.Duration
 }
 
 const (
@@ -91,16 +95,34 @@ func (r *recent) add(addr frame.NwkAddr, f *Finding) {
 // match returns the newest finding at an address whose frame passes a test. It
 // is valid until the next add.
 func (r *recent) match(addr frame.NwkAddr, test func(verified []byte) bool) (Finding, bool) {
+	return r.matchAged(addr, func(verified []byte, _ bool) bool { return test(verified) })
+}
+
+// markEvery is longer than a transmission's copies are apart.
+const markEvery = HoldFor
+
+// age tells the time.
+func (r *recent) age(now time.Duration) {
+	switch since := now - r.markedAt; {
+	case since >= 4*markEvery:
+		r.lately, r.mark, r.markedAt = r.end, r.end, now
+	case since >= markEvery:
+		r.lately, r.mark, r.markedAt = r.mark, r.end, now
+	}
+}
+
+// matchAged is match, and tells the test whether a frame was verified in the last seconds.
+func (r *recent) matchAged(addr frame.NwkAddr, test func(verified []byte, lately bool) bool) (Finding, bool) {
 	const depth = 32 // bounds the cost at a crowded address
 	cell, found := r.cell(addr)
 	size := uint64(len(r.ring))
 	var space [4]Finding
 	newer := space[:0]
 	for at, left := *cell&positionMask, depth; found && at != 0 && r.end-at <= size && left > 0; left-- {
-		c := cursor{data: r.ring[at%size:]}
+		c, lately := cursor{data: r.ring[at%size:]}, at >= r.lately
 		at = c.u64()
 		f := c.finding()
-		if test(f.Frame) {
+		if test(f.Frame, lately) {
 			if len(f.Repeat) > 0 && slices.ContainsFunc(newer, f.isBefore) {
 				f.Repeat = nil // its meter has moved on
 			}

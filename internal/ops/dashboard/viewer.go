@@ -123,8 +123,10 @@ func (v *Viewer) serveView(w http.ResponseWriter, _ *http.Request) {
 
 func (v *Viewer) serveExplanation(w http.ResponseWriter, r *http.Request) {
 	var fcnt explain.Counter
+	var session explain.SessionID
 	eui, err := frame.ParseEUI64(strings.TrimSpace(r.FormValue("eui")))
-	if err = errors.Join(err, fcnt.UnmarshalText([]byte(strings.TrimSpace(r.FormValue("fcnt"))))); err != nil {
+	err = errors.Join(err, fcnt.UnmarshalText([]byte(strings.TrimSpace(r.FormValue("fcnt")))), session.UnmarshalText([]byte(r.FormValue("session"))))
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
@@ -135,7 +137,7 @@ func (v *Viewer) serveExplanation(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), explainTimeout)
 	defer cancel()
-	request := &api.ExplainRequest{DevEui: uint64(eui), Fcnt: uint32(fcnt)}
+	request := &api.ExplainRequest{DevEui: uint64(eui), Fcnt: uint32(fcnt), Session: uint64(session)}
 	explanation, err := v.source.Explain(ctx, request)
 	switch status.Code(err) {
 	case codes.OK:

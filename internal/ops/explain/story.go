@@ -23,8 +23,10 @@ type Story struct {
 	Version int `json:"version"`
 	// Summary says in plain sentences what happened.
 	Summary []string `json:"summary"`
-	// Packets has one for each session that delivered the counter, or else one for
-	// each undelivered transmission that may have had it.
+	// Session is the one that the story is about, since each counts from 0.
+	Session string `json:"session,omitempty"`
+	// Packets has the one that delivered the counter, or else one for each
+	// undelivered transmission that may have had it.
 	Packets []Packet `json:"packets"`
 	// Complete is false if the search ran out of time before the oldest records.
 	Complete bool `json:"complete"`
@@ -54,6 +56,8 @@ var reasons = map[api.Reason]string{
 	api.Reason_REASON_BAD_TAG: "The frame was intact, but no session at its address verifies it. " +
 		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is below those that the session still accepts.",
+	api.Reason_REASON_COUNTER_USED:    "The counter was delivered, too long before this report to tell whether it is a copy of that reading.",
+	api.Reason_REASON_SHARED_KEYS:     "Another meter is registered with the same address and network key. Remove the one whose EUI is wrong.",
 	api.Reason_REASON_COUNTER_RESET:   "The meter began counting again under the same keys. It must rejoin, or be given new keys.",
 	api.Reason_REASON_WRONG_LENGTH: "The frame was intact, but its reading is not of a length that the meter is registered with. " +
 		"Import it with its reading_bytes, or other_formats.",
@@ -64,24 +68,24 @@ var reasons = map[api.Reason]string{
 // Tell turns the cluster's answer into a story.
 func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) Story {
 	s := Story{Version: 1, Packets: []Packet{}, Complete: e.Complete}
-	left := slices.Clone(e.Verdicts)
-	for i, r := range e.Readings {
-		// A copy that was given up on names no session, and goes with the last reading.
-		belongs := func(v *api.Verdict) bool { return v.Session == r.Session || v.Session == 0 && i == len(e.Readings)-1 }
-		own := slices.DeleteFunc(slices.Clone(left), func(v *api.Verdict) bool { return !belongs(v) })
-		left = slices.DeleteFunc(left, belongs)
-		p := Delivered(lengths, r, own)
-		s.Packets, s.Summary = append(s.Packets, p), append(s.Summary, p.delivery())
+	chosen, others := chooseSession(lengths, asked, e)
+	if chosen.info != nil {
+		s.Session = sessionName(chosen.info.Session)
 	}
-	if len(left) > 0 {
-		s.addWithoutReading(lengths, asked, left)
+	switch {
+	case chosen.reading != nil:
+		p := Delivered(lengths, chosen.reading, chosen.verdicts)
+		s.Packets, s.Summary = append(s.Packets, p), append(s.Summary, p.delivery())
+	case len(chosen.verdicts) > 0:
+		s.addWithoutReading(lengths, asked, chosen.verdicts)
 	}
 	if len(s.Packets) == 0 {
 		s.Summary = append(s.Summary, "No reading or report was found.")
 	}
 	if len(s.Packets) == 0 || s.Packets[0].Outcome == "undelivered" {
-		s.Summary = append(s.Summary, whyNone(asked.Fcnt, e.Meter))
+		s.Summary = append(s.Summary, whyNone(asked.Fcnt, chosen.info))
 	}
+	s.Summary = append(s.Summary, aboutSessions(e.Meter, chosen, others)...)
 	if !e.Complete {
 		s.Summary = append(s.Summary, "The search ran out of time before it reached the oldest records, so there may be more.")
 	}
@@ -149,12 +153,14 @@ func (p Packet) delivery() string {
 }
 
 // whyNone says what the registry adds about a counter that was not delivered.
-func whyNone(fcnt uint32, meter *api.MeterInfo) string {
-	current := slices.IndexFunc(meter.GetSessions(), func(s *api.SessionInfo) bool { return s.State == api.SessionState_SESSION_STATE_CURRENT })
-	if current < 0 {
+func whyNone(fcnt uint32, session *api.SessionInfo) string {
+	next := session.GetNextFcnt()
+	switch {
+	case session == nil:
 		return "The meter has no current session."
+	case session.State != api.SessionState_SESSION_STATE_CURRENT:
+		return fmt.Sprintf("The session is no longer current, and its next counter is %d.", next)
 	}
-	next := meter.Sessions[current].NextFcnt
 	if fcnt >= next {
 		return fmt.Sprintf("The meter's next counter is %d, so it may not have sent this one yet.", next)
 	}

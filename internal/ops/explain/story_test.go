@@ -134,3 +134,31 @@ func TestOrigins(t *testing.T) {
 		}
 	})
 }
+
+func TestSessionsAreNeverMixed(t *testing.T) {
+	lengths := frame.Lengths{frame.DefaultReadingLen}
+	lost, _, err := frame.Default().Encode(nil, &frame.Session{Addr: 0x26000002, Profile: frame.Lean}, frame.Uplink{Payload: make([]byte, 40)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	tell := func(fcnt uint32, session uint64) Story {
+		return Tell(lengths, &api.ExplainRequest{Fcnt: fcnt, Session: session}, &api.Explanation{
+			Complete: true,
+			Meter: &api.MeterInfo{Sessions: []*api.SessionInfo{
+				{Session: 0xa, DevAddr: 0x26000001, NextFcnt: 5000, State: api.SessionState_SESSION_STATE_SUPERSEDED},
+				{Session: 0xb, DevAddr: 0x26000002, State: api.SessionState_SESSION_STATE_CURRENT},
+			}},
+			Readings: []*api.Reading{{Session: 0xa, Fcnt: fcnt, Payload: []byte{1}}},
+			Verdicts: []*api.Verdict{{Report: heard(lost, 0, 20), Outcome: api.Outcome_OUTCOME_UNRECOVERABLE, Reason: api.Reason_REASON_TOO_DAMAGED}},
+		})
+	}
+	if s := tell(0, 0); len(s.Packets) != 1 || s.Packets[0].Outcome != "undelivered" || strings.Contains(s.String(), "Delivered") ||
+		!strings.Contains(s.String(), "--session 000000000000000a") {
+		t.Errorf("the new session's counter 0:\n%v", s)
+	}
+	for _, s := range []Story{tell(4000, 0), tell(0, 0xa)} {
+		if len(s.Packets) != 1 || s.Packets[0].Outcome != "clean" || len(s.Packets[0].Copies) > 0 || !strings.Contains(s.String(), "an earlier session") {
+			t.Errorf("the old session's reading:\n%v", s)
+		}
+	}
+}

@@ -31,9 +31,16 @@ func (s adminService) Explain(ctx context.Context, r *api.ExplainRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	skipped := max(0, len(meter.Sessions)-tracedSessions)
-	all := &api.Explanation{Meter: meter, Complete: skipped == 0}
-	for _, session := range meter.Sessions[skipped:] {
+	traced := meter.Sessions[max(0, len(meter.Sessions)-tracedSessions):]
+	if r.Session != 0 {
+		at := slices.IndexFunc(meter.Sessions, func(s *api.SessionInfo) bool { return s.Session == r.Session })
+		if at < 0 {
+			return nil, status.Errorf(codes.NotFound, "meter %s has no session %016x", frame.EUI64(r.DevEui), r.Session)
+		}
+		traced = meter.Sessions[at : at+1]
+	}
+	all := &api.Explanation{Meter: meter, Complete: true}
+	for i, session := range traced {
 		peer, err := s.n.peer(s.n.view.route(int(session.Shard)).node)
 		if err != nil {
 			return nil, err
@@ -41,6 +48,10 @@ func (s adminService) Explain(ctx context.Context, r *api.ExplainRequest) (*api.
 		one, err := peer.Trace(ctx, &control.TraceRequest{DevEui: r.DevEui, Session: session, Fcnt: r.Fcnt})
 		if err != nil {
 			return nil, err
+		}
+		// Reports that name no session go with the newest one at their address.
+		if slices.ContainsFunc(traced[i+1:], func(later *api.SessionInfo) bool { return later.DevAddr == session.DevAddr }) {
+			one.Verdicts = slices.DeleteFunc(one.Verdicts, func(v *api.Verdict) bool { return v.Session == 0 })
 		}
 		all.Readings, all.Verdicts = append(all.Readings, one.Readings...), append(all.Verdicts, one.Verdicts...)
 		all.Complete = all.Complete && one.Complete

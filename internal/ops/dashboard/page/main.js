@@ -59,7 +59,7 @@ async function explain(eui, fcnt, known) {
   $("#lookup").eui.value = eui;
   $("#lookup").fcnt.value = fcnt;
   showStory({ summary: ["Searching…"], packets });
-  const story = await ask(`v1/explain?${new URLSearchParams({ eui, fcnt })}`).catch((error) => ({ summary: [error.message], packets }));
+  const story = await ask(`v1/explain?${new URLSearchParams({ eui, fcnt, session: known?.session ?? "" })}`).catch((error) => ({ summary: [error.message], packets }));
   if (lookup === lookups) showStory(story.packets.length || !known ? story : { summary: [], packets });
 }
 

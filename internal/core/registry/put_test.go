@@ -1,0 +1,146 @@
+package registry
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// twinOf returns another meter's session under an EUI.
+func twinOf(m *api.Meter, eui uint64) *api.Meter {
+	return &api.Meter{DevEui: eui, DevAddr: m.DevAddr, NwkSKey: m.NwkSKey, AppSKey: bytes.Repeat([]byte{1}, 16)}
+}
+
+func currentOf(t *testing.T, g Registry, eui uint64) (addrs []uint32) {
+	t.Helper()
+	for _, s := range sessionsOf(t, g, eui) {
+		if s.State == api.SessionState_SESSION_STATE_CURRENT {
+			addrs = append(addrs, s.DevAddr)
+		}
+	}
+	return addrs
+}
+
+func TestTwinsInOneCallChangeNothing(t *testing.T) {
+	_, g := newCluster(3)
+	if _, err := put(t, g, joined(1, 1), twinOf(joined(1, 1), 2)); status.Code(err) != codes.InvalidArgument || len(sessionsOf(t, g, 1)) > 0 {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestARefusedTwinLeavesItsMeterAsItWas(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		c, g := newCluster(3)
+		mustPut(t, g, joined(1, 1), joined(2, 1), joined(4, 1))
+		call := []*api.Meter{twinOf(joined(1, 1), 2), joined(3, 1), joined(4, 2), twinOf(joined(2, 1), 4)}
+		c.left = rapid.IntRange(0, 20).Draw(rt, "commands before the failure")
+		_, _ = put(t, g, call...)
+		if c.left = -1; rapid.Bool().Draw(rt, "an import in between") {
+			mustPut(t, g, joined(2, 1))
+		}
+		_, err := put(t, g, call...)
+		if details := status.Convert(err).Details(); status.Code(err) != codes.AlreadyExists || len(details[0].(*api.PutMetersResponse).Conflicts) != 2 {
+			rt.Fatalf("got %v", err)
+		}
+		if r := mustPut(t, g, joined(1, 1), joined(2, 1), joined(3, 1), joined(4, 2)); r.Known != 4 {
+			rt.Fatalf("putting the right sessions gave %v", r)
+		}
+		c.pass(t, 2*shard.Grace)
+		for eui, join := range map[uint64]uint32{1: 1, 2: 1, 3: 1, 4: 2} {
+			if got := currentOf(t, g, eui); len(got) != 1 || got[0] != joined(eui, join).DevAddr {
+				rt.Fatalf("meter %d has %v", eui, sessionsOf(t, g, eui))
+			}
+		}
+	})
+}
+
+func TestOfTwinsThatArePutAtOnceOneIsTaken(t *testing.T) {
+	_, g := newCluster(3)
+	var calls sync.WaitGroup
+	var taken atomic.Int32
+	for eui := range uint64(16) {
+		calls.Go(func() {
+			if _, err := put(t, g, twinOf(joined(1, 1), eui+1)); err == nil {
+				taken.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	listed := 0
+	for eui := range uint64(16) {
+		if _, err := g.GetMeter(t.Context(), &api.GetMeterRequest{DevEui: eui + 1}); err == nil {
+			listed++
+		}
+	}
+	if taken.Load() != 1 || listed != 1 {
+		t.Fatalf("%d were taken, and %d are listed", taken.Load(), listed)
+	}
+}
+
+// pass lets time go by, in steps in which each shard has an entry.
+func (c *cluster) pass(t *testing.T, d time.Duration) {
+	t.Helper()
+	const steps = 4
+	for range steps {
+		c.now += d / steps
+		for number, l := range c.leaders {
+			l.Execute(nil, func(*control.Result) {})
+			if err := c.states[number].Apply(l.Flush(c.now), l); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func (c *cluster) storedBytes(t *testing.T) int {
+	t.Helper()
+	var stored bytes.Buffer
+	for _, s := range c.states {
+		image := s.Capture()
+		if err := image.Write(&stored); err != nil {
+			t.Fatal(err)
+		}
+		image.Release()
+	}
+	return stored.Len()
+}
+
+func TestARejoinLeavesOnlyATombstone(t *testing.T) {
+	const meters, joins, settled, tombstone = 200, 40, 5, 18
+	c, g := newCluster(1)
+	var before int
+	for join := range uint32(joins) {
+		var fleet []*api.Meter
+		for eui := range uint64(meters) {
+			fleet = append(fleet, joined(eui+1, join))
+		}
+		mustPut(t, g, fleet...)
+		if c.pass(t, 14*24*time.Hour); join == settled {
+			before = c.storedBytes(t)
+		}
+	}
+	if each := (c.storedBytes(t) - before) / meters / (joins - 1 - settled); each > tombstone {
+		t.Errorf("a rejoin costs %d bytes for good", each)
+	}
+
+	// An old export displaces nothing, and going back needs a removal, as for a session that is still listed.
+	if r := mustPut(t, g, joined(1, 3)); r.Superseded != 1 || currentOf(t, g, 1)[0] != joined(1, joins-1).DevAddr {
+		t.Errorf("an old session gave %v, and then %v", r, sessionsOf(t, g, 1))
+	}
+	if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+		t.Fatal(err)
+	}
+	if r := mustPut(t, g, joined(1, 3)); r.Added != 1 || currentOf(t, g, 1)[0] != joined(1, 3).DevAddr {
+		t.Errorf("after a removal it gave %v, and then %v", r, sessionsOf(t, g, 1))
+	}
+}

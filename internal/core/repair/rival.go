@@ -1,0 +1,69 @@
+package repair
+
+import (
+	"math/bits"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// MayBeRival reports whether heard, which passes CopyOf, may be another reading
+// with verified's counter, as a meter sends after it restarts. The two share a key
+// stream, so they differ in little but the tag and the checks.
+//
+// A true copy looks the same if a burst hit all of those. It has the benefit of
+// the doubt if that is its only burst, and verified was heard lately.
+func MayBeRival(l *frame.Layout, heard, verified []byte, lately bool) bool {
+	// The tag and checks fill 8 nibbles in plain, 20 in lean and 33 in strong, and a rival changes
+	// 15 in 16 of them. In spread they have a bit in each of 84, and a rival changes half.
+	const inPlain, inLean, inStrong, inSpread = 5, 14, 24, 14
+	const micBytes = 4
+	differing := func(p frame.Profile) int {
+		layout := l.Format().Layout(p)
+		if p == frame.Plain {
+			return differingNibbles(heard, verified, func(bit int) bool { return bit/8 >= len(heard)-micBytes })
+		}
+		return differingNibbles(heard, verified, func(bit int) bool { return layout.Field(bit) >= frame.FieldTag })
+	}
+	doubted := !lately || bursts(heard, verified) > 1
+	switch l.Profile() {
+	case frame.Plain:
+		return doubted && differing(frame.Plain) >= inPlain
+	case frame.Strong:
+		return doubted && differing(frame.Strong) >= inStrong
+	default: // a report does not say which of the two it is
+		return doubted && differing(frame.Lean) >= inLean || differing(frame.Spread) >= inSpread
+	}
+}
+
+// bursts counts the stretches in which two frames differ. Two equal bytes end one.
+func bursts(a, b []byte) (count int) {
+	equal := 2
+	for i := range a {
+		if a[i] == b[i] {
+			equal++
+			continue
+		}
+		if equal >= 2 {
+			count++
+		}
+		equal = 0
+	}
+	return count
+}
+
+// differingNibbles counts the nibbles in which two frames differ, and only in bits of a certain kind.
+func differingNibbles(a, b []byte, counts func(bit int) bool) (nibbles int) {
+	for i := range 2 * len(a) {
+		flips := (a[i/2] ^ b[i/2]) >> (i % 2 * 4) & 15
+		if flips == 0 {
+			continue
+		}
+		for flips != 0 && counts(4*i+bits.TrailingZeros8(flips)) {
+			flips &= flips - 1
+		}
+		if flips == 0 {
+			nibbles++
+		}
+	}
+	return nibbles
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+func TestAVerdictNamesAReadingOnlyForItsCopy(t *testing.T) {
+	const last = 192
+	for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread} {
+		for _, saved := range []uint32{last, last - 2, last - 100} {
+			r, m := newRig(t), newMeter(1, profile, 0)
+			r.put(m)
+			for fcnt := range uint32(last + 1) {
+				r.offer(r.heard(m, fcnt, 0))
+			}
+			want := func(what string, report *api.Report, reason api.Reason) {
+				t.Helper()
+				r.offer(report)
+				r.wait(holdAtMost)
+				if v := r.verdictOf(report); v == nil || v.Reason != reason {
+					t.Errorf("%v, back to %d, %s: got %v, want %v", profile, saved, what, v, reason)
+				}
+			}
+			want("a damaged new reading", damaged(r.heard(m, last, 1)), api.Reason_REASON_TOO_DAMAGED)
+			want("a damaged copy", damaged(r.heard(m, last, 0)), api.Reason_REASON_UNSPECIFIED)
+			r.elect()
+			want("a new reading", r.heard(m, saved, 1), api.Reason_REASON_COUNTER_RESET)
+			want("a late copy", r.heard(m, saved, 0), api.Reason_REASON_UNSPECIFIED)
+			if len(r.readings) != last+1 || !r.describe(m).CounterReset {
+				t.Errorf("%d readings, and %v", len(r.readings), r.describe(m))
+			}
+		}
+	}
+}
+
+func TestALargeShardKeepsFewerDigestsAndSaysWhenItCannotTell(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	for fcnt := range uint32(101) {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	for from := uint64(2); r.state.digests.depth() > 32; from += 4000 {
+		r.register(from, from+4000)
+	}
+	clear(r.state.digests.latest) // as other meters' readings would
+	r.elect()
+	for _, c := range []struct {
+		fcnt uint32
+		salt byte
+		want api.Reason
+	}{
+		{69, 0, api.Reason_REASON_UNSPECIFIED},
+		{68, 0, api.Reason_REASON_COUNTER_USED},
+		{67, 1, api.Reason_REASON_COUNTER_USED},
+		{0, 0, api.Reason_REASON_COUNTER_USED},
+		{70, 1, api.Reason_REASON_COUNTER_RESET},
+	} {
+		if v := r.offer(r.heard(m, c.fcnt, c.salt)); v == nil || v.Reason != c.want {
+			t.Errorf("%+v: got %v", c, v)
+		}
+	}
+}
+
+func TestAnOldCopyOfAFirstFrameIsNoReset(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	for fcnt := range uint32(200) {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	clear(r.state.digests.latest)
+	r.elect()
+	for fcnt := range uint32(4) {
+		report := r.heard(m, fcnt, 0)
+		r.offer(report)
+		if r.wait(holdAtMost); r.verdictOf(report).GetReason() != api.Reason_REASON_COUNTER_TOO_OLD {
+			t.Errorf("counter %d: got %v", fcnt, r.verdictOf(report))
+		}
+	}
+}
+
+func TestOnlyTheLatestConfirmedFrameIsRepeated(t *testing.T) {
+	for _, elections := range []bool{false, true} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		m.Confirmed, m.session.Usual.Confirmed = true, true
+		r.put(m)
+		r.offer(r.heard(m, 0, 0))
+		r.offer(r.heard(m, 1, 0))
+		if elections {
+			r.elect()
+		}
+		for fcnt, want := range [][]byte{nil, r.delivered()[1].PhyPayload} {
+			report := r.heard(m, uint32(fcnt), 0)
+			r.offer(report)
+			_, f, err := ParseVerdict(slices.Clone(r.verdicts[len(r.verdicts)-1]))
+			if r.must(err); !bytes.Equal(f.Repeat, want) {
+				t.Errorf("elections %t: counter %d is repeated as %x", elections, fcnt, f.Repeat)
+			}
+		}
+	}
+}
+
+func TestMinutesLaterOnlyAWholeTagShowsACopy(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	for _, want := range []api.Outcome{api.Outcome_OUTCOME_RECOVERED, api.Outcome_OUTCOME_UNRECOVERABLE} {
+		report := r.heard(m, 0, 0)
+		clear(report.Frame[40:]) // which hides whatever a new reading would change
+		r.offer(report)
+		if r.wait(time.Minute); r.verdictOf(report).GetOutcome() != want {
+			t.Errorf("got %v, want %v", r.verdictOf(report), want)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// twins returns one session under a mistyped EUI, 1, with another app key, and under the right one, 2.
+func twins() (typo, right meter) {
+	typo, right = newMeter(1, frame.Lean, 10), newMeter(1, frame.Lean, 10)
+	typo.AppSKey, right.DevEui = make([]byte, 16), 2
+	return typo, right
+}
+
+func (r *rig) remove(m meter) {
+	r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
+}
+
+// send offers some frames, each to a new leader too, and returns the EUI and counter of each reading that they give.
+func (r *rig) send(m meter, fcnts ...uint32) (got [][2]uint64) {
+	before := len(r.readings)
+	for _, fcnt := range fcnts {
+		r.offer(r.heard(m, fcnt, 0))
+		r.elect()
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	r.wait(holdAtMost)
+	for _, reading := range r.delivered()[before:] {
+		got = append(got, [2]uint64{reading.DevEui, uint64(reading.Fcnt)})
+	}
+	return got
+}
+
+func TestALiveTwinIsRefused(t *testing.T) {
+	r := newRig(t)
+	typo, right := twins()
+	r.put(right)
+	r.put(typo)
+	if got := r.send(right, 10, 11); !slices.Equal(got, [][2]uint64{{2, 10}, {2, 11}}) || r.describe(typo) != nil {
+		t.Fatalf("delivered %v, and the twin is %v", got, r.describe(typo))
+	}
+}
+
+func TestAnEndedTwinHandsItsCountersOn(t *testing.T) {
+	for name, between := range map[string]func(*rig){
+		"at once":            func(*rig) {},
+		"from its tombstone": func(r *rig) { r.wait(KeepEnded) },
+	} {
+		r := newRig(t)
+		typo, right := twins()
+		for i, m := range []meter{typo, right, typo} {
+			r.put(m)
+			next := uint32(12 + i)
+			if got := r.send(right, 10, 11, 12, 13, 14); i == 0 && len(got) != 5 || i > 0 && len(got) > 0 {
+				t.Errorf("%s: owner %d got %v", name, i, got)
+			}
+			if got := r.send(right, 10+next); !slices.Equal(got, [][2]uint64{{m.DevEui, uint64(10 + next)}}) {
+				t.Errorf("%s: owner %d got %v for a new counter", name, i, got)
+			}
+			r.remove(m)
+			between(r)
+		}
+	}
+}
+
+func TestStoredTwinsDeliverNothingUntilOneIsRemoved(t *testing.T) {
+	r := newFirstLevelRig(t)
+	typo, right := twins()
+	r.put(typo)
+	r.send(right, 10)
+	r.put(right)
+	for _, r.firstLevel = range []bool{true, false} {
+		r.elect()
+		got, totals := r.send(right, 10, 11), r.state.Totals()
+		if len(got) > 0 || totals.KeyConflicts != 2 || totals.KeyConflict.DevEui+totals.KeyConflict.OtherDevEui != 3 {
+			t.Fatalf("first level %t: delivered %v, with %v", r.firstLevel, got, totals)
+		}
+	}
+	r.remove(typo)
+	r.send(right, 10, 11, 12)
+	var got [][2]uint64
+	for _, reading := range r.delivered() {
+		got = append(got, [2]uint64{reading.DevEui, uint64(reading.Fcnt)})
+	}
+	if !slices.Equal(got, [][2]uint64{{1, 10}, {2, 11}, {2, 12}}) || r.state.Totals().KeyConflicts != 0 {
+		t.Fatalf("delivered %v, with %v", got, r.state.Totals())
+	}
+}
+
+func TestATwinThatEndedBeforeTheUpgradeHandsItsCountersOn(t *testing.T) {
+	r := newFirstLevelRig(t)
+	typo, right := twins()
+	r.put(typo)
+	r.send(right, 10, 12)
+	r.remove(typo)
+	r.put(right)
+	r.firstLevel = false
+	r.elect()
+	if got := r.send(right, 10, 11, 12, 13); !slices.Equal(got, [][2]uint64{{2, 11}, {2, 13}}) {
+		t.Fatalf("delivered %v", got)
+	}
+}
