@@ -147,7 +147,7 @@ const (
 	Reason_REASON_COUNTER_TOO_OLD Reason = 5
 	// The meter began counting again under the same keys.
 	Reason_REASON_COUNTER_RESET Reason = 6
-	// Intact, but of a length that the meter at its address is not registered with.
+	// Of a length that the meter at its address is not registered with.
 	Reason_REASON_WRONG_LENGTH Reason = 7
 	// Intact, but of a profile that the meter at its address is not registered with.
 	Reason_REASON_WRONG_PROFILE Reason = 8
