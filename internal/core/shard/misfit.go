@@ -15,6 +15,9 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 		if m.is(flagEnded) {
 			continue
 		}
+		if l.modern() && m.is(flagTwin) {
+			return api.Reason_REASON_SHARED_KEYS
+		}
 		if !l.modern() || u.layout.Profile() == frame.Plain {
 			return api.Reason_REASON_BAD_TAG
 		}

@@ -16,7 +16,7 @@ type stranger struct {
 
 func (h *Held) intact() bool {
 	return h.reason == api.Reason_REASON_UNKNOWN_METER || h.reason == api.Reason_REASON_BAD_TAG ||
-		h.reason == api.Reason_REASON_WRONG_LENGTH || h.reason == api.Reason_REASON_WRONG_PROFILE
+		h.reason == api.Reason_REASON_WRONG_LENGTH || h.reason == api.Reason_REASON_WRONG_PROFILE || h.reason == api.Reason_REASON_SHARED_KEYS
 }
 
 // holdStranger gives the verdict at once if room is short: other networks'

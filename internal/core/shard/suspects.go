@@ -98,7 +98,7 @@ func (l *Leader) countersAt(layout *frame.Layout, addr frame.NwkAddr) repair.Cou
 func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool) {
 	addr := m.addr().NwkAddr()
 	for s := *l.suspects.chain(addr); s != nil; s = s.next {
-		if s.addr == addr && s.Finding() == nil && l.isOf(s.Held, &f) {
+		if s.addr == addr && s.Finding() == nil && isCopy(s.Report.Layout(l.state.format), s.Report.Frame(), f.Frame, true) {
 			s.Explain(&f)
 			l.resolve(s.Held, &f)
 		}

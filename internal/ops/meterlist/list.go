@@ -2,7 +2,7 @@
 // as spreadsheets then save them.
 //
 // A list is read twice: Check looks at all of it, and only then does Meters
-// yield any, so a bad file changes nothing. Between the two it keeps 16 bytes a
+// yield any, so a bad file changes nothing. Between the two it keeps 24 bytes a
 // row, and no key.
 package meterlist
 
@@ -102,6 +102,7 @@ func swallowsRows(cell string) bool {
 // sighting is enough of a row to find the others of the same meter.
 type sighting struct {
 	eui     uint64
+	sender  uint64 // a hash of the address and network key
 	line    uint32
 	content uint32 // a hash, whose top three bits are the profile
 }
@@ -148,7 +149,7 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 			l.digest += sum
 			l.Lengths = r.meter.AppendNewLengths(l.Lengths)
 			bucket := &seen[maphash.Comparable(seed, r.meter.DevEui)%uint64(len(seen))]
-			*bucket = append(*bucket, sighting{r.meter.DevEui, uint32(r.line), uint32(r.meter.Profile)<<29 | uint32(sum)>>3})
+			*bucket = append(*bucket, sighting{r.meter.DevEui, senderOf(r.meter), uint32(r.line), uint32(r.meter.Profile)<<29 | uint32(sum)>>3})
 			if text := h.cell(r.cells, devEUI); !keptAsText && allDecimal(text) {
 				if keptAsText = !mayBeRounded(text); !keptAsText {
 					maybeRounded[r.line] = true
@@ -168,16 +169,19 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	if keptAsText {
 		maybeRounded = nil
 	}
-	for _, bucket := range seen {
-		l.tally(bucket, maybeRounded)
+	var good bySender
+	for i := range seen {
+		l.tally(seen[i], maybeRounded, &good)
+		seen[i] = nil
 	}
+	l.countAllButTwins(&good)
 	return l, nil
 }
 
 var errMaybeRounded = errors.New("dev_eui is all decimal digits and ends in 0, as if a spreadsheet had turned it into a number and rounded it: if it is right, write 0x before it")
 
-// tally counts each meter once. Where its rows disagree, none can be believed.
-func (l *List) tally(seen []sighting, maybeRounded map[int]bool) {
+// tally adds each meter to good once. Where its rows disagree, none can be believed.
+func (l *List) tally(seen []sighting, maybeRounded map[int]bool, good *bySender) {
 	slices.SortFunc(seen, func(a, b sighting) int {
 		if a.eui != b.eui {
 			return cmp.Compare(a.eui, b.eui)
@@ -205,8 +209,7 @@ func (l *List) tally(seen []sighting, maybeRounded map[int]bool) {
 			case i > 0:
 				l.Repeats++
 			default:
-				l.Good++
-				l.ByProfile[s.content>>29]++
+				good.add(s)
 				continue
 			}
 			l.skip[line] = true

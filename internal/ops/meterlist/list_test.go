@@ -55,7 +55,7 @@ func TestEveryFormGivesTheSameMeter(t *testing.T) {
 
 func TestColumnsOutrankDefaults(t *testing.T) {
 	meters, _, list := read("dev_eui,dev_addr,nwk_s_key,app_s_key,profile,fport,confirmed,adr\n"+
-		"0004A30B001C0530,00123456,"+keys+",Strong,7,no,TRUE\n0004A30B001C0531,00123456,"+keys+",,,,\n",
+		"0004A30B001C0530,00123456,"+keys+",Strong,7,no,TRUE\n0004A30B001C0531,00123457,"+keys+",,,,\n",
 		Defaults{Profile: api.Profile_PROFILE_LEAN, FPort: 2, Confirmed: true})
 	if len(meters) != 2 || !strings.HasSuffix(meters[0], " 0 3 7 false true") || !strings.HasSuffix(meters[1], " 0 2 2 true false") || list.ByProfile != [5]int{0, 0, 1, 1} || list.HasCounter {
 		t.Errorf("%v, %+v", meters, list)
@@ -102,7 +102,7 @@ func TestProblemsNameTheLineAndTheCauseAndNoKey(t *testing.T) {
 }
 
 func TestADecimalEUIIsBelievedBesideOneThatNoSpreadsheetTouched(t *testing.T) {
-	meters, problems, _ := read(head+"1122334455667780,26011234,"+keys+",1\n1122334455667781,26011234,"+keys+",1\n", Defaults{})
+	meters, problems, _ := read(head+"1122334455667780,26011234,"+keys+",1\n1122334455667781,26011235,"+keys+",1\n", Defaults{})
 	if len(meters) != 2 || problems != nil {
 		t.Error(meters, problems)
 	}
