@@ -1512,8 +1512,18 @@ type ShardTotals struct {
 	AirtimeUs        uint64 `protobuf:"varint,8,opt,name=airtime_us,json=airtimeUs,proto3" json:"airtime_us,omitempty"`
 	AirtimeAsPlainUs uint64 `protobuf:"varint,9,opt,name=airtime_as_plain_us,json=airtimeAsPlainUs,proto3" json:"airtime_as_plain_us,omitempty"`
 	// Live sessions that share an address and network key, and so deliver nothing, with one example.
-	KeyConflicts  uint64       `protobuf:"varint,20,opt,name=key_conflicts,json=keyConflicts,proto3" json:"key_conflicts,omitempty"`
-	KeyConflict   *KeyConflict `protobuf:"bytes,21,opt,name=key_conflict,json=keyConflict,proto3" json:"key_conflict,omitempty"`
+	KeyConflicts uint64       `protobuf:"varint,20,opt,name=key_conflicts,json=keyConflicts,proto3" json:"key_conflicts,omitempty"`
+	KeyConflict  *KeyConflict `protobuf:"bytes,21,opt,name=key_conflict,json=keyConflict,proto3" json:"key_conflict,omitempty"`
+	// Intact frames that are kept until a session verifies them: those that wait, and
+	// those that became readings, waited for 72 hours, or found no room.
+	KeptWaiting   uint64 `protobuf:"varint,30,opt,name=kept_waiting,json=keptWaiting,proto3" json:"kept_waiting,omitempty"`
+	KeptDelivered uint64 `protobuf:"varint,31,opt,name=kept_delivered,json=keptDelivered,proto3" json:"kept_delivered,omitempty"`
+	KeptExpired   uint64 `protobuf:"varint,32,opt,name=kept_expired,json=keptExpired,proto3" json:"kept_expired,omitempty"`
+	KeptDropped   uint64 `protobuf:"varint,33,opt,name=kept_dropped,json=keptDropped,proto3" json:"kept_dropped,omitempty"`
+	// The longest wait so far, and the share of its room that the shard's heaviest
+	// station has used. At 1, that station's frames are dropped.
+	KeptOldestS   float64 `protobuf:"fixed64,34,opt,name=kept_oldest_s,json=keptOldestS,proto3" json:"kept_oldest_s,omitempty"`
+	KeptRoomUsed  float64 `protobuf:"fixed64,35,opt,name=kept_room_used,json=keptRoomUsed,proto3" json:"kept_room_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,6 +1633,48 @@ func (x *ShardTotals) GetKeyConflict() *KeyConflict {
 		return x.KeyConflict
 	}
 	return nil
+}
+
+func (x *ShardTotals) GetKeptWaiting() uint64 {
+	if x != nil {
+		return x.KeptWaiting
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptDelivered() uint64 {
+	if x != nil {
+		return x.KeptDelivered
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptExpired() uint64 {
+	if x != nil {
+		return x.KeptExpired
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptDropped() uint64 {
+	if x != nil {
+		return x.KeptDropped
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptOldestS() float64 {
+	if x != nil {
+		return x.KeptOldestS
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptRoomUsed() float64 {
+	if x != nil {
+		return x.KeptRoomUsed
+	}
+	return 0
 }
 
 type ConsumerLag struct {
@@ -2238,7 +2290,7 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\x04R\tlastIndex\x12/\n" +
 	"\x06totals\x18\v \x01(\v2\x17.reweave.v1.ShardTotalsR\x06totals\x125\n" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
-	"\adamaged\x18\r \x01(\bR\adamaged\"\xb6\x03\n" +
+	"\adamaged\x18\r \x01(\bR\adamaged\"\x90\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -2251,7 +2303,13 @@ const file_admin_proto_rawDesc = "" +
 	"airtime_us\x18\b \x01(\x04R\tairtimeUs\x12-\n" +
 	"\x13airtime_as_plain_us\x18\t \x01(\x04R\x10airtimeAsPlainUs\x12#\n" +
 	"\rkey_conflicts\x18\x14 \x01(\x04R\fkeyConflicts\x12:\n" +
-	"\fkey_conflict\x18\x15 \x01(\v2\x17.reweave.v1.KeyConflictR\vkeyConflict\"F\n" +
+	"\fkey_conflict\x18\x15 \x01(\v2\x17.reweave.v1.KeyConflictR\vkeyConflict\x12!\n" +
+	"\fkept_waiting\x18\x1e \x01(\x04R\vkeptWaiting\x12%\n" +
+	"\x0ekept_delivered\x18\x1f \x01(\x04R\rkeptDelivered\x12!\n" +
+	"\fkept_expired\x18  \x01(\x04R\vkeptExpired\x12!\n" +
+	"\fkept_dropped\x18! \x01(\x04R\vkeptDropped\x12\"\n" +
+	"\rkept_oldest_s\x18\" \x01(\x01R\vkeptOldestS\x12$\n" +
+	"\x0ekept_room_used\x18# \x01(\x01R\fkeptRoomUsed\"F\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\"\xc7\x01\n" +

@@ -1359,6 +1359,50 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptRoomUsed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.KeptRoomUsed))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x99
+	}
+	if m.KeptOldestS != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.KeptOldestS))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x91
+	}
+	if m.KeptDropped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDropped))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.KeptExpired != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptExpired))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.KeptDelivered != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDelivered))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.KeptWaiting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptWaiting))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.KeyConflict != nil {
 		size, err := m.KeyConflict.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2468,6 +2512,24 @@ func (m *ShardTotals) SizeVT() (n int) {
 	if m.KeyConflict != nil {
 		l = m.KeyConflict.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeptWaiting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptWaiting))
+	}
+	if m.KeptDelivered != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptDelivered))
+	}
+	if m.KeptExpired != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptExpired))
+	}
+	if m.KeptDropped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptDropped))
+	}
+	if m.KeptOldestS != 0 {
+		n += 10
+	}
+	if m.KeptRoomUsed != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6065,6 +6127,104 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptWaiting", wireType)
+			}
+			m.KeptWaiting = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptWaiting |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptDelivered", wireType)
+			}
+			m.KeptDelivered = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptDelivered |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptExpired", wireType)
+			}
+			m.KeptExpired = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptExpired |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptDropped", wireType)
+			}
+			m.KeptDropped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptDropped |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptOldestS", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.KeptOldestS = float64(math.Float64frombits(v))
+		case 35:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptRoomUsed", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.KeptRoomUsed = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

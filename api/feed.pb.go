@@ -155,6 +155,9 @@ const (
 	Reason_REASON_COUNTER_USED Reason = 9
 	// Intact, but two registered meters have its address and network key.
 	Reason_REASON_SHARED_KEYS Reason = 10
+	// A plain frame whose MIC matched, which is too little to deliver it on. It is
+	// kept, as are those of reasons 3, 4, 7 and 8, until a second frame settles it.
+	Reason_REASON_UNCONFIRMED Reason = 11
 )
 
 // Enum value maps for Reason.
@@ -171,6 +174,7 @@ var (
 		8:  "REASON_WRONG_PROFILE",
 		9:  "REASON_COUNTER_USED",
 		10: "REASON_SHARED_KEYS",
+		11: "REASON_UNCONFIRMED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -184,6 +188,7 @@ var (
 		"REASON_WRONG_PROFILE":   8,
 		"REASON_COUNTER_USED":    9,
 		"REASON_SHARED_KEYS":     10,
+		"REASON_UNCONFIRMED":     11,
 	}
 )
 
@@ -1611,7 +1616,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_CLEAN\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_RECOVERED\x10\x02\x12\x19\n" +
-	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\x92\x02\n" +
+	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xaa\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_TOO_DAMAGED\x10\x01\x12\x10\n" +
@@ -1624,7 +1629,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x14REASON_WRONG_PROFILE\x10\b\x12\x17\n" +
 	"\x13REASON_COUNTER_USED\x10\t\x12\x16\n" +
 	"\x12REASON_SHARED_KEYS\x10\n" +
-	"2\xe8\x05\n" +
+	"\x12\x16\n" +
+	"\x12REASON_UNCONFIRMED\x10\v2\xe8\x05\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +

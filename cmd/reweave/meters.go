@@ -80,7 +80,7 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 	if err != nil {
 		return err
 	}
-	m.NextFcnt = c.NextFcnt
+	m.NextFcnt, m.CounterUnknown = c.NextFcnt, false
 	return c.with(func(admin *client.Client) error {
 		if mustExist {
 			info, err := admin.GetMeter(ctx, m.DevEui)

@@ -25,6 +25,7 @@ type metersImportCmd struct {
 	File        *os.File `arg:"" help:"The Things Stack's CSV or a plain one, or - for standard input."`
 	DryRun      bool     `help:"Only check the file. This needs no cluster."`
 	SkipBadRows bool     `help:"Import the good rows of a file that has bad ones."`
+	NewMeters   bool     `help:"Meters with no counter have sent nothing yet. Without this, their counters are searched for."`
 	profileFlags
 }
 
@@ -48,13 +49,14 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	if err != nil {
 		return err
 	}
-	bar := progressBar("checking", size)
-	list, err := meterlist.Check(io.TeeReader(io.NewSectionReader(content, 0, size), bar), c.defaults())
+	bar, defaults := progressBar("checking", size), c.defaults()
+	defaults.NewMeters = c.NewMeters
+	list, err := meterlist.Check(io.TeeReader(io.NewSectionReader(content, 0, size), bar), defaults)
 	_ = bar.Finish()
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)
 	}
-	describe(list, c.defaults())
+	describe(list, defaults)
 	switch {
 	case list.Bad > 0 && !c.SkipBadRows:
 		return fmt.Errorf("nothing was imported, because of %s: mend the file, or add --skip-bad-rows", english.Plural(list.Bad, "bad row", ""))
@@ -126,8 +128,9 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 	if len(list.Lengths) > 0 {
 		fmt.Printf("The list names readings of %s bytes.\n", explain.Lengths(list.Lengths))
 	}
-	if !list.HasCounter && list.Good > 0 {
-		fmt.Println("There is no counter column (last_f_cnt_up, f_cnt_up, last_fcnt or next_fcnt), so new sessions count from 0.")
+	if !list.HasCounter && list.Good > 0 && !d.NewMeters {
+		fmt.Println("There is no counter column (last_f_cnt_up, f_cnt_up, last_fcnt or next_fcnt), so each meter's counter is searched for, " +
+			"and its first reading may wait for its second. If the meters have sent nothing yet, add --new-meters.")
 	}
 }
 

@@ -22,6 +22,7 @@ type serveCmd struct {
 	StationRate  int           `default:"5000" help:"Reports a second that one station may offer live, and again as backlog."`
 	History      time.Duration `default:"24h" help:"How long to keep verdicts, and readings that every consumer has confirmed."`
 	HistoryBytes uint64        `help:"The most disk that this history may take (default: a quarter of the disk, at most 16 GiB)."`
+	KeptBytes    uint64        `help:"The most disk that frames may take while they wait for their meters' keys (default: an eighth of the disk, at most 64 GiB)."`
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
 	Pulse        time.Duration `default:"20ms" help:"How long reports gather before they are written. Longer saves CPU."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
@@ -45,6 +46,6 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	}
 	return node.Run(ctx, node.Config{
 		Credential: cred, Dir: c.Data, Listen: c.Listen, HTTP: c.HTTP, StationRate: c.StationRate,
-		History: c.History, HistoryBytes: c.HistoryBytes, DeadAfter: c.DeadAfter, Pulse: c.Pulse, Logger: logger,
+		History: c.History, HistoryBytes: c.HistoryBytes, KeptBytes: c.KeptBytes, DeadAfter: c.DeadAfter, Pulse: c.Pulse, Logger: logger,
 	})
 }

@@ -77,11 +77,13 @@ func (x *Replica) GetLineage() uint64 {
 
 // BlocksRequest asks for blocks of a feed, to mend the caller's.
 type BlocksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
-	Verdicts      bool                   `protobuf:"varint,2,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
-	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
-	Most          uint32                 `protobuf:"varint,4,opt,name=most,proto3" json:"most,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replica  *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Verdicts bool                   `protobuf:"varint,2,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	First    uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
+	Most     uint32                 `protobuf:"varint,4,opt,name=most,proto3" json:"most,omitempty"`
+	// Of the kept frames, and so neither readings nor verdicts.
+	Kept          bool `protobuf:"varint,5,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *BlocksRequest) GetMost() uint32 {
 		return x.Most
 	}
 	return 0
+}
+
+func (x *BlocksRequest) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 // Blocks holds one or more, as they are stored.
@@ -441,7 +450,9 @@ type Beacon struct {
 	// Its recent worst round trip to the nearer half of its peers; 0 if it does not know.
 	RoundTripUs uint32 `protobuf:"varint,11,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	// The newest level of formats that it reads; 0 stands for 1.
-	Level         uint32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`
+	// A bit for each address prefix that the meters of its shards have.
+	Prefixes      []byte `protobuf:"bytes,20,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +562,13 @@ func (x *Beacon) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Beacon) GetPrefixes() []byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
 }
 
 // Lead is a group that a node leads.
@@ -871,12 +889,13 @@ const file_peer_proto_rawDesc = "" +
 	"feed.proto\x1a\x0etopology.proto\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\alineage\x18\x02 \x01(\x04R\alineage\"\x8c\x01\n" +
+	"\alineage\x18\x02 \x01(\x04R\alineage\"\xa0\x01\n" +
 	"\rBlocksRequest\x125\n" +
 	"\areplica\x18\x01 \x01(\v2\x1b.reweave.control.v1.ReplicaR\areplica\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\bR\bverdicts\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04most\x18\x04 \x01(\rR\x04most\"\x1c\n" +
+	"\x04most\x18\x04 \x01(\rR\x04most\x12\x12\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x1c\n" +
 	"\x06Blocks\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"$\n" +
 	"\x06Needed\x12\x1a\n" +
@@ -889,7 +908,7 @@ const file_peer_proto_rawDesc = "" +
 	"\fTraceRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x121\n" +
 	"\asession\x18\x02 \x01(\v2\x17.reweave.v1.SessionInfoR\asession\x12\x12\n" +
-	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"\xda\x02\n" +
+	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"\xf6\x02\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -903,7 +922,8 @@ const file_peer_proto_rawDesc = "" +
 	"go_between\x18\n" +
 	" \x01(\bR\tgoBetween\x12\"\n" +
 	"\rround_trip_us\x18\v \x01(\rR\vroundTripUs\x12\x14\n" +
-	"\x05level\x18\f \x01(\rR\x05level\"J\n" +
+	"\x05level\x18\f \x01(\rR\x05level\x12\x1a\n" +
+	"\bprefixes\x18\x14 \x01(\fR\bprefixes\"J\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +

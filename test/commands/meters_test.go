@@ -58,11 +58,12 @@ func TestAMetersLife(t *testing.T) {
 	s.transmit(station, 11, first)
 	s.run("meters remove "+eui, "Removed 1 of 1")
 	s.refused("meters rekey "+second.arguments(), "was removed")
-	s.transmit(station, 12, first)
+	s.transmit(station, 12, first) // which is kept until the meter is back
+	await.Until(s, "its verdict", func() bool { return strings.Contains(s.run("tail --audit --no-follow"), "unknown_meter") })
 	s.run("meters import good.csv" + header)
 	s.transmit(station, 11, first)
 	s.transmit(station, 13, first)
-	s.delivered(2)
+	s.delivered(3)
 
 	s.run("meters rekey "+second.arguments(), "re-keyed")
 	s.run("meters rekey "+second.arguments(), "already")
@@ -71,7 +72,7 @@ func TestAMetersLife(t *testing.T) {
 	s.run("meters add "+other.arguments()+header, "added")
 	s.transmit(station, 0, second, other)
 	s.transmit(station, 14, first) // late, from the old session
-	s.delivered(5)
+	s.delivered(6)
 
 	await.Until(s, "a verdict for each report", func() bool {
 		verdicts := s.lines("tail --audit --no-follow")

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"iter"
+	"math"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -162,10 +163,6 @@ func (l *Leader) rowsAt(addr frame.NwkAddr) iter.Seq[row] {
 	}
 }
 
-// fewestFarGuesses is how many counters beyond the window must have been tried
-// before a frame may be called wrong. With fewer, the station tries again.
-const fewestFarGuesses = 8
-
 // choose finds the session that would be tried first. That is nearly always the
 // sender, so at a crowded address the others' keys are never fetched.
 func (l *Leader) choose(u *unknown) {
@@ -186,7 +183,7 @@ func (l *Leader) choose(u *unknown) {
 }
 
 func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
-	if m := u.likeliest; m != nil && m.usable() {
+	if m := u.likeliest; m != nil && m.usable() && u.layout.Profile() != frame.Plain {
 		header, _ := l.state.usualFor(m, u.layout)
 		l.keys = append(l.keys[:0], m.keys(header))
 		if result := l.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &l.keys[0], Next: m.next()}); result.OK {
@@ -194,20 +191,36 @@ func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
 			return taken
 		}
 	}
-	meters := l.metersAt(u.layout, u.addr, func(row, uint32) bool { return true })
-	if len(meters) == 0 {
-		l.holdStranger(u.report, l.whyUnverified(u))
-		return taken
-	}
-	switch result := l.Budget.Clean(now, u.report.Station(), u.layout, u.report.Frame(), meters); {
+	switch result := l.tryIntact(now, u.report, u.layout, u.addr); {
 	case result.OK:
 		l.entry = append(l.proof(result).append(l.op(opClean)), u.report...)
-	case result.Starved && result.Failed < len(meters)+fewestFarGuesses:
+	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
+	case result.Doubtful:
+		l.unverified(u.report, api.Reason_REASON_UNCONFIRMED, followsRetry)
+	case len(l.meters) > 0:
+		l.unverified(u.report, l.whyUnverified(u), followsSearch)
 	default:
-		l.holdStranger(u.report, l.whyUnverified(u))
+		l.unverified(u.report, l.whyUnverified(u), followsNothing)
 	}
 	return taken
+}
+
+// tryIntact tries a frame with the meters at its address.
+func (l *Leader) tryIntact(now time.Duration, r Report, layout *frame.Layout, addr frame.DevAddr) verify.Result {
+	meters := l.metersAt(layout, addr, anyMeter)
+	if len(meters) == 0 {
+		return verify.Result{}
+	}
+	result := l.Budget.Clean(now, r.Station(), layout, r.Frame(), meters)
+	// The first level keeps no frame, so to doubt one would be to lose it.
+	if !l.modern() && layout.Profile() == frame.Plain && !result.OK && !result.Starved {
+		if result.Doubtful {
+			return verify.Result{OK: true, Meter: result.Meter, FCnt: result.FCnt}
+		}
+		result = verify.Try(layout, r.Frame(), meters, verify.Far, math.MaxInt)
+	}
+	return result
 }
 
 // judge gives a report a verdict that no later entry could change.

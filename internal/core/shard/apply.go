@@ -24,6 +24,7 @@ import (
 //	opCommand    a control.Command, after its length (4)
 //	opCleanHeld  proof | held copy's number (8)
 //	opInferred   the reading that history expected, after its length (1) | as opRecovered
+//	opKept       a step of the kept frames, after its length (4): see keptAdd
 const (
 	entryVersion = 1
 	entryHeader  = 9
@@ -39,6 +40,7 @@ const (
 	opCommand
 	opCleanHeld
 	opInferred
+	opKept
 )
 
 // proof is the leader's word that a frame's tag holds. It carries the header
@@ -73,6 +75,7 @@ func (s *State) Apply(entry []byte, l *Leader) error {
 	}
 	s.clock = max(s.clock, time.Duration(c.u64()))
 	s.endExpired()
+	s.kept.expire(s.clock)
 	for len(c.data) > 0 {
 		for ops := (cursor{data: s.warmOps(&c, l)}); len(ops.data) > 0; {
 			if !s.applyOp(&ops, l) {
@@ -142,6 +145,8 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 		for before := c.u64(); len(s.held) > 0 && s.firstHeld < before; {
 			s.release(s.held[0], &Finding{Reason: s.held[0].reason}, l)
 		}
+	case opKept:
+		return s.applyKept(c.large(), l)
 	case opCommand:
 		var command control.Command
 		if command.UnmarshalVT(c.large()) != nil {
@@ -187,6 +192,9 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 	state, keys := s.counter(p.session, p.fcnt), m.keys(p.usual)
 	s.phy = layout.AppendPHYPayload(s.phy[:0], data, &keys, p.fcnt)
 	if state == counterOpen {
+		if p.fcnt > m.next() { // a kept frame may have a counter that this one passes
+			s.kept.retry(m.addr())
+		}
 		s.useCounter(p.session, p.fcnt, s.phy, rebuilt)
 		s.appendReading(p.session, layout, data, &keys, p.fcnt, reports, rebuilt)
 	} else {

@@ -92,6 +92,8 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 			case 2: // a restart
 				tables, r.state = ledger.New(dir), New(frame.Default(), &r.readings, &r.verdicts)
 				r.must(r.state.Load(bytes.NewReader(durable), tables))
+				r.kept = r.kept[:r.state.Kept().End]
+				r.state.KeepIn(&r.kept)
 				r.lead()
 			default:
 				var checkpoint, whole bytes.Buffer

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // A session's row knows its last 128 counters. At the second level the gaps know
@@ -103,6 +104,24 @@ func (s session) showsReset(fcnt uint32, micEnd byte) bool {
 	}
 	joinedLate := s[digestsAt] == 0 && s[digestsAt+1] == 0
 	return joinedLate && fcnt < small && s.next()-fcnt > daysBack
+}
+
+// openGaps tells package verify which counters are open. A meter's ID is its row.
+type openGaps struct{ *State }
+
+func (g openGaps) Open(meter, fcnt uint32) bool { return g.counter(row(meter), fcnt) == counterOpen }
+
+func (g openGaps) Matching(meter uint32, layout *frame.Layout, data []byte, limit int) []uint32 {
+	return g.openBehind(row(meter), layout, data, limit)
+}
+
+// meterOf returns a session for package verify, but for its keys.
+func (s *State) meterOf(r row) verify.Meter {
+	m := session(s.sessions.at(r))
+	return verify.Meter{
+		ID: uint32(r), Next: m.next(), Gaps: openGaps{s},
+		Unproven: m.counter(m.next()-1) != counterDelivered, CounterUnknown: m.is(flagCounterUnknown),
+	}
 }
 
 // openBehind returns a session's unused counters below its window that an intact

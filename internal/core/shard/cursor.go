@@ -24,6 +24,13 @@ func (c *cursor) u8() uint8   { return c.take(1)[0] }
 func (c *cursor) u32() uint32 { return le.Uint32(c.take(4)) }
 func (c *cursor) u64() uint64 { return le.Uint64(c.take(8)) }
 
+// counted reads a count (8), and calls read that often.
+func (c *cursor) counted(read func()) {
+	for n := c.u64(); n > 0 && !c.short; n-- {
+		read()
+	}
+}
+
 // small reads what appendSmall wrote.
 func (c *cursor) small() []byte { return c.take(int(c.u8())) }
 

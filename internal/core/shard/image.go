@@ -243,24 +243,19 @@ func (s *State) readLedger(r io.Reader, from Ledger) error {
 }
 
 func (s *State) readHead(c *cursor) error {
-	counted := func(read func()) {
-		for n := c.u64(); n > 0 && !c.short; n-- {
-			read()
-		}
-	}
 	s.clock = time.Duration(c.u64())
 	s.needed, s.tickets = c.u64(), c.u64()
 	for _, field := range s.totalFields() {
 		*field = c.u64()
 	}
-	counted(func() { s.expiries = append(s.expiries, expiry{row(c.u64()), time.Duration(c.u64())}) })
-	counted(func() {
+	c.counted(func() { s.expiries = append(s.expiries, expiry{row(c.u64()), time.Duration(c.u64())}) })
+	c.counted(func() {
 		one := &consumer{name: string(c.small()), confirmed: c.u64(), sent: c.u64(), holder: c.u64(), stream: c.u64(), began: c.u64()}
-		counted(func() { one.inDoubt = append(one.inDoubt, span{c.u64(), c.u64()}) })
+		c.counted(func() { one.inDoubt = append(one.inDoubt, span{c.u64(), c.u64()}) })
 		s.consumers = append(s.consumers, one)
 	})
 	s.firstHeld = c.u64()
-	counted(func() {
+	c.counted(func() {
 		var h *Held
 		if reason := c.reason(); reason != 0 {
 			h = &Held{Number: s.firstHeld + uint64(len(s.held)), reason: reason, Since: time.Duration(c.u64()), Report: c.report()}

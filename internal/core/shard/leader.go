@@ -31,6 +31,7 @@ type Settings struct {
 	Search func(*Suspect)
 	// Released hears how long each held copy waited.
 	Released func(time.Duration)
+	KeepSettings
 }
 
 // Leader turns requests into log entries for one term of leadership. The
@@ -61,9 +62,7 @@ type Leader struct {
 	suspects lineup
 	worst    worst
 	sweep    sweep
-
-	strangers []stranger // by number
-	newFrom   []row      // for each stranger whose opHold is not applied yet
+	keeper   keeper
 
 	// Scratch for one address's meters.
 	proofs []proof // with no counter
@@ -82,6 +81,7 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings Settings) *Leade
 	l.heldFrom = map[uint64]int{}
 	l.since, l.sweep.at = now+l.skew, now+l.skew
 	l.recent = newRecent(settings.RecentBytes)
+	l.resumeKeeping(now)
 	for _, h := range s.held {
 		if h != nil {
 			l.holding++
@@ -125,7 +125,7 @@ func (l *Leader) metersAt(layout *frame.Layout, addr frame.DevAddr, wanted func(
 		}
 		if header, ok := l.state.usualFor(m, layout); ok {
 			l.proofs, l.keys = append(l.proofs, proof{session: r, usual: header}), append(l.keys, m.keys(header))
-			l.meters = append(l.meters, verify.Meter{Next: m.next()})
+			l.meters = append(l.meters, l.state.meterOf(r))
 		}
 	}
 	for i := range l.meters {
@@ -208,6 +208,7 @@ func (l *Leader) executed(result *control.Result) { pop(&l.commands)(result) }
 // until then, and often, since it is also what gives up on held copies.
 func (l *Leader) Flush(now time.Duration) []byte {
 	clock := now + l.skew
+	l.tendKept(now)
 	l.giveUp(clock)
 	l.buryDue(clock)
 	var entry []byte

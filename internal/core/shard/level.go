@@ -25,15 +25,16 @@ func (s *State) raise() {
 }
 
 // appendModernHead ends the head of a raised shard's image. After the forks it has
-// the kinds, the digests' head, the gaps' hand (8), and the lengths that have traces.
+// the kinds, the kept frames, the digests' head, the gaps' hand (8), and the lengths that have traces.
 func (s *State) appendModernHead(head []byte) []byte {
-	head = s.kinds.append(head)
+	head = s.kept.append(s.kinds.append(head))
 	head = appendWords(s.digests.append(head), uint64(s.gaps.hand))
 	return s.traces.append(head)
 }
 
 func (s *State) readModernHead(c *cursor) error {
 	s.kinds.read(c)
+	s.kept.read(c)
 	s.digests, s.gaps.hand = readDigests(c), row(c.u64())
 	s.traces.read(c)
 	return c.err()

@@ -91,6 +91,7 @@ func (s *State) addRow(m *api.Meter, id uint64) row {
 // start makes a session live and current, with a meter's keys, counter and settings.
 func (s *State) start(r row, m *api.Meter, kind uint16, keepHeader bool) {
 	target := session(s.sessions.edit(r))
+	was := [sessionBytes]byte(target)
 	if !keepHeader {
 		target.configure(m)
 	}
@@ -109,4 +110,7 @@ func (s *State) start(r row, m *api.Meter, kind uint16, keepHeader bool) {
 	}
 	s.keepGaps(r, m.NextFcnt)
 	target.rekey(m)
+	if s.modern() && was != [sessionBytes]byte(target) {
+		s.kept.sessionChanged(target.addr())
+	}
 }

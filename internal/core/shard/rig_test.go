@@ -23,6 +23,7 @@ type rig struct {
 	state              *State
 	leader             *Leader
 	readings, verdicts memoryFeed
+	kept               memoryFeed
 	log                [][]byte
 	now, appliedAt     time.Duration
 	suspects           []*Suspect
@@ -55,13 +56,15 @@ func (r *rig) elect() {
 	}
 	image := imageBytes(r.t, r.state)
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
+	r.state.KeepIn(&r.kept)
 	r.must(r.state.Read(bytes.NewReader(image)))
 	r.lead()
 }
 
 func (r *rig) lead() {
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
-		Budget: verify.NewBudget(r.now, 1000), MaxHeld: 1000, Released: func(time.Duration) {},
+		KeepSettings: r.keepSettings(),
+		Budget:       verify.NewBudget(r.now, 1000), MaxHeld: 1000, Released: func(time.Duration) {},
 		Noise:  func(Report, *frame.Layout) bool { return false },
 		Search: func(s *Suspect) { r.suspects = append(r.suspects, s) },
 	})

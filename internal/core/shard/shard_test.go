@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
@@ -34,12 +35,21 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 				r.wait(time.Second)
 			default:
 				fcnt := uint32(max(0, int64(next)+rapid.Int64Range(-150, 300).Draw(t, "gap")))
-				r.admit(damaged(r.heard(m, fcnt, 0)))
-				r.admit(r.heard(m, fcnt, 0))
-				r.admit(r.heard(m, fcnt, 0))
+				sent := []uint32{fcnt}
+				if m.session.Profile == frame.Plain && fcnt >= next+verify.PlainStep { // one frame alone would wait
+					sent = append(sent, fcnt+1)
+				}
+				for _, fcnt := range sent {
+					r.admit(damaged(r.heard(m, fcnt, 0)))
+					r.admit(r.heard(m, fcnt, 0))
+					r.admit(r.heard(m, fcnt, 0))
+					if fcnt >= floor && !slices.Contains(want, fcnt) {
+						want, next = append(want, fcnt), max(next, fcnt+1)
+					}
+				}
 				r.commit()
-				if fcnt >= floor && !slices.Contains(want, fcnt) {
-					want, next = append(want, fcnt), max(next, fcnt+1)
+				for r.leader.Retrying() {
+					r.run(20 * time.Millisecond)
 				}
 			}
 		}

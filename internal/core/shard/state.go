@@ -41,6 +41,7 @@ type State struct {
 	// held[0] is never nil.
 	held      []*Held
 	firstHeld uint64
+	kept      kept
 	consumers []*consumer
 	needed    uint64 // readings before it are confirmed by all, for good
 	tickets   uint64 // how many holder numbers have been given out
@@ -59,7 +60,7 @@ type State struct {
 	warmed               byte      // keeps the compiler from dropping the reads that only warm the cache
 }
 
-// Held is a damaged copy, or a stranger, that is stored and has no verdict yet.
+// Held is a damaged copy, or an intact one that no session has verified, that is stored and has no verdict yet.
 type Held struct {
 	Number uint64
 	Report Report
@@ -107,6 +108,7 @@ func (s *State) Totals() *api.ShardTotals {
 		reasons--
 	}
 	return &api.ShardTotals{
+		KeptWaiting: s.kept.Waiting, KeptDelivered: s.kept.Delivered, KeptExpired: s.kept.Expired, KeptDropped: s.kept.Dropped,
 		Sessions: t.sessions, Held: t.held, ReadingsClean: t.clean, ReadingsRecovered: t.recovered,
 		Verdicts: t.verdicts, Unrecoverable: t.unrecoverable[:reasons],
 		KeyConflicts: uint64(len(s.twins)), KeyConflict: s.exampleOfTwins(),

@@ -52,18 +52,15 @@ func (s *Suspect) Explain(f *Finding) { s.finding.Store(new(f.Append(nil))) }
 
 // watch explains a copy that has just been stored, or starts looking.
 func (l *Leader) watch(h *Held) {
-	if l.holding--; h.intact() {
-		l.watchStranger(h)
-		return
-	}
+	l.holding--
 	layout, data := h.Report.Layout(l.state.format), h.Report.Frame()
-	if f, ok := l.sibling(layout, data); ok {
+	if f, ok := l.sibling(layout, data); ok && l.isOf(h, &f) {
 		l.resolve(h, &f)
 		return
 	}
 	s := &Suspect{Held: h, addr: layout.NwkAddr(data)}
 	l.suspects.add(s)
-	if layout.Profile() != frame.Plain {
+	if layout.Profile() != frame.Plain && !h.intact() {
 		s.Foreign = h.reason == api.Reason_REASON_NOISE && l.Noise(h.Report, layout)
 		s.Senders, s.Spare = l.sendersAt(s.addr, len(data)), l.Budget.Spare()
 		if !s.Foreign {
@@ -98,7 +95,10 @@ func (l *Leader) countersAt(layout *frame.Layout, addr frame.NwkAddr) repair.Cou
 func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool) {
 	addr := m.addr().NwkAddr()
 	for s := *l.suspects.chain(addr); s != nil; s = s.next {
-		if s.addr == addr && s.Finding() == nil && isCopy(s.Report.Layout(l.state.format), s.Report.Frame(), f.Frame, true) {
+		if s.addr != addr || s.Finding() != nil || s.intact() && !l.isOf(s.Held, &f) {
+			continue
+		}
+		if isCopy(s.Report.Layout(l.state.format), s.Report.Frame(), f.Frame, true) {
 			s.Explain(&f)
 			l.resolve(s.Held, &f)
 		}
@@ -128,7 +128,11 @@ func (l *Leader) Resolve(number uint64, f *Finding) {
 }
 
 func (l *Leader) resolve(h *Held, f *Finding) {
-	l.entry = f.Append(le.AppendUint64(l.op(opResolve), h.Number))
+	verdict := *f
+	if h.intact() {
+		verdict.Frame = nil // it was not rebuilt
+	}
+	l.entry = verdict.Append(le.AppendUint64(l.op(opResolve), h.Number))
 }
 
 func (l *Leader) addrOf(h *Held) frame.NwkAddr {
@@ -136,6 +140,9 @@ func (l *Leader) addrOf(h *Held) frame.NwkAddr {
 }
 
 func (l *Leader) isOf(h *Held, f *Finding) bool {
+	if h.intact() {
+		return bytes.Equal(h.Report.Frame(), f.Frame)
+	}
 	return repair.CopyOf(h.Report.Layout(l.state.format), h.Report.Frame(), f.Frame)
 }
 
@@ -162,10 +169,12 @@ func (l *Leader) giveUp(clock time.Duration) {
 		if h.Since > heldBy {
 			break
 		}
+		if h.intact() {
+			l.lastChance(clock-l.skew, h)
+		}
 		before = h.Number + 1
 	}
 	if before > l.givenUp {
-		l.retryStrangers(clock-l.skew, before)
 		l.entry, l.givenUp = le.AppendUint64(l.op(opGiveUp), before), before
 	}
 }

@@ -79,6 +79,7 @@ func (s *State) leaveTwins(r row, twins []row) {
 		s.noteTwins(twin)
 		if s.modern() {
 			s.takeOver(twin, []row{r})
+			s.kept.sessionChanged(session(s.sessions.at(twin)).addr())
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 			c.u64()
 		case opGiveUp:
 			c.u64()
-		case opCommand:
+		case opCommand, opKept:
 			c.large()
 		default:
 			c.data = nil

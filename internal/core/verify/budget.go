@@ -15,7 +15,8 @@ const RiskPerTransmission = 1e-15
 type Station = uint64
 
 // A Budget is split into purses, so that nothing starves the clean copies. What
-// their purses have no room for goes to the searches.
+// their purses have no room for goes to the searches. These are for frames with
+// a tag, and with plainShares they add up to 1.
 const (
 	cleanPurse  = iota // Window guesses for clean copies
 	farPurse           // Far guesses for clean copies
@@ -24,34 +25,30 @@ const (
 )
 
 var terms = [purseCount]struct{ share, opening float64 }{
-	cleanPurse:  {0.15, 1e-11},
-	farPurse:    {0.15, 2e-11},
+	cleanPurse:  {0.08, 1e-11},
+	farPurse:    {0.02, 2e-11},
 	searchPurse: {0.70, 2e-12},
 }
-
-// plainTrialCost prices a failed MIC trial in plain's own purses. Its true
-// risk, 2^-32, is LoRaWAN's and fits no such budget; the price only bounds how
-// many there are, to about as many as for the other profiles.
-const plainTrialCost = 0x1p-52
 
 // Totals counts what a Budget has been used for.
 type Totals struct {
 	FailedTrials      uint64  // on lean and strong frames
 	Risk              float64 // expected wrong deliveries from FailedTrials
-	PlainFailedTrials uint64
+	PlainFailedTrials uint64  // those that would have delivered the frame, had they matched
 	PlainRisk         float64
 	Starved           uint64 // frames whose guesses were cut short
 }
 
 // Budget limits one shard's failed tag trials. The risk it allows up to any
-// moment is at most its opening balance, 3.2e-11, plus RiskPerTransmission for
-// each transmission at the rates it was given.
+// moment is at most its opening balance, 3.2e-11 for tags and 9e-7 for plain,
+// plus RiskPerTransmission for each transmission at the rates it was given.
 //
 // Times are readings of any one monotonic clock. A Budget is not safe for
 // concurrent use.
 type Budget struct {
-	tagged, plain [purseCount]purse
-	totals        Totals
+	tagged [purseCount]purse
+	plain  plainPurses
+	totals Totals
 }
 
 // NewBudget returns the budget of a shard that carries perSecond transmissions
@@ -60,8 +57,9 @@ type Budget struct {
 func NewBudget(now time.Duration, perSecond float64) *Budget {
 	b := &Budget{}
 	for i, t := range terms {
-		b.tagged[i], b.plain[i] = newPurse(now, t.opening), newPurse(now, t.opening)
+		b.tagged[i] = newPurse(now, t.opening)
 	}
+	b.plain = newPlainPurses(now, &b.tagged[searchPurse])
 	b.tagged[cleanPurse].overflow, b.tagged[farPurse].overflow = &b.tagged[searchPurse], &b.tagged[searchPurse]
 	b.SetRate(now, perSecond)
 	return b
@@ -70,10 +68,9 @@ func NewBudget(now time.Duration, perSecond float64) *Budget {
 // SetRate changes the shard's transmissions a second from now on.
 func (b *Budget) SetRate(now time.Duration, perSecond float64) {
 	for i, t := range terms {
-		rate := t.share * RiskPerTransmission * max(0, perSecond)
-		b.tagged[i].setRate(now, rate)
-		b.plain[i].setRate(now, rate)
+		b.tagged[i].setRate(now, t.share*RiskPerTransmission*max(0, perSecond))
 	}
+	b.plain.setRate(now, max(0, perSecond))
 }
 
 // Totals returns the counts since NewBudget.
@@ -89,31 +86,42 @@ func (b *Budget) Spare() bool {
 }
 
 // Clean finds the sender of a copy that arrived intact: Window guesses on every
-// meter at its address, and then Far ones. If the clean copies' purse is short,
-// the searches' pays, since a refused reading is worse than a missed repair.
+// meter at its address, and then as many Far ones as the station can pay for. The
+// result is Starved if it could not pay for the Window. A plain frame follows
+// the rules in plain.go.
 func (b *Budget) Clean(now time.Duration, from Station, l *frame.Layout, data []byte, meters []Meter) Result {
-	p := b.payer(now, from, l, cleanPurse, 0)
-	if p.allowance < len(meters) {
-		if lender := b.payer(now, from, l, searchPurse, 0); lender.allowance > p.allowance {
-			p = lender
-		}
+	if l.Profile() == frame.Plain {
+		return b.cleanPlain(now, Frame{l, data, from, meters})
 	}
-	first := p.try(data, meters, Window)
+	first := b.windowPayer(now, from, l, len(meters)).try(data, meters, Window)
 	if first.OK || first.Starved {
 		return first
 	}
 	r := b.payer(now, from, l, farPurse, 0).try(data, meters, Far)
-	r.Failed += first.Failed
+	r.Failed, r.Starved = r.Failed+first.Failed, false
 	return r
+}
+
+// windowPayer returns who pays for some Window guesses on a clean copy. If their
+// purse is short, the searches' does, since a refused reading is worse than a missed repair.
+func (b *Budget) windowPayer(now time.Duration, from Station, l *frame.Layout, guesses int) payer {
+	p := b.payer(now, from, l, cleanPurse, 0)
+	if p.allowance < guesses {
+		if lender := b.payer(now, from, l, searchPurse, 0); lender.allowance > p.allowance {
+			return lender
+		}
+	}
+	return p
 }
 
 // Foretaste makes the trial that Clean would make first, given only the meter
 // with the least Distance, and only if any station could pay for it. It charges
 // nothing, so after a failure the caller must call Clean, which makes the same
-// trial again and counts it.
+// trial again and counts it. A plain frame gets none, since it must match only one meter.
 func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, likeliest Meter) Result {
-	p, cost := b.purseFor(l, cleanPurse)
-	if p.advance(now); (p.level-p.mostOwed)/2 < cost {
+	p := &b.tagged[cleanPurse]
+	p.advance(now)
+	if l.Profile() == frame.Plain || (p.level-p.mostOwed)/2 < trialRisk(l) {
 		return Result{}
 	}
 	return Try(l, data, []Meter{likeliest}, Window, 1)
@@ -124,6 +132,9 @@ func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, like
 // list, from 0. A likely candidate gets the whole Window, and any other only
 // Near guesses. As the purse runs low, the worst ranks are the first to go.
 func (b *Budget) Candidate(now time.Duration, from Station, l *frame.Layout, data []byte, meters []Meter, likely bool, rank int) Result {
+	if l.Profile() == frame.Plain {
+		return Result{} // a MIC is too short to judge a guess
+	}
 	if likely {
 		return b.payer(now, from, l, searchPurse, 0).try(data, meters, Window)
 	}
@@ -143,18 +154,9 @@ type payer struct {
 
 // payer returns a claim that leaves at least reserve in the purse.
 func (b *Budget) payer(now time.Duration, from Station, l *frame.Layout, which int, reserve float64) payer {
-	p := payer{totals: &b.totals, station: from, layout: l}
-	p.purse, p.cost = b.purseFor(l, which)
+	p := payer{totals: &b.totals, purse: &b.tagged[which], station: from, layout: l, cost: trialRisk(l)}
 	p.allowance = int(min(p.purse.available(now, from, reserve)/p.cost, math.MaxInt32))
 	return p
-}
-
-// purseFor also returns the cost of one trial.
-func (b *Budget) purseFor(l *frame.Layout, which int) (*purse, float64) {
-	if l.Profile() == frame.Plain {
-		return &b.plain[which], plainTrialCost
-	}
-	return &b.tagged[which], trialRisk(l)
 }
 
 func trialRisk(l *frame.Layout) float64 { return 1 / float64(uint64(1)<<l.TagBits()) }
@@ -162,13 +164,10 @@ func trialRisk(l *frame.Layout) float64 { return 1 / float64(uint64(1)<<l.TagBit
 func (p payer) try(data []byte, meters []Meter, reach Reach) Result {
 	r := Try(p.layout, data, meters, reach, p.allowance)
 	if r.Failed > 0 {
-		failed, risk := &p.totals.FailedTrials, &p.totals.Risk
-		if p.layout.Profile() == frame.Plain {
-			failed, risk = &p.totals.PlainFailedTrials, &p.totals.PlainRisk
-		}
-		p.purse.spend(p.station, float64(r.Failed)*p.cost)
-		*failed += uint64(r.Failed)
-		*risk += float64(r.Failed) * trialRisk(p.layout)
+		risk := float64(r.Failed) * p.cost
+		p.purse.spend(p.station, risk)
+		p.totals.FailedTrials += uint64(r.Failed)
+		p.totals.Risk += risk
 	}
 	if r.Starved {
 		p.totals.Starved++

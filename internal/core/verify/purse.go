@@ -65,7 +65,8 @@ func (p *purse) receive(income float64) {
 	capacity := p.capacity()
 	p.level = min(p.level+income, capacity)
 	// Forgiving visits every debtor, so it waits until there is enough to forgive.
-	if p.unforgiven += income; p.unforgiven > capacity/64 {
+	p.unforgiven += income
+	if p.unforgiven > capacity/64 {
 		p.forgive(math.Exp(-p.unforgiven/capacity/2), 0x1p-64)
 		p.unforgiven = 0
 	}
@@ -75,7 +76,8 @@ func (p *purse) receive(income float64) {
 func (p *purse) forgive(keep, least float64) {
 	p.mostOwed *= keep
 	for station, debt := range p.debts {
-		if debt *= keep; debt < least {
+		debt *= keep
+		if debt < least {
 			delete(p.debts, station)
 		} else {
 			p.debts[station] = debt
@@ -92,6 +94,11 @@ func (p *purse) available(now time.Duration, station Station, reserve float64) f
 
 func (p *purse) spend(station Station, risk float64) {
 	p.level, p.spare = p.level-risk, p.spare-risk
+	p.owe(station, risk)
+}
+
+// owe adds to a station's debt, and takes nothing from the others.
+func (p *purse) owe(station Station, risk float64) {
 	p.debts[station] += risk
 	p.mostOwed = max(p.mostOwed, p.debts[station])
 	for least := risk; len(p.debts) > maxDebtors; least *= 2 {

@@ -14,6 +14,27 @@ import (
 type Meter struct {
 	Session *frame.Session
 	Next    uint32 // one more than the highest counter delivered or imported
+
+	// ID names the meter in a Match.
+	ID uint32
+	// Unproven says that no frame has borne out its keys and counter since they were imported.
+	Unproven bool
+	// CounterUnknown says that Next is 0 only for want of a figure.
+	CounterUnknown bool
+	// Gaps knows the counters below Next. If it is nil, all are used.
+	Gaps Gaps
+}
+
+// Gaps says which counters a meter may still deliver, of those that it has passed.
+type Gaps interface {
+	Open(meter, fcnt uint32) bool
+	// Matching lists those that an intact frame may have, newest first.
+	Matching(meter uint32, l *frame.Layout, data []byte, limit int) []uint32
+}
+
+// open reports whether a frame with this counter would be delivered.
+func (m *Meter) open(fcnt uint32) bool {
+	return fcnt >= m.Next || m.Gaps != nil && m.Gaps.Open(m.ID, fcnt)
 }
 
 // Reach says which counters are guessed. A frame carries only the low bits.
@@ -32,15 +53,11 @@ const (
 )
 
 const (
-	// Behind is how far below Next the Window starts.
+	// Behind is how far below Next the Window starts: half of what a frame's
+	// counter bits can count. For a plain frame that is 32,768.
 	Behind = 128
 
 	nearAhead, nearBehind = 28, 4
-
-	// Far looks this many wraps of the counter bits ahead and behind. Both reach
-	// about a million counters ahead.
-	farWraps, farWrapsBehind           = 4096, 16
-	plainFarWraps, plainFarWrapsBehind = 16, 2
 )
 
 // Result is the outcome of trying a frame.
@@ -50,6 +67,8 @@ type Result struct {
 	FCnt    uint32 // the full counter, if OK. It may be old or already delivered.
 	Failed  int    // tag trials that failed
 	Starved bool   // the allowance ran out with guesses left to try
+	// Doubtful says that a plain frame's MIC matched, and that this is not enough.
+	Doubtful bool
 }
 
 // Try looks for the sender of an intact frame among the meters at its address,
@@ -57,7 +76,9 @@ type Result struct {
 func Try(l *frame.Layout, data []byte, meters []Meter, reach Reach, allowance int) Result {
 	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: allowance}
 	if reach == Far {
-		t.far()
+		for wrap := int64(1); t.far(wrap, false); {
+			wrap++
+		}
 	} else {
 		t.window(reach)
 	}
@@ -71,6 +92,7 @@ type trials struct {
 	data      []byte
 	meters    []Meter
 	allowance int
+	gaps      [][]uint32 // by meter, once Far needs them
 }
 
 // try makes one trial, if fcnt is a counter at all, and reports whether the
@@ -98,7 +120,7 @@ func CounterOf(l *frame.Layout, data []byte) Counter {
 
 // guess returns a meter's counter in the Window.
 func (c Counter) guess(next uint32) int64 {
-	start := max(0, int64(next)-Behind)
+	start := max(0, int64(next)-c.wrap/2)
 	return start + (c.low-start)&(c.wrap-1)
 }
 
@@ -128,30 +150,6 @@ func (t *trials) window(reach Reach) {
 	for _, c := range choices {
 		if t.try(c.meter, t.guess(t.meters[c.meter].Next)) {
 			return
-		}
-	}
-}
-
-func (t *trials) far() {
-	ahead, behind := int64(farWraps), int64(farWrapsBehind)
-	if t.layout.Profile() == frame.Plain {
-		ahead, behind = plainFarWraps, plainFarWrapsBehind
-	}
-	for n := int64(1); n <= ahead && len(t.meters) > 0; n++ {
-		for i, m := range t.meters {
-			guess := t.guess(m.Next)
-			if t.try(i, guess+n*t.wrap) {
-				return
-			}
-			if n > behind {
-				continue
-			}
-			// Counting up from zero finds a reboot, and counting down an old
-			// frame. They stop where they meet, so no counter is tried twice.
-			rebooted, old := t.low+(n-1)*t.wrap, guess-n*t.wrap
-			if rebooted <= old && t.try(i, rebooted) || rebooted < old && t.try(i, old) {
-				return
-			}
 		}
 	}
 }

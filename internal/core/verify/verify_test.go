@@ -43,8 +43,8 @@ func TestCounters(t *testing.T) {
 		{"a jump of a million", 70000, 1070000, verify.Far, verify.Far},
 		{"a reboot", 371735, 0, verify.Far, verify.Far},
 		{"a while after a reboot", 371735, 700, verify.Far, verify.Far},
-		{"a reboot early on", 300, 1, verify.Far, verify.Far},
-		{"an old frame", 371735, 370000, verify.Far, verify.Far},
+		{"a reboot early on", 300, 1, verify.Far, verify.Window},
+		{"an old frame", 371735, 370000, verify.Far, verify.Window},
 		{"a jump of ten million", 0, 10_000_000, unreachable, unreachable},
 	} {
 		for p, least := range map[frame.Profile]verify.Reach{frame.Plain: c.plain, frame.Lean: c.lean, frame.Strong: c.lean} {

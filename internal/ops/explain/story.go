@@ -55,6 +55,8 @@ var reasons = map[api.Reason]string{
 	api.Reason_REASON_UNKNOWN_METER: "No live session had the address when the frame came. Register the meter's current session.",
 	api.Reason_REASON_BAD_TAG: "The frame was intact, but no session at its address verifies it. " +
 		"Check the registered keys, profile, port, and confirmed and ADR bits against the meter's.",
+	api.Reason_REASON_UNCONFIRMED: "The frame's MIC matched, but a MIC alone is too little for a counter that was not expected. " +
+		"It is kept until a second frame bears it out.",
 	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is below those that the session still accepts.",
 	api.Reason_REASON_COUNTER_USED:    "The counter was delivered, too long before this report to tell whether it is a copy of that reading.",
 	api.Reason_REASON_SHARED_KEYS:     "Another meter is registered with the same address and network key. Remove the one whose EUI is wrong.",

@@ -22,6 +22,8 @@ type Defaults struct {
 	Type           *string
 	ReadingBytes   uint32
 	OtherFormats   string // as in a cell
+	// NewMeters says that a meter with no counter has sent nothing yet. Otherwise its counter is unknown.
+	NewMeters bool
 }
 
 var (
@@ -57,6 +59,7 @@ func (h *header) parse(row []string, d Defaults, m *api.Meter) error {
 
 	m.NextFcnt, m.Profile, m.Fport, m.Confirmed, m.Adr = 0, d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
 	m.Type, m.ReadingBytes, m.OtherFormats = d.Type, d.ReadingBytes, nil
+	m.CounterUnknown = !d.NewMeters && h.cell(row, lastFCnt) == "" && h.cell(row, nextFCnt) == ""
 	for c := lastFCnt; c < columns; c++ {
 		text := h.cell(row, c)
 		if text == "" {

@@ -74,6 +74,7 @@ func (n *Node) keepDisk(ctx context.Context) {
 			s.group.Do(s.summarize) // if it is busy, next time
 			prefixes.Add(&s.summary.Load().prefixes)
 		}
+		n.learnFleet(&prefixes)
 		n.pool.SetHints(repair.HintsFor(&prefixes))
 	})
 	go every(ctx, time.Second, func() {
@@ -124,6 +125,7 @@ func (s *shardService) trim(shards int) error {
 	since := time.Now().Add(-n.History)
 	return errors.Join(
 		s.readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Since: since, MaxBytes: readingsRoom / uint64(shards)}),
+		s.kept.Trim(feed.Retention{Needed: s.summary.Load().kept.First}),
 		s.verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Since: since, MaxBytes: (room - readingsRoom) / uint64(shards)}))
 }
 
@@ -138,7 +140,7 @@ func (n *Node) diskAlerts() (alerts []string) {
 		for _, lag := range sum.lags {
 			behind[lag.Name] += end - min(lag.OldestNeeded, end)
 		}
-		stuck = cmp.Or(stuck, s.readings.Err(), s.verdicts.Err())
+		stuck = cmp.Or(stuck, s.readings.Err(), s.verdicts.Err(), s.kept.Err())
 	}
 	if stuck != nil {
 		alerts = append(alerts, fmt.Sprintf("Writes to the disk are failing: %v.", stuck))

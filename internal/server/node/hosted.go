@@ -87,6 +87,7 @@ func (h *hosted) close() {
 		h.node.historian.Detach(h.shard.lessons)
 		h.shard.readings.Close()
 		h.shard.verdicts.Close()
+		h.shard.kept.Close()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -26,14 +27,22 @@ const (
 )
 
 func (s *shardService) damaged() bool {
-	return s.readings.Damaged() || s.verdicts.Damaged() || s.summary.Load().current && s.lacksReadings()
+	return s.readings.Damaged() || s.verdicts.Damaged() || s.kept.Damaged() || s.summary.Load().current && (s.lacksReadings() || s.lacksKept())
 }
 
-// lacksReadings reports whether unconfirmed readings are missing from the start
-// of the feed, and another replica may have them.
+// lacks reports whether records that are needed are missing from the start of a
+// feed, and another replica may have them.
+func lacks(f *feed.Feed, needed uint64, lostBefore *atomic.Uint64) bool {
+	oldest, err := f.Oldest()
+	return err == nil && oldest > needed && oldest != lostBefore.Load()
+}
+
 func (s *shardService) lacksReadings() bool {
-	oldest, err := s.readings.Oldest()
-	return err == nil && oldest > s.summary.Load().needed && oldest != s.lostBefore.Load()
+	return lacks(s.readings, s.summary.Load().needed, &s.lostBefore)
+}
+
+func (s *shardService) lacksKept() bool {
+	return lacks(s.kept, s.summary.Load().kept.First, &s.keptLostBefore)
 }
 
 func (n *Node) mend(ctx context.Context) {
@@ -61,26 +70,31 @@ func (n *Node) mend(ctx context.Context) {
 }
 
 func (s *shardService) mend(ctx context.Context) error {
-	readings, verdicts := s.fetcher(ctx, false), s.fetcher(ctx, true)
-	failure := errors.Join(s.readings.Mend(readings), s.verdicts.Mend(verdicts))
-	for s.summary.Load().current && s.lacksReadings() {
-		err := s.readings.Extend(readings)
+	readings, verdicts, kept := s.fetcher(ctx, s.readings), s.fetcher(ctx, s.verdicts), s.fetcher(ctx, s.kept)
+	return errors.Join(s.readings.Mend(readings), s.verdicts.Mend(verdicts), s.kept.Mend(kept),
+		s.extend(s.readings, readings, s.lacksReadings, &s.lostBefore), s.extend(s.kept, kept, s.lacksKept, &s.keptLostBefore))
+}
+
+// extend fetches what a feed lacks at its start.
+func (s *shardService) extend(f *feed.Feed, fetch feed.Fetch, lacking func() bool, lostBefore *atomic.Uint64) error {
+	for s.summary.Load().current && lacking() {
+		err := f.Extend(fetch)
 		if errors.Is(err, feed.ErrExpired) {
-			oldest, _ := s.readings.Oldest() // 0 gives up on nothing
-			s.lostBefore.Store(oldest)
+			oldest, _ := f.Oldest() // 0 gives up on nothing
+			lostBefore.Store(oldest)
 		}
 		if err != nil {
-			return errors.Join(failure, err)
+			return err
 		}
 	}
-	return failure
+	return nil
 }
 
 // fetcher asks each of the other replicas in turn.
-func (s *shardService) fetcher(ctx context.Context, verdicts bool) feed.Fetch {
+func (s *shardService) fetcher(ctx context.Context, of *feed.Feed) feed.Fetch {
 	return func(first uint64, most int) ([]byte, error) {
 		self, others := s.siblings()
-		request := &control.BlocksRequest{Replica: self, Verdicts: verdicts, First: first, Most: uint32(most)}
+		request := &control.BlocksRequest{Replica: self, Verdicts: of == s.verdicts, Kept: of == s.kept, First: first, Most: uint32(most)}
 		failure, trimmed := errors.New("no other replica has answered"), 0
 		for _, id := range others {
 			blocks, err := askPeer(ctx, s.node, id, control.PeerClient.GetBlocks, request)
@@ -154,6 +168,8 @@ func (p peerService) GetBlocks(_ context.Context, r *control.BlocksRequest) (*co
 		from := s.readings
 		if r.Verdicts {
 			from = s.verdicts
+		} else if r.Kept {
+			from = s.kept
 		}
 		blocks.Data, err = from.Blocks(r.First, int(r.Most))
 		return err

@@ -38,6 +38,7 @@ type Config struct {
 	StationRate  int
 	History      time.Duration
 	HistoryBytes uint64 // 0 for a share of the disk
+	KeptBytes    uint64 // the same
 	DeadAfter    time.Duration
 	Pulse        time.Duration
 	Logger       *slog.Logger
@@ -70,11 +71,14 @@ type Node struct {
 	assembled atomic.Bool
 	disk      atomic.Pointer[diskState]
 	risk      riskTotals
-	ready     atomic.Bool
-	unfit     atomic.Bool // to lead
-	far       atomic.Bool // its network is much slower than its peers'
-	yielding  atomic.Bool // its leadership, until a damaged replica is rebuilt
-	stopping  atomic.Bool
+	// The address prefixes of the meters in its own shards, and in all.
+	ownPrefixes, fleet atomic.Pointer[prefixSet]
+
+	ready    atomic.Bool
+	unfit    atomic.Bool // to lead
+	far      atomic.Bool // its network is much slower than its peers'
+	yielding atomic.Bool // its leadership, until a damaged replica is rebuilt
+	stopping atomic.Bool
 }
 
 func (n *Node) now() time.Duration { return time.Since(n.start) }

@@ -12,16 +12,18 @@ import (
 )
 
 // shardImage is a shard at one entry. Saved or sent, it is the reading feed,
-// the verdict feed and then the state. A checkpoint keeps the state's tables in a ledger.
+// the verdict feed the state, and then the feed of kept frames if it has had any. A checkpoint keeps the state's tables in a ledger.
 type shardImage struct {
 	service            *shardService
 	readings, verdicts feed.Image
 	state              *shard.Image
 	needed             uint64
+	kept               feed.Image
+	keptState          shard.Kept
 }
 
 func (s *shardService) Capture() replica.Image {
-	return &shardImage{s, s.readings.Capture(), s.verdicts.Capture(), s.state.Capture(), s.state.Needed()}
+	return &shardImage{s, s.readings.Capture(), s.verdicts.Capture(), s.state.Capture(), s.state.Needed(), s.kept.Capture(), s.state.Kept()}
 }
 
 // inOrder runs steps until one fails.
@@ -34,11 +36,24 @@ func inOrder(steps ...func() error) error {
 	return nil
 }
 
+// onlyIf makes a step of inOrder depend on what the earlier ones did.
+func onlyIf(needed func() bool, step func() error) func() error {
+	return func() error {
+		if !needed() {
+			return nil
+		}
+		return step()
+	}
+}
+
+func (im *shardImage) hasKept() bool { return im.keptState.End > 0 }
+
 func (im *shardImage) Save(w io.Writer) error {
 	return inOrder(
 		func() error { return im.readings.Save(w) },
 		func() error { return im.verdicts.Save(w) },
-		func() error { return im.state.Save(w, im.service.tables) })
+		func() error { return im.state.Save(w, im.service.tables) },
+		onlyIf(im.hasKept, func() error { return im.kept.Save(w) }))
 }
 
 func (s *shardService) Load(r io.Reader) error {
@@ -48,11 +63,12 @@ func (s *shardService) Load(r io.Reader) error {
 		func() error { return s.readings.Load(r) },
 		func() error { return s.verdicts.Load(r) },
 		func() error { return s.state.Load(r, s.tables) },
+		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
 		s.removeLeftovers)
 }
 
 func (s *shardService) removeLeftovers() error {
-	if err := errors.Join(s.readings.RemoveLeftovers(), s.verdicts.RemoveLeftovers()); err != nil {
+	if err := errors.Join(s.readings.RemoveLeftovers(), s.verdicts.RemoveLeftovers(), s.kept.RemoveLeftovers()); err != nil {
 		s.node.Logger.Warn("cannot delete what a failed snapshot left", "shard", s.number, "error", err)
 	}
 	return nil
@@ -64,12 +80,13 @@ type holding struct {
 	ReadingBlocks, VerdictBlocks uint64
 	// The history that it keeps, in bytes. More might not fit its disk.
 	ReadingsRoom, VerdictsRoom uint64
+	KeptBlocks                 uint64
 }
 
 func (s *shardService) Have() []byte {
 	room, readingsRoom := s.node.historyRoom()
 	shards := uint64(max(1, len(s.node.hostedShards())))
-	have, _ := binary.Append(nil, binary.LittleEndian, holding{s.readings.Have(), s.verdicts.Have(), readingsRoom / shards, (room - readingsRoom) / shards}) // its size is fixed
+	have, _ := binary.Append(nil, binary.LittleEndian, holding{s.readings.Have(), s.verdicts.Have(), readingsRoom / shards, (room - readingsRoom) / shards, s.kept.Have()}) // its size is fixed
 	return have
 }
 
@@ -89,16 +106,20 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 		func() error {
 			return im.verdicts.Send(w, max(h.VerdictBlocks, im.verdicts.Start(feed.Retention{Needed: math.MaxUint64, MaxBytes: h.VerdictsRoom})))
 		},
-		func() error { return im.state.Write(w) })
+		func() error { return im.state.Write(w) },
+		onlyIf(im.hasKept, func() error {
+			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
+		}))
 }
 
 func (s *shardService) Receive(r io.Reader) (func(), error) {
 	var installReadings, installVerdicts func()
-	state := s.newState()
+	state, installKept := s.newState(), func() {}
 	err := inOrder(
 		func() (err error) { installReadings, err = s.readings.Receive(r); return err },
 		func() (err error) { installVerdicts, err = s.verdicts.Receive(r); return err },
-		func() error { return state.Read(r) })
+		func() error { return state.Read(r) },
+		onlyIf(state.HasKept, func() (err error) { installKept, err = s.kept.Receive(r); return err }))
 	if err != nil {
 		return nil, errors.Join(err, s.removeLeftovers())
 	}
@@ -107,6 +128,7 @@ func (s *shardService) Receive(r io.Reader) (func(), error) {
 		s.renumber()
 		installReadings()
 		installVerdicts()
+		installKept()
 		s.summarize()
 	}, nil
 }
@@ -116,7 +138,7 @@ func (im *shardImage) Release(saved bool) {
 	if !saved {
 		return
 	}
-	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.service.tables.Prune()); err != nil {
+	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.tables.Prune()); err != nil {
 		im.service.node.Logger.Warn("cannot delete files that only old checkpoints need", "shard", im.service.number, "error", err)
 	}
 }
@@ -124,8 +146,9 @@ func (im *shardImage) Release(saved bool) {
 func (s *shardService) Reset() error {
 	s.generation.Add(1)
 	s.lostBefore.Store(0)
+	s.keptLostBefore.Store(0)
 	s.state, s.appliedAt = s.newState(), s.node.now()
 	s.summary.Store(&summary{})
 	defer s.renumber()
-	return errors.Join(s.readings.Reset(), s.verdicts.Reset(), s.tables.Reset())
+	return errors.Join(s.readings.Reset(), s.verdicts.Reset(), s.kept.Reset(), s.tables.Reset())
 }

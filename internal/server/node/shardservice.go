@@ -41,11 +41,12 @@ const (
 // Unless marked, fields belong to the group's goroutine.
 type shardService struct {
 	*hosted
-	readings, verdicts *feed.Feed // safe for concurrent use
+	readings, verdicts, kept *feed.Feed // safe for concurrent use
 	// generation changes whenever the feeds are emptied, which ends their streams.
-	generation atomic.Uint64
-	summary    atomic.Pointer[summary]
-	lostBefore atomic.Uint64 // no replica has the readings before this position, though they are needed
+	generation     atomic.Uint64
+	summary        atomic.Pointer[summary]
+	lostBefore     atomic.Uint64 // no replica has the readings before this position, though they are needed
+	keptLostBefore atomic.Uint64 // the same for the kept frames
 
 	tables    *ledger.Ledger // also used by the one image
 	state     *shard.State
@@ -72,12 +73,15 @@ type summary struct {
 	needed    uint64 // it never falls, and may be ahead of the state
 	current   bool
 	prefixes  repair.Prefixes
+	kept      shard.Kept
+	droppedAt time.Duration // when its leader last had no room for a frame
 }
 
 func newShardService(h *hosted) *shardService {
 	dir := h.node.feedDir(h.number)
 	s := &shardService{hosted: h, readings: feed.New(filepath.Join(dir, "readings")), verdicts: feed.New(filepath.Join(dir, "verdicts"))}
-	s.readings.Gate, s.verdicts.Gate = h.node.host.Gate(), h.node.host.Gate()
+	s.kept = feed.New(filepath.Join(dir, "kept"))
+	s.readings.Gate, s.verdicts.Gate, s.kept.Gate = h.node.host.Gate(), h.node.host.Gate(), h.node.host.Gate()
 	s.lessons = historian.NewQueue(func(visit func(*shard.State)) bool { return h.group.Do(func() { visit(s.state) }) })
 	s.state, s.tables = s.newState(), ledger.New(h.node.tablesDir(h.number))
 	s.budget = verify.NewBudget(h.node.now(), 0)
@@ -87,6 +91,7 @@ func newShardService(h *hosted) *shardService {
 
 func (s *shardService) newState() *shard.State {
 	state := shard.New(s.node.format, s.readings, s.verdicts)
+	state.KeepIn(s.kept)
 	state.SetLearner(s.lessons)
 	return state
 }
@@ -108,6 +113,7 @@ func (s *shardService) summarize() {
 		s.order.Forget(n.ticketClock())
 		s.diskFull = n.diskFullFor(*s.members.Load())
 	}
+	s.summarizeKept(now)
 	s.summary.Store(now)
 	s.budget.SetRate(n.now(), rate)
 	totals := s.budget.Totals()
@@ -123,6 +129,7 @@ func (s *shardService) Apply(entry []byte) {
 	s.renumber()
 	s.readings.Publish()
 	s.verdicts.Publish()
+	s.kept.Publish()
 	if s.appliedAt = s.node.now(); s.leader != nil {
 		s.sentAt = s.sentAt[1:]
 	}
@@ -135,7 +142,8 @@ func (s *shardService) Lead() {
 	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
 		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format), RecentBytes: recentBytes / n.shards,
 		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
-		Models: n.historian.Models,
+		Models:       n.historian.Models,
+		KeepSettings: s.keepSettings(),
 		Search: func(suspect *shard.Suspect) {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.id, Suspect: suspect})
 		},
@@ -228,5 +236,5 @@ func (s *shardService) flush() bool {
 		s.leader.Recycle(s.unsent[0])
 		s.unsent[0], s.unsent = nil, s.unsent[1:]
 	}
-	return len(s.sentAt) > 0
+	return len(s.sentAt) > 0 || s.leader.Retrying()
 }

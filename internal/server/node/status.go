@@ -43,7 +43,7 @@ func (n *Node) status(detail bool) *api.NodeStatus {
 	d := n.disk.Load()
 	s := &api.NodeStatus{
 		Id: n.id, Ready: n.ready.Load(), Version: version(), UptimeS: n.now().Seconds(),
-		DiskFreeBytes: d.free, DiskTotalBytes: d.total, DiskFull: d.full, Alerts: slices.Concat(n.diskAlerts(), n.damageAlerts(), n.twinAlerts(), n.notices()),
+		DiskFreeBytes: d.free, DiskTotalBytes: d.total, DiskFull: d.full, Alerts: slices.Concat(n.diskAlerts(), n.damageAlerts(), n.keptAlerts(), n.twinAlerts(), n.notices()),
 		StationConnections: uint32(n.intake.Streams()), CertificateExpiresUnix: n.Credential.Certificate().NotAfter.Unix(),
 	}
 	s.ReportsAcked, s.ReportsRefused = n.intake.Counts()

@@ -64,6 +64,9 @@ func (w *watcher) tick() {
 			b.Unreachable++
 		}
 	}
+	if own := w.ownPrefixes.Load(); own != nil {
+		b.Prefixes = own[:]
+	}
 	ready := w.replicasReady(top) && b.Unreachable == 0
 	if ready && !w.started {
 		w.started = true

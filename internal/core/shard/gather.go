@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+)
+
+const (
+	// mostGathered frames, about 16 MB, are in memory for one Retry.
+	mostGathered = 1 << 17
+	// mostFromAStation bounds what one station can pile up at one address.
+	mostFromAStation = 2 * mostSettled
+)
+
+// KeptReader returns some records of the feed of kept frames, from an offset on.
+// They are valid until the next call.
+type KeptReader func(offset uint64) (iter.Seq2[uint64, []byte], error)
+
+// KeptIndex finds kept frames by their address. It takes 4 bytes for each, and
+// only a leader has one, from its first Retry on. The zero value is empty.
+type KeptIndex struct {
+	first uint64
+	addrs []frame.DevAddr
+}
+
+// Gather reads the frames that a Retry wants, and gives it back to its leader.
+// After an error the leader asks again later. No replica has the frames before lostBefore.
+func (x *KeptIndex) Gather(r *Retry, read KeptReader, lostBefore uint64) error {
+	defer r.gathered.Store(true)
+	r.first = min(max(r.first, lostBefore), r.end)
+	err := x.cover(r.first, r.end, read)
+	if err == nil {
+		err = r.fetch(x.choose(r), read)
+	}
+	if err != nil {
+		r.failed, r.frames, r.rest = true, nil, nil
+	}
+	return err
+}
+
+// cover makes the index that of some offsets, which only ever move forward.
+func (x *KeptIndex) cover(first, end uint64, read KeptReader) error {
+	x.first, x.addrs = first, x.addrs[min(first-x.first, uint64(len(x.addrs))):]
+	if len(x.addrs) < cap(x.addrs)/4 || len(x.addrs) == 0 {
+		x.addrs = append([]frame.DevAddr(nil), x.addrs...)
+	}
+	for next := first + uint64(len(x.addrs)); next < end; next = first + uint64(len(x.addrs)) {
+		records, err := read(next)
+		if err != nil {
+			return err
+		}
+		for _, record := range records {
+			x.addrs = append(x.addrs, frame.DevAddr(le.Uint32(record)))
+		}
+		if first+uint64(len(x.addrs)) == next {
+			return ErrMalformed
+		}
+	}
+	return nil
+}
+
+// choose returns the offsets of the waiting frames at as many of a Retry's
+// addresses as fit, and leaves it the others.
+func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
+	if r.tidy {
+		for offset := r.first; offset < r.end && len(offsets) < mostGathered/4; offset++ {
+			if !r.settled.has(offset) {
+				offsets = append(offsets, offset)
+			}
+		}
+		return offsets
+	}
+	counts := make(map[frame.DevAddr]int, len(r.addrs))
+	for _, addr := range r.addrs {
+		counts[addr] = 0
+	}
+	for _, addr := range x.waitingAt(r, counts) {
+		counts[addr]++
+	}
+	chosen, total := map[frame.DevAddr]int{}, 0
+	for _, addr := range r.addrs {
+		count := counts[addr]
+		delete(counts, addr)
+		if count > 0 && total > 0 && total+count > mostGathered {
+			r.rest = append(r.rest, addr)
+		} else if count > 0 {
+			chosen[addr], total = count, total+count
+		}
+	}
+	for offset := range x.waitingAt(r, chosen) {
+		offsets = append(offsets, offset)
+	}
+	return offsets
+}
+
+// waitingAt yields the waiting frames at some addresses. A sieve spares most others the visit to the map.
+func (x *KeptIndex) waitingAt(r *Retry, addrs map[frame.DevAddr]int) iter.Seq2[uint64, frame.DevAddr] {
+	return func(yield func(uint64, frame.DevAddr) bool) {
+		if len(addrs) == 0 {
+			return
+		}
+		sieve := make([]bool, 1024+16*len(addrs))
+		for addr := range addrs {
+			sieve[Spread(uint64(addr)|3<<32, len(sieve))] = true
+		}
+		for i, addr := range x.addrs[:r.end-r.first] {
+			offset := r.first + uint64(i)
+			if !sieve[Spread(uint64(addr)|3<<32, len(sieve))] || r.settled.has(offset) {
+				continue
+			}
+			if _, wanted := addrs[addr]; wanted && !yield(offset, addr) {
+				return
+			}
+		}
+	}
+}
+
+// fetch reads the frames at some rising offsets.
+func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
+	type source struct {
+		addr    frame.DevAddr
+		station uint64
+	}
+	var piled map[source]int
+	if len(offsets) > mostGathered {
+		piled = map[source]int{}
+	}
+	for len(offsets) > 0 {
+		records, err := read(offsets[0])
+		if err != nil {
+			return err
+		}
+		left := len(offsets)
+		for offset, record := range records {
+			if len(offsets) == 0 || offset != offsets[0] {
+				continue
+			}
+			offsets = offsets[1:]
+			f := keptFrame{frame.DevAddr(le.Uint32(record)), offset, record[4:]}
+			if from := (source{f.addr, f.report.Station()}); piled != nil {
+				piled[from]++
+				if piled[from] > mostFromAStation {
+					continue
+				}
+			}
+			f.report = slices.Clone(f.report)
+			r.frames = append(r.frames, f)
+		}
+		if len(offsets) == left {
+			return ErrMalformed
+		}
+	}
+	if !r.tidy {
+		slices.SortFunc(r.frames, func(a, b keptFrame) int { return cmp.Or(cmp.Compare(a.addr, b.addr), cmp.Compare(a.offset, b.offset)) })
+	}
+	return nil
+}

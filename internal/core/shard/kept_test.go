@@ -1,0 +1,358 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+func (f *memoryFeed) read(offset uint64) (iter.Seq2[uint64, []byte], error) {
+	const block = 50
+	return func(yield func(uint64, []byte) bool) {
+		for at := offset; at < min(offset/block*block+block, uint64(len(*f))) && yield(at, (*f)[at]); {
+			at++
+		}
+	}, nil
+}
+
+func (r *rig) keepSettings() KeepSettings {
+	index := new(KeptIndex)
+	return KeepSettings{
+		KeptRoom: 1 << 30, RetryRate: 60_000,
+		InFleet: func(frame.DevAddr) bool { return r.state.totals.sessions == 0 },
+		Gather:  func(retry *Retry) { r.must(index.Gather(retry, r.kept.read, 0)) },
+	}
+}
+
+// run lets time pass a pulse at a time, as on a node.
+func (r *rig) run(d time.Duration) {
+	const pulse = 20 * time.Millisecond
+	for ; d > 0; d -= pulse {
+		r.wait(min(d, pulse))
+	}
+}
+
+func (r *rig) offerFrom(station uint64, report *api.Report) {
+	r.reports++
+	report.Id = r.reports
+	r.leader.Admit(r.now, AppendReport(nil, report, station, 0), func(_ bool, refused []Refused) {
+		if len(refused) > 0 {
+			r.t.Fatalf("report %d was refused: %v", report.Id, refused)
+		}
+	})
+	r.commit()
+}
+
+// countersOf returns a meter's readings in the feed's order, and checks their payloads.
+func (r *rig) countersOf(m meter) (counters []uint32) {
+	for _, reading := range r.delivered() {
+		if reading.DevEui != m.DevEui {
+			continue
+		}
+		if counters = append(counters, reading.Fcnt); !bytes.Equal(reading.Payload, payload(reading.Fcnt, 0)) || reading.Recovered {
+			r.t.Fatalf("the reading %v is wrong", reading)
+		}
+	}
+	return counters
+}
+
+func (r *rig) wantCounters(m meter, want ...uint32) {
+	r.t.Helper()
+	if got := r.countersOf(m); !slices.Equal(got, want) {
+		r.t.Fatalf("the counters %v were delivered, want %v; %+v", got, want, r.state.Kept())
+	}
+}
+
+func (r *rig) checkFollower() {
+	r.t.Helper()
+	var readings, kept memoryFeed
+	follower := New(frame.Default(), &readings, new(memoryFeed))
+	follower.KeepIn(&kept)
+	for _, entry := range r.log {
+		r.must(follower.Apply(entry, nil))
+	}
+	if !bytes.Equal(imageBytes(r.t, follower), imageBytes(r.t, r.state)) || !slices.EqualFunc(kept, r.kept, bytes.Equal) || !slices.EqualFunc(readings, r.readings, bytes.Equal) {
+		r.t.Fatal("a follower differs")
+	}
+}
+
+func count(from, to uint32) (all []uint32) {
+	for ; from < to; from++ {
+		all = append(all, from)
+	}
+	return all
+}
+
+var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread}
+
+func TestAFrameThatOutrunsItsRekeyHasACleanVerdict(t *testing.T) {
+	for name, rekey := range map[string]func(r *rig, m meter){
+		"the re-key follows":           func(r *rig, m meter) { r.run(3 * time.Second); r.put(m) },
+		"the re-key is in its entry":   func(r *rig, m meter) { r.put(m) },
+		"the re-key is a new leader's": func(r *rig, m meter) { r.commit(); r.elect(); r.put(m) },
+		"an election follows it":       func(r *rig, m meter) { r.put(m); r.elect() },
+	} {
+		for i, start := range []func(rapid.TB) *rig{newRig, newRig, newFirstLevelRig} {
+			r, m := start(t), newMeter(1, frame.Lean, 0)
+			if i > 0 {
+				other := newMeter(2, frame.Lean, 0)
+				other.DevAddr = m.DevAddr
+				r.put(other)
+			}
+			reports := []*api.Report{r.heard(m, 0, 0), r.heard(m, 0, 0)}
+			r.admit(reports[0])
+			r.admit(reports[1])
+			rekey(r, m)
+			r.run(holdAtMost)
+			for _, report := range reports {
+				if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || len(r.verdicts) != 2 {
+					t.Errorf("%s, case %d: the verdict is %v", name, i, v)
+				}
+			}
+			r.wantCounters(m, 0)
+			r.checkFollower()
+		}
+	}
+}
+
+func TestARekeyThatIsAheadInTheLogIsNotMissed(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	command, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}}).MarshalVT()
+	r.must(err)
+	r.leader.Execute(command, func(*control.Result) {})
+	r.admit(r.heard(m, 0, 0))
+	r.run(time.Second)
+	r.wantCounters(m, 0)
+}
+
+func TestKeptFramesAreDeliveredOnceWhatWasMissingArrives(t *testing.T) {
+	for name, before := range map[string]func(r *rig, m meter){
+		"the cluster had no meters": func(*rig, meter) {},
+		"the meter was unknown":     func(r *rig, _ meter) { r.put(newMeter(2, frame.Lean, 0)) },
+		"it had been removed":       func(r *rig, m meter) { r.put(m); r.remove(m) },
+		"its key was wrong":         func(r *rig, m meter) { m = m.clone(); m.NwkSKey[5] = 1; r.put(m) },
+		"its header was wrong":      func(r *rig, m meter) { m = m.clone(); m.Fport++; m.NwkSKey[5] = byte(plainness(m)); r.put(m) },
+		"its profile was wrong": func(r *rig, m meter) {
+			if m = m.clone(); m.Profile == api.Profile_PROFILE_SPREAD {
+				m.Profile = api.Profile_PROFILE_LEAN
+				r.put(m)
+			}
+		},
+	} {
+		for _, p := range allProfiles {
+			t.Run(name+"/"+p.String(), func(t *testing.T) {
+				r, m := newRig(t), newMeter(1, p, 1000)
+				before(r, m)
+				for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(280) {
+					r.offerFrom(1, r.heard(m, 1000+uint32(i), 0))
+					r.offerFrom(2, r.heard(m, 1000+uint32(i), 0))
+				}
+				r.run(9 * time.Second)
+				if len(r.verdicts) != 560 || len(r.readings) != 0 || r.state.Totals().KeptWaiting < 280 {
+					t.Fatalf("%d verdicts, and %v", len(r.verdicts), r.state.Totals())
+				}
+				r.wait(KeepFor - time.Minute)
+				r.elect()
+				r.put(m)
+				r.run(3 * time.Second)
+				r.wantCounters(m, count(1000, 1280)...)
+				if k := r.state.Kept(); k.Waiting != 0 || k.Delivered != 280 || k.Bytes != 0 || len(r.verdicts) != 560 || len(r.state.kept.due) != 0 {
+					t.Errorf("%+v, with %d verdicts and %d addresses due", k, len(r.verdicts), len(r.state.kept.due))
+				}
+				r.checkFollower()
+			})
+		}
+	}
+}
+
+func (m meter) clone() meter { return meter{proto.CloneOf(m.Meter), m.session} }
+
+// plainness is 1 for plain, whose frames carry their header, and otherwise 0.
+func plainness(m meter) int {
+	if m.session.Profile == frame.Plain {
+		return 1
+	}
+	return 0
+}
+
+// Whatever the order of frames, imports, elections and failing disks, each
+// frame of a run is delivered once, and nothing else is.
+func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := newRig(t)
+		var fleet []meter
+		first, sent, imported := map[uint64]uint32{}, map[uint64]uint32{}, map[uint64]bool{}
+		for eui := range uint64(5) {
+			m := newMeter(1+eui, rapid.SampledFrom(allProfiles).Draw(t, "profile"), rapid.Uint32Range(0, 50).Draw(t, "next"))
+			m.session.Addr = 0x26000000 + frame.DevAddr(eui%2)
+			m.DevAddr, first[m.DevEui] = uint32(m.session.Addr), m.NextFcnt+rapid.SampledFrom([]uint32{0, 16, 100, 5000, 200_000}).Draw(t, "jump")
+			fleet = append(fleet, m)
+		}
+		send := func(m meter) {
+			for station := range rapid.Uint64Range(1, 3).Draw(t, "copies") {
+				r.reports++
+				r.leader.Admit(r.now, AppendReport(nil, r.heard(m, first[m.DevEui]+sent[m.DevEui], 0), station, 0), func(bool, []Refused) {})
+			}
+			sent[m.DevEui]++
+		}
+		some := rapid.SampledFrom(fleet[1:]) // the first stays a stranger
+		t.Repeat(map[string]func(*rapid.T){
+			"send":     func(t *rapid.T) { send(rapid.SampledFrom(fleet).Draw(t, "sender")) },
+			"import":   func(t *rapid.T) { m := some.Draw(t, "meter"); r.put(m); imported[m.DevEui] = true },
+			"wait":     func(t *rapid.T) { r.run(time.Duration(rapid.IntRange(1, 300).Draw(t, "ms")) * time.Millisecond) },
+			"election": func(*rapid.T) { r.commit(); r.elect() },
+			"bad read": func(*rapid.T) {
+				gather := r.leader.Gather
+				r.leader.Gather = func(retry *Retry) {
+					r.leader.Gather = gather
+					_ = new(KeptIndex).Gather(retry, func(uint64) (iter.Seq2[uint64, []byte], error) { return nil, errors.ErrUnsupported }, 0)
+				}
+			},
+		})
+		for _, m := range fleet[1:] {
+			for sent[m.DevEui] < 2 {
+				send(m)
+			}
+			if !imported[m.DevEui] {
+				r.put(m)
+			}
+		}
+		r.run(time.Minute)
+		r.wantCounters(fleet[0])
+		for _, m := range fleet[1:] {
+			if got, want := slices.Sorted(slices.Values(r.countersOf(m))), count(first[m.DevEui], first[m.DevEui]+sent[m.DevEui]); !slices.Equal(got, want) {
+				t.Fatalf("meter %d delivered %v, want %v", m.DevEui, got, want)
+			}
+		}
+		if r.leader.Retrying() || len(r.state.kept.due) > 0 {
+			t.Fatalf("the leader is still at work, with %d addresses due", len(r.state.kept.due))
+		}
+		r.checkFollower()
+	})
+}
+
+func TestKeptFramesExpireAfter72HoursOfAnIdleShard(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.offer(r.heard(m, 0, 0))
+	r.wait(time.Hour)
+	r.offer(r.heard(m, 1, 0))
+	r.wait(10 * time.Second)
+	r.wait(KeepFor - 30*time.Minute)
+	if k := r.state.Kept(); k.Waiting != 1 || k.Expired != 1 || k.First != 1 || k.Oldest < KeepFor-time.Hour {
+		t.Errorf("%+v", k)
+	}
+	r.put(m)
+	r.run(time.Second)
+	r.wantCounters(m, 1)
+}
+
+func TestOnlyTheFleetsRangesAreKept(t *testing.T) {
+	r := newRig(t)
+	r.put(newMeter(1, frame.Lean, 0))
+	foreign, early := newMeter(2, frame.Plain, 0), newMeter(3, frame.Plain, 0)
+	foreign.session.Addr, early.session.Addr, early.DevAddr = 0x78000001, 0x10000001, 0x10000001
+	r.offer(r.heard(foreign, 0, 0))
+	r.offer(r.heard(early, 0, 0))
+	r.run(time.Second)
+	r.put(early) // the first of a new range
+	r.run(holdAtMost)
+	r.wantCounters(early, 0)
+	if k := r.state.Kept(); k.Waiting != 0 || k.End != 1 {
+		t.Errorf("%+v", k)
+	}
+}
+
+func TestOneStationCannotTakeAnothersRoom(t *testing.T) {
+	const room, flood = 100_000, 3000
+	r, forged, honest := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.leader.KeptRoom = room
+	for fcnt := range uint32(flood) {
+		r.offerFrom(1, r.heard(forged, fcnt, 0))
+	}
+	if k := r.state.Kept(); k.Bytes > room/2 || k.Bytes < room/2-200 || k.Waiting+k.Dropped != flood || k.Heaviest != 1 || k.Claimed() < room-400 {
+		t.Fatalf("%+v", k)
+	}
+	if held := int(r.state.totals.held); held != r.leader.MaxHeld/4 {
+		t.Errorf("%d are held, which leaves damaged copies too little", held)
+	}
+	for fcnt := range uint32(200) {
+		r.offerFrom(2, r.heard(honest, fcnt, 0))
+		r.offerFrom(1, r.heard(forged, flood+fcnt, 0))
+	}
+	r.put(honest)
+	r.run(time.Second)
+	r.wantCounters(honest, count(0, 200)...)
+}
+
+func TestDeliveredFramesGiveBackTheirRoomBehindAStranger(t *testing.T) {
+	r, stranger, late := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.leader.KeptRoom = 4 << 20
+	r.offer(r.heard(stranger, 0, 0))
+	for fcnt := range uint32(3 * stretchFrames) {
+		r.offer(r.heard(late, fcnt, 0))
+	}
+	r.put(late)
+	r.run(10 * time.Second)
+	r.wantCounters(late, count(0, 3*stretchFrames)...)
+	if k := r.state.Kept(); k.Waiting != 1 || k.Bytes > 1000 {
+		t.Errorf("%+v", k)
+	}
+	r.put(stranger)
+	r.run(time.Second)
+	r.wantCounters(stranger, 0)
+}
+
+// One shard of 48, with its real budget. Year-old meters were imported with no
+// counter, and send every 15 minutes. The budget alone would take over 6 hours for them.
+func TestMetersWithNoCounterAreFoundByTheirSecondFrame(t *testing.T) {
+	const meters = 3000
+	r, random := newRig(t), rand.New(rand.NewPCG(1, 2))
+	r.leader.Budget = verify.NewBudget(0, 30_000.0/48)
+	var fleet []meter
+	for eui := range uint64(meters) {
+		m := newMeter(1+eui, frame.Lean, 0)
+		m.CounterUnknown = true
+		r.put(m)
+		m.NextFcnt = 30_000 + random.Uint32N(10_000)
+		fleet = append(fleet, m)
+	}
+	for round := range uint32(2) {
+		for i, m := range fleet {
+			r.offerFrom(uint64(i%1800), r.heard(m, m.NextFcnt+round, 0))
+			r.wait(15 * time.Minute / (3_000_000 / 48))
+		}
+		r.run(time.Second)
+	}
+	if len(r.readings) != 2*meters {
+		t.Errorf("%d readings of %d: %+v", len(r.readings), 2*meters, r.state.Kept())
+	}
+}
+
+func TestAHopelessFloodOfSearchesHoldsUpNoOtherStation(t *testing.T) {
+	r, m, forger := newRig(t), newMeter(1, frame.Plain, 0), newMeter(2, frame.Lean, 0)
+	r.put(m)
+	for eui := range uint64(500) {
+		r.put(newMeter(1000+eui, frame.Lean, 0))
+		forger.session.Addr = 0x26000000 + 1000 + frame.DevAddr(eui)
+		r.offerFrom(1, r.heard(forger, 7, 0))
+	}
+	r.offerFrom(2, r.heard(m, 500_000, 0))
+	r.offerFrom(2, r.heard(m, 500_001, 0))
+	r.run(time.Second)
+	r.wantCounters(m, 500_000, 500_001)
+	if !r.leader.Retrying() {
+		t.Error("the flood was no test")
+	}
+}

@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+// falseMIC stages an event of one in 2^32, by a birthday search over keys. It gives
+// the meter a key with which a frame passes at the counter fcnt, and returns that
+// frame, and the key of the meter that truly sent it with the counter trueFCnt.
+func falseMIC(m *meter, fcnt, trueFCnt uint32) (*api.Report, frame.Key) {
+	s := m.session
+	signed := func(side byte, key, fcnt uint32) string { // with no payload, the message is the same for any key
+		s.NwkSKey = frame.Key{side}
+		le.PutUint32(s.NwkSKey[4:], key)
+		data, _ := frame.AppendPHYPayload(nil, &s, frame.Uplink{FCnt: fcnt, NoPort: true})
+		return string(data)
+	}
+	senders := map[string]frame.Key{}
+	for key := range uint32(1 << 16) {
+		data := signed(1, key, trueFCnt)
+		senders[data] = s.NwkSKey
+	}
+	for key := uint32(0); ; key++ {
+		data := signed(2, key, fcnt)
+		if sender, ok := senders[data]; ok {
+			m.session.NwkSKey = s.NwkSKey
+			m.NwkSKey = s.NwkSKey[:]
+			return &api.Report{Frame: []byte(data), Crc: api.RadioCRC_RADIO_CRC_GOOD, DataRate: 9}, sender
+		}
+	}
+}
+
+func TestOneFalseMICNeitherDeliversNorMovesTheCounter(t *testing.T) {
+	const next = 5000
+	for _, far := range []uint32{next + 200, 30_000, 40_000 + 9<<16} {
+		r, m := newRig(t), newMeter(1, frame.Lean, next)
+		foreign, _ := falseMIC(&m, far, far&0xffff)
+		r.put(m)
+		r.offer(r.heard(m, next, 0))
+		r.offerFrom(1, foreign)
+		r.offerFrom(2, &api.Report{Frame: foreign.Frame, Crc: foreign.Crc})
+		r.run(holdAtMost)
+		if v := r.verdictOf(foreign); v.GetOutcome() != api.Outcome_OUTCOME_UNRECOVERABLE || v.DevEui != 0 {
+			t.Errorf("the verdict is %v", v)
+		}
+		for fcnt := uint32(next + 1); fcnt <= next+250; fcnt++ {
+			r.offer(r.heard(m, fcnt, 0))
+			r.wait(15 * time.Minute)
+		}
+		r.wantCounters(m, count(next, next+251)...)
+	}
+}
+
+func TestAFrameThatTwoMetersMatchWaitsUntilOneIsRuledOut(t *testing.T) {
+	r, wrong, sender := newRig(t), newMeter(1, frame.Plain, 100), newMeter(2, frame.Plain, 98)
+	sender.session.Addr, sender.DevAddr = wrong.session.Addr, wrong.DevAddr
+	both, key := falseMIC(&wrong, 100, 100)
+	sender.session.NwkSKey, sender.NwkSKey = key, key[:]
+	r.put(wrong)
+	r.put(sender)
+	r.offer(both)
+	r.run(holdAtMost)
+	if v := r.verdictOf(both); len(r.readings) != 0 || v.Reason != api.Reason_REASON_UNCONFIRMED {
+		t.Fatalf("%v, with the verdict %v", r.delivered(), v)
+	}
+	r.offer(r.heard(wrong, 100, 0))
+	r.offer(r.heard(sender, 101, 0))
+	r.run(time.Second)
+	r.wantCounters(wrong, 100)
+	if got := r.delivered(); len(got) != 3 || got[2].DevEui != sender.DevEui || got[2].Fcnt != 100 {
+		t.Errorf("the readings are %v", got)
+	}
+}
+
+func TestAPlainJumpWaitsForASecondFrame(t *testing.T) {
+	for _, jump := range []uint32{132, 30_000, 900_000} {
+		r, m := newRig(t), newMeter(1, frame.Plain, 100-16)
+		r.put(m)
+		r.offer(r.heard(m, 99, 0))
+		r.wantCounters(m, 99)
+		r.offer(r.heard(m, jump, 0))
+		r.run(holdAtMost)
+		r.wantCounters(m, 99)
+		r.wait(time.Hour)
+		r.elect()
+		second := r.heard(m, jump+4, 0)
+		r.offer(second)
+		r.run(time.Second)
+		r.offer(r.heard(m, jump+5, 0))
+		r.wantCounters(m, 99, jump, jump+4, jump+5)
+		if v := r.verdictOf(second); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN {
+			t.Errorf("the second frame's verdict is %v", v)
+		}
+	}
+}
+
+// A station that is back after a day sends what it hears now before its backlog.
+func TestAFrameThatCameAheadOfItsBacklogIsNotForgotten(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	r.put(m)
+	for _, fcnt := range append(append([]uint32{96}, count(0, 96)...), 97) {
+		r.offer(r.heard(m, fcnt, 0))
+		r.run(100 * time.Millisecond)
+	}
+	r.wantCounters(m, append(count(0, 96), 97, 96)...)
+}
+
+func TestAForgingStationIsShutOutForAllLeadersAndLosesOthersNothing(t *testing.T) {
+	r, forger := newRig(t), newMeter(2, frame.Plain, 0)
+	forge := func(from, to uint64) {
+		for eui := from; eui < to; eui++ {
+			r.put(newMeter(eui, frame.Plain, 0))
+			forger.session.Addr, forger.session.NwkSKey[9] = 0x26000000+frame.DevAddr(eui), 1
+			r.offerFrom(1, r.heard(forger, 0, 0))
+		}
+		r.run(2 * time.Second)
+	}
+	forge(1000, 1500)
+	spent := r.leader.Budget.Totals().PlainFailedTrials
+	r.elect() // with a new Budget
+	forge(2000, 2500)
+	if again := r.leader.Budget.Totals().PlainFailedTrials; spent == 0 || spent == 500 || again > 0 {
+		t.Errorf("%d failed trials were risked, and %d more after an election", spent, again)
+	}
+	heardByTwo, heardByTheForger := newMeter(1000, frame.Plain, 0), newMeter(3000, frame.Plain, 0)
+	r.offerFrom(1, r.heard(heardByTwo, 0, 0))
+	r.offerFrom(2, r.heard(heardByTwo, 0, 0))
+	r.wantCounters(heardByTwo, 0)
+	r.put(heardByTheForger)
+	r.offerFrom(1, r.heard(heardByTheForger, 0, 0))
+	r.offerFrom(1, r.heard(heardByTheForger, 1, 0))
+	r.run(time.Second)
+	r.wantCounters(heardByTheForger, 0, 1)
+}

@@ -1,0 +1,78 @@
+package verify
+
+import (
+	"math"
+
+	"fernmoor.example/reweave/frame"
+)
+
+const (
+	// Far looks this many wraps of the counter bits ahead and behind. Both reach
+	// about a million counters ahead.
+	farWraps, farWrapsBehind           = 4096, 16
+	plainFarWraps, plainFarWrapsBehind = 16, 2
+	// A FarSearch looks this many times further for a counter that nobody knows.
+	unknownFactor = 16
+)
+
+// far tries each meter's counters that are so many wraps from its Window, and
+// reports whether the search should go on.
+func (t *trials) far(wrap int64, thorough bool) bool {
+	ahead, behind := int64(farWraps), int64(farWrapsBehind)
+	if t.layout.Profile() == frame.Plain {
+		ahead, behind = plainFarWraps, plainFarWrapsBehind
+	}
+	if t.gaps == nil {
+		t.gaps = make([][]uint32, len(t.meters))
+		for i, m := range t.meters {
+			if m.Gaps != nil {
+				t.gaps[i] = m.Gaps.Matching(m.ID, t.layout, t.data, int(ahead))
+			}
+		}
+	}
+	more := false
+	for i := range t.meters {
+		m := &t.meters[i]
+		if wrap > ahead && (!thorough || !m.CounterUnknown || wrap > unknownFactor*ahead) {
+			continue
+		}
+		more = true
+		guess := t.guess(m.Next)
+		if t.try(i, guess+wrap*t.wrap) {
+			return false
+		}
+		// Counting up from zero finds a reboot, and counting down an old
+		// frame. They stop where they meet, so no counter is tried twice.
+		rebooted, old := t.low+(wrap-1)*t.wrap, guess-wrap*t.wrap
+		if wrap <= behind && (rebooted <= old && t.try(i, rebooted) || rebooted < old && t.try(i, old)) {
+			return false
+		}
+		// Further back, only the counters that were never delivered are worth a trial.
+		if gaps := t.gaps[i]; wrap <= int64(len(gaps)) {
+			gap := int64(gaps[wrap-1])
+			if gap < guess-behind*t.wrap && gap >= behind*t.wrap && t.try(i, gap) {
+				return false
+			}
+		}
+	}
+	return more
+}
+
+// FarSearch makes the Far guesses for one frame, a few at a time. What it finds
+// is only a lead for a Settler, and delivers nothing, so its trials carry no risk.
+// The zero value is at the start.
+type FarSearch struct{ wraps int64 }
+
+// Step goes on where the last step stopped, for about so many trials. The result
+// is Starved if guesses are left.
+func (s *FarSearch) Step(l *frame.Layout, data []byte, meters []Meter, work int) Result {
+	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: math.MaxInt}
+	for range max(1, work/max(1, len(meters))) {
+		s.wraps++
+		if !t.far(s.wraps, true) {
+			return t.Result
+		}
+	}
+	t.Starved = true
+	return t.Result
+}

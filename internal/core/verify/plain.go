@@ -1,0 +1,185 @@
+package verify
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// A plain frame has only a 32-bit MIC, and the whole budget buys about one failed
+// trial in eight seconds. So computing a MIC and believing it are kept apart.
+// Computing is free. A match is believed only if it is the frame's only one, and
+// there are grounds to expect its counter. A failure is a risk, and is paid for,
+// only if a match would have been believed and no other meter explains the frame.
+// docs/risk.md has the arithmetic.
+
+// grounds is a set of reasons to expect a counter. Each has a purse, so that
+// frames which empty one leave the others.
+type grounds uint8
+
+const (
+	paired   = iota // another frame that waits has a counter close to it
+	skipped         // the meter has passed it lately, and it was never delivered
+	old             // the same, but further back than plainBehind
+	expected        // it is just ahead of the last that was delivered
+	imported        // it is just ahead of the one that the meter was imported with
+	groundsCount
+
+	allGrounds grounds = 1<<groundsCount - 1
+)
+
+var plainShares = [groundsCount]float64{paired: 0.02, skipped: 0.05, old: 0.01, expected: 0.11, imported: 0.01}
+
+const (
+	// PlainStep is the most that one plain frame can raise a meter's next counter by.
+	PlainStep = 32
+
+	plainBehind = 512 // counters, which is five days of readings
+	micRisk     = 0x1p-32
+	// plainOpening is what each purse starts with, once in a shard's life: see AppendPlain.
+	plainOpening = 768 * micRisk
+	// contestedReserve is left alone by a station that hears a stranger at the
+	// address. However many strangers there are, other frames are still believed.
+	contestedReserve = plainOpening / 4
+	// A frame needs an allowance of one trial for each meter at its address, or of
+	// this many. The purse is charged in full, so any excess is paid back.
+	mostStaked = 64
+
+	// Computing the MICs of a frame that nobody sent takes only time, but much of
+	// it at a crowded address. These are in trials.
+	workOpening, workPerTransmission = 100_000, 32
+)
+
+type plainPurses struct {
+	risk    [groundsCount]purse
+	work    purse
+	changed bool // since AppendPlain
+	// charged has the failed trials that are paid for: the same one is no new
+	// risk. contested has the stations that heard a stranger near a meter's counter.
+	charged, contested Seen
+	matches            func(l *frame.Layout, data []byte, s *frame.Session, fcnt uint32) bool
+	guesses            []guess // scratch
+}
+
+func newPlainPurses(now time.Duration, overflow *purse) plainPurses {
+	p := plainPurses{work: newPurse(now, workOpening), matches: (*frame.Layout).Verify}
+	for i := range p.risk {
+		p.risk[i] = newPurse(now, plainOpening)
+		p.risk[i].overflow = overflow
+	}
+	return p
+}
+
+func (p *plainPurses) setRate(now time.Duration, perSecond float64) {
+	for i, share := range plainShares {
+		p.risk[i].setRate(now, share*RiskPerTransmission*perSecond)
+	}
+	p.work.setRate(now, workPerTransmission*perSecond)
+}
+
+// guess is one meter and counter that a frame was tried with.
+type guess struct {
+	meter   int // among the frame's
+	fcnt    uint32
+	matched bool
+	grounds grounds
+}
+
+// groundsFor returns what a meter's own counters say for one that is open.
+func groundsFor(m *Meter, fcnt uint32) grounds {
+	switch gap := int64(fcnt) - int64(m.Next); {
+	case gap >= PlainStep || !m.open(fcnt):
+		return 0
+	case gap < -plainBehind:
+		return 1 << old
+	case gap < 0:
+		return 1 << skipped
+	case m.Unproven:
+		return 1 << imported
+	}
+	return 1 << expected
+}
+
+// cleanPlain tries a frame that has just come with every meter's Window.
+func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
+	p := &b.plain
+	if p.work.available(now, f.Station, 0) < 1 {
+		b.totals.Starved++
+		return Result{Starved: true}
+	}
+	var r Result
+	var match guess
+	counter, matches, nearby := CounterOf(f.Layout, f.Data), 0, false
+	p.guesses = p.guesses[:0]
+	for i := range f.Meters {
+		m := &f.Meters[i]
+		fcnt := counter.guess(m.Next)
+		if fcnt > math.MaxUint32 {
+			continue
+		}
+		g := guess{i, uint32(fcnt), p.matches(f.Layout, f.Data, m.Session, uint32(fcnt)), groundsFor(m, uint32(fcnt))}
+		p.guesses, nearby = append(p.guesses, g), nearby || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
+		if g.matched {
+			match, r.Meter, r.FCnt = g, i, g.fcnt
+			matches++
+		}
+	}
+	addr := uint64(f.Layout.Addr(f.Data))
+	var contested grounds
+	if p.contested.Has(nil, addr, f.Station) {
+		contested = allGrounds
+	}
+	switch matches {
+	case 0:
+		r.Failed = b.charge(now, f, p.guesses, contested)
+		p.work.spend(f.Station, float64(len(f.Meters)))
+		if nearby {
+			p.contested.Add(nil, addr, f.Station)
+		}
+	case 1: // a counter that is used delivers nothing, so it needs no grounds
+		r.OK = !f.Meters[r.Meter].open(r.FCnt) || p.affordable(now, f, match.grounds, contested) != 0
+	}
+	r.Doubtful = matches > 0 && !r.OK
+	return r
+}
+
+// affordable returns those of some grounds on which a frame may be believed. It
+// must not depend on whether the frame matched.
+func (p *plainPurses) affordable(now time.Duration, f Frame, wanted, contested grounds) (all grounds) {
+	for which := range p.risk {
+		bit, reserve := grounds(1)<<which, 0.0
+		if contested&bit != 0 {
+			reserve = contestedReserve
+		}
+		if wanted&bit != 0 && p.risk[which].available(now, f.Station, reserve) >= float64(min(len(f.Meters), mostStaked))*micRisk {
+			all |= bit
+		}
+	}
+	return all
+}
+
+// charge pays for the guesses that would have been believed, when none has
+// matched, and returns their number.
+func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested grounds) (paid int) {
+	p := &b.plain
+	affordable := p.affordable(now, f, allGrounds, contested)
+	for _, g := range guesses {
+		trial := uint64(f.Meters[g.meter].ID)<<32 | uint64(g.fcnt)
+		switch payers := g.grounds & affordable; {
+		case payers != 0 && p.charged.Add(f.Data, trial, 0):
+			p.risk[bits.TrailingZeros8(uint8(payers))].spend(f.Station, micRisk)
+			p.changed = true
+			paid++
+		// A false match is found as soon as its frame comes, but a failure only at
+		// the next look. A station must not gain by being shut out in between.
+		case payers == 0 && g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):
+			p.risk[paired].owe(f.Station, micRisk)
+			p.changed = true
+		}
+	}
+	b.totals.PlainFailedTrials += uint64(paid)
+	b.totals.PlainRisk += float64(paid) * micRisk
+	return paid
+}

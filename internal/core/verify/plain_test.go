@@ -1,0 +1,203 @@
+package verify_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+var plain = format.Layout(frame.Plain)
+
+// unused is the counters below Next that are open.
+type unused func(fcnt uint32) bool
+
+func (u unused) Open(_, fcnt uint32) bool { return u(fcnt) }
+
+func (unused) Matching(uint32, *frame.Layout, []byte, int) []uint32 { return nil }
+
+func bare(m verify.Meter, fcnt uint32) []byte {
+	data, _ := frame.AppendPHYPayload(nil, m.Session, frame.Uplink{FCnt: fcnt, NoPort: true})
+	return data
+}
+
+func TestAMICAloneIsBelievedOnlyNearTheExpectedCounter(t *testing.T) {
+	const next = 5000
+	for _, c := range []struct {
+		name         string
+		fcnt         uint32
+		ok, doubtful bool
+	}{
+		{"the next", next, true, false},
+		{"after some were lost", next + verify.PlainStep - 1, true, false},
+		{"a jump", next + verify.PlainStep, false, true},
+		{"a long jump", next + 60_000, false, true},
+		{"past the counter bits", next + 1<<16, false, false},
+		{"late, and never delivered", next - 500, true, false},
+		{"weeks late", next - 4000, true, false},
+		{"a copy, which delivers nothing", next - 1, true, false},
+	} {
+		m := meter(frame.Lean, 1, next)
+		m.Gaps = unused(func(fcnt uint32) bool { return fcnt%2 == 0 })
+		b := verify.NewBudget(0, perSecond)
+		if r := b.Clean(0, 1, plain, bare(m, c.fcnt), []verify.Meter{m}); r.OK != c.ok || r.Doubtful != c.doubtful || r.OK && r.FCnt != c.fcnt {
+			t.Errorf("%s: %+v", c.name, r)
+		}
+	}
+}
+
+// Meters that were installed together have counters alike. While the sender is
+// among them, a false match makes two, so failures on the others are no risk.
+func TestACrowdedAddressRisksNothingForItsOwnFrames(t *testing.T) {
+	b, meters := verify.NewBudget(0, perSecond), make([]verify.Meter, 20)
+	b.ShortenMIC(6)
+	for i := range meters {
+		meters[i] = meter(frame.Plain, i, 1000)
+	}
+	believed, doubted := 0, 0
+	for fcnt := uint32(1000); fcnt < 1000+verify.PlainStep; fcnt++ {
+		for i, m := range meters {
+			switch r := b.Clean(0, 1, plain, bare(m, fcnt), meters); {
+			case r.OK && r.Meter == i:
+				believed++
+			case r.Doubtful:
+				doubted++
+			default:
+				t.Fatalf("meter %d's frame gave %+v", i, r)
+			}
+		}
+	}
+	if believed == 0 || doubted == 0 || b.Totals().PlainRisk != 0 {
+		t.Errorf("%d believed and %d doubted, with %+v", believed, doubted, b.Totals())
+	}
+}
+
+// Every way in which a frame can be believed, with a MIC short enough to be
+// guessed: the wrong deliveries must be those that the charges foretell.
+func TestPlainsChargesMatchTheWrongDeliveriesOfAShortenedMIC(t *testing.T) {
+	const bits, rounds = 6, 300
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, play := range map[string]func(b *verify.Budget, m verify.Meter, forged []byte) (wrong bool){
+		"as it comes": func(b *verify.Budget, m verify.Meter, forged []byte) bool {
+			r := b.Clean(0, 1, plain, forged, []verify.Meter{m})
+			return r.OK && (r.FCnt >= m.Next || m.Gaps.Open(0, r.FCnt))
+		},
+		"beside a true frame that waits": func(b *verify.Budget, m verify.Meter, forged []byte) bool {
+			meters := []verify.Meter{m}
+			for _, p := range settle(b, []verify.Frame{{plain, bare(m, m.Next+40), 2, meters}, {plain, forged, 1, meters}}).Proven {
+				if p.Frame == 1 && (p.FCnt >= m.Next || m.Gaps.Open(0, p.FCnt)) {
+					return true
+				}
+			}
+			return false
+		},
+	} {
+		var charged, wrong, unchecked float64
+		for range rounds {
+			b := verify.NewBudget(0, 0)
+			b.ShortenMIC(bits)
+			for range 300 {
+				m := meter(frame.Plain, random.IntN(1<<15), 1000+random.Uint32N(60_000))
+				m.Session.Addr += frame.DevAddr(random.Uint32N(1 << 20))
+				m.Unproven, m.Gaps = random.IntN(4) == 0, unused(func(fcnt uint32) bool { return fcnt%4 == 0 })
+				forger := meter(frame.Plain, 1<<15+random.IntN(1<<15), 0)
+				forger.Session.Addr = m.Session.Addr
+				if play(b, m, bare(forger, m.Next-100+random.Uint32N(200))) {
+					wrong++
+				}
+				unchecked += 0x1p-6
+			}
+			charged += float64(b.Totals().PlainFailedTrials)
+		}
+		want := charged / (1<<bits - 1)
+		t.Logf("%s: %.0f charged trials foretell %.0f wrong deliveries; seen %.0f; with every match believed, %.0f", name, charged, want, wrong, unchecked)
+		if want < 100 || math.Abs(wrong-want) > 3.5*math.Sqrt(want) {
+			t.Errorf("%s: %.0f wrong deliveries, want about %.0f", name, wrong, want)
+		}
+	}
+}
+
+// One shard of 48 for a month. 0.1% of 30,000 transmissions a second are strangers,
+// of which only those with a counter near a meter's are played. One station
+// forges with the counter that is expected, as fast as it gains anything by it.
+func TestPlainStaysUnderItsShareWithStrangersAndAForger(t *testing.T) {
+	const (
+		shards, stations, forger = 48, 1800, 9999
+		days                     = 30
+		span                     = 512 + verify.PlainStep
+		nearASecond              = 30.0 / shards * (27e6 / (1 << 25)) * span / (1 << 16)
+	)
+	random, b := rand.New(rand.NewPCG(1, 2)), verify.NewBudget(0, 30_000/shards)
+	someMeter := func() verify.Meter {
+		m := meter(frame.Plain, 1, 1000+random.Uint32N(100_000))
+		m.Session.Addr += frame.DevAddr(random.Uint32N(1 << 24))
+		m.Gaps = unused(func(fcnt uint32) bool { return fcnt%33 == 0 })
+		return m
+	}
+	alien := func(m verify.Meter, fcnt uint32) []byte {
+		other := *m.Session
+		other.NwkSKey[9] = 1
+		return bare(verify.Meter{Session: &other}, fcnt)
+	}
+	for now := time.Duration(0); now < days*24*time.Hour; now += time.Minute {
+		if m := someMeter(); random.Float64() < 60*nearASecond {
+			data := alien(m, m.Next-512+random.Uint32N(span))
+			for range 3 {
+				b.Clean(now, random.Uint64N(stations), plain, data, []verify.Meter{m})
+			}
+		}
+		m := someMeter()
+		b.Clean(now, forger, plain, alien(m, m.Next), []verify.Meter{m})
+		b.Clean(now, forger, plain, alien(m, (m.Next-1)/33*33), []verify.Meter{m})
+		if r := b.Clean(now, random.Uint64N(stations), plain, bare(m, m.Next), []verify.Meter{m}); !r.OK {
+			t.Fatalf("after %v an honest frame got %+v", now, r)
+		}
+	}
+	const opening, share = 5 * 768 * 0x1p-32, 0.2
+	risk, limit := b.Totals().PlainRisk, opening+share*verify.RiskPerTransmission*30_000/shards*days*86_400
+	t.Logf("%d failed trials, or %.2g wrong deliveries a year in the cluster", b.Totals().PlainFailedTrials, risk*shards*365/days)
+	if risk > limit || risk < limit/10 {
+		t.Errorf("a risk of %g, with a cap of %g", risk, limit)
+	}
+}
+
+// As when a pilot imports a tenth of a young fleet: strangers are near at every turn.
+func TestStrangersInStepWithMetersLeaveOtherFramesBelieved(t *testing.T) {
+	b := verify.NewBudget(0, 0)
+	for fcnt := uint32(100); fcnt < 200; fcnt++ {
+		for i := range 200 {
+			m, stranger := meter(frame.Plain, 1, fcnt), meter(frame.Plain, 2, fcnt)
+			m.Session.Addr += frame.DevAddr(i)
+			stranger.Session.Addr = m.Session.Addr
+			b.Clean(0, verify.Station(i), plain, bare(stranger, fcnt), []verify.Meter{m})
+			if r := b.Clean(0, verify.Station(i+1), plain, bare(m, fcnt), []verify.Meter{m}); !r.OK {
+				t.Fatalf("counter %d of meter %d: %+v", fcnt, i, r)
+			}
+		}
+	}
+}
+
+func TestNoRestartRenewsPlainsPurses(t *testing.T) {
+	b, m := verify.NewBudget(0, perSecond), meter(frame.Plain, 1, 1000)
+	for key := range 2000 {
+		m.Session.Addr++
+		forger := meter(frame.Plain, 2+key, 0)
+		forger.Session.Addr = m.Session.Addr
+		b.Clean(0, 1, plain, bare(forger, 1000), []verify.Meter{m})
+	}
+	if !b.PlainChanged() || b.Totals().PlainFailedTrials != 384 {
+		t.Fatalf("one station spent %+v", b.Totals())
+	}
+	saved := b.AppendPlain(nil, 0)
+	m.Session.Addr++
+	for ago, want := range map[time.Duration]bool{time.Second: false, 24 * time.Hour: true} {
+		next := verify.NewBudget(time.Minute, perSecond)
+		next.RestorePlain(saved, time.Minute, ago)
+		if got := next.Clean(time.Minute, 1, plain, bare(m, 1000), []verify.Meter{m}); got.OK != want || !next.Clean(time.Minute, 2, plain, bare(m, 1000), []verify.Meter{m}).OK {
+			t.Errorf("after %v the forger's station got %+v, or another was shut out", ago, got)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package verify
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// Plain's purses take months to fill, so a shard keeps them in its replicated
+// state, and no restart or election renews them. Each is stored as 8-byte words,
+// little-endian, with amounts as IEEE 754 doubles:
+//
+//	| level | rate | income since debts were reduced | debtors | each: station, debt |
+
+// PlainChanged reports whether plain's purses were charged since AppendPlain.
+func (b *Budget) PlainChanged() bool { return b.plain.changed }
+
+// AppendPlain appends plain's purses as they are now.
+func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
+	const mostDebtors = 1 << 14 // keeps the result within a megabyte
+	word := func(w uint64) { dst = binary.LittleEndian.AppendUint64(dst, w) }
+	for i := range b.plain.risk {
+		p := &b.plain.risk[i]
+		p.advance(now)
+		for least := micRisk; len(p.debts) > mostDebtors; least *= 2 {
+			p.forgive(1, least)
+		}
+		word(math.Float64bits(p.level))
+		word(math.Float64bits(p.rate))
+		word(math.Float64bits(p.unforgiven))
+		word(uint64(len(p.debts)))
+		for _, station := range slices.Sorted(maps.Keys(p.debts)) {
+			word(station)
+			word(math.Float64bits(p.debts[station]))
+		}
+	}
+	b.plain.changed = false
+	return dst
+}
+
+// RestorePlain takes over what AppendPlain gave, on any node, so long ago.
+func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) {
+	word := func() (w uint64) {
+		if len(saved) >= 8 {
+			w, saved = binary.LittleEndian.Uint64(saved), saved[8:]
+		}
+		return w
+	}
+	for i := 0; i < groundsCount && len(saved) > 0; i++ {
+		p := newPurse(now-ago, plainOpening)
+		p.level = math.Float64frombits(word())
+		p.rate = math.Float64frombits(word())
+		p.unforgiven = math.Float64frombits(word())
+		for debtors := word(); debtors > 0 && len(saved) > 0; debtors-- {
+			p.owe(word(), math.Float64frombits(word()))
+		}
+		p.advance(now) // with no overflow, which the last leader has had
+		p.rate, p.overflow = b.plain.risk[i].rate, b.plain.risk[i].overflow
+		b.plain.risk[i] = p
+	}
+}

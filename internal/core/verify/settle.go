@@ -1,0 +1,307 @@
+package verify
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// Frame is an intact frame, with the meters that could have sent it.
+type Frame struct {
+	Layout  *frame.Layout
+	Data    []byte
+	Station Station
+	Meters  []Meter
+}
+
+// Match is a meter, by its ID, and a counter with which some frame verified.
+type Match struct{ Meter, FCnt uint32 }
+
+// Proven is a frame that may be delivered, unless its counter is used.
+type Proven struct {
+	Frame, Meter int // indexes: of the frame, and among its meters
+	FCnt         uint32
+}
+
+// Settlement is what became of some frames.
+type Settlement struct {
+	Proven  []Proven // lowest counter first
+	Unknown []int    // the frames that no guess matched
+	Starved bool     // some guesses could not be paid for, and are worth making later
+}
+
+// Settler looks for the senders of the frames that wait at one address. It tries
+// the Window of each meter, of each lead that a FarSearch gave, and of each frame
+// that verifies, so it follows a run of any length from any one of its frames.
+type Settler struct {
+	result  Settlement
+	budget  *Budget
+	now     time.Duration
+	frames  []Frame
+	leads   []Match
+	guesses [][]guess // by frame: those that matched or, until one does, all
+	// By meter: the next counters whose Windows are worth trying, and the counters that matched.
+	reached, matched map[uint32][]uint32
+
+	pass, place int  // of the next frame to try
+	found       bool // in this pass
+	triedFar    bool
+	trials      int
+	choices     []choice // scratch
+}
+
+// NewSettler returns a Settler that has yet to make its first Step.
+func (b *Budget) NewSettler(frames []Frame, leads []Match) *Settler {
+	s := &Settler{
+		budget: b, frames: frames, leads: leads, guesses: make([][]guess, len(frames)),
+		reached: map[uint32][]uint32{}, matched: map[uint32][]uint32{}, triedFar: len(leads) > 0,
+	}
+	for _, lead := range leads {
+		s.reach(lead.Meter, lead.FCnt)
+	}
+	return s
+}
+
+// Step goes on for about so many trials, and returns their number. The settlement
+// is nil until the last step.
+//
+// The frames that have no match are tried until that brings no more, forwards
+// and backwards in turn, since a backlog may come either way.
+func (s *Settler) Step(now time.Duration, work int) (_ *Settlement, trials int) {
+	s.now, s.trials = now, 0
+	for s.trials < work {
+		if s.place == len(s.frames) {
+			if !s.found && !s.tryFar() {
+				return s.judge(), s.trials
+			}
+			s.pass, s.place, s.found = s.pass+1, 0, false
+		}
+		i := s.place
+		if s.pass%2 == 1 {
+			i = len(s.frames) - 1 - i
+		}
+		if !s.hasMatch(i) && s.try(i) {
+			s.found = true
+		}
+		s.place++
+	}
+	return nil, s.trials
+}
+
+func (s *Settler) judge() *Settlement {
+	for meter, counters := range s.matched {
+		slices.Sort(counters)
+		s.matched[meter] = slices.Compact(counters)
+	}
+	for i := range s.frames {
+		if !s.hasMatch(i) {
+			s.result.Unknown = append(s.result.Unknown, i)
+		}
+	}
+	s.judgeTagged()
+	s.judgePlain()
+	slices.SortStableFunc(s.result.Proven, func(a, b Proven) int { return cmp.Compare(a.FCnt, b.FCnt) })
+	return &s.result
+}
+
+func (s *Settler) hasMatch(i int) bool { return len(s.guesses[i]) > 0 && s.guesses[i][0].matched }
+
+func (s *Settler) prove(i int, g guess) {
+	s.result.Proven = append(s.result.Proven, Proven{i, g.meter, g.fcnt})
+}
+
+// reach notes that a meter has been at a counter. Of those that lie close, the latest stands for all.
+func (s *Settler) reach(meter, fcnt uint32) {
+	next, all := min(fcnt, math.MaxUint32-1)+1, s.reached[meter]
+	if i := slices.IndexFunc(all, func(n uint32) bool { return n/PlainStep == next/PlainStep }); i >= 0 {
+		all[i] = next
+	} else {
+		s.reached[meter] = append(all, next)
+	}
+}
+
+func (s *Settler) record(i int, g guess) {
+	if g.matched {
+		meter := s.frames[i].Meters[g.meter].ID
+		s.reach(meter, g.fcnt)
+		s.matched[meter] = append(s.matched[meter], g.fcnt)
+		if !s.hasMatch(i) {
+			s.guesses[i] = nil
+		}
+	}
+	if g.matched || !s.hasMatch(i) {
+		s.guesses[i] = append(s.guesses[i], g)
+	}
+}
+
+type choice struct {
+	guess
+	distance int // -1 if it has been tried
+}
+
+// untried returns the guesses that a frame has yet to get, likeliest first.
+func (s *Settler) untried(i int) []choice {
+	f, choices := s.frames[i], s.choices[:0]
+	for _, g := range s.guesses[i] {
+		choices = append(choices, choice{g, -1})
+	}
+	counter := CounterOf(f.Layout, f.Data)
+	around := func(meter int, next uint32) {
+		if fcnt := counter.guess(next); fcnt <= math.MaxUint32 {
+			choices = append(choices, choice{guess{meter: meter, fcnt: uint32(fcnt)}, counter.Distance(next)})
+		}
+	}
+	for m := range f.Meters {
+		around(m, f.Meters[m].Next)
+		for _, next := range s.reached[f.Meters[m].ID] {
+			around(m, next)
+		}
+	}
+	s.choices = choices
+	slices.SortFunc(choices, func(a, b choice) int {
+		return cmp.Or(a.meter-b.meter, cmp.Compare(a.fcnt, b.fcnt), a.distance-b.distance)
+	})
+	choices = slices.CompactFunc(choices, func(a, b choice) bool { return a.guess == b.guess })
+	choices = slices.DeleteFunc(choices, func(c choice) bool { return c.distance < 0 })
+	slices.SortStableFunc(choices, func(a, b choice) int { return a.distance - b.distance })
+	return choices
+}
+
+// try reports whether a frame has matched. A plain one gets every guess, and one
+// with a tag those that its station can pay for, up to the first that holds.
+func (s *Settler) try(i int) bool {
+	f, choices := s.frames[i], s.untried(i)
+	s.trials += max(1, len(f.Meters))
+	for _, c := range choices {
+		session := f.Meters[c.meter].Session
+		if f.Layout.Profile() == frame.Plain {
+			c.matched = s.budget.plain.matches(f.Layout, f.Data, session, c.fcnt)
+			s.record(i, c.guess)
+			continue
+		}
+		r := s.budget.windowPayer(s.now, f.Station, f.Layout, 1).try(f.Data, []Meter{{Session: session, Next: c.fcnt}}, Window)
+		if r.Starved {
+			s.result.Starved = true
+			break
+		}
+		c.matched = r.OK
+		s.record(i, c.guess)
+		if r.OK {
+			break
+		}
+	}
+	return s.hasMatch(i)
+}
+
+// tryFar gives the newest frame with a tag and no match the Far guesses that its
+// station can pay for, once. Those need no second frame.
+func (s *Settler) tryFar() bool {
+	for i, f := range slices.Backward(s.frames) {
+		if s.triedFar || f.Layout.Profile() == frame.Plain || len(f.Meters) == 0 || s.hasMatch(i) {
+			continue
+		}
+		r := s.budget.payer(s.now, f.Station, f.Layout, farPurse, 0).try(f.Data, f.Meters, Far)
+		s.trials, s.triedFar = s.trials+r.Failed, true
+		if r.OK {
+			s.record(i, guess{meter: r.Meter, fcnt: r.FCnt, matched: true})
+		}
+		return r.OK
+	}
+	return false
+}
+
+// hasNeighbour reports whether a frame matched a meter at another counter, at most so far off.
+func (s *Settler) hasNeighbour(meter, fcnt, within uint32) bool {
+	counters := s.matched[meter]
+	at, same := slices.BinarySearch(counters, fcnt)
+	above := at
+	if same {
+		above++
+	}
+	return at > 0 && fcnt-counters[at-1] <= within || above < len(counters) && counters[above]-fcnt <= within
+}
+
+// judgeTagged takes every match that was paid for. A lead was not, so it needs a neighbour.
+func (s *Settler) judgeTagged() {
+	for i, f := range s.frames {
+		if f.Layout.Profile() == frame.Plain || !s.hasMatch(i) {
+			continue
+		}
+		g := s.guesses[i][0]
+		m := &f.Meters[g.meter]
+		if !slices.Contains(s.leads, Match{m.ID, g.fcnt}) || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind) {
+			s.prove(i, g)
+		}
+	}
+}
+
+// strangers counts a station's plain frames that nothing matched, and those of
+// them that lie beside one that did.
+type strangers struct{ all, paired int }
+
+// plus counts a frame that nothing matched in or out.
+func (n strangers) plus(guesses []guess, sign int) strangers {
+	n.all += sign
+	if slices.ContainsFunc(guesses, func(g guess) bool { return g.grounds&(1<<paired) != 0 }) {
+		n.paired += sign
+	}
+	return n
+}
+
+func (n strangers) contested() (g grounds) {
+	if n.all > 0 {
+		g = allGrounds &^ (1 << paired)
+	}
+	if n.paired > 0 {
+		g |= 1 << paired
+	}
+	return g
+}
+
+// judgePlain takes the matches that it can believe, and pays for the failures
+// that it would have.
+func (s *Settler) judgePlain() {
+	heard := map[Station]strangers{}
+	for i, f := range s.frames {
+		if f.Layout.Profile() != frame.Plain {
+			continue
+		}
+		s.weigh(f, s.guesses[i])
+		if !s.hasMatch(i) {
+			heard[f.Station] = heard[f.Station].plus(s.guesses[i], 1)
+		}
+	}
+	for i, f := range s.frames {
+		guesses := s.guesses[i]
+		if f.Layout.Profile() != frame.Plain {
+			continue
+		}
+		if !s.hasMatch(i) {
+			s.budget.charge(s.now, f, guesses, heard[f.Station].plus(guesses, -1).contested())
+			continue
+		}
+		first := guesses[0]
+		open := slices.DeleteFunc(guesses, func(g guess) bool { return !f.Meters[g.meter].open(g.fcnt) })
+		if len(open) == 0 {
+			s.prove(i, first)
+		} else if len(open) == 1 && s.budget.plain.affordable(s.now, f, open[0].grounds, heard[f.Station].contested()) != 0 {
+			s.prove(i, open[0])
+		}
+	}
+}
+
+// weigh gives each guess its grounds. That a counter is expected counts only as
+// a frame arrives: a meter's counter comes to that of any frame that waits long enough.
+func (s *Settler) weigh(f Frame, guesses []guess) {
+	for i := range guesses {
+		g := &guesses[i]
+		m := &f.Meters[g.meter]
+		g.grounds = groundsFor(m, g.fcnt) &^ (1 << expected)
+		if s.hasNeighbour(m.ID, g.fcnt, PlainStep) && m.open(g.fcnt) {
+			g.grounds |= 1 << paired
+		}
+	}
+}

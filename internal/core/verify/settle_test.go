@@ -1,0 +1,77 @@
+package verify_test
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+func settle(b *verify.Budget, frames []verify.Frame, leads ...verify.Match) *verify.Settlement {
+	for s := b.NewSettler(frames, leads); ; {
+		if result, _ := s.Step(0, 7); result != nil {
+			return result
+		}
+	}
+}
+
+func TestARunIsSettledInAnyOrderAmongStrangers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		p := rapid.SampledFrom([]frame.Profile{frame.Plain, frame.Lean, frame.Strong}).Draw(t, "profile")
+		meters := []verify.Meter{meter(p, 1, 1000), meter(p, 2, rapid.Uint32Range(0, 2000).Draw(t, "neighbour"))}
+		meters[0].ID, meters[0].Unproven = 7, true
+		var want []uint32
+		fcnt := uint32(1000)
+		for _, step := range rapid.SliceOfN(rapid.Uint32Range(1, 16), 1, 60).Draw(t, "steps") {
+			fcnt += step
+			want = append(want, fcnt)
+		}
+		frames := []verify.Frame{{format.Layout(p), send(meter(p, 3, 0), 1010), 2, meters}}
+		for _, fcnt := range rapid.Permutation(want).Draw(t, "order") {
+			frames = append(frames, verify.Frame{Layout: format.Layout(p), Data: send(meters[0], fcnt), Station: 1, Meters: meters})
+		}
+		result := settle(verify.NewBudget(0, perSecond), frames)
+		var got []uint32
+		for _, proven := range result.Proven {
+			if got = append(got, proven.FCnt); proven.Meter != 0 || !slices.Equal(frames[proven.Frame].Data, send(meters[0], proven.FCnt)) {
+				t.Fatalf("%+v is wrong", proven)
+			}
+		}
+		if !slices.Equal(got, want) || !slices.Equal(result.Unknown, []int{0}) || result.Starved {
+			t.Fatalf("%+v, want the counters %v", result, want)
+		}
+	})
+}
+
+func TestWhatAFarSearchFindsNeedsASecondFrame(t *testing.T) {
+	const fcnt = 5_000_000
+	for _, p := range []frame.Profile{frame.Plain, frame.Lean} {
+		l, m := format.Layout(p), meter(p, 1, 0)
+		search := func() (r verify.Result, steps int) {
+			var s verify.FarSearch
+			for r.Starved = true; r.Starved; steps++ {
+				r = s.Step(l, send(m, fcnt), []verify.Meter{m}, 10)
+			}
+			return r, steps
+		}
+		if r, _ := search(); r.OK {
+			t.Errorf("%v: a search from a known counter reached %d", p, r.FCnt)
+		}
+		m.CounterUnknown = true
+		if r, steps := search(); r.FCnt != fcnt || steps != fcnt>>l.CounterBits()/10+1 {
+			t.Fatalf("%v: %+v after %d steps", p, r, steps)
+		}
+		b, meters := verify.NewBudget(0, perSecond), []verify.Meter{m}
+		frames := []verify.Frame{{l, send(m, fcnt), 1, meters}, {l, send(m, fcnt), 2, meters}}
+		if got := settle(b, frames, verify.Match{FCnt: fcnt}); len(got.Proven)+len(got.Unknown) != 0 {
+			t.Errorf("%v: two copies of one frame gave %+v", p, got)
+		}
+		frames[1].Data = send(m, fcnt-3)
+		if got := settle(b, frames, verify.Match{FCnt: fcnt}); !slices.Equal(got.Proven, []verify.Proven{{1, 0, fcnt - 3}, {0, 0, fcnt}}) {
+			t.Errorf("%v: two frames gave %+v", p, got)
+		}
+	}
+}
