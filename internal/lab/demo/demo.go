@@ -83,6 +83,9 @@ func (d *Demo) Run(ctx context.Context, cluster *localcluster.Cluster) error {
 	} else if err != nil {
 		return err
 	}
+	if err := d.showExample(ctx, admin); err != nil {
+		return err
+	}
 	d.summarise(result)
 	if err := result.Err(); err != nil || !d.options.Stay {
 		return err

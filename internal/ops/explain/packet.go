@@ -27,10 +27,12 @@ type Packet struct {
 	Session string    `json:"session,omitempty"`
 	Time    time.Time `json:"time,omitzero"`
 	Payload Hex       `json:"payload,omitempty"`
+	// Expected is the payload that the meter's history predicted, if that helped to rebuild it.
+	Expected Hex `json:"expected_payload,omitempty"`
 	// Sent is the frame as the meter sent it, if that is known.
 	Sent Hex `json:"sent,omitempty"`
 	// Origins has a character for each byte of a recovered frame: the label of a
-	// copy that the rebuilding used and that had the byte right, or Solved. It is
+	// copy that the rebuilding used and that had the byte right, Predicted or Solved. It is
 	// found by comparing those copies with the result, and is no trace of the search.
 	Origins string `json:"origins,omitempty"`
 	Copies  []Copy `json:"copies"`
@@ -67,14 +69,14 @@ func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), ni
 // Delivered describes a reading, with the verdicts that belong to it.
 func Delivered(lengths frame.Lengths, r *api.Reading, verdicts []*api.Verdict) Packet {
 	p := Packet{DevEUI: frame.EUI64(r.DevEui), FCnt: r.Fcnt, Outcome: "clean", Profile: ProfileName(r.Profile),
-		Session: sessionName(r.Session), Time: time.UnixMilli(r.TimeUnixMs).UTC(), Payload: r.Payload, Sent: r.RebuiltFrame}
+		Session: sessionName(r.Session), Time: time.UnixMilli(r.TimeUnixMs).UTC(), Payload: r.Payload, Expected: r.ExpectedPayload, Sent: r.RebuiltFrame}
 	for _, reception := range r.Receptions {
 		if c := p.add(lengths, reception.Station, reception.Report); c != nil {
 			c.Used = true
 		}
 	}
 	if r.Recovered {
-		p.Outcome, p.Origins = "recovered", origins(p.Sent, p.Copies)
+		p.Outcome, p.Origins = "recovered", creditHistory(origins(p.Sent, p.Copies), r)
 	}
 	p.addVerdicts(lengths, verdicts)
 	return p

@@ -149,9 +149,13 @@ func (p Packet) delivery() string {
 			used++
 		}
 	}
-	solved := strings.Count(p.Origins, string(Solved))
-	return fmt.Sprintf("Recovered from %s: %s right in a copy, and %d solved from the checks. The tag verified the result.",
-		english.Plural(used, "damaged copy", "damaged copies"), english.Plural(len(p.Origins)-solved, "byte", ""), solved)
+	solved, predicted := strings.Count(p.Origins, string(Solved)), strings.Count(p.Origins, string(Predicted))
+	history := ""
+	if len(p.Expected) > 0 {
+		history = fmt.Sprintf(" %d given by the meter's history,", predicted)
+	}
+	return fmt.Sprintf("Recovered from %s: %s right in a copy,%s and %d solved from the checks. The tag verified the result.",
+		english.Plural(used, "damaged copy", "damaged copies"), english.Plural(len(p.Origins)-solved-predicted, "byte", ""), history, solved)
 }
 
 // whyNone says what the registry adds about a counter that was not delivered.

@@ -24,6 +24,11 @@ func (s Story) String() string {
 	return b.String()
 }
 
+// String is the packet as `reweave explain` prints it.
+func (p Packet) String() string {
+	return Story{Summary: []string{p.delivery()}, Packets: []Packet{p}}.String()
+}
+
 func (p Packet) writeFacts(b *strings.Builder) {
 	if p.Outcome == "undelivered" {
 		fmt.Fprintf(b, "\nUndelivered, at %s\n", p.Time.Format(time.RFC3339))
@@ -32,6 +37,9 @@ func (p Packet) writeFacts(b *strings.Builder) {
 	}
 	if p.Session != "" {
 		fmt.Fprintf(b, "Session %s, profile %s\nPayload %x\n", p.Session, p.Profile, []byte(p.Payload))
+	}
+	if len(p.Expected) > 0 {
+		fmt.Fprintf(b, "History expected %x\n", []byte(p.Expected))
 	}
 	w := tabwriter.NewWriter(b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "\nCOPY\tSTATION\tSF\tRSSI\tSNR\tUSED\tVERDICT")
@@ -107,6 +115,9 @@ func (p Packet) writeFrames(b *strings.Builder) {
 	b.WriteString("\n[ ] a chunk marked suspect")
 	if len(p.Sent) > 0 {
 		b.WriteString("    .. as sent")
+	}
+	if len(p.Expected) > 0 {
+		b.WriteString("    ~ from history")
 	}
 	if p.Origins != "" {
 		b.WriteString("    * solved from the checks")

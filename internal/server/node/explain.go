@@ -138,8 +138,7 @@ func scanBack(ctx context.Context, f *feed.Feed, visit func(offset uint64, recor
 	return true, err
 }
 
-// recentRecoveries returns the recovered readings among the shard's last few,
-// without their payloads, which a status has no need of.
+// recentRecoveries returns the recovered readings among the shard's last few.
 func (s *shardService) recentRecoveries() (recovered []*api.Reading) {
 	const last = 100
 	reader, end := s.readings.NewReader(), s.readings.End()
@@ -150,7 +149,6 @@ func (s *shardService) recentRecoveries() (recovered []*api.Reading) {
 		}
 		for offset, record := range run.All() {
 			if reading, err := new(shard.Decoder).Reading(s.readings.Numbered().Forks().Offset(offset), bytes.Clone(record)); err == nil && reading.Recovered {
-				reading.Payload = nil
 				recovered = append(recovered, reading)
 			}
 		}

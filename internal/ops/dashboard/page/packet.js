@@ -4,12 +4,14 @@ import { $, element, fill } from "./draw.js";
 import { plural } from "./numbers.js";
 
 const solvedMark = "*";
+const predictedMark = "~";
 const tones = 6;
 let chosen = false; // whether a packet is on show, which then stays until another is asked for
 
 const pairs = (hex) => hex?.match(/../g) ?? [];
 const tone = (label) => `copy${(label.charCodeAt(0) - 65) % tones}`;
-const solved = (packet) => [...(packet.origins ?? "")].filter((origin) => origin === solvedMark).length;
+const count = (packet, mark) => [...(packet.origins ?? "")].filter((origin) => origin === mark).length;
+const supplied = (packet) => (packet.expected_payload ? `${count(packet, predictedMark)} from history, ` : "") + `${count(packet, solvedMark)} solved`;
 
 // showRecoveries lists the latest recoveries. The list holds still under the
 // pointer and the keyboard's focus, so that a button can be hit.
@@ -22,7 +24,7 @@ export function showRecoveries(packets, explain) {
   if ($("#recent").matches(":hover, :has(:focus-visible)")) return;
   $("#recent").replaceChildren(...packets.map((p) => {
     const button = element("button", "", element("div", "mono", p.dev_eui),
-      element("div", "quiet", `${plural(p.copies.length, "copy", "copies")}, ${solved(p)} solved`));
+      element("div", "quiet", `${plural(p.copies.length, "copy", "copies")}, ${supplied(p)}`));
     button.addEventListener("click", () => explain(p.dev_eui, p.fcnt, p));
     return button;
   }));
@@ -65,7 +67,7 @@ function describe(packet) {
       element("span", "quiet", "verified by its tag")];
     rows.push(row("sent", who, 0, (i) => {
       if (!origins[i]) return element("span", "byte", sent[i] ?? "\u00a0");
-      const className = origins[i] === solvedMark ? "byte solved" : `byte taken ${tone(origins[i])}`;
+      const className = { [solvedMark]: "byte solved", [predictedMark]: "byte predicted" }[origins[i]] ?? `byte taken ${tone(origins[i])}`;
       return element("span", className, sent[i], element("small", "", origins[i]));
     }));
   }
@@ -81,6 +83,7 @@ function describe(packet) {
     element("p", "legend", key("marked", "chunk that the station marked suspect"),
       ...(sent.length ? [key("wrong", "damaged byte")] : []),
       ...(origins ? [key("taken copy0", "taken from the copy with that letter"), key("solved", "wrong in every copy used: solved from the checks")] : []),
+      ...(packet.expected_payload ? [key("predicted", "wrong in every copy used: given by the meter's history")] : []),
       ...(packet.payload ? [element("span", "", "Payload ", element("span", "mono", packet.payload))] : [])),
   ];
 }

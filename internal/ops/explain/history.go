@@ -1,0 +1,32 @@
+package explain
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+// Predicted stands in Packet.Origins for a byte that was right in no copy, and
+// whose part of the reading the meter's history gave.
+const Predicted = '~'
+
+// creditHistory marks the solved bytes in which history had every bit of the reading right.
+func creditHistory(origins string, r *api.Reading) string {
+	format, profile := frame.FormatOf(len(r.Payload)), frame.Profile(r.Profile-api.Profile_PROFILE_PLAIN)
+	if format == nil || len(r.ExpectedPayload) != len(r.Payload) || !profile.Valid() || profile == frame.Plain {
+		return origins
+	}
+	layout := format.Layout(profile)
+	var carries, missed [frame.MaxSize]bool
+	for bit := range 8 * len(r.Payload) {
+		at := layout.ReadingBit(bit) / 8
+		carries[at] = true
+		missed[at] = missed[at] || (r.Payload[bit/8]^r.ExpectedPayload[bit/8])>>(bit%8)&1 == 1
+	}
+	credited := []byte(origins)
+	for i, origin := range credited {
+		if origin == Solved && carries[i] && !missed[i] {
+			credited[i] = Predicted
+		}
+	}
+	return string(credited)
+}
