@@ -29,6 +29,8 @@ const (
 	// Replaced, and still accepted.
 	SessionState_SESSION_STATE_SUPERSEDED SessionState = 2
 	SessionState_SESSION_STATE_ENDED      SessionState = 3
+	// Accepted beside the current one.
+	SessionState_SESSION_STATE_PENDING SessionState = 4
 )
 
 // Enum value maps for SessionState.
@@ -38,12 +40,14 @@ var (
 		1: "SESSION_STATE_CURRENT",
 		2: "SESSION_STATE_SUPERSEDED",
 		3: "SESSION_STATE_ENDED",
+		4: "SESSION_STATE_PENDING",
 	}
 	SessionState_value = map[string]int32{
 		"SESSION_STATE_UNSPECIFIED": 0,
 		"SESSION_STATE_CURRENT":     1,
 		"SESSION_STATE_SUPERSEDED":  2,
 		"SESSION_STATE_ENDED":       3,
+		"SESSION_STATE_PENDING":     4,
 	}
 )
 
@@ -101,8 +105,12 @@ type Meter struct {
 	OtherFormats []*UplinkFormat `protobuf:"bytes,12,rep,name=other_formats,json=otherFormats,proto3" json:"other_formats,omitempty"`
 	// Its counter is not known, and next_fcnt is only a lower bound.
 	CounterUnknown bool `protobuf:"varint,13,opt,name=counter_unknown,json=counterUnknown,proto3" json:"counter_unknown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The network server has offered this session in a join, and has yet to see it
+	// used. It is accepted beside the current one, and replaces only an earlier
+	// pending one. Putting it again without this makes it current.
+	Pending       bool `protobuf:"varint,14,opt,name=pending,proto3" json:"pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -222,6 +230,13 @@ func (x *Meter) GetOtherFormats() []*UplinkFormat {
 func (x *Meter) GetCounterUnknown() bool {
 	if x != nil {
 		return x.CounterUnknown
+	}
+	return false
+}
+
+func (x *Meter) GetPending() bool {
+	if x != nil {
+		return x.Pending
 	}
 	return false
 }
@@ -432,11 +447,13 @@ type PutMetersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Added   uint32                 `protobuf:"varint,1,opt,name=added,proto3" json:"added,omitempty"`
 	Rekeyed uint32                 `protobuf:"varint,2,opt,name=rekeyed,proto3" json:"rekeyed,omitempty"`
-	// The meter's current session already.
+	// The meter's current or pending session already.
 	Known uint32 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
 	// A session that a later one has replaced, as when an old join event comes
 	// twice. Nothing was changed. To go back to it, remove the meter first.
 	Superseded uint32 `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// New pending sessions.
+	Pending uint32 `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Meters that were refused. A call with any fails as ALREADY_EXISTS, after
 	// storing the rest, and has its response in the status's details.
 	Conflicts     []*KeyConflict `protobuf:"bytes,15,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
@@ -498,6 +515,13 @@ func (x *PutMetersResponse) GetKnown() uint32 {
 func (x *PutMetersResponse) GetSuperseded() uint32 {
 	if x != nil {
 		return x.Superseded
+	}
+	return 0
+}
+
+func (x *PutMetersResponse) GetPending() uint32 {
+	if x != nil {
+		return x.Pending
 	}
 	return 0
 }
@@ -2172,7 +2196,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
-	"feed.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xb4\x03\n" +
+	"feed.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xce\x03\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -2187,7 +2211,8 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\tH\x00R\x04type\x88\x01\x01\x12#\n" +
 	"\rreading_bytes\x18\v \x01(\rR\freadingBytes\x12=\n" +
 	"\rother_formats\x18\f \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x12'\n" +
-	"\x0fcounter_unknown\x18\r \x01(\bR\x0ecounterUnknownB\a\n" +
+	"\x0fcounter_unknown\x18\r \x01(\bR\x0ecounterUnknown\x12\x18\n" +
+	"\apending\x18\x0e \x01(\bR\apendingB\a\n" +
 	"\x05_type\"y\n" +
 	"\fUplinkFormat\x12#\n" +
 	"\rreading_bytes\x18\x01 \x01(\rR\freadingBytes\x12\x14\n" +
@@ -2199,14 +2224,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xb0\x01\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xca\x01\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
 	"\x05known\x18\x03 \x01(\rR\x05known\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x04 \x01(\rR\n" +
-	"superseded\x125\n" +
+	"superseded\x12\x18\n" +
+	"\apending\x18\x05 \x01(\rR\apending\x125\n" +
 	"\tconflicts\x18\x0f \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\"e\n" +
 	"\vKeyConflict\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -2339,12 +2365,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x11AcceptLossRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\",\n" +
 	"\x12AcceptLossResponse\x12\x16\n" +
-	"\x06forced\x18\x01 \x03(\rR\x06forced*\x7f\n" +
+	"\x06forced\x18\x01 \x03(\rR\x06forced*\x9a\x01\n" +
 	"\fSessionState\x12\x1d\n" +
 	"\x19SESSION_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
-	"\x13SESSION_STATE_ENDED\x10\x032\xb7\x04\n" +
+	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
+	"\x15SESSION_STATE_PENDING\x10\x042\xb7\x04\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
 	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +

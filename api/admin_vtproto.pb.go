@@ -50,6 +50,16 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pending {
+		i--
+		if m.Pending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.CounterUnknown {
 		i--
 		if m.CounterUnknown {
@@ -377,6 +387,11 @@ func (m *PutMetersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x7a
 		}
+	}
+	if m.Pending != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pending))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Superseded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Superseded))
@@ -2004,6 +2019,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.CounterUnknown {
 		n += 2
 	}
+	if m.Pending {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2091,6 +2109,9 @@ func (m *PutMetersResponse) SizeVT() (n int) {
 	}
 	if m.Superseded != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Superseded))
+	}
+	if m.Pending != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pending))
 	}
 	if len(m.Conflicts) > 0 {
 		for _, e := range m.Conflicts {
@@ -3050,6 +3071,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CounterUnknown = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3557,6 +3598,25 @@ func (m *PutMetersResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Superseded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pending", wireType)
+			}
+			m.Pending = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pending |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -51,7 +51,7 @@ func (c *Client) PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutM
 
 // LoadMeters is PutMeters for any number of meters, in bounded memory, with
 // calls in flight to every node at once. Calls may overtake each other, so name
-// each meter once. The sequence may reuse its Meter. Progress, if set, is given
+// each meter once, with any pending session next. The sequence may reuse its Meter. Progress, if set, is given
 // the count stored so far. With an error come the totals of what was stored.
 // A meter with another's address and network key is left out, and listed in the
 // totals' Conflicts. The rest are stored, and the error's code is AlreadyExists.
@@ -84,6 +84,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			total.Rekeyed += r.Rekeyed
 			total.Known += r.Known
 			total.Superseded += r.Superseded
+			total.Pending += r.Pending
 			if stored += count; progress != nil {
 				progress(stored)
 			}
@@ -94,8 +95,9 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	var request encoded
 	count, sized := 0, false
 	for m := range meters {
-		request = request.withElement(m)
-		if count++; count < metersPerCall {
+		// A pending session travels with the current one before it.
+		if count < metersPerCall || m.Pending && count == metersPerCall {
+			request, count = request.withElement(m), count+1
 			continue
 		}
 		if !sized { // only now, so that a small put is one call
@@ -110,7 +112,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			break
 		}
 		put(request, count)
-		request, count = make(encoded, 0, cap(request)), 0
+		request, count = make(encoded, 0, cap(request)).withElement(m), 1
 	}
 	if count > 0 {
 		put(request, count)

@@ -29,6 +29,7 @@ const (
 	Standing_STANDING_REKEYED    Standing = 1
 	Standing_STANDING_KNOWN      Standing = 2
 	Standing_STANDING_SUPERSEDED Standing = 3
+	Standing_STANDING_PENDING    Standing = 4
 )
 
 // Enum value maps for Standing.
@@ -38,12 +39,14 @@ var (
 		1: "STANDING_REKEYED",
 		2: "STANDING_KNOWN",
 		3: "STANDING_SUPERSEDED",
+		4: "STANDING_PENDING",
 	}
 	Standing_value = map[string]int32{
 		"STANDING_ADDED":      0,
 		"STANDING_REKEYED":    1,
 		"STANDING_KNOWN":      2,
 		"STANDING_SUPERSEDED": 3,
+		"STANDING_PENDING":    4,
 	}
 )
 
@@ -592,7 +595,9 @@ type SessionRef struct {
 	DevEui  uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
 	DevAddr uint32                 `protobuf:"fixed32,2,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
 	// The low 31 bits of the session's id.
-	ShortId       uint32 `protobuf:"fixed32,3,opt,name=short_id,json=shortId,proto3" json:"short_id,omitempty"`
+	ShortId uint32 `protobuf:"fixed32,3,opt,name=short_id,json=shortId,proto3" json:"short_id,omitempty"`
+	// enrol, list: it stands beside the meter's current session.
+	Pending       bool `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +651,13 @@ func (x *SessionRef) GetShortId() uint32 {
 		return x.ShortId
 	}
 	return 0
+}
+
+func (x *SessionRef) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 type SessionRefs struct {
@@ -1197,7 +1209,9 @@ type Result struct {
 	// put: the sessions that were left out because another meter has their address and network key.
 	Conflicts []*api.KeyConflict `protobuf:"bytes,30,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// put: the sessions that were left out because they ended long ago, and would replace a later one.
-	Outdated      []*SessionRef `protobuf:"bytes,31,rep,name=outdated,proto3" json:"outdated,omitempty"`
+	Outdated []*SessionRef `protobuf:"bytes,31,rep,name=outdated,proto3" json:"outdated,omitempty"`
+	// enrol: the current sessions of those that are pending, and the other way round.
+	Beside        []*SessionRef `protobuf:"bytes,32,rep,name=beside,proto3" json:"beside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1344,6 +1358,13 @@ func (x *Result) GetOutdated() []*SessionRef {
 	return nil
 }
 
+func (x *Result) GetBeside() []*SessionRef {
+	if x != nil {
+		return x.Beside
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
@@ -1385,12 +1406,13 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"[\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"u\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x19\n" +
-	"\bshort_id\x18\x03 \x01(\aR\ashortId\"A\n" +
+	"\bshort_id\x18\x03 \x01(\aR\ashortId\x12\x18\n" +
+	"\apending\x18\x04 \x01(\bR\apending\"A\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"\xaf\x01\n" +
 	"\x03Put\x12)\n" +
@@ -1426,7 +1448,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xd2\x04\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x8a\x05\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -1444,12 +1466,14 @@ const file_command_proto_rawDesc = "" +
 	"\x06holder\x18\r \x01(\x06R\x06holder\x12\x10\n" +
 	"\x03gap\x18\x0e \x01(\x04R\x03gap\x125\n" +
 	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
-	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated*a\n" +
+	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
+	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside*w\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_ADDED\x10\x00\x12\x14\n" +
 	"\x10STANDING_REKEYED\x10\x01\x12\x12\n" +
 	"\x0eSTANDING_KNOWN\x10\x02\x12\x17\n" +
-	"\x13STANDING_SUPERSEDED\x10\x03B+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
+	"\x13STANDING_SUPERSEDED\x10\x03\x12\x14\n" +
+	"\x10STANDING_PENDING\x10\x04B+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -1520,11 +1544,12 @@ var file_command_proto_depIdxs = []int32{
 	21, // 26: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
 	22, // 27: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
 	4,  // 28: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	4,  // 29: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

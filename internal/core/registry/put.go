@@ -60,6 +60,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	var lengths []uint32
 	for i, m := range r.Meters {
 		refs[i], lengths = shard.RefOf(m), m.AppendNewLengths(lengths)
+		refs[i].Pending = m.Pending
 	}
 	if g.AddLengths != nil && len(lengths) > 0 {
 		if err := g.AddLengths(ctx, lengths); err != nil {
@@ -116,6 +117,7 @@ type enrolment struct {
 	refs      []*control.SessionRef
 	standings []control.Standing
 	earlier   []*control.SessionRef // which they replace
+	beside    []*control.SessionRef // which are current where they are pending, or the reverse
 	overtaken []*control.SessionRef // those of refs that a later session has replaced
 }
 
@@ -127,6 +129,9 @@ func (g Registry) enrol(ctx context.Context, refs []*control.SessionRef) (enrolm
 		return enrolment{}, err
 	}
 	e := enrolment{refs: refs, standings: make([]control.Standing, len(refs)), earlier: allRefs(homes)}
+	for _, home := range homes {
+		e.beside = append(e.beside, home.GetBeside()...)
+	}
 	for i, ref := range refs {
 		home := homes[g.homeOf(ref.DevEui)]
 		e.standings[i], home.Standings = home.Standings[0], home.Standings[1:]
@@ -138,7 +143,7 @@ func (g Registry) enrol(ctx context.Context, refs []*control.SessionRef) (enrolm
 }
 
 func (e enrolment) count(s storing) *api.PutMetersResponse {
-	var counts [control.Standing_STANDING_SUPERSEDED + 1]uint32
+	var counts [control.Standing_STANDING_PENDING + 1]uint32
 	for i, ref := range e.refs {
 		if outdated, refused := s.refused[nameOf(ref)]; outdated {
 			counts[control.Standing_STANDING_SUPERSEDED]++
@@ -148,7 +153,8 @@ func (e enrolment) count(s storing) *api.PutMetersResponse {
 	}
 	return &api.PutMetersResponse{
 		Added: counts[control.Standing_STANDING_ADDED], Rekeyed: counts[control.Standing_STANDING_REKEYED],
-		Known: counts[control.Standing_STANDING_KNOWN], Superseded: counts[control.Standing_STANDING_SUPERSEDED], Conflicts: s.conflicts,
+		Known: counts[control.Standing_STANDING_KNOWN], Superseded: counts[control.Standing_STANDING_SUPERSEDED],
+		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts,
 	}
 }
 
@@ -172,15 +178,16 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	if _, err := g.describe(ctx, listed.overtaken, func(eui uint64, s *api.SessionInfo) { present[name{eui, s.DevAddr, shard.ShortID(s.Session)}] = true }); err != nil {
 		return storing{}, err
 	}
-	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has an earlier session
-	for _, ref := range listed.earlier {
+	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has another session
+	others := slices.Concat(listed.earlier, listed.beside)
+	for _, ref := range others {
 		last[ref.DevEui] = nil
 	}
-	buried, err := g.describe(ctx, listed.earlier, func(eui uint64, session *api.SessionInfo) { last[eui] = session })
+	buried, err := g.describe(ctx, others, func(eui uint64, session *api.SessionInfo) { last[eui] = session })
 	if err != nil {
 		return storing{}, err
 	}
-	// Each takes the settings that it lacks from its meter's last earlier session, which may be in the same call.
+	// Each takes the settings that it lacks from its meter's last other session, which may be in the same call.
 	sessions := make([]completed, 0, len(meters))
 	for i, m := range meters {
 		if present[nameOf(listed.refs[i])] {

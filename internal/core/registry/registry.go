@@ -108,7 +108,11 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 		return nil, status.Errorf(codes.NotFound, "meter %s has never been registered", frame.EUI64(r.DevEui))
 	}
 	info := &api.MeterInfo{DevEui: r.DevEui}
+	newest := home.Refs[len(home.Refs)-1]
 	_, err = g.describe(ctx, home.Refs, func(_ uint64, session *api.SessionInfo) {
+		if newest.Pending && newest.ShortId == shard.ShortID(session.Session) && session.State == api.SessionState_SESSION_STATE_CURRENT {
+			session.State = api.SessionState_SESSION_STATE_PENDING
+		}
 		// A session that was removed and added again is listed twice.
 		info.Sessions = append(slices.DeleteFunc(info.Sessions, func(old *api.SessionInfo) bool { return old.Session == session.Session }), session)
 	})

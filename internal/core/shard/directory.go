@@ -8,7 +8,7 @@ import (
 
 // listing is a row of the directory, which lists each session of a meter in
 // the meter's home shard, since the sessions themselves lie wherever their
-// addresses put them. The newest listing that is not struck is the current one.
+// addresses put them. A meter's listings make up its roll.
 //
 //	| meter EUI (8) | address (4) | short session id (31 bits), struck (1 bit) |
 type listing [listingBytes]byte
@@ -47,11 +47,43 @@ func (s *State) listingRows(eui uint64) []row {
 	return s.listedRows
 }
 
-// setListings replaces a meter's listings, of which there is at most one more than before.
-func (s *State) setListings(eui uint64, all []listing) {
+// roll is a meter's listings, each part oldest first. They are stored in this order,
+// with a divider, a listing of no address and no id, before any that are pending.
+//
+// A pending session is one that a network server has offered in a join, and has yet
+// to see used. The meter may send under it or under the current one, so neither
+// replaces the other. Only a later pending session, or its own promotion, ends that.
+type roll struct {
+	struck  []listing // of a meter that was removed
+	settled []listing // the last is the current one
+	pending []listing // the last has replaced the others
+}
+
+func dividerOf(eui uint64) listing { return listingOf(&control.SessionRef{DevEui: eui}) }
+
+// rollOf returns a roll whose memory lasts until the next call.
+func (s *State) rollOf(eui uint64) (r roll) {
+	all, struck := s.listings(eui), 0
+	for struck < len(all) && all[struck].struck() {
+		struck++
+	}
+	r.struck, r.settled = all[:struck], all[struck:]
+	if at := slices.Index(r.settled, dividerOf(eui)); at >= 0 && s.modern() {
+		r.settled, r.pending = r.settled[:at], slices.Clone(r.settled[at+1:])
+	}
+	return r
+}
+
+func (s *State) setRoll(eui uint64, r roll) {
+	all := append(r.struck, r.settled...)
+	if len(r.pending) > 0 {
+		all = append(append(all, dividerOf(eui)), r.pending...)
+	}
 	rows := s.listingRows(eui)
 	if len(all) > len(rows) {
-		s.directory.add(all[len(all)-1][:])
+		for _, l := range all[len(rows):] {
+			s.directory.add(l[:])
+		}
 		rows = s.listingRows(eui)
 	}
 	for i, r := range rows {
@@ -79,38 +111,70 @@ func (s *State) enrol(refs []*control.SessionRef) *control.Result {
 	}
 	result := &control.Result{Standings: make([]control.Standing, len(refs))}
 	for i, ref := range refs {
-		all, wanted := s.listings(ref.DevEui), listingOf(ref)
-		struck := 0 // which come first
-		for struck < len(all) && all[struck].struck() {
-			struck++
-		}
-		live := all[struck:]
-		switch at := slices.Index(live, wanted); {
-		case at < 0:
-			if len(live) > 0 {
-				result.Standings[i] = control.Standing_STANDING_REKEYED
-			}
-			if s.modern() {
-				all = all[max(0, struck-maxStruck):]
-			}
-			s.setListings(ref.DevEui, append(all, wanted))
-		case at == len(live)-1:
-			result.Standings[i], live = control.Standing_STANDING_KNOWN, live[:at]
-		default:
-			result.Standings[i] = control.Standing_STANDING_SUPERSEDED
+		r := s.rollOf(ref.DevEui)
+		standing, replaced := r.enter(listingOf(ref), ref.Pending && s.modern())
+		result.Standings[i] = standing
+		if standing == control.Standing_STANDING_SUPERSEDED {
 			continue
 		}
-		for _, l := range live[max(0, len(live)-maxReplaced):] {
+		for _, l := range replaced[max(0, len(replaced)-maxReplaced):] {
 			result.Refs = append(result.Refs, l.ref())
+		}
+		if len(r.settled) > 0 && len(r.pending) > 0 {
+			result.Beside = append(result.Beside, r.beside(listingOf(ref)).ref())
+		}
+		if standing != control.Standing_STANDING_KNOWN {
+			if s.modern() {
+				r.struck = r.struck[max(0, len(r.struck)-maxStruck):]
+			}
+			s.setRoll(ref.DevEui, r)
 		}
 	}
 	return result
 }
 
+// enter lists a session, and returns those that it replaces.
+func (r *roll) enter(l listing, pending bool) (_ control.Standing, replaced []listing) {
+	settledAt, pendingAt := slices.Index(r.settled, l), slices.Index(r.pending, l)
+	switch {
+	case settledAt >= 0:
+		return standingAt(r.settled, settledAt), r.settled[:settledAt]
+	case pending && pendingAt >= 0:
+		return standingAt(r.pending, pendingAt), r.pending[:pendingAt]
+	case pending:
+		r.pending = append(r.pending, l)
+		return control.Standing_STANDING_PENDING, r.pending[:len(r.pending)-1]
+	case pendingAt >= 0:
+		r.settled, r.pending = append(r.settled, r.pending[:pendingAt]...), r.pending[pendingAt+1:]
+	case len(r.settled) == 0:
+		r.settled = append(r.settled, l)
+		return control.Standing_STANDING_ADDED, nil
+	}
+	r.settled = append(r.settled, l)
+	return control.Standing_STANDING_REKEYED, r.settled[:len(r.settled)-1]
+}
+
+func standingAt(listings []listing, at int) control.Standing {
+	if at == len(listings)-1 {
+		return control.Standing_STANDING_KNOWN
+	}
+	return control.Standing_STANDING_SUPERSEDED
+}
+
+// beside returns the other one of a roll's current and pending sessions.
+func (r *roll) beside(l listing) listing {
+	if current := r.settled[len(r.settled)-1]; l != current {
+		return current
+	}
+	return r.pending[len(r.pending)-1]
+}
+
 // unlist forgets sessions that were refused, or are buried.
 func (s *State) unlist(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
-		s.setListings(ref.DevEui, slices.DeleteFunc(s.listings(ref.DevEui), func(l listing) bool { return l == listingOf(ref) }))
+		r, gone := s.rollOf(ref.DevEui), func(l listing) bool { return l == listingOf(ref) }
+		r.settled, r.pending = slices.DeleteFunc(r.settled, gone), slices.DeleteFunc(r.pending, gone)
+		s.setRoll(ref.DevEui, r)
 	}
 	return &control.Result{}
 }
@@ -119,14 +183,16 @@ func (s *State) unlist(refs []*control.SessionRef) *control.Result {
 func (s *State) list(euis []uint64, strike bool) *control.Result {
 	result := &control.Result{}
 	for _, eui := range euis {
-		all, registered := s.listings(eui), false
+		r := s.rollOf(eui)
+		all := slices.Concat(r.struck, r.settled, r.pending)
 		for i, l := range all {
-			result.Refs = append(result.Refs, l.ref())
-			registered = registered || !l.struck()
+			ref := l.ref()
+			ref.Pending = i >= len(all)-len(r.pending)
+			result.Refs = append(result.Refs, ref)
 			le.PutUint32(all[i][12:], le.Uint32(l[12:])|struckBit)
 		}
-		if strike && registered {
-			s.setListings(eui, all)
+		if strike && len(all) > len(r.struck) {
+			s.setRoll(eui, roll{struck: all})
 			result.Struck = append(result.Struck, eui)
 		}
 	}
