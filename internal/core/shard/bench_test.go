@@ -34,6 +34,9 @@ func BenchmarkCleanReports(b *testing.B) {
 			}
 			var delivered, judged countingFeed
 			replicas := []*State{New(format, &delivered, &judged), New(format, &delivered, &judged), New(format, &delivered, &judged)}
+			for _, s := range replicas {
+				s.raise()
+			}
 			for i := range meters {
 				put := &control.Put{Meters: []*api.Meter{meterAt(i).Meter}}
 				for _, s := range replicas {

@@ -69,9 +69,9 @@ func (s *State) useCounter(r row, fcnt uint32, phy []byte, recovered bool) {
 // open, or none if it is a copy of the frame that was delivered.
 func (s *State) whyUndelivered(r row, fcnt uint32, phy []byte) api.Reason {
 	m, micEnd := session(s.sessions.at(r)), phy[len(phy)-1]
-	state, reset, same := m.counter(fcnt), false, false
+	state := m.counter(fcnt)
+	var reset, same, known bool
 	if s.modern() {
-		var known bool
 		same, known = s.digests.compare(r, m, fcnt, digestOf(phy))
 		reset = known && !same || !known && m.showsReset(fcnt, micEnd)
 	} else {

@@ -140,3 +140,20 @@ func TestGapsAreBoundedWhateverMetersSend(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeFleetsBacklogFromTwoStationsIsDelivered(t *testing.T) {
+	const meters, frames = 30_000, 3 * 96
+	s := raisedState(meters, 50)
+	for r := range row(meters) {
+		s.use(r, 50+frames)
+	}
+	for station := range uint32(2) {
+		for fcnt := 50 + 8*station; fcnt < 50+frames; fcnt += 16 {
+			for r := range row(meters) {
+				if !s.use(r, fcnt) {
+					t.Fatalf("counter %d of row %d is closed", fcnt, r)
+				}
+			}
+		}
+	}
+}
