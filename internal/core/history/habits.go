@@ -73,13 +73,17 @@ func (h *habits) add(other *habits) {
 	h.rank()
 }
 
+// distinctBits is what keeping two groups apart must save, for each reading of the
+// smaller. Trees deal with smaller differences.
+const distinctBits = 8
+
 // joinAlike joins groups, the most alike first, until the rest are distinct.
 func joinAlike(groups [][]row) [][]row {
 	if len(groups) < 2 {
 		return groups
 	}
 	all, alone := make([]*habits, len(groups)), make([]float32, len(groups))
-	var loss [maxGroups][maxGroups]float32
+	loss := make([][]float32, len(groups))
 	measure := func(a int) {
 		alone[a] = all[a].bitsWith(all[a]) / 2
 		for b, other := range all {
@@ -92,7 +96,7 @@ func joinAlike(groups [][]row) [][]row {
 		}
 	}
 	for g, group := range groups {
-		all[g] = habitsOf(group)
+		all[g], loss[g] = habitsOf(group), make([]float32, len(groups))
 		measure(g)
 	}
 	for {

@@ -3,62 +3,49 @@ package history
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 )
 
-// A family is the models of one kind, and what picks among them. It is immutable.
-type family struct {
-	layouts []layout
-}
-
-// A layout is a group of meters whose readings behave alike.
-type layout struct {
-	*look
-	model *Model // nil if they are unpredictable
-}
-
-const (
-	// maxGroups is how many groups the search for layouts starts with.
-	maxGroups = 24
-	// distinctBits is what keeping two groups apart must save, for each reading of
-	// the smaller. Trees deal with smaller differences.
-	distinctBits = 16
-)
+// The search for layouts cuts the rows into firstCuts groups, and then each layout
+// that it has found into secondCuts, since a few wild layouts can take most of the first.
+const firstCuts, secondCuts = 16, 8
 
 // fitFamily finds the layouts among rows, which must be in no particular order.
-// It cuts them into too many groups by their looks, and then joins the groups
-// whose readings follow from their traces in the same way.
 func fitFamily(rows []row) *family {
-	groups := seedGroups(rows)
-	for range 2 {
-		groups = regroup(rows, groups)
+	// A single reading may not show a meter's layout, and such rows would blur the groups.
+	telling := slices.DeleteFunc(slices.Clone(rows), func(r row) bool { return r.lastGap() == 0 })
+	if 4*len(telling) < len(rows) {
+		telling = rows
 	}
-	groups = joinAlike(groups)
+	groups := separate(telling, firstCuts)
 	if len(groups) > 1 {
-		groups = joinAlike(regroup(rows, groups))
+		var finer [][]row
+		for _, group := range groups {
+			finer = append(finer, separate(group, secondCuts)...)
+		}
+		groups = joinAlike(regroup(telling, finer, byLookAndChange))
 	}
+	// Each model learns from the rows that pick would bring to it.
 	f := new(family)
-	for _, group := range regroup(rows, groups) {
-		f.layouts = append(f.layouts, layout{lookOf(group), fitModel(group)})
+	for _, group := range regroup(rows, groups, byLook) {
+		if len(group) >= leastRows {
+			f.layouts = append(f.layouts, layout{lookOf(group), fitModel(group)})
+		}
 	}
+	f.met = make([]atomic.Uint32, len(f.layouts)+1)
 	return f
 }
 
-// pick returns the model for a view, or nil.
-func (f *family) pick(v *view) *Model {
-	var model *Model
-	least := randomCost(v)
-	for _, l := range f.layouts {
-		if cost := l.cost(v); cost < least {
-			model, least = l.model, cost
-		}
-	}
-	return model
+// separate cuts rows into too many groups, and then joins those whose readings
+// follow from their traces in the same way.
+func separate(rows []row, cuts int) [][]row {
+	return joinAlike(regroup(rows, regroup(rows, seedGroups(rows, cuts), byChange), byChange))
 }
 
 // seedGroups groups rows around a few that are far from each other.
-func seedGroups(rows []row) [][]row {
+func seedGroups(rows []row, seeds int) [][]row {
 	nearest, distance := make([]int, len(rows)), make([]int, len(rows))
-	groups := make([][]row, max(1, min(maxGroups, len(rows)/leastRows)))
+	groups := make([][]row, max(1, min(seeds, len(rows)/leastRows)))
 	seed := 0
 	for g := range groups {
 		total := 0
@@ -94,22 +81,53 @@ func unlikeness(a, b *row) (d int) {
 	return d
 }
 
-// regroup moves each row to the group that it looks most like. Tiny groups vanish.
-func regroup(rows []row, groups [][]row) [][]row {
-	var looks []*look
-	for _, group := range groups {
-		if len(group) >= leastRows/3 {
-			looks = append(looks, lookOf(group))
+// A judge says what a row would cost in one group.
+type judge func(*row) int
+
+// byLook judges by the trace alone, as pick must.
+func byLook(group []row) judge {
+	l := lookOf(group)
+	return func(r *row) int { return l.cost(&r.view) }
+}
+
+// byChange judges by how each byte changed. Unlike looks, that does not tell
+// one meter from another.
+func byChange(group []row) judge {
+	costs := make([][256]uint8, group[0].n)
+	for i := range costs {
+		var steps histogram
+		for r := range group {
+			steps[group[r].reading[i]-group[r].x[i]]++
 		}
+		steps.costs(&costs[i])
 	}
-	if len(looks) < 2 {
+	return func(r *row) (cost int) {
+		for i, v := range r.reading {
+			cost += int(costs[i][v-r.x[i]])
+		}
+		return cost
+	}
+}
+
+func byLookAndChange(group []row) judge {
+	look, change := byLook(group), byChange(group)
+	return func(r *row) int { return look(r) + change(r) }
+}
+
+// regroup moves each row to the group in which it costs least. Tiny groups vanish.
+func regroup(rows []row, groups [][]row, by func([]row) judge) [][]row {
+	groups = slices.DeleteFunc(groups, func(group []row) bool { return len(group) < leastRows/3 })
+	if len(groups) < 2 {
 		return [][]row{rows}
 	}
-	groups = make([][]row, len(looks))
+	judges := make([]judge, len(groups))
+	for g, group := range groups {
+		judges[g], groups[g] = by(group), nil
+	}
 	for r := range rows {
 		best, least := 0, math.MaxInt
-		for g, l := range looks {
-			if cost := l.cost(&rows[r].view); cost < least {
+		for g, judge := range judges {
+			if cost := judge(&rows[r]); cost < least {
 				best, least = g, cost
 			}
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,16 +23,21 @@ type learner struct {
 }
 
 const (
-	// A kind's sample is at most kindBytes of readings, and all of them at most twice totalBytes.
-	kindBytes, totalBytes    = 160 << 10, 4 << 20
-	leastSamples, maxSamples = 4 * leastRows, 4096
-	// turnoverFits is how many calls of Fit a busy kind takes to renew its sample.
-	turnoverFits = 600
+	// A layout's sample is at most layoutSamples, and layoutBytes of readings. A kind
+	// has room for maxMix such, and all kinds together for twice totalBytes.
+	layoutSamples, layoutBytes, totalBytes = 4096, 160 << 10, 4 << 20
+	maxMix                                 = 3
+	leastSamples, maxSamples               = 4 * leastRows, maxMix * layoutSamples
+	// turnoverFits is in how many calls of Fit a busy kind takes as many samples as it holds.
+	turnoverFits = 60
+	// maxRarity is how many times as often as the mean a rare layout may be sampled.
+	maxRarity = 4
 )
 
 // capacity returns how many n-byte readings a kind may keep, given its share of the room.
-func capacity(n int, share float64) int {
-	return min(maxSamples, max(leastSamples, min(kindBytes, int(share*totalBytes))/n))
+func capacity(n int, share float64, f *family) int {
+	samples := min(layoutSamples, layoutBytes/n) * min(maxMix, (f.size()+1)/2)
+	return max(leastSamples, min(samples, int(share*totalBytes)/n))
 }
 
 func newLearner(capacity int) *learner {
@@ -42,9 +48,17 @@ func newLearner(capacity int) *learner {
 
 func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte) {
 	// A burst, as when a log is replayed, is thinned before Fit has seen it.
-	stride := max(l.stride.Load(), l.offered.Add(1)/maxSamples)
+	stride := max(l.stride.Load(), l.offered.Add(1)/layoutSamples)
 	id := mix(meter)
-	if uint32(mix(id+uint64(fcnt)))%stride != 0 {
+	// A rare layout, or a new one, is sampled more often than a common one.
+	draw, rarity := float64(mix(id+uint64(fcnt))>>32)/(1<<32)*float64(stride), 1.0
+	if draw >= maxRarity {
+		return
+	}
+	if f := l.family.Load(); f != nil && stride > 1 {
+		rarity = math.Sqrt(f.rarity(t))
+	}
+	if draw >= rarity {
 		return
 	}
 	s := sample{meter: uint32(id), gap: uint16(t.Gap(fcnt)), data: slices.Concat(t, reading)}
@@ -66,7 +80,7 @@ func (l *learner) tick() {
 type need struct {
 	staleness float64 // at 1 it is due
 	growing   bool    // there is much more to learn from than last time
-	cost      int     // in samples
+	cost      int     // in samples; screening a layout's candidates is worth a thousand
 }
 
 // plan sets the size of the sample, and the stride that renews it in good time.
@@ -87,7 +101,7 @@ func (l *learner) plan(capacity int) need {
 	return need{
 		staleness: float64(r.fresh) / float64(enough),
 		growing:   4*l.rows < 3*capacity,
-		cost:      max(len(r.samples), 2*screenRows),
+		cost:      len(r.samples) + 4*min(len(r.samples), screenRows)*l.family.Load().size(),
 	}
 }
 
@@ -115,6 +129,7 @@ func (l *learner) adopt(samples []sample) {
 	if r := &l.reservoir; len(samples) > len(r.samples) {
 		*r = newReservoir(max(r.capacity, len(samples))) // until the next Fit
 		r.samples, r.fresh = samples, len(samples)
+		r.taken = int64(len(samples)) * tierRatio * tierRatio // they are not the first few
 		for _, s := range samples {
 			r.held[s.meter]++
 		}

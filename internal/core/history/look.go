@@ -1,53 +1,75 @@
 package history
 
-// A look is what the traces of a layout are like: what each value and each activity
-// of each byte costs, in costUnits.
-type look struct {
-	values   [][256]uint8
-	activity [][4]uint8
+// A look is what the traces of a layout are like: for each byte, what each value,
+// activity and step costs, in costUnits. Steps tell apart meters that differ only
+// in how often they send.
+type look []struct {
+	value, step [256]uint8
+	activity    [4]uint8
 }
 
 // costUnit is the number of a look's units in a bit.
 const costUnit = 8
 
-func lookOf(rows []row) *look {
-	n := rows[0].n
-	l := &look{make([][256]uint8, n), make([][4]uint8, n)}
-	cost := func(p float32) uint8 { return uint8(-costUnit*log2(p) + 0.5) }
-	for i := range n {
-		var values histogram
+func costOf(chance float32) uint8 { return uint8(-costUnit*log2(chance) + 0.5) }
+
+func lookOf(rows []row) look {
+	l := make(look, rows[0].n)
+	for i := range l {
+		var values, steps histogram
 		var activity [4]float32
-		var active, distinct float32
+		var active float32
 		for r := range rows {
-			if values[rows[r].x[i]] == 0 {
-				distinct++
-			}
-			values[rows[r].x[i]]++
-			if rows[r].lastGap() > 0 {
-				activity[rows[r].activity()[i]]++
+			v := &rows[r].view
+			values[v.last()[i]]++
+			if v.lastGap() > 0 {
+				activity[v.activity()[i]]++
 				active++
 			}
+			if step := v.steps()[i]; step != 0 {
+				steps[step]++
+			}
 		}
-		// Clocks move on, and new meters come, so no value may cost very much.
-		unseen := max(min(2*distinct/float32(len(rows)+1), 0.9), 1./16)
-		for v, count := range values {
-			l.values[i][v] = cost((1-unseen)*float32(count)/float32(len(rows)) + unseen/256)
-		}
+		values.costs(&l[i].value)
+		steps.costs(&l[i].step)
+		l[i].step[0] = 0 // there was none, or it was not kept
 		for a, count := range activity {
-			l.activity[i][a] = cost(0.9*(count+0.5)/(active+2) + 0.1/4)
+			l[i].activity[a] = costOf(0.9*(count+0.5)/(active+2) + 0.1/4)
 		}
 	}
 	return l
 }
 
-func (l *look) cost(v *view) (cost int) {
-	for i, b := range v.last() {
-		cost += int(l.values[i][b])
+func (h *histogram) costs(costs *[256]uint8) {
+	var total, distinct float32
+	for _, count := range h {
+		total += float32(count)
+		distinct += float32(min(count, 1))
 	}
-	if v.lastGap() > 0 {
-		for i, a := range v.activity() {
-			cost += int(l.activity[i][a&3])
+	// Clocks move on, and new meters come, so no value may cost very much.
+	unseen := max(min((2*distinct+1)/(total+1), 0.9), 1./16)
+	if total == 0 {
+		unseen = 1
+	}
+	rare := costOf(unseen / 256)
+	for v, count := range h {
+		costs[v] = rare
+		if count > 0 {
+			costs[v] = costOf((1-unseen)*float32(count)/total + unseen/256)
 		}
+	}
+}
+
+func (l look) cost(v *view) (cost int) {
+	last, steps, activity := v.last()[:len(l)], v.steps()[:len(l)], v.activity()[:len(l)]
+	if v.lastGap() == 0 {
+		for i := range l {
+			cost += int(l[i].value[last[i]])
+		}
+		return cost
+	}
+	for i := range l {
+		cost += int(l[i].value[last[i]]) + int(l[i].step[steps[i]]) + int(l[i].activity[activity[i]&3])
 	}
 	return cost
 }
@@ -57,9 +79,8 @@ func (l *look) cost(v *view) (cost int) {
 func randomCost(v *view) int {
 	bits := 8*v.n + 16
 	if v.lastGap() > 0 {
-		bits += v.n
-		for _, a := range v.activity() {
-			bits += 6 * int(1-a>>1)
+		for i, a := range v.activity() {
+			bits += 7 - 6*int(a>>1) + 8*int(min(v.steps()[i], 1))
 		}
 	}
 	return costUnit * bits

@@ -22,12 +22,9 @@ const (
 	leastForeseen = 16
 )
 
-// fitModel returns nil if the rows are too few, or unpredictable. They must be in
+// fitModel returns nil if the rows are unpredictable. They must be in
 // no particular order.
 func fitModel(rows []row) *Model {
-	if len(rows) < leastRows {
-		return nil
-	}
 	n := rows[0].n
 	m := &Model{period: usualGap(rows), trees: make([]*node, n)}
 	order := make([]uint16, len(rows))

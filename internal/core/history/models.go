@@ -35,8 +35,8 @@ const (
 	// idleFits is how many calls of Fit without a reading make a kind idle: two days.
 	idleFits = 2 * 24 * 3600
 	// rowsPerFit is how many samples a call of Fit may refit, on average, in kinds
-	// whose samples have stopped growing. It holds that work to 1% of a core.
-	rowsPerFit = 256
+	// whose samples have stopped growing. It holds that work to about 1.5% of a core.
+	rowsPerFit = 512
 )
 
 // NewModels returns models that know nothing.
@@ -71,7 +71,7 @@ func (ms *Models) add(kind Kind) *learner {
 	if len(learners) >= maxTypedKinds {
 		kind.Type = ""
 	}
-	l := newLearner(capacity(kind.Len, 1/float64(len(learners)+1)))
+	l := newLearner(capacity(kind.Len, 1/float64(len(learners)+1), nil))
 	learners[kind] = l
 	ms.learners.Store(&learners)
 	return l
@@ -138,17 +138,20 @@ func (ms *Models) Fit() (refill bool) {
 			continue
 		}
 		share := max(1/float64(len(learners)), l.recent/readings)
-		if need := l.plan(capacity(kind.Len, share)); need.staleness >= 1 {
+		if need := l.plan(capacity(kind.Len, share, l.family.Load())); need.staleness >= 1 {
 			due = append(due, work{kind, need})
 		}
 	}
 	slices.SortFunc(due, func(a, b work) int { return cmp.Or(cmp.Compare(b.staleness, a.staleness), a.kind.compare(b.kind)) })
-	ms.credit = min(ms.credit+rowsPerFit, maxSamples)
+	ms.credit = min(ms.credit+rowsPerFit, layoutSamples)
 	for _, w := range due {
-		if w.growing || ms.credit > 0 {
-			refill = ms.refit(w.kind, learners[w.kind]) || refill
-			ms.credit = max(ms.credit-w.cost, -maxSamples)
+		if !w.growing {
+			if ms.credit <= 0 {
+				continue
+			}
+			ms.credit -= w.cost
 		}
+		refill = ms.refit(w.kind, learners[w.kind]) || refill
 	}
 	return refill
 }
@@ -189,16 +192,4 @@ func (ms *Models) masks(n int) (all []*mask) {
 	}
 	slices.SortFunc(all, func(a, b *mask) int { return cmp.Compare(a.seed, b.seed) })
 	return slices.CompactFunc(all, (*mask).equal)
-}
-
-func (f *family) masks() (all []*mask) {
-	if f == nil {
-		return nil
-	}
-	for _, l := range f.layouts {
-		if l.model != nil {
-			all = append(all, l.model.masks...)
-		}
-	}
-	return all
 }

@@ -39,6 +39,25 @@ func TestUntypedLayoutsAreToldApart(t *testing.T) {
 	}
 }
 
+func TestARareLayoutIsSampledMore(t *testing.T) {
+	t.Parallel()
+	layouts := append(slices.Repeat([]*testLayout{shiftedLog}, 99), ownInterval)
+	f, n := newFleet(14, 5000, layouts...), newNode()
+	n.every = 10_000
+	for _, s := range f.send(80_000) {
+		n.deliver(s)
+	}
+	rare, samples := 0, n.models.find(Kind{Len: 40}).samples()
+	for _, s := range samples {
+		if s.data[TraceSize(40)+39] != 0x2f {
+			rare++
+		}
+	}
+	if rare < len(samples)/50 {
+		t.Errorf("one meter in 100 has %d of %d samples", rare, len(samples))
+	}
+}
+
 func TestAChattyOddMeterSpoilsNothing(t *testing.T) {
 	t.Parallel()
 	for name, encode := range map[string]func(h *home) []byte{
@@ -149,7 +168,7 @@ func TestConcurrentUse(t *testing.T) {
 	var wg sync.WaitGroup
 	for shard := range 3 {
 		wg.Go(func() {
-			n := &testNode{models: shared.models, index: shared.index, batch: shared.index.NewBatch(), traces: map[int]Trace{}}
+			n := &testNode{models: shared.models, index: shared.index, batch: shared.index.NewBatch(), traces: map[int]Trace{}, every: 10}
 			f := newFleet(13, 90, shiftedLog)
 			f.homes = f.homes[30*shard:][:30]
 			n.play(f.send(300))

@@ -37,12 +37,13 @@ type testNode struct {
 	index     *Index
 	batch     *Batch
 	traces    map[int]Trace
+	every     int // readings between calls of Fit
 	delivered int
 	refills   int
 }
 
 func newNode() *testNode {
-	n := &testNode{models: NewModels(), index: NewIndex(), traces: map[int]Trace{}}
+	n := &testNode{models: NewModels(), index: NewIndex(), traces: map[int]Trace{}, every: 10}
 	n.batch = n.index.NewBatch()
 	return n
 }
@@ -60,7 +61,7 @@ func (n *testNode) deliver(s sent) {
 		n.batch.Flush()
 	}
 	n.delivered++
-	if n.delivered%10 == 0 && n.models.Fit() {
+	if n.delivered%n.every == 0 && n.models.Fit() {
 		n.refills++
 	}
 }

@@ -14,18 +14,22 @@ type sample struct {
 }
 
 // A reservoir is a bounded sample of one kind's readings, in which no meter has
-// much more than its share. Most of it is recent. A quarter turns over slowly, so
-// that it holds other times of day.
+// much more than its share. Each quarter turns over more slowly than the one
+// before, so it holds both the last minute and other times of day.
 type reservoir struct {
 	samples  []sample
 	held     map[uint32]int // by meter
 	fresh    int            // samples taken since the last fit
+	taken    int64          // and ever
 	capacity int
 	random   *rand.Rand
 }
 
-// slowTurnover is how much longer samples stay in the slow quarter.
-const slowTurnover = 32
+const (
+	tiers = 4
+	// tierRatio is how much longer samples stay in a tier than in the one before.
+	tierRatio = 16
+)
 
 func newReservoir(capacity int) reservoir {
 	return reservoir{capacity: capacity, held: map[uint32]int{}, random: rand.New(rand.NewPCG(1, 1))}
@@ -40,16 +44,28 @@ func (r *reservoir) add(s sample) {
 	case len(r.samples) < r.capacity:
 		r.samples = append(r.samples, s)
 	default:
-		slow := r.capacity / 4
-		slot := slow + r.random.IntN(r.capacity-slow)
-		if r.random.IntN(3*slowTurnover) == 0 {
-			slot = r.random.IntN(slow)
-		}
+		slot := r.victim()
 		r.release(r.samples[slot].meter)
 		r.samples[slot] = s
 	}
 	r.held[s.meter]++
 	r.fresh++
+	r.taken++
+}
+
+// victim picks the slot for a new sample. The tiers' slots alternate.
+func (r *reservoir) victim() int {
+	size := r.capacity / tiers
+	tier, draw, rate := 0, r.random.Float64(), 1.0
+	for slower := 1; slower < tiers && draw >= 0; slower++ {
+		// Until a tier has turned over once, it is an even sample of all so far.
+		rate /= tierRatio
+		draw -= max(rate, float64(size)/float64(max(r.taken, int64(r.capacity))))
+		if draw < 0 {
+			tier = slower
+		}
+	}
+	return tier + tiers*r.random.IntN(size)
 }
 
 // oneOf returns the slot of one of a meter's samples.

@@ -42,7 +42,7 @@ func unpack(t Trace, space []byte) view {
 	n := len(last)
 	v := view{n: n, x: space[:featureCount(n)]}
 	copy(v.x, last)
-	step, activity := v.x[stepOf*n:][:n], v.x[activityOf*n:][:n]
+	step, activity := v.steps(), v.activity()
 	clear(step)
 	eachStep(changed, len(steps), func(slot, i int) {
 		if i < n {
@@ -76,6 +76,7 @@ func (v *view) ask(gap, period int) {
 }
 
 func (v *view) last() []byte     { return v.x[:v.n] }
+func (v *view) steps() []byte    { return v.x[stepOf*v.n:][:v.n] }
 func (v *view) activity() []byte { return v.x[activityOf*v.n:][:v.n] }
 func (v *view) lastGap() int     { return int(v.x[perByte*v.n+lastGapFeature]) }
 
