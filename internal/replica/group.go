@@ -198,6 +198,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	g.core.Shed(g.host.shedding.Load())
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
 	for i := range letters {
+		g.core.Full(g.host.fullSince.Load() != 0)
 		if l := &letters[i]; l.gone {
 			g.core.PeerGone(l.from)
 		} else {
@@ -231,7 +232,6 @@ func (g *Group) tick() {
 		g.core.Force()
 	}
 	g.core.Slow(g.host.slow.Load())
-	g.core.Full(g.host.fullSince.Load() != 0)
 	g.core.Tick(g.beatDue.Swap(false))
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
 	if at, ok := g.core.Retains(); ok {

@@ -41,6 +41,10 @@ type Config struct {
 	// Wanted, if set, hears that a group which does not run here counts on this
 	// node's vote. It should have the group started, and must not block.
 	Wanted func(GroupID)
+	// Grown, if set, is called each time the groups have taken a little more data,
+	// before they take the next. A replica that catches up can fill a disk between
+	// two polls, so this is the time to call Full.
+	Grown func()
 }
 
 // Health describes the log and the disk under a Host.
@@ -71,6 +75,7 @@ type Host struct {
 	shedding  atomic.Bool
 	slow      atomic.Bool   // the disk, as of the last tick
 	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
+	taken     atomic.Int64  // bytes of records and snapshots
 	syncDue   atomic.Bool   // at the end of this round
 	oldest    atomic.Uint64 // the lowest position that the log keeps
 
@@ -175,7 +180,23 @@ func parseGrouped[T any](b []byte, parse func([]byte) (T, error)) (id GroupID, b
 }
 
 func (h *Host) write(id GroupID, r *consensus.Record, wake wal.Waker) consensus.Position {
-	return consensus.Position(h.log.Append(wake, func(b []byte) []byte { return r.AppendTo(appendGroup(b, id)) }))
+	var size int
+	at := h.log.Append(wake, func(b []byte) []byte {
+		longer := r.AppendTo(appendGroup(b, id))
+		size = len(longer) - len(b)
+		return longer
+	})
+	if len(r.Entries) > 0 {
+		h.grow(size)
+	}
+	return consensus.Position(at)
+}
+
+func (h *Host) grow(bytes int) {
+	step := segmentSize(h.cfg.DiskBytes) / 8
+	if taken := h.taken.Add(int64(bytes)); h.cfg.Grown != nil && taken%step < int64(bytes) {
+		h.cfg.Grown()
+	}
 }
 
 func (h *Host) replay(at uint64, payload []byte) error {

@@ -166,7 +166,9 @@ func (r sparingReader) Read(p []byte) (int, error) {
 	if since := r.host.fullSince.Load(); since != 0 && since != r.fullSince {
 		return 0, errors.New("it has filled the disk")
 	}
-	return r.Reader.Read(p)
+	n, err := r.Reader.Read(p)
+	r.host.grow(n)
+	return n, err
 }
 
 // receiveSnapshot returns an error only if the machine is as it was.

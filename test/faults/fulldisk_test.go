@@ -3,8 +3,10 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -61,6 +63,25 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// TestCatchingUpKeepsTheReserve has a node return to far more than its small disk can hold, which
+// its peers send much faster than it can make checkpoints. Nothing after a checkpoint can be trimmed.
+func TestCatchingUpKeepsTheReserve(t *testing.T) {
+	run(t, setup{diskBytes: 16 * smallDisk, shards: 6, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
+		small := r.shuffled()[0]
+		small.stop()
+		r.catchUpArchive()
+		small.wipeDisk()
+		small.resizeDisk(smallDisk / 2)
+		time.Sleep(4 * audit.Deadline)
+		small.start()
+		r.awaitReady(r.nodes...)
+		if log, err := os.ReadFile(small.process.Log); err != nil || bytes.Contains(log, []byte(syscall.ENOSPC.Error())) {
+			r.Errorf("the node ran out of room, or its log cannot be read: %v", err)
+		}
+		r.awaitService(audit.Deadline)
+	})
 }
 
 // TestFeedsBlockOnOneNode makes a node's feeds unwritable while its log goes on. Its replicas

@@ -14,9 +14,10 @@ func (c *Core) standsAside() bool {
 	return c.full && c.role == raft.StateFollower && c.leader != 0 && c.sparedIn == c.Term
 }
 
-// spares says whether this leader can commit without a full follower, and without any other that is full.
+// spares says whether this leader can commit without a follower, and without any that is full.
+// The follower is told in advance, so that it can stop the moment its disk fills.
 func (c *Core) spares(follower NodeID) bool {
-	return c.peer(follower).full && c.members.majority(func(id NodeID) bool {
-		return id == c.opts.ID || !c.peer(id).full && c.current(id, second)
+	return c.members.majority(func(id NodeID) bool {
+		return id == c.opts.ID || id != follower && !c.peer(id).full && c.current(id, second)
 	})
 }

@@ -59,6 +59,8 @@ type cut struct {
 type Stats struct {
 	// UnsyncedFor is the age of the oldest record that is not durable.
 	UnsyncedFor time.Duration
+	// UnsyncedBytes may not have reached the file system yet.
+	UnsyncedBytes uint64
 	// FsyncLatency is a moving average over the last few dozen batches.
 	FsyncLatency time.Duration
 	Fsyncs       uint64
@@ -201,7 +203,7 @@ func (l *Log) Stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.stats
-	s.LogBytes = int64(l.limit - l.oldest())
+	s.LogBytes, s.UnsyncedBytes = int64(l.limit-l.oldest()), l.head-l.Durable()
 	if !l.writing.IsZero() {
 		s.UnsyncedFor = time.Since(l.writing)
 	} else if len(l.queued.buf) > 0 {

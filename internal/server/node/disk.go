@@ -33,12 +33,26 @@ type diskState struct {
 	exhausted bool
 }
 
-func measureDisk(dir string, was *diskState) (*diskState, error) {
-	var fs unix.Statfs_t
-	if err := unix.Statfs(dir, &fs); err != nil {
-		return nil, err
+// measureDisk counts what waits to be written as used.
+func (n *Node) measureDisk() error {
+	n.measuring.Lock()
+	defer n.measuring.Unlock()
+	owed := n.host.Health().UnsyncedBytes
+	for _, s := range n.hostedShards() {
+		owed += s.readings.Unwritten() + s.verdicts.Unwritten()
 	}
-	return was.next(fs.Bavail*uint64(fs.Bsize), fs.Blocks*uint64(fs.Bsize)), nil
+	var fs unix.Statfs_t
+	if err := unix.Statfs(n.Dir, &fs); err != nil {
+		return err
+	}
+	available, was := fs.Bavail*uint64(fs.Bsize), n.disk.Load()
+	d := was.next(available-min(available, owed), fs.Blocks*uint64(fs.Bsize))
+	n.disk.Store(d)
+	n.host.Full(d.exhausted)
+	if d.full != was.full {
+		n.Logger.Warn("disk space changed what the node accepts", "full", d.full, "free_bytes", d.free)
+	}
+	return nil
 }
 
 func (was *diskState) next(available, total uint64) *diskState {
@@ -63,12 +77,9 @@ func (n *Node) diskFullFor(members []replica.NodeID) bool {
 // keepDisk watches the free space, and deletes what need not be kept.
 func (n *Node) keepDisk(ctx context.Context) {
 	go every(ctx, diskEvery, func() {
-		if d, err := measureDisk(n.Dir, n.disk.Load()); err != nil {
+		if err := n.measureDisk(); err != nil {
 			n.Logger.Warn("cannot measure the disk", "error", err)
-		} else if was := n.disk.Swap(d); d.full != was.full {
-			n.Logger.Warn("disk space changed what the node accepts", "full", d.full, "free_bytes", d.free)
 		}
-		n.host.Full(n.disk.Load().exhausted)
 		var prefixes repair.Prefixes
 		for _, s := range n.hostedShards() {
 			s.group.Do(s.summarize) // if it is busy, next time
@@ -122,6 +133,9 @@ func (n *Node) historyRoom() (room, readingsRoom uint64) {
 func (s *shardService) trim(shards int) error {
 	n := s.node
 	room, readingsRoom := n.historyRoom()
+	if room == math.MaxUint64 {
+		return nil
+	}
 	since := time.Now().Add(-n.History)
 	return errors.Join(
 		s.readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Since: since, MaxBytes: readingsRoom / uint64(shards)}),

@@ -70,6 +70,7 @@ type Node struct {
 	wanted    []atomic.Bool            // by group: it has asked for this node's vote, and does not run here
 	assembled atomic.Bool
 	disk      atomic.Pointer[diskState]
+	measuring sync.Mutex // the disk
 	risk      riskTotals
 	// The address prefixes of the meters in its own shards, and in all.
 	ownPrefixes, fleet atomic.Pointer[prefixSet]
@@ -77,7 +78,6 @@ type Node struct {
 	ready    atomic.Bool
 	unfit    atomic.Bool // to lead
 	far      atomic.Bool // its network is much slower than its peers'
-	yielding atomic.Bool // its leadership, until a damaged replica is rebuilt
 	stopping atomic.Bool
 }
 
@@ -153,7 +153,7 @@ func (n *Node) assemble(local net.Addr) (err error) {
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
 		ID: replica.NodeID(n.id), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes,
-		Wanted: n.want,
+		Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // keepDisk reports a failure
 	})
 	return err
 }

@@ -32,7 +32,8 @@ func (f *Feed) Blocks(first uint64, most int) ([]byte, error) {
 		b, err := reader.sealed(number)
 		if err != nil && number == first {
 			return nil, err
-		} else if err != nil {
+		}
+		if b == nil { // the caller asks for this one next, and gets its error then
 			break
 		}
 		data = append(data, b...)

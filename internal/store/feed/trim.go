@@ -21,6 +21,13 @@ func (f *Feed) Bytes() uint64 {
 	return (f.written - f.first) * blockBytes
 }
 
+// Unwritten returns the bytes that the feed holds in memory, and has yet to write.
+func (f *Feed) Unwritten() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return (f.sealed - f.written) * blockBytes
+}
+
 // Trim deletes old segments. It spares those from the end of the last
 // checkpoint on, since a restart goes on from there. It writes nothing, so it
 // works on a disk with no room.
