@@ -36,6 +36,10 @@ Three more things had to hold before it resumed in every case. A full node makes
 stopped, since nothing after the last one can be trimmed. A receiver says how much history it keeps, and is sent no
 more. A transfer that fails deletes what it wrote.
 
+I thought that polling the disk every 200 ms would do. With 48 shards on 1 GB the node trimmed 600 MB, caught up at
+800 MB/s, and was at zero within a second, with everything after its last checkpoints. It never came back. The disk is
+now measured as data is taken, writes that still wait count as used, and a leader says in advance who may stop.
+
 What a replica learns is capped at its own end. After an accepted loss, other readings may take the positions beyond.
 
 At 10,000 packets a second on a 128 MB disk, the node was ready 22 s after the consumer began to catch up, and 27 s

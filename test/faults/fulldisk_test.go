@@ -65,9 +65,8 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 	}
 }
 
-// TestCatchingUpKeepsTheReserve has a node return to far more than its small disk can hold, which
-// its peers send much faster than it can make checkpoints. Nothing after a checkpoint can be trimmed.
-func TestCatchingUpKeepsTheReserve(t *testing.T) {
+// TestSmallDiskIsSentOnlyWhatItKeeps rebuilds a node on a disk that its peers' history would not fit.
+func TestSmallDiskIsSentOnlyWhatItKeeps(t *testing.T) {
 	run(t, setup{diskBytes: 16 * smallDisk, shards: 6, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
 		small := r.shuffled()[0]
 		small.stop()
