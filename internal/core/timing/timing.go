@@ -1,0 +1,95 @@
+// Package timing holds the timers whose order matters across packages. Its test
+// states each relation, and why it must hold. A timer that relates to no other
+// stays beside its use.
+package timing
+
+import "time"
+
+// Deadline is promise 4: the time from a report's acknowledgement to its verdict.
+const Deadline = 10 * time.Second
+
+// A shard's leader.
+const (
+	// Hold is how long a damaged copy waits for its siblings and its search.
+	Hold = 4 * time.Second
+	// HoldAtMost bounds that, when an election has interrupted it.
+	HoldAtMost = 6 * time.Second
+	// CommitWait is the age of its oldest uncommitted entry at which it refuses reports.
+	CommitWait = time.Second
+)
+
+// A group's replicas, which count these in ticks.
+const (
+	Tick      = 50 * time.Millisecond
+	Heartbeat = 100 * time.Millisecond
+	// Lease is how long a follower defends its leader against pre-votes.
+	Lease = 400 * time.Millisecond
+	// Election is the leader's silence at which the first voter campaigns.
+	Election = 600 * time.Millisecond
+	// Abdicate is a majority's silence at which a leader steps down.
+	Abdicate = 800 * time.Millisecond
+	// DiskLagging is the wait for one write, and DiskStalled for any sync, that earns the name.
+	DiskLagging = 200 * time.Millisecond
+	DiskStalled = 2 * time.Second
+	// Behind is how long a current follower may take to apply what is committed.
+	Behind = 2 * time.Second
+	// StatusLasts is how long a replica's status holds without a turn.
+	StatusLasts = time.Second
+	// Demote is how long a voter may be silent or stalled.
+	Demote = 10 * time.Second
+	// RetainEntries is how long the log is kept for a silent member.
+	RetainEntries = 90 * time.Second
+)
+
+// The links between nodes.
+const (
+	Ping = 100 * time.Millisecond
+	// Alive is the silence at which a peer no longer counts as answering.
+	Alive = 500 * time.Millisecond
+	// Redial is the silence at which its connection is replaced: TCP's own backoff is far too slow.
+	Redial = 2 * time.Second
+)
+
+// A node's judgement of itself and its peers.
+const (
+	// Watch is how often it judges, and sends its beacon.
+	Watch = 100 * time.Millisecond
+	// Leave and Shut are how long it may be stranded before it asks its stations to move, and refuses them.
+	Leave = 600 * time.Millisecond
+	Shut  = 1200 * time.Millisecond
+	// PeerFit is how long a peer must look well to be given groups, and PeerUnfit how long silent to lose them.
+	PeerFit   = 500 * time.Millisecond
+	PeerUnfit = 2 * time.Second
+	// HandOver bounds a stopping node's wait for its groups and stations to leave.
+	HandOver = 5 * time.Second
+)
+
+// Requests on their way to a leader.
+const (
+	// Resend is the pause before a declined request is sent again.
+	Resend = 20 * time.Millisecond
+	// Fresh is how lately a go-between must have heard every leader.
+	Fresh = 250 * time.Millisecond
+	// Detour is the leader's silence at which requests take a go-between.
+	Detour = Fresh + Watch
+	// After a stop of the process for Paused, commands wait for Waking: their callers may have gone elsewhere.
+	Paused = 500 * time.Millisecond
+	Waking = 250 * time.Millisecond
+	// How long reports, candidates and commands wait out a failover.
+	Store   = 2 * time.Second
+	Try     = 8 * time.Second
+	Execute = 5 * time.Second
+)
+
+// Stations and consumers.
+const (
+	// KeepAlive and FeedHeartbeat are how often an idle stream of receipts, and of a feed, says so.
+	KeepAlive     = 250 * time.Millisecond
+	FeedHeartbeat = 200 * time.Millisecond
+	// ClientSilence is how long a client lets a node send nothing while it owes an answer.
+	ClientSilence = 900 * time.Millisecond
+	// OutOfTouch is how long a feed's stream outlasts its replica being current.
+	OutOfTouch = time.Second
+	// DiskRead is how long it waits for one read.
+	DiskRead = 3 * time.Second
+)

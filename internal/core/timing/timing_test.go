@@ -1,0 +1,61 @@
+package timing
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOrder(t *testing.T) {
+	const failover = Abdicate + Heartbeat + Watch // at worst, until the new leader's claim is known
+	for _, c := range []struct {
+		shorter, longer time.Duration
+		so              string
+	}{
+		{3 * Heartbeat, Lease, "two lost heartbeats do not end a lease"},
+		{Lease, Election, "no voter still defends the old leader when the first campaigns"},
+		{Election, Abdicate, "a leader does not step down before its followers miss it"},
+		{DiskLagging, Election, "a candidate hears of a lagging disk before its ballot times out"},
+		{CommitWait, DiskStalled, "a leader refuses reports before its disk counts as stalled"},
+		{DiskStalled, Demote, "a stalled leader hands over before it is demoted"},
+		{Demote, RetainEntries, "a demoted member can still catch up without a snapshot"},
+		{2 * Tick, StatusLasts, "a status outlasts one late tick"},
+
+		{3 * Ping, Alive, "two lost pings do not make a peer dead"},
+		{Alive, Redial, "a peer is known to be silent before its connection is dropped"},
+		{2 * Ping, Fresh, "one late ping does not disqualify a go-between"},
+		{Fresh + Watch - 1, Detour, "a go-between vouches for a leader only if that outlived the link"},
+		{Detour, Alive, "requests take a detour before the node can count as stranded"},
+		{Leave, Shut, "stations are asked to move before they are refused"},
+		{failover, Shut, "an election elsewhere refuses no station"},
+		{Shut, Store, "a stranded node gives reports back before they time out"},
+		{failover, PeerUnfit, "a silent node has lost its groups before the rest are shared out again"},
+		{PeerFit + failover, HandOver, "a stopping node outlasts the move of its groups"},
+
+		{failover + Resend, Store, "a report outlasts a failover"},
+		{CommitWait, Store, "a leader that is behind says so before the report times out"},
+		{HoldAtMost, Try, "a candidate outlasts the copies that it was built from"},
+		{Paused + Waking + failover, Execute, "a command outlasts a short pause and a failover"},
+
+		{3 * KeepAlive, ClientSilence, "two late keep-alives move no station"},
+		{3 * FeedHeartbeat, ClientSilence, "two late heartbeats move no consumer"},
+		{Election + Heartbeat, OutOfTouch, "a stream outlasts an election"},
+
+		{Hold + failover, HoldAtMost, "an election does not cut a search short"},
+		{HoldAtMost + CommitWait + failover, Deadline, "a verdict is in time across a failover"},
+		{HoldAtMost + StatusLasts + OutOfTouch, Deadline, "and when its consumer's replica is blocked"},
+		{HoldAtMost + max(Behind, DiskStalled) + OutOfTouch, Deadline, "or gets no entries"},
+		{HoldAtMost + DiskRead, Deadline, "or cannot read its disk"},
+	} {
+		if c.shorter >= c.longer {
+			t.Errorf("%v must be shorter than %v, so that %s", c.shorter, c.longer, c.so)
+		}
+	}
+}
+
+func TestReplicasTimersAreWholeTicks(t *testing.T) {
+	for _, d := range []time.Duration{Heartbeat, Lease, Election, Abdicate, DiskLagging, DiskStalled, Behind, Demote, RetainEntries} {
+		if d%Tick != 0 {
+			t.Errorf("%v is not a multiple of %v", d, Tick)
+		}
+	}
+}

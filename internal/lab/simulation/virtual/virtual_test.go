@@ -1,0 +1,68 @@
+package virtual
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/loop"
+)
+
+func TestTheSeedAloneDecidesTheOrder(t *testing.T) {
+	order := func(seed uint64) (order []int) {
+		w := NewWorld(seed)
+		p, begin := w.NewProcess(), make(chan struct{})
+		for i := range 8 {
+			p.Go(func() {
+				loop.Await(p, begin)
+				order = append(order, i)
+			})
+		}
+		p.After(time.Hour, func() { close(begin) })
+		w.Run(2*time.Hour, nil)
+		return order
+	}
+	first, again, other := order(1), order(1), order(2)
+	if len(first) != 8 || !slices.Equal(first, again) || slices.Equal(first, other) {
+		t.Errorf("one seed gave %v and %v, and another %v", first, again, other)
+	}
+}
+
+func TestAPauseDropsBeatsAndIsLeftOutOfAwakeTime(t *testing.T) {
+	w := NewWorld(1)
+	p := w.NewProcess()
+	ctx, cancel := p.WithTimeout(context.Background(), 9500*time.Millisecond)
+	defer cancel()
+	var beats []time.Duration
+	p.Go(func() { loop.Every(ctx, p, time.Second, func() { beats = append(beats, w.Now()/time.Millisecond) }) })
+	w.After(2500*time.Millisecond, func() { p.Pause(5 * time.Second) })
+	w.Run(10*time.Second, nil)
+	if want := []time.Duration{0, 1000, 2000, 7500, 8000, 9000}; !slices.Equal(beats, want) || w.Tasks() != 0 {
+		t.Errorf("beats came at %d ms, and %d tasks are left", beats, w.Tasks())
+	}
+	if lost := p.Now() - p.Awake(); lost != 5*time.Second-loop.MostOfAPause {
+		t.Errorf("the pause cost %v", lost)
+	}
+}
+
+func TestALockIsHeldAcrossWaitsAndGivenInOrder(t *testing.T) {
+	w := NewWorld(1)
+	p, lock := w.NewProcess(), loop.NewLock(1)
+	var order []int
+	p.Go(func() {
+		tasks := loop.NewGroup(p)
+		for i := range 4 {
+			tasks.Go(func() {
+				loop.Await(p, lock)
+				defer lock.Release()
+				loop.Sleep(context.Background(), p, time.Second)
+				order = append(order, i)
+			})
+		}
+		_ = tasks.Wait()
+	})
+	if !w.Run(4*time.Second, func() bool { return w.Tasks() == 0 }) || w.Now() != 4*time.Second || !slices.IsSorted(order) {
+		t.Errorf("after %v the order is %v", w.Now(), order)
+	}
+}
