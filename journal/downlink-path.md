@@ -48,10 +48,41 @@ The end-to-end test, with the first downlink lost and both copies of the repeat 
 fault in the cluster. The search remembered the first recovery without its standard frame, and
 explained the repeat from that memory, so the forwarder never heard of it.
 
-## One gateway for a rebuilt reading
+## Every gateway's copy
 
-A rebuilt reading first went to the server from every gateway whose copy was on the last copy's
-channel. A trial showed the flaw: when a meter repeats on the same channel, a gateway that heard only
-the first attempt is among them, with a `tmst` whose window has passed, and a server that picks the best
-signal may answer through it. Receptions carry no time of their own, so only the last copy now goes.
-Adding one would keep the choice of gateway, which clean readings do not have either.
+At first the server got one copy, the reading's own, which is the first to arrive: often the weakest gateway's, or a
+ghost at 867.3 MHz and -100 dBm in place of 868.3 and -35. An earlier attempt, to send all of a rebuilt reading's
+receptions, had failed because they carry no time: a gateway that heard only the meter's previous attempt was among
+them, with a `tmst` whose window had passed.
+
+| option | why not |
+|---|---|
+| The cluster waits for more copies before it delivers | Every consumer pays the wait, and a second commit |
+| Send each copy as its verdict comes | A ghost goes first. ChirpStack deduplicates by frequency as well as bytes (`uplink/mod.rs`), so it becomes an uplink of its own, and the true one a retransmission |
+| Gather for 300 ms from the audit feed, then send together | Chosen. Verdicts have times, and the cluster needs no change |
+
+Both servers deduplicate for 200 ms, and verdicts are served up to 60 ms after readings; hence 300. An answer now takes
+360 to 410 ms on one machine. At 30,000 readings a second with three copies each, 2.99 copies a reading arrived.
+That benchmark first showed lags of 1.5 s, at times that grew by a quarter each: the mock server's slice was doubling
+under its lock. The same run called a healthy gateway ignored, since one burst of loss had counted once for each datagram.
+
+The rest of the `rxpk` (channel, coding rate, fine time) had no place in a report. As JSON it would be 50 to 130 bytes.
+The stock members have fields instead, 16 bytes or 37 with GPS, and only the unusual ones stay JSON. Nodes copy it
+unread, so intake allocates nothing for it.
+
+A copy from a gateway's buffer looks fresh, since gateways' clocks are not used, and it went out as a retransmission. The
+forwarder cannot know a meter's latest counter after a restart, so the cluster now withholds the standard frame from
+any older one. The forwarder checks the last 10 s as well, for a copy judged just before the next frame.
+
+## A gateway that the server ignores
+
+One unacknowledged datagram used to fail the whole group, and so stop every gateway. Queues by gateway mend the
+sending, but a confirmation covers all before it, so each shard would still stop after 4,096 readings.
+
+| option | why not |
+|---|---|
+| Confirm, and keep the waiting frames in memory | A crash loses them in silence |
+| Read by cursor, and confirm the lowest | A restart repeats everything since the gateway went quiet, and nothing fences a second forwarder |
+| Subscribe anew, which lists them as in doubt, and settle the rest | Chosen. It is true of them, durable, and what MQTT's failures did already |
+
+The window of 64 datagrams counts from the newest one answered, not those outstanding, so that silent gateways do not use it up.

@@ -51,6 +51,14 @@ stopping holder now resumes once with `stopping` set, learns how far the cluster
 fetches the gap. A fixed 5 s of grace was also wrong: a forwarder that was behind abandoned 130,000
 readings. It now stops only when it makes no progress.
 
+A stop while the target was down still put all readings in hand in doubt, up to 4,096 a shard, though none had
+been sent. Only the holder knows that, so it now gives them back (`Feed.Release`). That takes back only the end of
+a shard's readings, so a shard, and no longer a meter, keeps to one connection: the unsent are then its last.
+
+With Mosquitto's `use_username_as_clientid`, each of the 8 connections ended the one before, and a lost connection was
+retried with no pause: 300 times a second. The forwarder now pings the earlier connections after each new one, and
+keeps those that survive. That also covers a broker's limit on connections, and needs no setting.
+
 ## PostgreSQL with two forwarders
 
 An advisory lock would make the second a standby, but a frozen holder would keep it for ever. A

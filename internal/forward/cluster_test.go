@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
@@ -89,6 +91,8 @@ type cluster struct {
 	nodes []*localcluster.Node
 	admin *client.Client
 	acked atomic.Int64 // of the load
+	// otherCopies of each reading in the load come from other stations, and are not waited for.
+	otherCopies int
 }
 
 func startCluster(t testing.TB) *cluster {
@@ -140,11 +144,18 @@ func onAir(meter, fcnt uint32) []byte {
 // load registers meters, and has them send in turn, at a rate a second. Stopping
 // it waits for every acknowledgement, and gives the number of readings.
 func (c *cluster) load(meters uint32, rate int) (stop func() int) {
+	const otherCopy = 1 << 32
 	c.register(meters)
 	stations := make([]*client.Station, 1+rate/100)
 	for i := range stations {
 		stations[i] = must(client.NewStation(must(c.Issue(pki.StationIdentity(uint64(1+i)))),
-			client.StationOptions{OnAck: func(ids []uint64) { c.acked.Add(int64(len(ids))) }}))
+			client.StationOptions{OnAck: func(ids []uint64) {
+				for _, id := range ids {
+					if id < otherCopy {
+						c.acked.Add(1)
+					}
+				}
+			}}))
 		c.t.Cleanup(stations[i].Close)
 		check(stations[i].WaitConnected(c.t.Context()))
 	}
@@ -157,6 +168,11 @@ func (c *cluster) load(meters uint32, rate int) (stop func() int) {
 				report := &api.Report{Id: uint64(n), Frame: onAir(n%meters, 1+n/meters), FrequencyHz: 868_100_000, DataRate: 7, RssiDbm: -100, Tmst: n}
 				if stations[int(n)%len(stations)].Offer(report, time.Time{}) != nil {
 					break // full, so try again
+				}
+				for i := 1; i <= c.otherCopies; i++ {
+					other := proto.CloneOf(report)
+					other.Id += otherCopy
+					_ = stations[(int(n)+i)%len(stations)].Offer(other, time.Time{})
 				}
 			}
 		}

@@ -56,13 +56,18 @@ func BenchmarkMQTT(b *testing.B) {
 
 func BenchmarkNetworkServer(b *testing.B) {
 	c, server := startCluster(b), semtechtest.NewNetworkServer(b)
-	distinct, counted := map[uint32]bool{}, 0 // the load numbers its readings in tmst
+	c.otherCopies = 2
+	distinct := map[uint32]int{} // the load numbers its readings in tmst
 	keepUp(b, c, c.forward("network-server", server.Address()), "network-server", func() int {
-		for _, u := range server.Record().Uplinks[counted:] {
-			distinct[u.Tmst] = true
-			counted++
+		for _, u := range server.TakeUplinks() {
+			distinct[u.Tmst]++
 		}
 		return len(distinct)
 	})
-	b.ReportMetric(float64(counted-len(distinct)), "resent-for-late-acks")
+	const live = 500_000 // the backlog goes without its other copies
+	copies := 0
+	for tmst := range uint32(live) {
+		copies += distinct[tmst]
+	}
+	b.ReportMetric(float64(copies)/live, "copies/live-reading")
 }

@@ -91,6 +91,7 @@ type gateway struct {
 	isReady  bool
 	inFlight int
 	sentAt   time.Time
+	judgedAt time.Time
 	late     bool // a datagram has been overdue, and none answered since
 	passOver int  // tries in a row that went unanswered while others were answered
 }
@@ -306,7 +307,7 @@ func (p *Pusher) resendOverdue(now time.Time) {
 		if p.passed = max(p.passed, d.number); now.Sub(g.sentAt) < gatewaySpacing {
 			continue
 		}
-		p.judge(g, d)
+		p.judge(g, d, now)
 		if d.frames = slices.DeleteFunc(d.frames, unwanted); g.ignored() {
 			g.queue = slices.DeleteFunc(g.queue, unwanted)
 			tellIgnored(d.frames)
@@ -322,8 +323,11 @@ func (p *Pusher) resendOverdue(now time.Time) {
 }
 
 // judge tells a gateway that the server ignores from a server that is down.
-func (p *Pusher) judge(g *gateway, overdue *flight) {
-	g.late = true
+func (p *Pusher) judge(g *gateway, overdue *flight, now time.Time) {
+	if g.late && overdue.sentAt.Before(g.judgedAt) {
+		return // one burst of loss counts once, however many datagrams it took
+	}
+	g.late, g.judgedAt = true, now
 	if p.AnsweredSince(overdue.sentAt) {
 		g.passOver++
 	} else if !g.ignored() {

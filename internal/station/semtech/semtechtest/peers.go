@@ -197,6 +197,14 @@ func (s *NetworkServer) Record() Record {
 	return record
 }
 
+// TakeUplinks returns the uplinks so far, and forgets them.
+func (s *NetworkServer) TakeUplinks() (uplinks []Uplink) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	uplinks, s.record.Uplinks = s.record.Uplinks, nil
+	return uplinks
+}
+
 func (s *NetworkServer) send(b []byte, to *net.UDPAddr) {
 	_, _ = s.conn.WriteToUDP(b, to) // fails once the test is over
 }
