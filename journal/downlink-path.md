@@ -62,8 +62,8 @@ them, with a `tmst` whose window had passed.
 | Gather for 300 ms from the audit feed, then send together | Chosen. Verdicts have times, and the cluster needs no change |
 
 Both servers deduplicate for 200 ms, and verdicts are served up to 60 ms after readings; hence 300. An answer now takes
-360 to 410 ms on one machine. At 30,000 readings a second with three copies each, 2.99 copies a reading arrived.
-That benchmark first showed lags of 1.5 s, at times that grew by a quarter each: the mock server's slice was doubling
+360 to 410 ms on one machine. At 30,000 readings a second with three copies each, 3.00 copies a reading arrived.
+That benchmark first showed lags of 1.5 s, at times that grew by a quarter each: the mock server's slice was growing
 under its lock. The same run called a healthy gateway ignored, since one burst of loss had counted once for each datagram.
 
 The rest of the `rxpk` (channel, coding rate, fine time) had no place in a report. As JSON it would be 50 to 130 bytes.
