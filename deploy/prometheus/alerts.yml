@@ -98,6 +98,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Intact frames are not delivered: {{ $labels.reason }}. Check that rejoins reach Reweave."
+      - alert: ReweaveKeptFramesCrowded
+        expr: max(reweave_kept_room_used_ratio) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "Frames that wait for their meters' keys have used {{ $value | humanizePercentage }} of a station's room. Import the meters, or raise --kept-bytes."
+      - alert: ReweaveKeptFramesAgeing
+        expr: max(reweave_kept_oldest_seconds) > 48 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "Frames have waited {{ $value | humanizeDuration }} for their meters' keys, and are dropped after 72 hours."
+      - alert: ReweaveKeptFramesDropped
+        expr: sum(increase(reweave_kept_frames_ended_total{outcome="dropped"}[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Frames with no keys are dropped for want of room.
+      - alert: ReweavePlainContested
+        # Twice what plain's purses earn in a day at 30,000 packets a second.
+        expr: sum(increase(reweave_expected_wrong_deliveries_total{check="mic"}[1d])) > 1e-6
+        labels: {severity: warning}
+        annotations:
+          summary: Many plain frames fail the MIC at a meter's own counter, so others may have to wait for a second frame. Look for wrong keys or a forging station.
       - alert: ReweaveCertificateExpiring
         expr: reweave_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -23,7 +23,10 @@ tests:
       - {series: 'reweave_searches_total', values: 0+1000x130}
       - {series: 'reweave_searches_dropped_total', values: 0+1x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="tag"}', values: 0+0.000000001x130}
-      - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.001x130}
+      - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000000003x130}
+      - {series: 'reweave_kept_room_used_ratio', values: 0.1x130}
+      - {series: 'reweave_kept_oldest_seconds', values: 86400x130}
+      - {series: 'reweave_kept_frames_ended_total{outcome="dropped"}', values: 0x130}
       - {series: 'reweave_disk_free_bytes', values: 50x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}
       - {series: 'reweave_consumer_lag_readings', values: 5000x130}
@@ -52,6 +55,10 @@ tests:
       - {series: 'reweave_searches_total', values: 0+1000x130}
       - {series: 'reweave_searches_dropped_total', values: 0+50x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="tag"}', values: 0+0.000000003x130}
+      - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000001x130}
+      - {series: 'reweave_kept_room_used_ratio', values: 0.6x130}
+      - {series: 'reweave_kept_oldest_seconds', values: 180000x130}
+      - {series: 'reweave_kept_frames_ended_total{outcome="dropped"}', values: 0+1x130}
       - {series: 'reweave_disk_free_bytes', values: 10x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}
       - {series: 'reweave_consumer_lag_readings', values: 5000x130}
@@ -74,4 +81,8 @@ tests:
           - {labels: '{alertname="ReweaveLeadersChanging"}', value: 1}
           - {labels: '{alertname="ReweaveConsumerBehind"}', value: 1}
           - {labels: '{alertname="ReweaveMetersMisregistered"}', value: 1}
+          - {labels: '{alertname="ReweaveKeptFramesCrowded"}', value: 1}
+          - {labels: '{alertname="ReweaveKeptFramesAgeing"}', value: 1}
+          - {labels: '{alertname="ReweaveKeptFramesDropped"}', value: 1}
+          - {labels: '{alertname="ReweavePlainContested"}', value: 1}
           - {labels: '{alertname="ReweaveCertificateExpiring"}', value: 1}

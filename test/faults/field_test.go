@@ -3,12 +3,14 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
@@ -31,6 +33,24 @@ func (r *rig) rebuildAll() {
 	}
 }
 
+// sendInTurn requires a clean verdict for each counter before it sends the next,
+// and returns all that it sent. A plain meter's jump needs the frame after it too.
+func (m *meter) sendInTurn(s *station, counters []uint32) (sent []uint32) {
+	for _, fcnt := range counters {
+		if slices.Contains(sent, fcnt) {
+			continue
+		}
+		jumps := len(sent) > 0 && int64(fcnt)-int64(slices.Max(sent)) > verify.PlainStep
+		tickets := []ticket{s.hear(m.send(fcnt))}
+		sent = append(sent, fcnt)
+		if jumps && m.session.Profile == frame.Plain {
+			tickets, sent = append(tickets, s.hear(m.send(fcnt+1))), append(sent, fcnt+1)
+		}
+		m.rig.wantVerdict(clean, tickets...)
+	}
+	return sent
+}
+
 func TestCounters(t *testing.T) {
 	run(t, quiet, func(r *rig) {
 		s := r.handStation()
@@ -49,10 +69,7 @@ func TestCounters(t *testing.T) {
 				{65_000, 81_000, 81_001}, // LoRaWAN's largest gap, across a wrap
 			} {
 				m := r.newMeter(p, counters[0])
-				for _, fcnt := range counters {
-					r.wantVerdict(clean, s.hear(m.send(fcnt)))
-				}
-				m.wantDelivered(counters...)
+				m.wantDelivered(m.sendInTurn(s, counters)...)
 			}
 		}
 		for _, p := range repairable {
@@ -179,9 +196,7 @@ func TestMeterReboots(t *testing.T) {
 					before = append(before, fcnt)
 				}
 				before = append(before, reached)
-				for _, fcnt := range before {
-					r.wantVerdict(clean, s.hear(m.send(fcnt)))
-				}
+				before = m.sendInTurn(s, before)
 				r.wantVerdict(api.Reason_REASON_COUNTER_RESET, s.hear(m.sendStale(0)), s.hear(m.sendStale(1)))
 				m.wantDelivered(before...)
 			}
@@ -214,12 +229,12 @@ func TestRegistryNeverReopensCounters(t *testing.T) {
 
 		_, err := r.admin.RemoveMeters(r.ctx, m.eui)
 		r.must(err)
-		r.wantVerdict(api.Reason_REASON_UNKNOWN_METER, s.hear(m.sendStale(6)))
+		r.wantVerdict(api.Reason_REASON_UNKNOWN_METER, s.hear(m.sendEarly(6)))
 		r.rebuildAll()
 		r.register(0, m)
 		r.verdict(s.hear(old))
 		r.wantVerdict(clean, s.hear(m.send(7)))
-		m.wantDelivered(5, 7)
+		m.wantDelivered(5, 6, 7)
 
 		// A rejoin starts the counters again, while the old session's last frame is late.
 		late := m.send(8)
@@ -227,7 +242,7 @@ func TestRegistryNeverReopensCounters(t *testing.T) {
 		r.register(0, m)
 		r.wantVerdict(clean, s.hear(m.send(5)), s.hear(late))
 		r.verdict(s.hear(old))
-		m.wantDelivered(5, 5, 7, 8)
+		m.wantDelivered(5, 5, 6, 7, 8)
 	})
 }
 

@@ -73,12 +73,17 @@ type heard struct {
 }
 
 // send transmits a new reading, which the service must deliver.
-func (m *meter) send(fcnt uint32) heard { return m.transmit(fcnt, false) }
+func (m *meter) send(fcnt uint32) heard { return m.transmit(fcnt, audit.Transmission{}) }
 
 // sendStale transmits a reading that the service is free to turn away.
-func (m *meter) sendStale(fcnt uint32) heard { return m.transmit(fcnt, true) }
+func (m *meter) sendStale(fcnt uint32) heard {
+	return m.transmit(fcnt, audit.Transmission{Optional: true})
+}
 
-func (m *meter) transmit(fcnt uint32, optional bool) heard {
+// sendEarly transmits a reading that the service must keep until it can be settled.
+func (m *meter) sendEarly(fcnt uint32) heard { return m.transmit(fcnt, audit.Transmission{Kept: true}) }
+
+func (m *meter) transmit(fcnt uint32, terms audit.Transmission) heard {
 	r := m.rig
 	uplink := frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: r.randomBytes(frame.DefaultReadingLen)}
 	bytes, profile, err := frame.Default().Encode(nil, &m.session, uplink)
@@ -86,7 +91,8 @@ func (m *meter) transmit(fcnt uint32, optional bool) heard {
 	phy, err := frame.AppendPHYPayload(nil, &m.session, uplink)
 	r.must(err)
 	origin := r.history.Sent(audit.Transmission{
-		DevEUI: m.eui, Session: m.sessionID(), FCnt: fcnt, Payload: uplink.Payload, Frame: bytes, PHYPayload: phy, Optional: optional,
+		DevEUI: m.eui, Session: m.sessionID(), FCnt: fcnt, Payload: uplink.Payload, Frame: bytes, PHYPayload: phy,
+		Optional: terms.Optional, Kept: terms.Kept,
 	})
 	return heard{profile: profile, origin: origin, frame: bytes}
 }

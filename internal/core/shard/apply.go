@@ -193,7 +193,7 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 	s.phy = layout.AppendPHYPayload(s.phy[:0], data, &keys, p.fcnt)
 	if state == counterOpen {
 		if p.fcnt > m.next() { // a kept frame may have a counter that this one passes
-			s.kept.retry(m.addr())
+			s.kept.retry(dueAddr(m.addr()))
 		}
 		s.useCounter(p.session, p.fcnt, s.phy, rebuilt)
 		s.appendReading(p.session, layout, data, &keys, p.fcnt, reports, rebuilt)

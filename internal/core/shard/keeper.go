@@ -115,7 +115,7 @@ func (l *Leader) keep(r Report, next follows) {
 		return
 	}
 	l.keeper.unapplied += keptBytes(r)
-	l.keptStep(keptAdd, le.AppendUint32([]byte{byte(next)}, k.changes), r)
+	l.keptStep(keptAdd, le.AppendUint32([]byte{byte(next)}, *k.changesAt(l.devAddrOf(r))), r)
 	if next == followsSearch {
 		l.searchFar(l.devAddrOf(r), r)
 	}

@@ -32,7 +32,10 @@ type kept struct {
 	// position firstDue. A leader removes them once it has, so a new one goes on from there.
 	due      []dueAddr
 	firstDue uint64
-	changes  uint32 // counts the puts that changed a session
+	// changes counts calls of sessionChanged, by a hash of the address. It shows
+	// that a frame was tried with a session that changed before the frame was stored.
+	changes [256]uint32
+	arrears map[row]arrears
 
 	// plainPurses is what verify.Budget.AppendPlain last gave, at plainAt.
 	plainPurses []byte
@@ -54,11 +57,15 @@ type keptStretch struct {
 	at               time.Duration
 }
 
-// dueAddr is an address, perhaps with dueInHand.
+// dueAddr is an address, perhaps with a flag.
 type dueAddr uint64
 
-// dueInHand says that the leader which wrote it has the work in hand.
-const dueInHand dueAddr = 1 << 32
+const (
+	// dueInHand says that the leader which wrote it has the work in hand.
+	dueInHand dueAddr = 1 << (32 + iota)
+	// dueChanged says that its frames have yet to be tried with a session as it is now.
+	dueChanged
+)
 
 // bitmap is a set of offsets, none below base.
 type bitmap struct {
@@ -210,13 +217,17 @@ func (k *kept) expire(clock time.Duration) {
 
 // sessionChanged says that a session may now verify frames that it did not.
 func (k *kept) sessionChanged(addr frame.DevAddr) {
-	k.changes++
-	k.retry(addr)
+	*k.changesAt(addr)++
+	k.retry(dueAddr(addr) | dueChanged)
 }
 
-func (k *kept) retry(addr frame.DevAddr) {
+func (k *kept) changesAt(addr frame.DevAddr) *uint32 {
+	return &k.changes[Spread(uint64(addr)|4<<32, len(k.changes))]
+}
+
+func (k *kept) retry(addr dueAddr) {
 	if k.Waiting > 0 {
-		k.due = append(k.due, dueAddr(addr))
+		k.due = append(k.due, addr)
 	}
 }
 
@@ -231,6 +242,7 @@ func (k *kept) dueEnd() uint64 { return k.firstDue + uint64(len(k.due)) }
 //	keptDue      dueAddr (8)
 //	keptRetried  the position before which due addresses are done (8)
 //	keptPurses   plain's purses, to the end
+//	keptSettled  an address (4) at which plain frames were delivered, so that others may now be expected
 const (
 	keptAdd byte = iota + 1
 	keptDrop
@@ -239,6 +251,7 @@ const (
 	keptDue
 	keptRetried
 	keptPurses
+	keptSettled
 )
 
 // follows is what is due once a frame has been kept.
@@ -272,16 +285,24 @@ func (s *State) applyKept(body []byte, l *Leader) (ok bool) {
 		if c.short || !s.fits(p, layout) {
 			return false
 		}
-		if session(s.sessions.at(p.session)).usable() {
+		switch {
+		case !session(s.sessions.at(p.session)).usable():
+			return true
+		case s.owes(p.session, p.fcnt):
+			s.deliverOwed(p, layout, r)
+		default:
 			s.deliver(p, layout, r.Frame(), r, false, l)
-			k.settle(offset)
-			k.Delivered += s.readingsEnd() - before
 		}
+		k.settle(offset)
+		k.Delivered += s.readingsEnd() - before
+	case keptSettled:
+		k.sessionChanged(frame.DevAddr(c.u32()))
 	case keptDue:
 		k.due = append(k.due, dueAddr(c.u64()))
 	case keptRetried:
 		before := min(max(c.u64(), k.firstDue), k.dueEnd())
 		k.due, k.firstDue = k.due[before-k.firstDue:], before
+		k.forgetArrears(s.clock)
 	case keptPurses:
 		k.plainPurses, k.plainAt = slices.Clone(c.data), s.clock
 	default:
@@ -298,11 +319,13 @@ func (s *State) addKept(c *cursor, l *Leader) (ok bool) {
 	}
 	addr := layout.Addr(r.Frame())
 	s.appendKept(addr, r)
-	switch overtaken := changes != s.kept.changes; {
-	case next == followsRetry, overtaken && s.hasSessionAt(addr):
-		s.kept.retry(addr)
+	switch {
+	case changes != *s.kept.changesAt(addr) && s.hasSessionAt(addr):
+		s.kept.retry(dueAddr(addr) | dueChanged)
+	case next == followsRetry:
+		s.kept.retry(dueAddr(addr))
 	case next == followsSearch:
-		s.kept.due = append(s.kept.due, dueAddr(addr)|dueInHand)
+		s.kept.retry(dueAddr(addr) | dueInHand)
 	}
 	if l != nil {
 		l.keeper.unapplied -= keptBytes(r)
@@ -321,14 +344,14 @@ func (k *kept) words() []*uint64 {
 	return []*uint64{&k.first, &k.end, &k.settled.base, &k.appended, &k.Waiting, &k.Delivered, &k.Expired, &k.Dropped, &k.firstDue}
 }
 
-// append appends, in words of 8 bytes, those of kept.words, the changes, plainAt,
+// append appends, in words of 8 bytes, those of kept.words, plainAt,
 // and counted lists of the settled bits, stretches, stations and due addresses.
-// Plain's purses follow, after their length (4).
+// Plain's purses follow, after their length (4), then the changes (4 each), and the arrears.
 func (k *kept) append(dst []byte) []byte {
 	for _, word := range k.words() {
 		dst = appendWords(dst, *word)
 	}
-	dst = appendWords(dst, uint64(k.changes), uint64(k.plainAt), uint64(len(k.settled.words)))
+	dst = appendWords(dst, uint64(k.plainAt), uint64(len(k.settled.words)))
 	dst = appendWords(appendWords(dst, k.settled.words...), uint64(len(k.stretches)))
 	for _, s := range k.stretches {
 		dst = appendWords(dst, s.offset, s.appended, uint64(s.at))
@@ -341,14 +364,18 @@ func (k *kept) append(dst []byte) []byte {
 	for _, addr := range k.due {
 		dst = appendWords(dst, uint64(addr))
 	}
-	return appendLarge(dst, k.plainPurses)
+	dst = appendLarge(dst, k.plainPurses)
+	for _, count := range k.changes {
+		dst = le.AppendUint32(dst, count)
+	}
+	return k.appendArrears(dst)
 }
 
 func (k *kept) read(c *cursor) {
 	for _, word := range k.words() {
 		*word = c.u64()
 	}
-	k.changes, k.plainAt, k.byStation = uint32(c.u64()), time.Duration(c.u64()), map[uint64]uint64{}
+	k.plainAt, k.byStation = time.Duration(c.u64()), map[uint64]uint64{}
 	c.counted(func() { k.settled.words = append(k.settled.words, c.u64()) })
 	c.counted(func() { k.stretches = append(k.stretches, keptStretch{c.u64(), c.u64(), time.Duration(c.u64())}) })
 	c.counted(func() {
@@ -357,4 +384,8 @@ func (k *kept) read(c *cursor) {
 	})
 	c.counted(func() { k.due = append(k.due, dueAddr(c.u64())) })
 	k.plainPurses = slices.Clone(c.large())
+	for i := range k.changes {
+		k.changes[i] = c.u32()
+	}
+	k.readArrears(c)
 }

@@ -229,7 +229,10 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 				r.put(m)
 			}
 		}
-		r.run(time.Minute)
+		r.commit()
+		for limit := r.now + time.Minute; len(r.state.kept.due) > 0 && r.now < limit; {
+			r.run(time.Second)
+		}
 		r.wantCounters(fleet[0])
 		for _, m := range fleet[1:] {
 			if got, want := slices.Sorted(slices.Values(r.countersOf(m))), count(first[m.DevEui], first[m.DevEui]+sent[m.DevEui]); !slices.Equal(got, want) {
@@ -241,6 +244,36 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 		}
 		r.checkFollower()
 	})
+}
+
+func TestAnExportsCounterClosesKeptFramesOnlyForAnAddedMeter(t *testing.T) {
+	for _, p := range allProfiles {
+		for rekey, want := range map[bool][]uint32{false: {200, 201}, true: count(0, 202)} {
+			r, m := newRig(t), newMeter(1, p, 200)
+			again := func() {
+				r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}, Replaces: []bool{rekey}}}})
+			}
+			send := func() {
+				for fcnt := range uint32(202) {
+					r.offerFrom(1, r.heard(m, fcnt, 0))
+				}
+				r.elect() // so that the next copies are kept too
+			}
+			send()
+			send()
+			again()
+			r.elect()
+			r.run(holdAtMost)
+			r.wantCounters(m, want...)
+			r.remove(m)
+			send()
+			again()
+			send()
+			r.run(holdAtMost)
+			r.wantCounters(m, want...)
+			r.checkFollower()
+		}
+	}
 }
 
 func TestKeptFramesExpireAfter72HoursOfAnIdleShard(t *testing.T) {

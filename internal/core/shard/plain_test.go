@@ -98,6 +98,25 @@ func TestAPlainJumpWaitsForASecondFrame(t *testing.T) {
 	}
 }
 
+func TestTheLastFrameOfABurstAfterAJumpDoesNotWait(t *testing.T) {
+	for frames := uint32(2); frames < 12; frames++ {
+		r, m := newRig(t), newMeter(1, frame.Plain, 0)
+		r.put(m)
+		r.offer(r.heard(m, 0, 0))
+		for fcnt := range frames {
+			r.admit(r.heard(m, 1000+2*fcnt, 0)) // which is judged before the last step's deliveries are applied
+			r.now += 30 * time.Millisecond
+			entry := r.leader.Flush(r.now)
+			r.must(r.state.Apply(entry, r.leader))
+			r.leader.tendKept(r.now)
+		}
+		r.run(time.Second)
+		if got := r.countersOf(m); len(got) != 1+int(frames) {
+			t.Errorf("of %d frames, %v were delivered", frames, got)
+		}
+	}
+}
+
 // A station that is back after a day sends what it hears now before its backlog.
 func TestAFrameThatCameAheadOfItsBacklogIsNotForgotten(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Plain, 0)

@@ -60,6 +60,9 @@ func (s *State) put(put *control.Put) *control.Result {
 			s.tombstones.remove(grave)
 		}
 		s.start(r, m, number, keep.header)
+		if !stored && !buried && len(endedTwins) == 0 && flagged(put.Replaces, i) {
+			s.owe(r)
+		}
 		if len(liveTwins) > 0 {
 			s.noteTwins(r)
 		}

@@ -26,7 +26,8 @@ type Retry struct {
 	frames   []keptFrame     // by address, and then by offset
 	rest     []frame.DevAddr // whose frames did not fit
 
-	covers  uint64 // the due addresses before this position
+	changed map[frame.DevAddr]bool // see dueChanged
+	covers  uint64                 // the due addresses before this position
 	current *settling
 }
 
@@ -93,9 +94,17 @@ func (l *Leader) beginRetry(now time.Duration) {
 		return
 	}
 	addrs, covers := k.later.take(now)
+	changed := make(map[frame.DevAddr]bool, len(addrs))
+	for _, addr := range addrs {
+		changed[addr] = true
+	}
 	for ; k.taken < kept.dueEnd(); k.taken++ {
-		if addr := kept.due[k.taken-kept.firstDue]; addr&dueInHand == 0 || k.taken < k.ownFrom {
+		addr, inherited := kept.due[k.taken-kept.firstDue], k.taken < k.ownFrom
+		if addr&dueInHand == 0 || inherited {
 			addrs = append(addrs, frame.DevAddr(addr))
+		}
+		if addr&dueChanged != 0 || inherited {
+			changed[frame.DevAddr(addr)] = true
 		}
 	}
 	// Frames that wait no more give back their room only when none before them waits.
@@ -103,7 +112,7 @@ func (l *Leader) beginRetry(now time.Duration) {
 	switch {
 	case len(addrs) > 0:
 		k.retried = min(k.retried, covers)
-		l.gather(&Retry{addrs: addrs, covers: k.taken})
+		l.gather(&Retry{addrs: addrs, changed: changed, covers: k.taken})
 	case sparse && len(l.inFlight) <= 1:
 		l.gather(&Retry{tidy: true, covers: k.taken})
 	default:
@@ -123,7 +132,7 @@ func (l *Leader) endRetry(now time.Duration) {
 	const pause, pausePerFrame = 50 * time.Millisecond, 100 * time.Nanosecond
 	k, r := &l.keeper, l.keeper.retry
 	if len(r.rest) > 0 {
-		l.gather(&Retry{addrs: r.rest, covers: r.covers})
+		l.gather(&Retry{addrs: r.rest, changed: r.changed, covers: r.covers})
 		return
 	}
 	if r.failed {
@@ -153,7 +162,7 @@ func (l *Leader) newSettling(r *Retry) *settling {
 		if alike := slices.IndexFunc(frames[:i], func(other verify.Frame) bool { return other.Layout == frames[i].Layout }); alike >= 0 {
 			s.meters[i] = s.meters[alike]
 		} else {
-			s.meters[i] = l.copyMetersAt(frames[i].Layout, addr)
+			s.meters[i] = l.copyMetersAt(frames[i].Layout, addr, r.changed[addr])
 		}
 		frames[i].Meters = s.meters[i].meters
 	}
@@ -161,12 +170,13 @@ func (l *Leader) newSettling(r *Retry) *settling {
 	return s
 }
 
-func (l *Leader) copyMetersAt(layout *frame.Layout, addr frame.DevAddr) metersCopy {
+func (l *Leader) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed bool) metersCopy {
 	s := metersCopy{meters: slices.Clone(l.metersAt(layout, addr, anyMeter))}
 	keys := slices.Clone(l.keys)
 	s.proofs = slices.Clone(l.proofs)
 	for i := range s.meters {
-		s.meters[i].Session = &keys[i]
+		s.meters[i].Session, s.meters[i].Gaps = &keys[i], owedGaps{openGaps{l.state}}
+		s.meters[i].Unproven = s.meters[i].Unproven || changed
 		s.ids = append(s.ids, session(l.state.sessions.at(s.proofs[i].session)).id())
 	}
 	return s
@@ -178,13 +188,18 @@ func anyMeter(row, uint32) bool { return true }
 func (l *Leader) conclude(s *settling, result *verify.Settlement) {
 	const mostSearched = 4
 	k, addr := &l.keeper, s.frames[0].addr
+	plain := false
 	for _, proven := range result.Proven {
 		f, from := s.frames[proven.Frame], s.meters[proven.Frame]
 		p := from.proofs[proven.Meter]
 		p.fcnt = proven.FCnt
 		if m := session(l.state.sessions.at(p.session)); m.usable() && m.id() == from.ids[proven.Meter] {
 			l.keptStep(keptDeliver, p.append(le.AppendUint64(nil, f.offset)), f.report)
+			plain = plain || f.report.Layout(l.state.format).Profile() == frame.Plain
 		}
+	}
+	if plain {
+		l.keptStep(keptSettled, le.AppendUint32(nil, uint32(addr)), nil)
 	}
 	switch {
 	case result.Starved:

@@ -232,7 +232,8 @@ func (s *Settler) judgeTagged() {
 		}
 		g := s.guesses[i][0]
 		m := &f.Meters[g.meter]
-		if !slices.Contains(s.leads, Match{m.ID, g.fcnt}) || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind) {
+		onlyALead := slices.Contains(s.leads, Match{m.ID, g.fcnt}) && CounterOf(f.Layout, f.Data).guess(m.Next) != int64(g.fcnt)
+		if !onlyALead || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind) {
 			s.prove(i, g)
 		}
 	}
@@ -294,7 +295,8 @@ func (s *Settler) judgePlain() {
 }
 
 // weigh gives each guess its grounds. That a counter is expected counts only as
-// a frame arrives: a meter's counter comes to that of any frame that waits long enough.
+// a frame arrives, or the meter is Unproven: its counter comes to that of any frame
+// that waits long enough.
 func (s *Settler) weigh(f Frame, guesses []guess) {
 	for i := range guesses {
 		g := &guesses[i]

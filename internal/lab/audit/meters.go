@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 )
 
 // Transmission is what a meter truly sent.
@@ -21,6 +22,9 @@ type Transmission struct {
 	// Optional excuses the service from delivering it, as when the meter is not
 	// registered or its counter is stale. If it is delivered, it must be right.
 	Optional bool
+	// Kept says that it cannot be delivered yet, as when its keys come late. It is
+	// still owed, and its deadline runs from Auditor.Settleable.
+	Kept bool
 }
 
 // Origin names the transmission that a report is a copy of.
@@ -36,7 +40,7 @@ type truth struct {
 	fcnt           uint32
 	content, frame uint32 // fingerprints
 	firstOffer     instant
-	cleanAck       instant
+	cleanAck       instant // or when it became deliverable, if that was later
 	state          txState
 }
 
@@ -44,6 +48,7 @@ type txState uint16
 
 const (
 	txOptional txState = 1 << iota
+	txKept             // and not yet settleable
 	txHasPHY           // content covers the standard frame
 	txOffered
 	txIntactOffered // the right bytes, whatever the radio's CRC said
@@ -118,6 +123,9 @@ func (a *Auditor) Sent(tx Transmission) Origin {
 	if tx.Optional {
 		fresh.state |= txOptional
 	}
+	if tx.Kept {
+		fresh.state |= txKept
+	}
 	if tx.PHYPayload != nil {
 		fresh.state |= txHasPHY
 	}
@@ -141,6 +149,11 @@ func (a *Auditor) Sent(tx Transmission) Origin {
 	s.count++
 	s.index[key], *s.at(i) = i, fresh
 	return Origin(i*stripes + stripe + 1)
+}
+
+// Settleable records that the service has all it needs to deliver a Kept transmission.
+func (a *Auditor) Settleable(at time.Time, o Origin) {
+	a.withTruth(o, func(t *truth) { t.state, t.cleanAck = t.state&^txKept, max(t.cleanAck, a.instant(at)) })
 }
 
 // withTruth runs change on a transmission, under its lock.

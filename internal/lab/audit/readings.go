@@ -92,7 +92,7 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 	case !was.is(txIntactOffered):
 		flag(Mislabelled, "it is called clean, and every copy was damaged")
 	}
-	if was.is(txCleanAcked) {
+	if was.is(txCleanAcked) && !was.is(txKept) {
 		a.checkDeadline(overdue{period{was.cleanAck, now}, DeliveredLate, r.DevEui, uint64(r.Fcnt)})
 	}
 

@@ -62,6 +62,8 @@ func (r Report) String() string {
 		reasons = append(reasons, count(t.Unrecoverable[reason])+" "+strings.ReplaceAll(reason, "_", " "))
 	}
 	fmt.Fprintf(w, "Unrecoverable reports\t%s\n", cmp.Or(strings.Join(reasons, ", "), "none"))
+	fmt.Fprintf(w, "Frames kept for late keys\t%s waiting, %s delivered, %s expired, %s dropped\n",
+		count(t.Kept.Waiting), count(t.Kept.Delivered), count(t.Kept.Expired), count(t.Kept.Dropped))
 	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year\n", r.WrongPerYear)
 	for _, c := range r.Consumers {
 		fmt.Fprintf(w, "Consumer %s\t%s readings behind\n", printable(c.Name), count(c.Lag))

@@ -13,6 +13,13 @@ type Totals struct {
 	Held      uint64 `json:"held_copies"`
 	Clean     uint64 `json:"readings_clean"`
 	Recovered uint64 `json:"readings_recovered"`
+	// Kept counts the intact frames that wait for their keys or a second frame, and those that did.
+	Kept struct {
+		Waiting   uint64 `json:"waiting"`
+		Delivered uint64 `json:"delivered"`
+		Expired   uint64 `json:"expired"`
+		Dropped   uint64 `json:"dropped"`
+	} `json:"kept_frames"`
 	// Unrecoverable counts reports, not readings, by reason.
 	Unrecoverable      map[string]uint64 `json:"reports_unrecoverable"`
 	AirtimeUs          uint64            `json:"airtime_us"`
@@ -23,6 +30,10 @@ type Totals struct {
 func (t *Totals) add(shard *api.ShardTotals) {
 	t.Sessions += shard.GetSessions()
 	t.Held += shard.GetHeld()
+	t.Kept.Waiting += shard.GetKeptWaiting()
+	t.Kept.Delivered += shard.GetKeptDelivered()
+	t.Kept.Expired += shard.GetKeptExpired()
+	t.Kept.Dropped += shard.GetKeptDropped()
 	t.Clean += shard.GetReadingsClean()
 	t.Recovered += shard.GetReadingsRecovered()
 	t.AirtimeUs += shard.GetAirtimeUs()

@@ -24,6 +24,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	out.node(s)
 	out.risk(s, c.node.plainTrials.Load())
 	out.groups(s)
+	out.kept(s, led)
 	out.led(led)
 }
 
@@ -88,6 +89,22 @@ func (e emitter) groups(s *api.NodeStatus) {
 	for name, readings := range lag {
 		e.gauge("reweave_consumer_lag_readings", "Readings kept for a consumer in the shards that this node leads.",
 			float64(readings), "consumer", name)
+	}
+}
+
+func (e emitter) kept(s *api.NodeStatus, c counts) {
+	var waiting, oldest, used float64
+	for _, r := range s.Replicas {
+		if r.Leader == s.Id {
+			waiting += float64(r.Totals.GetKeptWaiting())
+			oldest, used = max(oldest, r.Totals.GetKeptOldestS()), max(used, r.Totals.GetKeptRoomUsed())
+		}
+	}
+	e.gauge("reweave_kept_frames", "Intact frames that wait for their keys or a second frame, in the shards that this node leads.", waiting)
+	e.gauge("reweave_kept_oldest_seconds", "How long the oldest of them has waited.", oldest)
+	e.gauge("reweave_kept_room_used_ratio", "The most of its room for them that any station has used. At 1 its frames are dropped.", used)
+	for outcome, frames := range map[string]uint64{"delivered": c.keptDelivered, "expired": c.keptExpired, "dropped": c.keptDropped} {
+		e.counter("reweave_kept_frames_ended_total", "Frames whose wait ended, or that found no room, under this node's lead.", float64(frames), "outcome", outcome)
 	}
 }
 

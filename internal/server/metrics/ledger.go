@@ -21,10 +21,11 @@ type ledger struct {
 const reasons = int(api.Reason_REASON_UNCONFIRMED) + 1
 
 type counts struct {
-	clean, recovered, verdicts        uint64
-	unrecoverable                     [reasons]uint64
-	airtimeUs, recoveredUs, asPlainUs uint64
-	elections                         uint64
+	clean, recovered, verdicts              uint64
+	unrecoverable                           [reasons]uint64
+	airtimeUs, recoveredUs, asPlainUs       uint64
+	keptDelivered, keptExpired, keptDropped uint64
+	elections                               uint64
 }
 
 // update takes a look. It calls status under the lock, so that looks are in order.
@@ -54,6 +55,9 @@ func (l *ledger) update(status func() *api.NodeStatus) (*api.NodeStatus, counts)
 func (c *counts) add(before, now *api.ShardTotals) {
 	c.clean += growth(before.ReadingsClean, now.ReadingsClean)
 	c.recovered += growth(before.ReadingsRecovered, now.ReadingsRecovered)
+	c.keptDelivered += growth(before.KeptDelivered, now.KeptDelivered)
+	c.keptExpired += growth(before.KeptExpired, now.KeptExpired)
+	c.keptDropped += growth(before.KeptDropped, now.KeptDropped)
 	c.verdicts += growth(before.Verdicts, now.Verdicts)
 	c.airtimeUs += growth(before.AirtimeUs, now.AirtimeUs)
 	c.recoveredUs += growth(before.AirtimeRecoveredUs, now.AirtimeRecoveredUs)

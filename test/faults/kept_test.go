@@ -1,0 +1,108 @@
+//go:build faults && linux
+
+package faults
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/audit"
+)
+
+// kept returns how many frames wait, and were dropped, in a node's replicas.
+func (n *node) kept() (waiting, dropped uint64) {
+	for _, replica := range n.in(n.rig.status()).GetReplicas() {
+		waiting, dropped = waiting+replica.Totals.GetKeptWaiting(), dropped+replica.Totals.GetKeptDropped()
+	}
+	return waiting, dropped
+}
+
+// TestLateKeys keeps frames through checkpoints, a power cut and a new disk on
+// every node, and kills a node while their meters are imported.
+func TestLateKeys(t *testing.T) {
+	const meters, frames = 4000, 6
+	run(t, checkpointing, func(r *rig) {
+		stations := []*station{r.handStation(), r.handStation()}
+		var fleet []*meter
+		var waiting []audit.Origin
+		for i := range meters {
+			m := r.unregisteredMeter(profiles[i%len(profiles)])
+			fleet = append(fleet, m)
+			for fcnt := range uint32(frames) {
+				h := m.sendEarly(100 + frames - fcnt)
+				stations[0].hear(h)
+				stations[1].hear(h)
+				waiting = append(waiting, h.origin)
+			}
+		}
+		for _, s := range stations {
+			r.must(s.client.Flush(r.ctx))
+		}
+		r.rebuildAll()
+		r.withoutMajority(func() {
+			r.kill(r.nodes...)
+			for _, n := range r.nodes {
+				n.start()
+			}
+			r.awaitReady(r.nodes...)
+		})
+		for _, n := range r.nodes {
+			if got, _ := n.kept(); got < meters*frames {
+				r.Errorf("node %d keeps %d frames of %d", n.id, got, meters*frames)
+			}
+		}
+		victim := r.shuffled()[0]
+		r.register(95, fleet[:meters/2]...)
+		r.kill(victim)
+		r.register(95, fleet[meters/2:]...)
+		for _, origin := range waiting {
+			r.history.Settleable(time.Now(), origin)
+		}
+		for _, m := range fleet {
+			m.wantDelivered(101, 102, 103, 104, 105, 106)
+		}
+		victim.start()
+		r.awaitReady(victim)
+		r.await("no frame to wait", audit.Deadline, func() bool {
+			left, _ := victim.kept()
+			return left == 0
+		})
+	})
+}
+
+func TestKeptFramesAlertBeforeAnyIsDropped(t *testing.T) {
+	run(t, setup{rate: -1, shards: 1, serveFlags: []string{"--kept-bytes", "100000"}}, func(r *rig) {
+		flooding, other := r.handStation(), r.handStation()
+		stranger, late := r.unregisteredMeter(frame.Lean), r.unregisteredMeter(frame.Lean)
+		alerted := func(text string) func() bool {
+			return func() (found bool) {
+				for _, n := range r.status().GetNodes() {
+					found = found || strings.Contains(strings.Join(n.Alerts, " "), text)
+				}
+				return found
+			}
+		}
+		flood := func(from, to uint32) {
+			for fcnt := from; fcnt < to; fcnt++ {
+				flooding.hear(stranger.sendStale(fcnt))
+			}
+			r.must(flooding.client.Flush(r.ctx))
+		}
+		flood(0, 300)
+		r.await("the warning", patience, alerted("dropped first"))
+		if _, dropped := r.nodes[0].kept(); dropped > 0 {
+			r.Errorf("%d frames were dropped before the warning", dropped)
+		}
+		flood(300, 1500)
+		r.await("the alert", patience, alerted("have been dropped"))
+
+		h := late.sendEarly(0)
+		r.wantVerdict(api.Reason_REASON_UNKNOWN_METER, other.hear(h))
+		r.register(0, late)
+		r.history.Settleable(time.Now(), h.origin)
+		late.wantDelivered(0)
+	})
+}
