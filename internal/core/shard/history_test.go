@@ -2,8 +2,11 @@ package shard
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
@@ -72,4 +75,40 @@ func TestTracesTravelInImagesAndEndWithTheirMeters(t *testing.T) {
 	if bytes.Contains(imageBytes(t, r.state), payload(3, 0)) {
 		t.Error("a removed meter's reading is still in the state")
 	}
+}
+
+func TestTracesAreAMapFromSessionAndLength(t *testing.T) {
+	type key struct {
+		session row
+		length  int
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		var ts traces
+		want := map[key][]byte{}
+		for step := range rapid.IntRange(1, 60).Draw(t, "steps") {
+			k := key{row(rapid.IntRange(0, 5).Draw(t, "session")), rapid.SampledFrom([]int{1, 24, 40, 49}).Draw(t, "length")}
+			if rapid.IntRange(0, 4).Draw(t, "action") == 0 {
+				ts.forget(k.session)
+				maps.DeleteFunc(want, func(other key, _ []byte) bool { return other.session == k.session })
+				continue
+			}
+			place, found := ts.find(k.session, k.length)
+			if !found {
+				place = ts.add(k.session, byte(k.length), 40)
+			}
+			want[k] = bytes.Repeat([]byte{byte(step)}, k.length)
+			ts.edit(place).Push(uint32(step), want[k])
+		}
+		got := map[key][]byte{}
+		for i, table := range ts.tables {
+			for r := range row(table.rows) {
+				if trace, session, length := ts.at(TracePlace{i, r}); length > 0 {
+					got[key{session, length}] = trace.Last()
+				}
+			}
+		}
+		if ts.count != len(want) || !maps.EqualFunc(got, want, bytes.Equal) {
+			t.Fatalf("%d traces: %v, want %v", ts.count, got, want)
+		}
+	})
 }

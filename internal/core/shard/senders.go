@@ -11,7 +11,7 @@ import (
 // whose next reading can be predicted. The result shares nothing with the state.
 func (l *Leader) sendersAt(addr frame.NwkAddr, size int) (senders []infer.Sender) {
 	s := l.state
-	if l.Models == nil || len(s.traces.tables) == 0 {
+	if l.Models == nil || s.traces.count == 0 {
 		return nil
 	}
 	for r := range l.rowsAt(addr) {
@@ -24,11 +24,11 @@ func (l *Leader) sendersAt(addr frame.NwkAddr, size int) (senders []infer.Sender
 			continue
 		}
 		kind, ok := s.traceKind(m, layout.ReadingLen())
-		t, at, found := s.traces.find(r, layout.ReadingLen())
+		place, found := s.traces.find(r, layout.ReadingLen())
 		if !ok || !found {
 			continue
 		}
-		trace := t.at(at)[traceAt:]
+		trace, _, _ := s.traces.at(place)
 		if model := l.Models.For(kind, trace); model != nil {
 			senders = append(senders, infer.Sender{Layout: layout, Addr: m.addr(), Next: m.next(), AppKey: m.appKey(), Trace: slices.Clone(trace), Model: model})
 		}

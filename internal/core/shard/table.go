@@ -103,7 +103,9 @@ func (t *table) reserve(rows int) {
 		t.chunks = append(t.chunks, nil)
 	}
 	if old := t.chunks[last]; len(old) < (used+rows)*t.width {
-		t.chunks[last] = hugepage.Make[byte](min(chunkRows, max(2*used, used+rows, t.rows/16)) * t.width)
+		// A small table doubles, and a large one leaves at most a fiftieth unused.
+		more := max(rows, min(used, 4096), t.rows/50)
+		t.chunks[last] = hugepage.Make[byte](min(chunkRows, used+more) * t.width)
 		copy(t.chunks[last], old)
 	}
 }
