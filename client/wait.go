@@ -4,11 +4,13 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // silenceLimit is how long a node may send nothing while it owes an answer. A
 // healthy one speaks at least every 400 ms, so this allows one lost beat.
-const silenceLimit = 900 * time.Millisecond
+const silenceLimit = timing.ClientSilence
 
 // backoff returns the wait after a number of failures in a row. It is random in
 // its upper half, so that clients that failed together do not return together.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/server"
 	"fernmoor.example/reweave/internal/server/node"
 )
 
@@ -44,8 +45,11 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if c.Pprof != "" {
 		go func() { logger.Error("cannot serve profiles", "error", http.ListenAndServe(c.Pprof, nil)) }()
 	}
-	return node.Run(ctx, node.Config{
-		Credential: cred, Dir: c.Data, Listen: c.Listen, HTTP: c.HTTP, StationRate: c.StationRate,
-		History: c.History, HistoryBytes: c.HistoryBytes, KeptBytes: c.KeptBytes, DeadAfter: c.DeadAfter, Pulse: c.Pulse, Logger: logger,
+	return server.Run(ctx, server.Config{
+		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger,
+		Settings: node.Settings{
+			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: c.HistoryBytes, KeptBytes: c.KeptBytes,
+			DeadAfter: c.DeadAfter, Pulse: c.Pulse,
+		},
 	})
 }

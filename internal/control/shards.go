@@ -1,13 +1,15 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // Shards is the way to a cluster's shards, wherever they are led.
@@ -15,13 +17,15 @@ type Shards struct {
 	Count int
 	// Execute runs a command through a shard's log. Its errors are gRPC statuses.
 	Execute func(ctx context.Context, shard int, command *Command) (*Result, error)
+	// Process runs the shards' commands side by side. It defaults to the real one.
+	Process loop.Process
 }
 
 // Under returns the same way, with a ticket on each command.
 func (s Shards) Under(ticket *Ticket) Shards {
 	return Shards{s.Count, func(ctx context.Context, shard int, command *Command) (*Result, error) {
 		return s.Execute(ctx, shard, &Command{Op: command.Op, Ticket: ticket})
-	}}
+	}, s.Process}
 }
 
 // WhereLed returns the same way, on which a shard with no leader gives neither
@@ -33,7 +37,7 @@ func (s Shards) WhereLed() Shards {
 			return nil, nil
 		}
 		return result, err
-	}}
+	}, s.Process}
 }
 
 // Everywhere runs a command in every shard. Results are by shard.
@@ -43,9 +47,9 @@ func (s Shards) Everywhere(ctx context.Context, command *Command) ([]*Result, er
 
 func (s Shards) each(call func(number int) (*Result, error)) ([]*Result, error) {
 	results := make([]*Result, s.Count)
-	var calls errgroup.Group
+	calls := loop.NewGroup(cmp.Or(s.Process, loop.System))
 	for number := range results {
-		calls.Go(func() (err error) {
+		calls.Try(func() (err error) {
 			results[number], err = call(number)
 			return err
 		})

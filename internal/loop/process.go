@@ -68,9 +68,7 @@ func (system) Wait(ctx context.Context, c <-chan struct{}, timeout time.Duration
 	}
 	var expired <-chan time.Time
 	if timeout != Forever {
-		timer := timers.Get().(*time.Timer)
-		timer.Reset(timeout)
-		defer timers.Put(timer)
+		timer := time.NewTimer(timeout)
 		defer timer.Stop()
 		expired = timer.C
 	}
@@ -82,8 +80,6 @@ func (system) Wait(ctx context.Context, c <-chan struct{}, timeout time.Duration
 	}
 	return false
 }
-
-var timers = sync.Pool{New: func() any { return time.NewTimer(Forever) }}
 
 func (system) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, timeout)

@@ -38,7 +38,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	format, _ := frame.NewFormat(readingLen)
 	solver := repair.NewSolver(format) // the tables are not the pool's
 	before := liveHeap()
-	pool := search.New(search.Config{
+	pool, work := newPool(search.Config{
 		Format: format, Shards: shards, Node: 1, Workers: 1,
 		Try: func(int, *control.Candidates, func([]byte)) {}, Resolve: func(int, *control.Resolution) {},
 		Seek: func(*control.Stray) {}, SeekElsewhere: func(*control.Stray) {},
@@ -47,7 +47,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	go pool.Run(ctx)
+	go work(ctx)
 
 	data, batch := make([]byte, format.Layout(frame.Strong).Size()), make([]*shard.Suspect, 1000)
 	// More copies come than the ring has places.

@@ -7,7 +7,6 @@
 package search
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,6 +63,9 @@ type Config struct {
 	Shards  int
 	Node    uint32
 	Workers int
+	// Now is a monotonic clock. Wake has one of the workers Step until it returns false.
+	Now  func() time.Duration
+	Wake func()
 	// Try sends candidates to a shard's leader, and calls found if one holds.
 	// It must not keep the candidates.
 	Try func(shard int, candidates *control.Candidates, found func(finding []byte))
@@ -87,7 +89,6 @@ type Config struct {
 // safe for concurrent use.
 type Pool struct {
 	cfg       Config
-	start     time.Time
 	addresses atomic.Pointer[repair.Hints]
 	habits    atomic.Pointer[repair.Habits]
 	// copies is how many there are, arrivals included, and each the most bytes that one takes.
@@ -101,7 +102,6 @@ type Pool struct {
 	roused   bool // a worker has been woken for these arrivals
 
 	mu       sync.Mutex
-	work     sync.Cond
 	index    index
 	schedule schedule
 	strays   queue
@@ -114,10 +114,10 @@ type finding struct {
 	encoded []byte
 }
 
-// New returns an empty pool. Run starts its workers.
+// New returns an empty pool. Its owner runs its workers.
 func New(cfg Config) *Pool {
-	p := &Pool{cfg: cfg, start: time.Now()}
-	p.work.L, p.index = &p.mu, newIndex(0, cfg.Dropped)
+	p := &Pool{cfg: cfg}
+	p.index = newIndex(0, cfg.Dropped)
 	p.SetLongest(cfg.Format)
 	p.schedule.init(cfg, &p.index)
 	p.addresses.Store(&repair.Hints{})
@@ -142,7 +142,7 @@ const inboxShare = 8
 // Bytes returns a bound on the pool's memory now, which is at most MaxBytes.
 func (p *Pool) Bytes() int { return fixedBytes + int(p.copies.Load()*p.each.Load()) }
 
-func (p *Pool) now() time.Duration { return time.Since(p.start) }
+func (p *Pool) now() time.Duration { return p.cfg.Now() }
 
 // SetHints says what is known of the fleet's addresses.
 func (p *Pool) SetHints(hints repair.Hints) { p.addresses.Store(&hints) }
@@ -194,27 +194,12 @@ func (p *Pool) Add(c *Copy) {
 	p.arrivals = append(p.arrivals, c)
 	if c.Suspect == nil && !p.roused || len(p.arrivals)%256 == 0 {
 		p.roused = true
-		p.work.Signal()
+		p.cfg.Wake()
 	}
 }
 
 // Pulse wakes the workers. It never waits for them.
-func (p *Pool) Pulse() { p.work.Signal() }
-
-// Run works until ctx ends.
-func (p *Pool) Run(ctx context.Context) {
-	context.AfterFunc(ctx, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.work.Broadcast()
-	})
-	var workers sync.WaitGroup
-	for range p.cfg.Workers {
-		solver := repair.NewSolver(p.cfg.Format)
-		workers.Go((&worker{Pool: p, solver: solver, searcher: infer.NewSearcher(solver), ctx: ctx}).run)
-	}
-	workers.Wait()
-}
+func (p *Pool) Pulse() { p.cfg.Wake() }
 
 // found notes a finding for a copy's group. Work on it starts at the next Pulse.
 func (p *Pool) found(t ticket, encoded []byte) {

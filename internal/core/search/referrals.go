@@ -22,7 +22,7 @@ func (c *Copy) senders() []infer.Sender {
 }
 
 // noteSenders copies out what identify needs of a group. p.mu must be held.
-func (w *worker) noteSenders(g *group) {
+func (w *Worker) noteSenders(g *group) {
 	w.senders, w.unsought = w.senders[:0], w.unsought[:0]
 	for _, c := range g.copies {
 		for _, s := range c.senders() {
@@ -38,7 +38,7 @@ func (w *worker) noteSenders(g *group) {
 }
 
 // identify looks for the sender of w.copies, unless that is certain already.
-func (w *worker) identify() {
+func (w *Worker) identify() {
 	if w.match.Certain() {
 		return
 	}

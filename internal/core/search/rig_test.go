@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 const shards, nodes = 12, 3
@@ -64,15 +65,29 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		for node := range uint32(nodes) {
-			pool := search.New(r.config(node))
+			pool, work := newPool(r.config(node))
 			pool.SetHints(hints)
 			r.pools[node], r.noise = pool, pool.NoiseTest()
-			running.Go(func() { pool.Run(ctx) })
+			running.Go(func() { work(ctx) })
 		}
 		test(t, r)
 		stop()
 		running.Wait()
 	})
+}
+
+// newPool also returns what runs its one worker.
+func newPool(cfg search.Config) (*search.Pool, func(context.Context)) {
+	began, due := time.Now(), loop.NewBell()
+	cfg.Now, cfg.Wake = func() time.Duration { return time.Since(began) }, func() { loop.Signal(due) }
+	pool := search.New(cfg)
+	return pool, func(ctx context.Context) {
+		for worker := pool.NewWorker(); ctx.Err() == nil; {
+			if !worker.Step() {
+				loop.System.Wait(ctx, due, loop.Forever)
+			}
+		}
+	}
 }
 
 func (r *rig) locked(f func()) {

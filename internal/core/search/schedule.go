@@ -98,7 +98,7 @@ func (s *schedule) after(j job, now time.Duration) {
 	if !strong {
 		price = leanEagerPrice
 	}
-	if named && !j.likely && g.fulls < maxFulls-1 && !s.cfg.Busy() && s.eager.AllowN(time.Now(), price) {
+	if named && !j.likely && g.fulls < maxFulls-1 && !s.cfg.Busy() && s.eager.AllowN(instant(now), price) {
 		s.add(g, eagerLane, now)
 	}
 }
@@ -120,7 +120,7 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 			g := c.group
 			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.fulls < maxFulls) &&
 				(l != eagerLane || late < patience)
-			if wanted && late <= maxLate && rationed && !s.eager.Allow() {
+			if wanted && late <= maxLate && rationed && !s.eager.AllowN(instant(now), 1) {
 				break
 			}
 			s.queues[l].drop()
@@ -141,3 +141,6 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 }
 
 func (c *Copy) spare() bool { return c.Suspect != nil && c.Suspect.Spare }
+
+// instant is the pool's clock in the form that a rate.Limiter takes.
+func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }

@@ -2,8 +2,6 @@ package search
 
 import (
 	"cmp"
-	"context"
-	"runtime"
 	"slices"
 	"time"
 
@@ -14,14 +12,12 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
-// A worker lets other goroutines have its core after this long.
-const yieldEvery = 200 * time.Microsecond
-
 var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair.Deep: "deep"}
 
-type worker struct {
+// Worker runs a pool's searches, on one goroutine.
+type Worker struct {
 	*Pool
-	ctx      context.Context
+	done     job // the last
 	solver   *repair.Solver
 	searcher *infer.Searcher
 	picker   infer.Picker
@@ -42,28 +38,28 @@ type worker struct {
 	request    control.Candidates
 }
 
-func (w *worker) run() {
-	var done job
-	for worked := time.Duration(0); ; {
-		j, ok := w.next(done)
-		if !ok {
-			return
-		}
+// NewWorker returns one of Config.Workers.
+func (p *Pool) NewWorker() *Worker {
+	solver := repair.NewSolver(p.cfg.Format)
+	return &Worker{Pool: p, solver: solver, searcher: infer.NewSearcher(solver)}
+}
+
+// Step runs the most pressing search, and reports false if none is due.
+func (w *Worker) Step() bool {
+	j, ok := w.next(w.done)
+	if ok {
 		began := w.now()
 		j.likely = w.search(j.copy.ticket, j.effort)
 		j.match = w.match
-		took := w.now() - began
-		w.cfg.Searched(effortNames[j.effort], took)
-		if worked, done = worked+took, j; worked > yieldEvery {
-			worked = 0
-			runtime.Gosched()
-		}
+		w.cfg.Searched(effortNames[j.effort], w.now()-began)
 	}
+	w.done = j
+	return ok
 }
 
-// next waits for a search to follow the one just done, and notes its copies in
+// next picks a search to follow the one just done, and notes its copies in
 // w.voters.
-func (w *worker) next(done job) (job, bool) {
+func (w *Worker) next(done job) (job, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	clear(w.voters)
@@ -78,40 +74,36 @@ func (w *worker) next(done job) (job, bool) {
 			w.sendEarly(done.copy.group)
 		}
 	}
-	for w.ctx.Err() == nil {
-		now := w.now()
-		w.readInbox(now)
-		w.sendStrays(now)
-		w.learn(w.solver, now)
-		j, ok := w.schedule.next(now)
-		if !ok {
-			w.work.Wait()
-			continue
-		}
-		if j.late > 5*time.Millisecond {
-			w.work.Signal() // one worker is not keeping up
-		}
-		g := j.copy.group
-		if j.effort == repair.Quick || g.habits == nil {
-			g.habits = w.habits.Load()
-		}
-		w.hints = w.hintsWith(g.habits)
-		w.match, w.blind, w.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
-		if j.effort == repair.Quick {
-			w.noteSenders(g)
-		}
-		w.voters = slices.DeleteFunc(append(w.voters[:0], g.copies...), func(c *Copy) bool { return !c.votes })
-		if len(w.voters) == 0 { // only echoes are left
-			w.voters = append(w.voters, j.copy)
-		}
-		return j, true
+	now := w.now()
+	w.readInbox(now)
+	w.sendStrays(now)
+	w.learn(w.solver, now)
+	j, ok := w.schedule.next(now)
+	if !ok {
+		return job{}, false
 	}
-	return job{}, false
+	if j.late > 5*time.Millisecond {
+		w.cfg.Wake() // one worker is not keeping up
+	}
+	g := j.copy.group
+	if j.effort == repair.Quick || g.habits == nil {
+		g.habits = w.habits.Load()
+	}
+	w.hints = w.hintsWith(g.habits)
+	w.match, w.blind, w.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
+	if j.effort == repair.Quick {
+		w.noteSenders(g)
+	}
+	w.voters = slices.DeleteFunc(append(w.voters[:0], g.copies...), func(c *Copy) bool { return !c.votes })
+	if len(w.voters) == 0 { // only echoes are left
+		w.voters = append(w.voters, j.copy)
+	}
+	return j, true
 }
 
 // search sends each candidate to the shard that owns its address, and reports
 // whether the best is likely to hold.
-func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
+func (w *Worker) search(t ticket, effort repair.Effort) (likely bool) {
 	w.copies, w.reports = w.copies[:0], w.reports[:0]
 	layout := w.layout()
 	for _, c := range w.voters {
@@ -148,7 +140,7 @@ func (w *worker) search(t ticket, effort repair.Effort) (likely bool) {
 // layout returns the one that most voters were taken for. They can differ only
 // where lean and strong frames have one size. A tie goes to strong, for which
 // lean frames are seldom taken.
-func (w *worker) layout() *frame.Layout {
+func (w *Worker) layout() *frame.Layout {
 	var layouts [frame.Strong + 1]*frame.Layout
 	var votes [frame.Strong + 1]int
 	for _, c := range w.voters {
@@ -163,7 +155,7 @@ func (w *worker) layout() *frame.Layout {
 }
 
 // send gives each owner its candidates, in their order.
-func (w *worker) send(found func(finding []byte)) {
+func (w *Worker) send(found func(finding []byte)) {
 	for len(w.waiting) > 0 {
 		owner, left := w.owners[0], 0
 		w.request.Candidates, w.request.Reports = w.request.Candidates[:0], w.reports

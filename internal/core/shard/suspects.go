@@ -9,16 +9,17 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const (
 	// HoldFor is how long a damaged copy waits for its siblings: the uplinks'
 	// 3 s of lag, and a failover. The rest of promise 4's 10 s is for faults.
-	HoldFor = 4 * time.Second
+	HoldFor = timing.Hold
 	// A new leader searches for resumeFor before it gives up on any copy, unless
 	// the copy has been held for holdAtMost.
 	resumeFor  = time.Second
-	holdAtMost = 6 * time.Second
+	holdAtMost = timing.HoldAtMost
 )
 
 // Suspect is a held copy that the leader wants explained.

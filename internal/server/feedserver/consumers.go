@@ -74,7 +74,7 @@ func inDoubt(number int, result *control.Result) []*api.Span {
 func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
 	consumer, err := s.consumer(ctx, r.Name, r.Partial, &control.Command{Op: &control.Command_Register{Register: r.Name}})
 	if err == nil {
-		consumer.Holder |= rand.Uint64N(1 << shard.HolderTieBits)
+		consumer.Holder |= rand.New(s.cfg.Process).Uint64N(1 << shard.HolderTieBits)
 	}
 	return consumer, err
 }

@@ -10,18 +10,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
-const (
-	// A stream with nothing to send says so this often.
-	heartbeatEvery = 200 * time.Millisecond
-	// A stream outlasts an election, but not a replica that stays out of touch.
-	outOfTouchFor = time.Second
-	// A feed that brought this many verdicts in one wait is read on every beat,
-	// so that they are still in memory.
-	manyVerdicts = 1024
-)
+// A feed that brought this many verdicts in one wait is read on every beat, so
+// that they are still in memory.
+const manyVerdicts = 1024
 
 // follower reads one feed of one shard from this node's replica. Every record
 // in a feed is committed, so any replica that is in touch may serve it.
@@ -98,7 +93,7 @@ func (f *follower) check() error {
 	if f.InTouch() {
 		f.inTouchAt = now
 	}
-	if now-f.inTouchAt > outOfTouchFor || f.Replaced() {
+	if now-f.inTouchAt > timing.OutOfTouch || f.Replaced() {
 		return status.Errorf(codes.Unavailable, "node %d is out of touch with shard %d", f.server.cfg.Node, f.number)
 	}
 	return nil
@@ -137,13 +132,13 @@ func (f *follower) take(limit uint64) (feed.Run, error) {
 func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStream) error {
 	// Nothing waits on a verdict but the answer to a confirmed repeat.
 	patient := f.feed == f.Verdicts && !f.repeatsOnly
-	for sentAt := -heartbeatEvery; ; {
+	for sentAt := -timing.FeedHeartbeat; ; {
 		if err := f.check(); err != nil {
 			return err
 		}
 		began := f.offset
 		for end := min(limit(), f.feed.End()); ; {
-			due := f.server.now()-sentAt >= heartbeatEvery
+			due := f.server.now()-sentAt >= timing.FeedHeartbeat
 			if f.offset >= end && !due {
 				break
 			}
@@ -157,7 +152,7 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 		if patient && f.offset-began < manyVerdicts {
 			next = &f.server.slowBeat
 		}
-		if err := next.await(ctx); err != nil {
+		if err := f.server.await(ctx, next); err != nil {
 			return err
 		}
 	}

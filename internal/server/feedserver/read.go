@@ -5,12 +5,12 @@ import (
 	"math"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 func noLimit() uint64 { return math.MaxUint64 }
@@ -68,7 +68,7 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 		sent, err := f.sendBatch(out, span.To, false)
 		if err == nil && !sent { // this replica is a moment behind
 			if err = f.check(); err == nil {
-				err = s.beat.await(ctx)
+				err = s.await(ctx, &s.beat)
 			}
 		}
 		if err != nil {
@@ -102,9 +102,9 @@ func (t shardTasks) run(ctx context.Context, s *Server, verdicts bool, serve fun
 			return err
 		}
 	}
-	tasks, ctx := errgroup.WithContext(ctx)
+	tasks, ctx := loop.WithGroup(ctx, s.cfg.Process)
 	for _, task := range t {
-		tasks.Go(func() error {
+		tasks.Try(func() error {
 			if err := task.start(ctx, followers[task.number]); err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@
 package feedserver
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -25,6 +27,8 @@ const slowBeats = 4
 
 // Config connects a Server to its node.
 type Config struct {
+	// Process defaults to the real one.
+	Process  loop.Process
 	Node     uint32
 	Shards   control.Shards
 	Topology func() *api.Topology
@@ -47,8 +51,7 @@ type Replica struct {
 // Server implements api.FeedServer.
 type Server struct {
 	api.UnimplementedFeedServer
-	cfg   Config
-	start time.Time
+	cfg Config
 
 	beat, slowBeat beat
 	beats          int
@@ -56,13 +59,14 @@ type Server struct {
 
 // New returns a server, whose streams move only on its beats.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, start: time.Now()}
+	cfg.Process = cmp.Or(cfg.Process, loop.System)
+	s := &Server{cfg: cfg}
 	s.beat.next.Store(new(make(chan struct{})))
 	s.slowBeat.next.Store(new(make(chan struct{})))
 	return s
 }
 
-func (s *Server) now() time.Duration { return time.Since(s.start) }
+func (s *Server) now() time.Duration { return s.cfg.Process.Now() }
 
 // Beat wakes the streams at once, so that their batches share a write. It is
 // for one goroutine.
@@ -77,13 +81,9 @@ type beat struct{ next atomic.Pointer[chan struct{}] }
 
 func (b *beat) sound() { close(*b.next.Swap(new(make(chan struct{})))) }
 
-func (b *beat) await(ctx context.Context) error {
-	select {
-	case <-*b.next.Load():
-		return nil
-	case <-ctx.Done():
-		return status.FromContextError(ctx.Err()).Err()
-	}
+func (s *Server) await(ctx context.Context, b *beat) error {
+	s.cfg.Process.Wait(ctx, *b.next.Load(), loop.Forever)
+	return status.FromContextError(ctx.Err()).Err()
 }
 
 // GetTopology implements api.FeedServer.

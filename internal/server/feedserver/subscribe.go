@@ -2,16 +2,15 @@ package feedserver
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // Subscribe implements api.FeedServer.
@@ -25,7 +24,7 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 	if err := s.checkShardCount(len(r.Take) + len(r.Resume)); err != nil {
 		return err
 	}
-	sub := &subscription{name: r.Name, holder: r.Holder, stream: rand.Uint64() | 1, out: &sharedStream{ServerStream: stream}}
+	sub := &subscription{name: r.Name, holder: r.Holder, stream: s.cfg.Process.Uint64() | 1, out: &sharedStream{ServerStream: stream}}
 	claims := shardTasks{}
 	for _, number := range r.Take {
 		claims.add(number, sub.claim(nil))
@@ -64,9 +63,9 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 func (s *subscription) serve(ctx context.Context, f *follower) error {
 	var granted atomic.Uint64
 	granted.Store(f.offset)
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return s.advance(ctx, f, &granted) })
-	tasks.Go(func() error { return f.pump(ctx, granted.Load, s.out) })
+	tasks, ctx := loop.WithGroup(ctx, f.server.cfg.Process)
+	tasks.Try(func() error { return s.advance(ctx, f, &granted) })
+	tasks.Try(func() error { return f.pump(ctx, granted.Load, s.out) })
 	return tasks.Wait()
 }
 
@@ -76,7 +75,7 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic
 	const idle, stalled = time.Second, 250 * time.Millisecond
 	began := granted.Load()
 	for askedAt, pause := f.server.now(), time.Duration(0); ; {
-		if err := f.server.beat.await(ctx); err != nil {
+		if err := f.server.await(ctx, &f.server.beat); err != nil {
 			return err
 		}
 		end, waited := f.feed.End(), f.server.now()-askedAt

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 
 // Config connects a Historian to its node.
 type Config struct {
+	Process loop.Process
 	// Path is the file in which the models outlast a restart.
 	Path string
 	// Borrow returns a peer's saved models, for a node that has none.
@@ -86,26 +88,17 @@ func (h *Historian) Indexed() (replicas int) {
 
 // Run works until ctx ends.
 func (h *Historian) Run(ctx context.Context) {
-	var tasks sync.WaitGroup
+	tasks := loop.NewGroup(h.cfg.Process)
 	tasks.Go(func() { h.study(ctx) })
 	tasks.Go(func() { h.fit(ctx) })
 	tasks.Go(func() { h.keepModels(ctx) })
-	tasks.Wait()
-}
-
-func sleep(ctx context.Context, wait time.Duration) bool {
-	select {
-	case <-time.After(wait):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	_ = tasks.Wait() // none of them fails
 }
 
 // study takes each shard's lessons in turn.
 func (h *Historian) study(ctx context.Context) {
 	batch, taken := h.Index.NewBatch(), lessons{}
-	for sleep(ctx, studyEvery) {
+	for loop.Sleep(ctx, h.cfg.Process, studyEvery) {
 		busy := h.cfg.Busy()
 		for _, q := range h.attached() {
 			q.swap(&taken)
@@ -127,7 +120,7 @@ func (h *Historian) study(ctx context.Context) {
 
 // fit renews the models, and sizes the index.
 func (h *Historian) fit(ctx context.Context) {
-	for sleep(ctx, fitEvery) {
+	for loop.Sleep(ctx, h.cfg.Process, fitEvery) {
 		refill := h.Models.Fit()
 		if refill {
 			h.predicts.Store(true)

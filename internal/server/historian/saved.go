@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"fernmoor.example/reweave/internal/loop"
 )
 
 const (
@@ -26,10 +28,10 @@ func (h *Historian) keepModels(ctx context.Context) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.cfg.Logger.Warn("cannot read the models of readings, so they are learned again", "error", err)
 	}
-	for !h.borrow(ctx) && sleep(ctx, borrowEvery) { //nolint:revive // the work is in the condition
+	for !h.borrow(ctx) && loop.Sleep(ctx, h.cfg.Process, borrowEvery) { //nolint:revive // the work is in the condition
 	}
 	for last, running := uint64(0), true; running; {
-		running = sleep(ctx, saveEvery)
+		running = loop.Sleep(ctx, h.cfg.Process, saveEvery)
 		if learned := h.learned.Load(); learned != last {
 			last = learned
 			if err := h.save(); err != nil {

@@ -54,8 +54,7 @@ func (st *station) cost(r *api.Report, rate float64) float64 {
 
 // admit queues a batch's reports for their shards, or refuses them.
 func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
-	clock := time.Now()
-	now, heardAt := clock.Sub(in.start)+1, clock.UnixMilli()-int64(batch.WaitedMs)
+	now, heardAt := in.now(), in.cfg.Process.Wall().UnixMilli()-int64(batch.WaitedMs)
 	backlog := batch.WaitedMs > api.BacklogAfterMs
 	ahead := s.expect(now, len(batch.Reports))
 	busy := in.pressure(ahead, backlog)

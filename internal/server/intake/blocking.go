@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // serveBlocking runs a stream on two goroutines, for a transport that cannot
@@ -20,15 +21,11 @@ func (in *Intake) serveBlocking(ctx context.Context, eui uint64, recv func() ([]
 		return err
 	}
 	defer in.leave(s)
-	go s.readBlocking(ctx, recv)
-	for out := (&api.Receipt{}); ; {
-		select {
-		case <-s.wake:
-			s.flush(in.now(), out, send)
-		case <-ctx.Done():
-			return whyEnded(ctx)
-		}
+	in.cfg.Process.Go(func() { s.readBlocking(ctx, recv) })
+	for out := (&api.Receipt{}); in.cfg.Process.Wait(ctx, s.wake, loop.Forever) && ctx.Err() == nil; {
+		s.flush(in.now(), out, send)
 	}
+	return whyEnded(ctx)
 }
 
 // whyEnded returns nil for a stream that the station finished.
@@ -43,7 +40,7 @@ func (s *stream) readBlocking(ctx context.Context, recv func() ([]byte, error)) 
 	var d decoder
 	for ctx.Err() == nil {
 		if s.resting(s.intake.now()) {
-			time.Sleep(10 * time.Millisecond)
+			loop.Sleep(ctx, s.intake.cfg.Process, 10*time.Millisecond)
 			continue
 		}
 		data, err := recv()

@@ -7,6 +7,7 @@
 package intake
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // maxStored reports, about 1 MB at most, go to a shard in one message.
@@ -28,8 +31,10 @@ type Outcome struct {
 
 // Config connects an Intake to its node.
 type Config struct {
-	Format *frame.Format
-	Shards int
+	// Process defaults to the real one.
+	Process loop.Process
+	Format  *frame.Format
+	Shards  int
 	// StationRate is the reports a second that one station may offer live, and
 	// again as backlog.
 	StationRate int
@@ -47,14 +52,13 @@ type Config struct {
 // Intake serves one node's stations. It is safe for concurrent use.
 type Intake struct {
 	cfg      Config
-	start    time.Time
 	outboxes []outbox
 	pollers  pollers
 	answered chan struct{}
 
 	gauge          gauge
 	acked, refused atomic.Uint64
-	door           atomic.Uint32 // a Door
+	door           atomic.Uint32 // a fitness.Door
 	lengths        atomic.Pointer[lengths]
 	barred         atomic.Pointer[[]*api.Revocation]
 
@@ -77,23 +81,10 @@ type sender struct {
 	id     uint64
 }
 
-// Door says whether a node takes stations.
-type Door uint32
-
-const (
-	// Shut refuses every report, and sends stations elsewhere.
-	Shut Door = iota
-	// Leaving sends stations elsewhere, and serves them until they have gone.
-	Leaving
-	// Open takes stations.
-	Open
-)
-
-func (d Door) String() string { return [...]string{Shut: "shut", Leaving: "leaving", Open: "open"}[d] }
-
 // New returns an intake whose door is Shut.
 func New(cfg Config) *Intake {
-	in := &Intake{cfg: cfg, start: time.Now(), outboxes: make([]outbox, cfg.Shards), stations: map[uint64]*station{}}
+	cfg.Process = cmp.Or(cfg.Process, loop.System)
+	in := &Intake{cfg: cfg, outboxes: make([]outbox, cfg.Shards), stations: map[uint64]*station{}}
 	in.answered = make(chan struct{}, 1)
 	in.streams.Store(&[]*stream{})
 	in.lengths.Store(new(lengths))
@@ -103,11 +94,11 @@ func New(cfg Config) *Intake {
 	return in
 }
 
-func (in *Intake) now() time.Duration { return time.Since(in.start) + 1 }
+func (in *Intake) now() time.Duration { return in.cfg.Process.Now() }
 
 // SetDoor opens or closes the node to stations.
-func (in *Intake) SetDoor(door Door) {
-	if in.door.Swap(uint32(door)); door != Open {
+func (in *Intake) SetDoor(door fitness.Door) {
+	if in.door.Swap(uint32(door)); door != fitness.Open {
 		in.Move(in.Streams())
 	}
 }
@@ -146,7 +137,7 @@ func (in *Intake) Gather() {
 	open.Add(1)
 	settle := func() {
 		if open.Add(-1) == 0 {
-			signal(in.answered)
+			loop.Signal(in.answered)
 		}
 	}
 	defer settle()
@@ -193,7 +184,7 @@ func (in *Intake) Answer() {
 	now := in.now()
 	for _, s := range *in.streams.Load() {
 		if s.wake != nil && s.isDue(now) {
-			signal(s.wake)
+			loop.Signal(s.wake)
 		}
 	}
 	in.pollers.write()

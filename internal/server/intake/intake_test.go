@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
@@ -38,7 +39,7 @@ func newRig(t *testing.T, rate int) *rig {
 			}
 		},
 	})
-	r.SetDoor(Open)
+	r.SetDoor(fitness.Open)
 	return r
 }
 

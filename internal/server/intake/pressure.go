@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/fitness"
 )
 
 // Reports in flight measure overload, whatever its cause: they pile up when the
@@ -49,7 +50,7 @@ func (g *gauge) update(now time.Duration, acked uint64) {
 // then stations that have more than an equal share, and then all.
 func (in *Intake) pressure(ahead int, backlog bool) api.RefusalReason {
 	switch load, limit := in.gauge.load.Load(), in.gauge.limit.Load(); {
-	case Door(in.door.Load()) == Shut:
+	case fitness.Door(in.door.Load()) == fitness.Shut:
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	case backlog && load >= limit/2, load >= limit && int64(ahead*in.Streams()) > limit, load >= 2*limit:
 		return api.RefusalReason_REFUSAL_REASON_OVERLOADED

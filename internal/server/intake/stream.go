@@ -13,13 +13,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const (
 	// A batch's reports go to several shards. Their answers wait this long for
 	// one another, since a receipt costs far more than an id in it.
 	gatherFor = 8 * time.Millisecond
-	keepAlive = 250 * time.Millisecond
 	// A stream is not read while this many of its reports are unanswered, or
 	// their receipts unsent.
 	maxUnanswered = 16 * api.MaxBatchReports
@@ -49,7 +50,7 @@ type stream struct {
 // open greets a station and starts its stream, whose context gives the reason
 // for its end as a gRPC status. The caller must call leave.
 func (in *Intake) open(ctx context.Context, eui uint64, wake chan struct{}, send func(*api.Receipt) error) (*stream, context.Context, error) {
-	shut, barred := Door(in.door.Load()) != Open, *in.barred.Load()
+	shut, barred := fitness.Door(in.door.Load()) != fitness.Open, *in.barred.Load()
 	lengths := in.lengths.Load()
 	if err := send(&api.Receipt{Move: shut, Servers: in.cfg.Servers(), Barred: barred, ReadingBytes: lengths.readingBytes}); err != nil {
 		return nil, nil, err
@@ -124,7 +125,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
 	if s.due.Store(0); waiting {
-		s.due.Store(int64(now + keepAlive))
+		s.due.Store(int64(now + timing.KeepAlive))
 	}
 	s.mu.Unlock()
 	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 {
@@ -134,13 +135,6 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	}
 	if finished && !waiting {
 		s.end(io.EOF)
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }
 
@@ -157,7 +151,7 @@ func (s *stream) expect(now time.Duration, reports int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.inFlight += reports
-	s.dueBy(now + keepAlive)
+	s.dueBy(now + timing.KeepAlive)
 	return s.inFlight - reports
 }
 
@@ -198,7 +192,7 @@ func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
 		}
 	}
 	// Spread the retries, so that stations refused together do not return together.
-	wait := float64(retryAfter[reason].Milliseconds()) * (0.5 + rand.Float64())
+	wait := float64(retryAfter[reason].Milliseconds()) * (0.5 + rand.New(s.intake.cfg.Process).Float64())
 	s.receipt.Refused = append(s.receipt.Refused, &api.Refusal{Ids: []uint64{id}, Reason: reason, RetryAfterMs: uint32(wait), Detail: detail})
 }
 

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // The first byte of the mesh's own messages.
@@ -41,21 +44,14 @@ type link struct {
 func startLink(m *Mesh, peer uint32) *link {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &link{mesh: m, peer: peer, stop: stop, wake: make(chan struct{}, 1), retry: make(chan struct{}, 1), overflowed: make(chan struct{}, 1)}
-	go l.run(ctx)
+	m.cfg.Process.Go(func() { l.run(ctx) })
 	return l
 }
 
 func (l *link) since(t *atomic.Int64) time.Duration { return l.mesh.now() - time.Duration(t.Load()) }
 
 // hurry ends the pause between dials, because the peer has shown that it is back.
-func (l *link) hurry() { signal(l.retry) }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
+func (l *link) hurry() { loop.Signal(l.retry) }
 
 func (l *link) send(kind Kind, parts ...[]byte) {
 	l.enqueue(kind, parts...)
@@ -67,7 +63,7 @@ func (l *link) flush() {
 	defer l.mu.Unlock()
 	if l.unflushed {
 		l.unflushed = false
-		signal(l.wake)
+		loop.Signal(l.wake)
 	}
 }
 
@@ -85,7 +81,7 @@ func (l *link) enqueue(kind Kind, parts ...[]byte) {
 		// The connection ends, since only a new one tells the peer that it has missed something.
 		l.up, l.queue = false, nil
 		l.epoch.Add(1)
-		signal(l.overflowed)
+		loop.Signal(l.overflowed)
 		return
 	}
 	l.unflushed = true
@@ -96,9 +92,10 @@ func (l *link) enqueue(kind Kind, parts ...[]byte) {
 }
 
 func (l *link) run(ctx context.Context) {
+	p := l.mesh.cfg.Process
 	for ctx.Err() == nil {
-		dialing, cancel := context.WithTimeout(ctx, time.Second)
-		began := time.Now()
+		dialing, cancel := p.WithTimeout(ctx, time.Second)
+		began := p.Now()
 		conn, err := l.mesh.cfg.Dial(dialing, l.peer)
 		cancel()
 		if err == nil {
@@ -109,15 +106,11 @@ func (l *link) run(ctx context.Context) {
 		}
 		// A dying process closes its connections a moment before its listener,
 		// so the first retries come quickly.
-		pause := pingEvery
-		if l.since(&l.hearsUs) < aliveFor {
+		pause := timing.Ping
+		if l.since(&l.hearsUs) < timing.Alive {
 			pause = 5 * time.Millisecond
 		}
-		select {
-		case <-ctx.Done():
-		case <-l.retry:
-		case <-time.After(pause - time.Since(began)):
-		}
+		p.Wait(ctx, l.retry, pause-(p.Now()-began))
 	}
 }
 
@@ -127,23 +120,19 @@ func (l *link) use(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	l.setUp(true)
 	defer l.setUp(false)
-	go func() {
+	p := l.mesh.cfg.Process
+	p.Go(func() {
 		defer cancel()
 		_, _ = io.Copy(io.Discard, conn) // the peer writes nothing, so this waits for the end
-	}()
-	go func() {
+	})
+	p.Go(func() {
 		l.ping(ctx)
 		cancel()
-		_ = conn.SetDeadline(time.Now())
+		_ = conn.SetDeadline(p.Wall())
 		_ = conn.Close()
-	}()
+	})
 	var out []byte
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.wake:
-		}
+	for p.Wait(ctx, l.wake, loop.Forever) && ctx.Err() == nil {
 		if cap(out) > 4<<20 {
 			out = nil
 		}
@@ -160,26 +149,22 @@ func (l *link) use(ctx context.Context, conn net.Conn) {
 }
 
 // ping returns when ctx ends, the queue overflows, or the peer has not heard us for too long.
-// It counts ticks, so that a pause of this process is not blamed on the peer.
+// A pause of this process is not blamed on the peer.
 func (l *link) ping(ctx context.Context) {
-	ticker := time.NewTicker(pingEvery)
-	defer ticker.Stop()
-	for unheard := time.Duration(0); unheard < redialAfter; unheard += pingEvery {
+	p := l.mesh.cfg.Process
+	ticker := loop.NewTicker(p, timing.Ping)
+	for heardAt := p.Awake(); p.Awake()-heardAt < timing.Redial; {
 		hearing := []byte{pingUnheard}
-		if l.since(&l.heard) < aliveFor {
+		if l.since(&l.heard) < timing.Alive {
 			hearing[0] = pingHeard
 		}
 		l.send(0, hearing)
 		l.send(0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(l.mesh.now())))
-		select {
-		case <-ctx.Done():
+		if !ticker.Wait(ctx, l.overflowed) {
 			return
-		case <-l.overflowed:
-			return
-		case <-ticker.C:
 		}
-		if l.since(&l.hearsUs) < 2*pingEvery {
-			unheard = 0
+		if l.since(&l.hearsUs) < 2*timing.Ping {
+			heardAt = p.Awake()
 		}
 	}
 }

@@ -14,6 +14,7 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -23,17 +24,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // Protocol is the ALPN name of a mesh connection.
 const Protocol = "reweave-peer/1"
 
-const (
-	pingEvery   = 100 * time.Millisecond
-	aliveFor    = 500 * time.Millisecond
-	redialAfter = 2 * time.Second // of silence: TCP's own backoff is far too slow after a partition
-	maxQueued   = 64 << 20        // bytes for one peer
-)
+// maxQueued bytes may wait for one peer.
+const maxQueued = 64 << 20
 
 // MaxBody is the size of the largest message. A larger one ends its connection.
 const MaxBody = 8 << 20
@@ -43,6 +43,8 @@ type Kind uint8
 
 // Config connects a Mesh to its node.
 type Config struct {
+	// Process defaults to the real one.
+	Process loop.Process
 	// Dial opens an authenticated connection that speaks Protocol.
 	Dial func(ctx context.Context, peer uint32) (net.Conn, error)
 	// Deliver is given each message, to keep. It must not block for long.
@@ -54,19 +56,19 @@ type Config struct {
 // Mesh is one node's links to the others. It is safe for concurrent use.
 type Mesh struct {
 	cfg   Config
-	start time.Time
 	mu    sync.Mutex                       // for writers of links
 	links atomic.Pointer[map[uint32]*link] // never changed in place
 }
 
 // New returns a mesh with no peers.
 func New(cfg Config) *Mesh {
-	m := &Mesh{cfg: cfg, start: time.Now()}
+	cfg.Process = cmp.Or(cfg.Process, loop.System)
+	m := &Mesh{cfg: cfg}
 	m.links.Store(&map[uint32]*link{})
 	return m
 }
 
-func (m *Mesh) now() time.Duration     { return time.Since(m.start) + redialAfter }
+func (m *Mesh) now() time.Duration     { return m.cfg.Process.Now() + timing.Redial }
 func (m *Mesh) link(peer uint32) *link { return (*m.links.Load())[peer] }
 
 // SetPeers connects to the given nodes, and to no others.
@@ -117,7 +119,7 @@ func (m *Mesh) Broadcast(kind Kind, body []byte) {
 // Alive reports whether messages have lately passed both ways.
 func (m *Mesh) Alive(peer uint32) bool {
 	l := m.link(peer)
-	return l != nil && l.since(&l.hearsUs) < aliveFor
+	return l != nil && l.since(&l.hearsUs) < timing.Alive
 }
 
 // Silence is the time since messages last passed both ways. It is under 100 ms
@@ -137,7 +139,7 @@ func (m *Mesh) RoundTrip(peer uint32) (time.Duration, bool) {
 	if l == nil || l.echoed.Load() == 0 {
 		return 0, false
 	}
-	return max(time.Duration(l.trip.Load()), l.since(&l.echoed)-pingEvery), true
+	return max(time.Duration(l.trip.Load()), l.since(&l.echoed)-timing.Ping), true
 }
 
 // Epoch changes whenever messages to or from a peer may have been lost.
@@ -160,9 +162,9 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 	var head [5]byte
 	for renewed := time.Duration(0); ; {
 		now := m.now()
-		if now-renewed > pingEvery {
+		if now-renewed > timing.Ping {
 			renewed = now
-			if err := conn.SetReadDeadline(time.Now().Add(3 * redialAfter)); err != nil {
+			if err := conn.SetReadDeadline(m.cfg.Process.Wall().Add(3 * timing.Redial)); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/lab/await"
 )
 
@@ -81,14 +82,14 @@ func TestTheRoundTripGrowsWhileNoAnswerComes(t *testing.T) {
 	}
 	await.Until(t, "a short round trip", func() bool {
 		trip, known := a.RoundTrip(2)
-		return known && trip < pingEvery && a.Silence(2) < pingEvery
+		return known && trip < timing.Ping && a.Silence(2) < timing.Ping
 	})
 	for range cap(b.got) + 1 { // nobody takes these, so b stops reading
 		a.Send(2, 1)
 	}
 	await.Until(t, "a long one", func() bool {
 		trip, _ := a.RoundTrip(2)
-		return trip > 2*pingEvery
+		return trip > 2*timing.Ping
 	})
 	<-b.got
 }

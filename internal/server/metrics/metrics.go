@@ -5,7 +5,6 @@
 package metrics
 
 import (
-	"context"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -39,7 +38,7 @@ type Node struct {
 }
 
 // New returns the instruments of the node that status describes. It does not
-// call status; Run and each scrape do.
+// call status; Look and each scrape do.
 func New(status func() *api.NodeStatus) *Node {
 	n := &Node{registry: prometheus.NewRegistry(), status: status}
 	n.registry.MustRegister(collectors.NewGoCollector(),
@@ -67,20 +66,9 @@ func New(status func() *api.NodeStatus) *Node {
 	return n
 }
 
-// Run follows the node's shards until ctx ends. Without it they are looked at
-// only when scraped, and a change of leader leaves a longer stretch uncounted.
-func (n *Node) Run(ctx context.Context) {
-	tick := time.NewTicker(time.Second)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-			n.led.update(n.status)
-		}
-	}
-}
+// Look counts what the node's shards have done, and should be called every second. Without it
+// they are looked at only when scraped, and a change of leader leaves a longer stretch uncounted.
+func (n *Node) Look() { n.led.update(n.status) }
 
 // Handler serves the metrics in Prometheus's formats.
 func (n *Node) Handler() http.Handler {

@@ -31,10 +31,10 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 	case kind == kindReplica:
 		n.host.Deliver(replica.NodeID(from), body)
 	case kind == kindRequest && len(body) >= requestHeader:
-		r := request{node: n, from: from, id: le.Uint64(body), term: le.Uint64(body[8:]), errand: errand(body[20]), body: body[requestHeader:]}
+		r := request{node: n, from: from, id: le.Uint64(body), term: le.Uint64(body[8:]), kind: requestKind(body[20]), body: body[requestHeader:]}
 		n.receive(r, int(le.Uint32(body[16:])))
 	case kind == kindReply && len(body) >= replyHeader:
-		n.courier.answered(from, le.Uint64(body), body[8] == 1, body[replyHeader:])
+		n.router.answered(from, le.Uint64(body), body[8] == 1, body[replyHeader:])
 	case kind == kindGathered:
 		n.gathered(from)
 	case kind == kindBeacon:

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -74,9 +75,9 @@ func (n *Node) diskFullFor(members []replica.NodeID) bool {
 	return n.disk.Load().full || full && !roomy
 }
 
-// keepDisk watches the free space, and deletes what need not be kept.
-func (n *Node) keepDisk(ctx context.Context) {
-	go every(ctx, diskEvery, func() {
+// survey refreshes what changes slowly: the free space, and the shards' summaries.
+func (n *Node) survey(ctx context.Context) {
+	loop.Every(ctx, n.Process, diskEvery, func() {
 		if err := n.measureDisk(); err != nil {
 			n.Logger.Warn("cannot measure the disk", "error", err)
 		}
@@ -88,14 +89,21 @@ func (n *Node) keepDisk(ctx context.Context) {
 		n.learnFleet(&prefixes)
 		n.pool.SetHints(repair.HintsFor(&prefixes))
 	})
-	go every(ctx, time.Second, func() {
+}
+
+func (n *Node) followConfirmations(ctx context.Context) {
+	loop.Every(ctx, n.Process, time.Second, func() {
 		for _, s := range n.hostedShards() {
 			if n.disk.Load().filling && !s.group.Status().Current {
 				s.learnConfirmed(ctx)
 			}
 		}
 	})
-	every(ctx, time.Second, func() {
+}
+
+// trimFeeds deletes what need not be kept.
+func (n *Node) trimFeeds(ctx context.Context) {
+	loop.Every(ctx, n.Process, time.Second, func() {
 		shards := n.hostedShards()
 		for _, s := range shards {
 			generation := s.generation.Load()
@@ -136,7 +144,7 @@ func (s *shardService) trim(shards int) error {
 	if room == math.MaxUint64 {
 		return nil
 	}
-	since := time.Now().Add(-n.History)
+	since := n.Process.Wall().Add(-n.History)
 	return errors.Join(
 		s.readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Since: since, MaxBytes: readingsRoom / uint64(shards)}),
 		s.kept.Trim(feed.Retention{Needed: s.summary.Load().kept.First}),

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -41,7 +42,7 @@ func (s adminService) Explain(ctx context.Context, r *api.ExplainRequest) (*api.
 	}
 	all := &api.Explanation{Meter: meter, Complete: true}
 	for i, session := range traced {
-		peer, err := s.n.peer(s.n.view.route(int(session.Shard)).node)
+		peer, err := s.n.peer(s.n.view.leader(int(session.Shard)).Node)
 		if err != nil {
 			return nil, err
 		}
@@ -65,7 +66,7 @@ func (p peerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 		return nil, err
 	}
 	found, decoder := &api.Explanation{}, &shard.Decoder{}
-	readingsDone, err := scanBack(ctx, s.readings, func(offset uint64, record []byte) bool {
+	readingsDone, err := scanBack(ctx, p.n.Process, s.readings, func(offset uint64, record []byte) bool {
 		if shard.ReadingIs(record, r.Session.GetSession(), r.Fcnt) {
 			if reading, err := decoder.Reading(offset, bytes.Clone(record)); err == nil {
 				found.Readings = append(found.Readings, reading)
@@ -73,7 +74,7 @@ func (p peerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 		}
 		return len(found.Readings) == 0
 	})
-	verdictsDone, verdictsErr := scanBack(ctx, s.verdicts, func(offset uint64, record []byte) bool {
+	verdictsDone, verdictsErr := scanBack(ctx, p.n.Process, s.verdicts, func(offset uint64, record []byte) bool {
 		if report, finding, err := shard.ParseVerdict(record); err == nil && p.n.concerns(r, found, report, &finding) {
 			report, finding, _ = shard.ParseVerdict(bytes.Clone(record))
 			decoder.Verdict(offset, report, &finding)
@@ -108,9 +109,9 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report 
 
 // scanBack visits a feed's records, newer stretches first, until visit returns
 // false. It reports false if it ran out of time.
-func scanBack(ctx context.Context, f *feed.Feed, visit func(offset uint64, record []byte) bool) (complete bool, err error) {
+func scanBack(ctx context.Context, process loop.Process, f *feed.Feed, visit func(offset uint64, record []byte) bool) (complete bool, err error) {
 	const stretch = 1 << 16
-	ctx, cancel := context.WithTimeout(ctx, traceFor)
+	ctx, cancel := process.WithTimeout(ctx, traceFor)
 	defer cancel()
 	oldest, err := f.Oldest()
 	reader := f.NewReader()

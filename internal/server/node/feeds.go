@@ -32,7 +32,7 @@ func (n *Node) tableBytes() (total int64) {
 // It runs once the stored groups have started, and before the placer.
 func (n *Node) removeOrphanFeeds() {
 	for number, placement := range n.layout.get().Shards {
-		if n.hosted[number].Load() != nil || slices.Contains(placement.Nodes, n.id) {
+		if n.hosted[number].Load() != nil || slices.Contains(placement.Nodes, n.ID) {
 			continue
 		}
 		if err := errors.Join(os.RemoveAll(n.feedDir(number)), os.RemoveAll(n.tablesDir(number))); err != nil {
@@ -48,7 +48,7 @@ func (n *Node) replicaOf(number uint32) (*shardService, error) {
 			return h.shard, nil
 		}
 	}
-	return nil, status.Errorf(codes.Unavailable, "node %d has no current replica of shard %d", n.id, number)
+	return nil, status.Errorf(codes.Unavailable, "node %d has no current replica of shard %d", n.ID, number)
 }
 
 func (n *Node) feedsOf(number uint32) (*feedserver.Replica, error) {

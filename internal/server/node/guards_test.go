@@ -7,6 +7,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/route"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -32,7 +34,7 @@ func TestALeaderWhoseCommitsAreLateRefusesReports(t *testing.T) {
 	l.inTurn(func() {
 		first = l.offer()
 		l.shard.turn()
-		l.shard.sentAt[0] -= 2 * maxCommitWait
+		l.shard.sentAt[0] -= 2 * timing.CommitWait
 		second = l.offer()
 		l.shard.turn()
 	})
@@ -48,7 +50,7 @@ func TestALeaderWithManyUnproposedEntriesDeclines(t *testing.T) {
 		unsent := l.shard.unsent
 		l.shard.unsent = make([][]byte, maxUnsent+1) // empty ones, which the group never takes
 		outcome = l.offer()
-		if l.shard.turn(); l.declined() != 1 {
+		if l.shard.turn(); !l.resent() {
 			t.Error("the request was taken")
 		}
 		l.shard.unsent = unsent
@@ -63,7 +65,7 @@ func TestARequestForAnEarlierTermIsDeclined(t *testing.T) {
 	l.inTurn(func() {
 		outcome = l.offer()
 		l.shard.inbox[0].term--
-		if l.shard.turn(); l.declined() != 1 {
+		if l.shard.turn(); !l.resent() {
 			t.Error("the request was served")
 		}
 	})
@@ -100,9 +102,9 @@ func TestRequestsGoRoundASilentLink(t *testing.T) {
 	w := &watcher{Node: l.Node}
 	for _, vouches := range []bool{true, false} {
 		w.findGoBetween(l.layout.get(), map[uint32]*control.Beacon{3: {GoBetween: vouches}})
-		report, command := l.waysTo(0).of(&parcel{}), l.waysTo(0).of(&parcel{direct: true})
-		if (report.node == 3) != vouches || command.node != 2 {
-			t.Errorf("node 3 reaches the leader: %t; a report goes to node %d, and a command to node %d", vouches, report.node, command.node)
+		report, command := l.waysTo(0).Of(route.Policy{}), l.waysTo(0).Of(route.Policy{Command: true})
+		if (report.Node == 3) != vouches || command.Node != 2 {
+			t.Errorf("node 3 reaches the leader: %t; a report goes to node %d, and a command to node %d", vouches, report.Node, command.Node)
 		}
 	}
 }
@@ -112,13 +114,11 @@ func TestANodeThatIsCutOffGivesBackItsReportsAtOnce(t *testing.T) {
 	l := newLone(t)
 	l.view.hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 99}}})
 	refused := false
-	l.courier.send(0, errandStore, nil, 1<<60, func(_ []byte, ok bool) { refused = !ok })
+	l.router.send(0, requestStore, nil, 1<<60, func(_ []byte, ok bool) { refused = !ok })
 	w := &watcher{Node: l.Node}
-	for range 2 * time.Second / watchEvery {
-		w.tick()
-	}
-	time.Sleep(declinedWait)
-	if l.courier.pulse(); !refused {
+	w.tick(t.Context()) // it has never heard a peer
+	time.Sleep(timing.Resend)
+	if l.router.pulse(); !refused {
 		t.Error("the report still waits")
 	}
 }

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,16 +15,16 @@ import (
 )
 
 func (n *Node) newHistorian() *historian.Historian {
-	return historian.New(historian.Config{Path: filepath.Join(n.Dir, "models"), Borrow: n.borrowModels, Busy: n.intake.Busy, Logger: n.Logger})
+	return historian.New(historian.Config{Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: n.borrowModels, Busy: n.intake.Busy, Logger: n.Logger})
 }
 
 // borrowModels returns the fullest models that a peer has.
 func (n *Node) borrowModels(ctx context.Context) (fullest []byte, err error) {
 	const ask = 2
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	ctx, cancel := n.Process.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	answers := 0
-	for id := range n.view.alive() {
+	for _, id := range slices.Sorted(maps.Keys(n.view.alive())) {
 		peer, err := n.peer(id)
 		if err != nil || answers == ask {
 			continue

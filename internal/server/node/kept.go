@@ -45,7 +45,7 @@ func (s *shardService) keepSettings() shard.KeepSettings {
 	return shard.KeepSettings{
 		KeptRoom: n.keptRoom(), RetryRate: max(retryRate/float64(n.shards), leastRetryRate),
 		InFleet: func(addr frame.DevAddr) bool { return n.fleet.Load().covers(addr) },
-		Gather:  func(retry *shard.Retry) { go gather(retry) },
+		Gather:  func(retry *shard.Retry) { n.Process.Go(func() { gather(retry) }) },
 	}
 }
 

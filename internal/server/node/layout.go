@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +19,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -35,15 +34,16 @@ type layout struct {
 	node    uint32
 	cluster []byte
 	logger  *slog.Logger
+	process loop.Process
 
-	mu  sync.Mutex // for writers of the file
-	top atomic.Pointer[api.Topology]
+	writing loop.Lock // the file
+	top     atomic.Pointer[api.Topology]
 }
 
 const layoutVersion = 1
 
 func newLayout(dir string, node uint32) *layout {
-	return &layout{path: filepath.Join(dir, "topology"), node: node}
+	return &layout{path: filepath.Join(dir, "topology"), node: node, writing: loop.NewLock(1)}
 }
 
 // Bootstrap writes a node's share of a new cluster to an empty directory.
@@ -64,24 +64,21 @@ func Bootstrap(dir string, id uint32, genesis *api.Topology) error {
 }
 
 // openLayout reads the topology from disk. If it is missing or corrupt, it
-// asks the nodes that the credential names, until one lists this node.
-func openLayout(ctx context.Context, dir string, cred *pki.Credential, logger *slog.Logger) (*layout, error) {
-	l := newLayout(dir, cred.Identity().NodeID())
-	l.cluster, l.logger = cred.ClusterID(), logger
+// asks the other nodes, until one lists this node.
+func openLayout(ctx context.Context, cfg Config) (*layout, error) {
+	l, dir := newLayout(cfg.Dir, cfg.ID), cfg.Dir
+	l.cluster, l.logger, l.process = cfg.Cluster, cfg.Logger, cfg.Process
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	top, err := l.load()
 	for attempt := 0; err == nil && topology.Find(top, l.node) == nil; attempt++ {
 		if attempt%50 == 0 {
-			logger.Info("no topology on disk lists this node: asking the cluster", "servers", cred.Servers())
+			l.logger.Info("no topology on disk lists this node: asking the nodes that its credential names")
 		}
-		top = fetchTopology(ctx, cred)
-		select {
-		case <-ctx.Done():
-			err = ctx.Err()
-		case <-time.After(100 * time.Millisecond):
-		}
+		top = cfg.Network.AskTopology(ctx)
+		loop.Sleep(ctx, l.process, 100*time.Millisecond)
+		err = ctx.Err()
 	}
 	if err == nil {
 		l.adopt(top)
@@ -139,13 +136,13 @@ func (l *layout) adopt(top *api.Topology) {
 			break
 		}
 	}
-	go func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+	l.process.Go(func() {
+		loop.Await(l.process, l.writing)
+		defer l.writing.Release()
 		if err := l.save(l.get()); err != nil {
 			l.logger.Warn("cannot store the topology; peers will supply it after a restart", "error", err)
 		}
-	}()
+	})
 }
 
 // servers returns the addresses that stations should use.

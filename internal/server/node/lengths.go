@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // lengthsEvery is how often a node looks for new reading lengths in its topology.
@@ -24,7 +25,7 @@ func longestFormat(top *api.Topology) *frame.Format {
 
 func (n *Node) followLengths(ctx context.Context) {
 	var seen *api.Topology
-	every(ctx, lengthsEvery, func() {
+	loop.Every(ctx, n.Process, lengthsEvery, func() {
 		if top := n.layout.get(); top != seen {
 			seen = top
 			n.useLengths(top)
@@ -67,7 +68,7 @@ func (n *Node) addLengths(ctx context.Context, lengths []uint32) error {
 	n.layout.adopt(result.Topology)
 	// Until a node knows a length, it takes damaged frames of that length for noise.
 	const patience = time.Second
-	for began, behind := time.Now(), true; behind && time.Since(began) < patience; time.Sleep(2 * lengthsEvery) {
+	for began, behind := n.now(), true; behind && n.now()-began < patience; loop.Sleep(ctx, n.Process, 2*lengthsEvery) {
 		behind = false
 		for _, beacon := range n.view.alive() {
 			behind = behind || beacon.GetTopologyVersion() < result.Topology.Version

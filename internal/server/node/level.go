@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // raised reports whether the whole cluster knows this release's formats.
@@ -13,12 +14,12 @@ func (n *Node) raised() bool { return n.layout.get().Level >= topology.Level }
 
 // raiseLevel ends an upgrade, once the last node runs this release.
 func (n *Node) raiseLevel(ctx context.Context) {
-	every(ctx, 200*time.Millisecond, func() {
-		if n.raised() || n.view.route(n.shards).node != n.id {
+	loop.Every(ctx, n.Process, 200*time.Millisecond, func() {
+		if n.raised() || n.view.leader(n.shards).Node != n.ID {
 			return
 		}
 		alive := n.view.alive()
-		alive[n.id] = &control.Beacon{Level: topology.Level}
+		alive[n.ID] = &control.Beacon{Level: topology.Level}
 		if topology.CanRaise(n.layout.get(), func(node uint32) uint32 { return alive[node].GetLevel() }) {
 			_, err := n.execute(ctx, n.shards, &control.Command{Op: &control.Command_Raise{Raise: topology.Level}})
 			n.Logger.Info("every node is upgraded, so the cluster takes up the new formats", "formats", topology.Level, "error", err)

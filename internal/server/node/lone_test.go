@@ -3,17 +3,17 @@ package node
 import (
 	"context"
 	"log/slog"
-	"net"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
-	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/intake"
 )
@@ -29,19 +29,23 @@ type lone struct {
 func newLone(t *testing.T) *lone {
 	t.Parallel()
 	top := must(topology.Genesis([]*api.Node{{Id: 1, Address: "one.invalid:1"}, {Id: 2, Address: "two.invalid:1"}, {Id: 3, Address: "three.invalid:1"}}, 1, 40))
-	credential := must(must(pki.NewAuthority()).Issue(pki.NodeIdentity(1), topology.Addresses(top), pki.DefaultValidity))
-	n := &Node{Config: Config{Credential: credential, Dir: t.TempDir(), StationRate: 1000, Logger: slog.New(slog.DiscardHandler)}, id: 1, start: time.Now()}
-	n.layout, n.format = newLayout(n.Dir, n.id), frame.Default()
-	n.layout.top.Store(top)
-	l := &lone{Node: n, t: t}
-	l.check(replica.Bootstrap(replicaDir(n.Dir), map[replica.GroupID][]replica.NodeID{0: {1}}))
-	l.check(n.assemble(&net.TCPAddr{}))
+	cfg := Config{
+		Settings: Settings{Dir: t.TempDir(), StationRate: 1000}, ID: 1, SearchWorkers: 1,
+		Process: loop.System, Logger: slog.New(slog.DiscardHandler),
+	}
+	l := &lone{t: t}
+	l.check(replica.Bootstrap(replicaDir(cfg.Dir), map[replica.GroupID][]replica.NodeID{0: {1}}))
+	l.check(newLayout(cfg.Dir, cfg.ID).save(top))
+	n := must(Join(t.Context(), cfg))
+	l.Node = n
+	l.check(n.Open())
 	l.shard = n.startGroup(0).shard
 	t.Cleanup(func() {
 		l.shard.close()
 		l.check(n.host.Close())
+		loop.Await(n.Process, n.layout.writing)
 	})
-	l.pulseUntil("the shard has a leader", func() bool { return n.view.route(0).node == n.id })
+	l.pulseUntil("the shard has a leader", func() bool { return n.view.leader(0).Node == n.ID })
 	return l
 }
 
@@ -55,7 +59,7 @@ func (l *lone) check(err error) {
 func (l *lone) pulseUntil(what string, done func() bool) {
 	l.t.Helper()
 	await.Until(l.t, what, func() bool {
-		l.courier.pulse()
+		l.router.pulse()
 		l.shard.pulse()
 		return done()
 	})
@@ -84,7 +88,7 @@ func (l *lone) run(command *control.Command) {
 // offer hands the shard one report, and returns where its outcome will come.
 func (l *lone) offer() chan intake.Outcome {
 	outcome := make(chan intake.Outcome, 1)
-	report := &api.Report{Id: randomID(), Frame: make([]byte, 55), DataRate: 9}
+	report := &api.Report{Id: rand.Uint64(), Frame: make([]byte, 55), DataRate: 9}
 	l.store(0, shard.AppendReport(nil, report, 1, 0), func(o intake.Outcome) { outcome <- o })
 	return outcome
 }
@@ -97,14 +101,17 @@ func (l *lone) requireOutcome(outcome chan intake.Outcome, want api.RefusalReaso
 	}
 }
 
-// declined counts the requests that wait to be sent again.
-func (l *lone) declined() (count int) {
-	l.courier.mu.Lock()
-	defer l.courier.mu.Unlock()
-	for _, p := range l.courier.parcels {
-		if p.again {
-			count++
-		}
+// resent reports whether a request that the shard has had its turn for comes to it again.
+// It must be called in a turn.
+func (l *lone) resent() bool {
+	time.Sleep(timing.Resend)
+	l.router.pulse()
+	return len(l.shard.inbox) > 0
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
 	}
-	return count
+	return v
 }

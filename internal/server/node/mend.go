@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -47,7 +48,7 @@ func (s *shardService) lacksKept() bool {
 
 func (n *Node) mend(ctx context.Context) {
 	failedAt := map[int]time.Duration{} // by shard
-	every(ctx, mendEvery, func() {
+	loop.Every(ctx, n.Process, mendEvery, func() {
 		for _, s := range n.hostedShards() {
 			at, failed := failedAt[s.number]
 			if !s.damaged() {
@@ -121,7 +122,7 @@ func (s *shardService) siblings() (self *control.Replica, others []uint32) {
 		return nil, nil
 	}
 	for _, id := range slices.Concat(g.Voters, g.Learners, *s.members.Load()) {
-		if uint32(id) != s.node.id && !slices.Contains(others, uint32(id)) {
+		if uint32(id) != s.node.ID && !slices.Contains(others, uint32(id)) {
 			others = append(others, uint32(id))
 		}
 	}
@@ -135,7 +136,7 @@ func askPeer[Request, Reply any](ctx context.Context, n *Node, id uint32,
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, askPeerFor)
+	ctx, cancel := n.Process.WithTimeout(ctx, askPeerFor)
 	defer cancel()
 	return method(peer, ctx, request)
 }
@@ -143,7 +144,7 @@ func askPeer[Request, Reply any](ctx context.Context, n *Node, id uint32,
 // onSibling runs read on this node's replica of a shard, and fails unless that
 // had the caller's history throughout. It need not be current.
 func (n *Node) onSibling(of *control.Replica, read func(*shardService) error) error {
-	refusal := status.Errorf(codes.Unavailable, "node %d has no replica of shard %d with that history", n.id, of.GetShard())
+	refusal := status.Errorf(codes.Unavailable, "node %d has no replica of shard %d with that history", n.ID, of.GetShard())
 	if of == nil || uint64(of.Shard) >= uint64(n.shards) {
 		return refusal
 	}

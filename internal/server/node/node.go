@@ -1,26 +1,24 @@
-// Package node joins the parts of one server: it listens, keeps the replicas
-// that the topology gives it, carries requests to shard leaders, and watches its
-// own health.
+// Package node joins the parts of one server: it keeps the replicas that the
+// topology gives it, carries requests to shard leaders, and watches its own
+// health. It has the world only through its Config, so a simulation can run it.
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/feedserver"
 	"fernmoor.example/reweave/internal/server/historian"
@@ -29,35 +27,16 @@ import (
 	"fernmoor.example/reweave/internal/server/metrics"
 )
 
-// Config is a node's settings. docs/operations.md describes them.
-type Config struct {
-	Credential   *pki.Credential
-	Dir          string
-	Listen       string // by default, all interfaces at the port of the node's address
-	HTTP         string // none if empty
-	StationRate  int
-	History      time.Duration
-	HistoryBytes uint64 // 0 for a share of the disk
-	KeptBytes    uint64 // the same
-	DeadAfter    time.Duration
-	Pulse        time.Duration
-	Logger       *slog.Logger
-}
-
 // Node is one running server.
 type Node struct {
 	Config
-	id     uint32
-	start  time.Time
 	format *frame.Format
 	shards int // and so the number of the metadata group
 
 	layout    *layout
-	gate      *gate
-	peers     *peers
 	mesh      *mesh.Mesh
 	view      *view
-	courier   *courier
+	router    *router
 	roll      *rollCall
 	host      *replica.Host
 	intake    *intake.Intake
@@ -66,69 +45,50 @@ type Node struct {
 	feeds     *feedserver.Server
 	metrics   *metrics.Node
 
+	searchDue chan struct{}
+	// ticketBase keeps one start of a node from taking another's clock for its own.
+	ticketBase uint64
+
 	hosted    []atomic.Pointer[hosted] // by group; nil where there is no replica here
 	wanted    []atomic.Bool            // by group: it has asked for this node's vote, and does not run here
-	assembled atomic.Bool
 	disk      atomic.Pointer[diskState]
 	measuring sync.Mutex // the disk
 	risk      riskTotals
 	// The address prefixes of the meters in its own shards, and in all.
 	ownPrefixes, fleet atomic.Pointer[prefixSet]
 
-	ready    atomic.Bool
-	unfit    atomic.Bool // to lead
-	far      atomic.Bool // its network is much slower than its peers'
-	stopping atomic.Bool
+	assessment atomic.Pointer[fitness.Assessment]
+	stopping   atomic.Bool
 }
 
-func (n *Node) now() time.Duration { return time.Since(n.start) }
+func (n *Node) now() time.Duration { return n.Process.Now() }
 
-// Run serves until ctx ends, then hands its work to the other nodes.
-func Run(ctx context.Context, cfg Config) error {
-	n := &Node{Config: cfg, id: cfg.Credential.Identity().NodeID(), start: time.Now()}
-	if n.id == 0 {
-		return fmt.Errorf("the credential is for %s, and serving needs a node's", cfg.Credential.Identity())
+// Join returns a node that knows its topology. If its disk has none, it waits for another node's.
+func Join(ctx context.Context, cfg Config) (n *Node, err error) {
+	n = &Node{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1, searchDue: loop.NewBell()}
+	n.assessment.Store(&fitness.Assessment{Unfit: "starting"})
+	if n.layout, err = openLayout(ctx, cfg); err != nil {
+		return nil, err
 	}
-	n.Logger = cfg.Logger.With("node", n.id)
-	stopHTTP, err := n.serveHTTP()
-	if err != nil {
-		return err
+	readingBytes := n.layout.get().ReadingBytes
+	if n.format = frame.FormatOf(int(readingBytes)); n.format == nil {
+		return nil, fmt.Errorf("no frame holds the cluster's readings of %d bytes", readingBytes)
 	}
-	defer stopHTTP()
-	if n.layout, err = openLayout(ctx, n.Dir, n.Credential, n.Logger); err != nil {
-		return err
-	}
-	top := n.layout.get()
-	if n.format = frame.FormatOf(int(top.ReadingBytes)); n.format == nil {
-		return fmt.Errorf("no frame holds the cluster's readings of %d bytes", top.ReadingBytes)
-	}
-	_, port, _ := net.SplitHostPort(topology.Find(top, n.id).Address)
-	n.Listen = cmp.Or(n.Listen, ":"+port)
-	// Listening comes first: it fails if this node runs already, and it stops
-	// peers from taking the node for dead while its log is read.
-	listener, err := net.Listen("tcp", n.Listen)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	if err := n.assemble(listener.Addr()); err != nil {
-		return err
-	}
-	return n.run(ctx, listener)
+	return n, nil
 }
 
-func (n *Node) assemble(local net.Addr) (err error) {
+// Open reads the node's log. If it succeeds, Run must follow.
+func (n *Node) Open() (err error) {
 	n.shards = len(n.layout.get().Shards)
 	n.hosted = make([]atomic.Pointer[hosted], n.shards+1)
 	n.wanted = make([]atomic.Bool, n.shards+1)
 	n.disk.Store(&diskState{})
-	n.feeds = feedserver.New(feedserver.Config{Node: n.id, Shards: n.allShards(), Topology: n.layout.get, Replica: n.feedsOf})
-	n.gate = newGate(n.layout)
-	n.peers = newPeers(n.Credential, n.layout, local)
+	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.allShards(), Topology: n.layout.get, Replica: n.feedsOf})
 	n.metrics = metrics.New(func() *api.NodeStatus { return n.status(false) })
 	n.mesh = mesh.New(mesh.Config{
+		Process: n.Process,
 		Dial: func(ctx context.Context, peer uint32) (net.Conn, error) {
-			return n.peers.dial(ctx, peer, mesh.Protocol)
+			return n.Network.Dial(ctx, peer, mesh.Protocol)
 		},
 		Deliver: n.deliver,
 		Gone: func(peer uint32) {
@@ -136,52 +96,55 @@ func (n *Node) assemble(local net.Addr) (err error) {
 			n.host.PeerGone(replica.NodeID(peer))
 		},
 	})
-	n.view = newView(n.id, n.shards+1, n.mesh)
-	n.courier = newCourier(n, n.shards+1)
+	n.view = newView(n.ID, n.shards+1, n.mesh)
+	n.router = newRouter(n, n.shards+1)
 	n.roll = newRollCall()
 	n.intake = intake.New(intake.Config{
-		Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.store,
+		Process: n.Process, Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.store,
 		Servers: n.layout.servers, KeepsRadio: n.raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
 	n.historian = n.newHistorian()
 	n.pool = search.New(search.Config{
-		Format: n.format, Shards: n.shards, Node: n.id, Workers: max(1, runtime.GOMAXPROCS(0)/2),
+		Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers,
+		Now: n.now, Wake: func() { loop.Signal(n.searchDue) },
 		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray, Seek: n.seek, SeekElsewhere: n.seekElsewhere,
 		Busy: n.intake.Busy, Searched: n.metrics.Searched, Dropped: n.metrics.SearchDropped,
 	})
 	n.useLengths(n.layout.get())
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
-		ID: replica.NodeID(n.id), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes,
-		Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // keepDisk reports a failure
+		ID: replica.NodeID(n.ID), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes,
+		Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // survey reports a failure
 	})
 	return err
 }
 
 func replicaDir(dir string) string { return filepath.Join(dir, "replicas") }
 
-func (n *Node) run(ctx context.Context, listener net.Listener) error {
+// Run serves until ctx ends, then hands its work to the other nodes. The caller's
+// own tasks run beside the node's, and must return when the context given to them ends.
+func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	n.assembled.Store(true)
 	for _, group := range n.host.Stored() {
 		if int(group) <= n.shards {
 			n.startGroup(int(group))
 		}
 	}
 	n.removeOrphanFeeds()
-	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){n.pulseStations, n.pulseLeaders, n.watch, n.place, n.keepDisk, n.mend, n.raiseLevel, n.followLengths, n.remind, n.pool.Run, n.historian.Run, n.metrics.Run, paceCollector} {
-		loops.Go(func() { loop(life) })
+	tasks = append(tasks, n.pulseStations, n.pulseLeaders, n.watch, n.place, n.survey, n.trimFeeds, n.followConfirmations, n.mend,
+		n.raiseLevel, n.followLengths, n.remind, n.historian.Run, n.countMetrics)
+	for range n.SearchWorkers {
+		tasks = append(tasks, n.search)
 	}
-	loops.Go(func() { n.accept(life, listener) })
-	n.Logger.Info("serving", "listen", listener.Addr().String(), "shards", n.shards)
+	running := loop.NewGroup(n.Process)
+	for _, task := range tasks {
+		running.Go(func() { task(life) })
+	}
 
-	var failure error
-	select {
-	case <-ctx.Done():
-		n.handOver()
-	case failure = <-n.host.Failed():
+	failure := n.awaitFailure(ctx)
+	if failure == nil {
+		n.handOver(life)
 	}
 	end()
 	n.mesh.SetPeers(nil)
@@ -190,33 +153,36 @@ func (n *Node) run(ctx context.Context, listener net.Listener) error {
 			h.close()
 		}
 	}
-	loops.Wait()
+	_ = running.Wait() // none of them fails
 	n.Logger.Info("stopped")
 	return errors.Join(failure, n.host.Close())
 }
 
+// awaitFailure returns why a group cannot run at all, or nil when ctx ends.
+func (n *Node) awaitFailure(ctx context.Context) error {
+	for loop.Sleep(ctx, n.Process, timing.Watch) {
+		select {
+		case err := <-n.host.Failed():
+			return err
+		default:
+		}
+	}
+	return nil
+}
+
 // handOver waits, for a bounded time, until this node leads nothing and its
 // stations have left.
-func (n *Node) handOver() {
+func (n *Node) handOver(ctx context.Context) {
 	n.Logger.Info("handing over")
 	n.stopping.Store(true)
-	for deadline := n.now() + 5*time.Second; n.now() < deadline && n.view.anyFitPeer(); time.Sleep(20 * time.Millisecond) {
+	for deadline := n.now() + timing.HandOver; n.now() < deadline && fitness.AnyFit(n.view.alive()); {
 		if n.view.leading() == 0 && n.intake.Streams() == 0 {
 			return
 		}
+		loop.Sleep(ctx, n.Process, 20*time.Millisecond)
 	}
 }
 
-// every calls f at once and then at an interval, until ctx ends.
-func every(ctx context.Context, interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		f()
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
+func (n *Node) countMetrics(ctx context.Context) {
+	loop.Every(ctx, n.Process, time.Second, n.metrics.Look)
 }

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/registry"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -21,7 +22,7 @@ type adminService struct {
 
 func (s adminService) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
 	if s.n.disk.Load().full {
-		return nil, status.Errorf(codes.Unavailable, "the disk of node %d is full", s.n.id)
+		return nil, status.Errorf(codes.Unavailable, "the disk of node %d is full", s.n.ID)
 	}
 	if err := s.n.checkFormats(r.Meters); err != nil {
 		return nil, err
@@ -57,10 +58,10 @@ func (s adminService) ChangeTopology(ctx context.Context, change *api.TopologyCh
 // group's only voter, with no other node of its placement in reach.
 func (n *Node) survivesAlone() bool {
 	h := n.hosted[n.shards].Load()
-	if h == nil || slices.ContainsFunc(n.layout.get().Metadata.Nodes, func(id uint32) bool { return id != n.id && n.mesh.Alive(id) }) {
+	if h == nil || slices.ContainsFunc(n.layout.get().Metadata.Nodes, func(id uint32) bool { return id != n.ID && n.mesh.Alive(id) }) {
 		return false
 	}
-	s, self := h.group.Status(), replica.NodeID(n.id)
+	s, self := h.group.Status(), replica.NodeID(n.ID)
 	return s.Leader == self && !s.Leading && slices.Equal(s.Voters, []replica.NodeID{self})
 }
 
@@ -68,8 +69,8 @@ func (n *Node) survivesAlone() bool {
 // until it has a second, and could otherwise never name one. No other node can
 // be changing the topology, and the next entry carries this change with it.
 func (n *Node) changeAlone(command *control.Command) (*api.Topology, error) {
-	n.layout.mu.Lock()
-	defer n.layout.mu.Unlock()
+	loop.Await(n.Process, n.layout.writing)
+	defer n.layout.writing.Release()
 	next, err := nextTopology(n.layout.get(), encode(command))
 	if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())

@@ -7,17 +7,17 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestTheNextStrokeIsOnTheGridAndNeverTheSameOne(t *testing.T) {
+func TestTheNextPhaseIsOnTheGridAndNeverTheSameOne(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		period := time.Duration(rapid.IntRange(1, 100).Draw(t, "period")) * time.Millisecond
 		phase := rapid.SampledFrom([]time.Duration{0, period / 2}).Draw(t, "phase")
 		now := time.Unix(0, rapid.Int64Range(1e18, 2e18).Draw(t, "now"))
-		next := nextStroke(now, period, phase)
+		next := nextPhase(now, period, phase)
 		if wait := next.Sub(now); wait <= 0 || wait > period+period/16 || time.Duration(next.UnixNano())%period != phase {
-			t.Fatalf("the stroke after %v is %v", now, next)
+			t.Fatalf("the phase after %v is %v", now, next)
 		}
-		if after := nextStroke(next.Add(-time.Microsecond), period, phase); after.Sub(next) != period {
-			t.Fatalf("a timer that ends 1 µs early by the wall clock repeats its stroke after %v", after.Sub(next))
+		if after := nextPhase(next.Add(-time.Microsecond), period, phase); after.Sub(next) != period {
+			t.Fatalf("a timer that ends 1 µs early by the wall clock repeats its phase after %v", after.Sub(next))
 		}
 	})
 }

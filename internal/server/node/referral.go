@@ -14,7 +14,7 @@ func (n *Node) seek(stray *control.Stray) {
 	for r := range shard.Reports(stray.Report) {
 		for _, addr := range search.Addresses(n.historian.Index, lengths, r.Frame()) {
 			stray.Sender = uint32(addr)
-			n.courier.send(shard.OfAddr(addr, n.shards), errandRefer, encode(stray), shard.HoldFor, func([]byte, bool) {})
+			n.router.send(shard.OfAddr(addr, n.shards), requestRefer, encode(stray), shard.HoldFor, func([]byte, bool) {})
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -21,9 +22,6 @@ import (
 )
 
 const (
-	// A leader refuses reports while its oldest entry has waited this long to
-	// commit. It is behind, and a report taken now might be resolved too late.
-	maxCommitWait = time.Second
 	// recentBytes over all shards remember 40 s of frames at 30,000 a second.
 	recentBytes = 96 << 20
 	// sparseMeters take one address in 64.
@@ -145,10 +143,10 @@ func (s *shardService) Lead() {
 		Models:       n.historian.Models,
 		KeepSettings: s.keepSettings(),
 		Search: func(suspect *shard.Suspect) {
-			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.id, Suspect: suspect})
+			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.ID, Suspect: suspect})
 		},
 	})
-	s.order = registry.NewOrder(n.id, n.ticketClock())
+	s.order = registry.NewOrder(n.ID, n.ticketClock())
 	s.proposeFork()
 	s.summarize()
 	s.lead()
@@ -165,25 +163,26 @@ func (s *shardService) serve(r request) {
 		s.leader.Raise()
 	}
 	now := s.node.now()
-	behind := len(s.sentAt) > 0 && now-s.sentAt[0] > maxCommitWait
+	// A report that is taken while commits are late might be resolved too late.
+	behind := len(s.sentAt) > 0 && now-s.sentAt[0] > timing.CommitWait
 	switch {
-	case r.errand == errandStore && s.diskFull:
+	case r.kind == requestStore && s.diskFull:
 		r.reply(encodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
-	case r.errand == errandStore && behind:
+	case r.kind == requestStore && behind:
 		r.reply(encodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
 	case len(s.unsent)+s.leader.Full() > maxUnsent:
 		r.decline()
-	case r.errand == errandStore:
+	case r.kind == requestStore:
 		s.leader.Admit(now, r.body, func(stored bool, refused []shard.Refused) {
 			r.settle(stored, func() []byte { return encodeOutcome(intake.Outcome{Some: refused}) })
 		})
-	case r.errand == errandTry:
+	case r.kind == requestTry:
 		s.try(now, r)
-	case r.errand == errandResolve:
+	case r.kind == requestResolve:
 		s.resolve(r)
-	case r.errand == errandRefer:
+	case r.kind == requestRefer:
 		s.consider(r)
-	case r.errand == errandExecute:
+	case r.kind == requestExecute:
 		if refusal := s.order.Admit(s.node.ticketClock(), r.body); refusal != nil {
 			r.reply(encode(refusal))
 			return

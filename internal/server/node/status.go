@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -42,10 +43,11 @@ var version = sync.OnceValue(func() string {
 func (n *Node) status(detail bool) *api.NodeStatus {
 	d := n.disk.Load()
 	s := &api.NodeStatus{
-		Id: n.id, Ready: n.ready.Load(), Version: version(), UptimeS: n.now().Seconds(),
+		Id: n.ID, Ready: n.Ready(), Version: version(), UptimeS: n.now().Seconds(),
 		DiskFreeBytes: d.free, DiskTotalBytes: d.total, DiskFull: d.full, Alerts: slices.Concat(n.diskAlerts(), n.damageAlerts(), n.keptAlerts(), n.twinAlerts(), n.notices()),
-		StationConnections: uint32(n.intake.Streams()), CertificateExpiresUnix: n.Credential.Certificate().NotAfter.Unix(),
+		StationConnections: uint32(n.intake.Streams()),
 	}
+	n.Network.Describe(s)
 	s.ReportsAcked, s.ReportsRefused = n.intake.Counts()
 	s.FailedTagTrials, s.ExpectedWrong = n.risk.add(0, 0)
 	s.CpuS, s.ResidentBytes = usage()
@@ -120,13 +122,13 @@ func (p peerService) GetStatus(_ context.Context, r *api.StatusRequest) (*api.No
 
 // peer returns a node's control service, which may be this node's own.
 func (n *Node) peer(id uint32) (control.PeerClient, error) {
-	if id == n.id {
+	if id == n.ID {
 		return selfClient{peerService{n: n}}, nil
 	}
 	if !n.mesh.Alive(id) {
-		return nil, status.Errorf(codes.Unavailable, "node %d gets no answer from it", n.id)
+		return nil, status.Errorf(codes.Unavailable, "node %d gets no answer from it", n.ID)
 	}
-	return n.peers.client(id, n.mesh.Epoch(id))
+	return n.Network.Peer(id, n.mesh.Epoch(id))
 }
 
 func (s adminService) GetStatus(ctx context.Context, r *api.StatusRequest) (*api.ClusterStatus, error) {
@@ -134,12 +136,12 @@ func (s adminService) GetStatus(ctx context.Context, r *api.StatusRequest) (*api
 }
 
 func (n *Node) clusterStatus(ctx context.Context, r *api.StatusRequest) *api.ClusterStatus {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := n.Process.WithTimeout(ctx, time.Second)
 	defer cancel()
 	cluster := &api.ClusterStatus{Topology: n.layout.get()}
 	nodes := slices.DeleteFunc(slices.Clone(cluster.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	cluster.Nodes = make([]*api.NodeStatus, len(nodes))
-	var calls sync.WaitGroup
+	calls := loop.NewGroup(n.Process)
 	for i, node := range nodes {
 		calls.Go(func() {
 			peer, err := n.peer(node.Id)
@@ -151,6 +153,6 @@ func (n *Node) clusterStatus(ctx context.Context, r *api.StatusRequest) *api.Clu
 			}
 		})
 	}
-	calls.Wait()
+	_ = calls.Wait() // none of them fails
 	return cluster
 }

@@ -11,13 +11,11 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/registry"
+	"fernmoor.example/reweave/internal/loop"
 )
 
-// ticketBase keeps one start of a node from taking another's clock for its own.
-var ticketBase = randomID() >> 1
-
 // ticketClock is the clock that orders calls on meters: see registry.Order.
-func (n *Node) ticketClock() uint64 { return ticketBase + uint64(n.now()) }
+func (n *Node) ticketClock() uint64 { return n.ticketBase + uint64(n.now()) }
 
 func (p peerService) GetClock(context.Context, *api.GetTicketRequest) (*control.Clock, error) {
 	return &control.Clock{Now: p.n.ticketClock()}, nil
@@ -25,10 +23,10 @@ func (p peerService) GetClock(context.Context, *api.GetTicketRequest) (*control.
 
 // newTicket leaves out a node that does not answer, whose shards then refuse the call.
 func (n *Node) newTicket(ctx context.Context) *control.Ticket {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := n.Process.WithTimeout(ctx, time.Second)
 	defer cancel()
 	ticket := &control.Ticket{Clocks: map[uint32]uint64{}}
-	var calls sync.WaitGroup
+	calls := loop.NewGroup(n.Process)
 	var mu sync.Mutex
 	for _, node := range n.layout.get().Nodes {
 		if peer, err := n.peer(node.Id); err == nil {
@@ -41,7 +39,7 @@ func (n *Node) newTicket(ctx context.Context) *control.Ticket {
 			})
 		}
 	}
-	calls.Wait()
+	_ = calls.Wait() // none of them fails
 	return ticket
 }
 

@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/route"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
@@ -20,24 +22,17 @@ type view struct {
 	changed chan struct{} // this node gained or lost a group
 
 	mu      sync.Mutex
-	beacons map[uint32]*control.Beacon // of peers
-	leads   map[uint32]*control.Lead   // this node's, by group
-	routes  []atomic.Pointer[route]    // by group; never nil
+	beacons map[uint32]*control.Beacon     // of peers
+	leads   map[uint32]*control.Lead       // this node's, by group
+	leaders []atomic.Pointer[route.Leader] // by group; never nil
 	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
 	goBetween atomic.Uint32
 	living    atomic.Pointer[[]uint32] // the nodes that answer, this one included, in order
 }
 
-// route leads to a group's leader. node is 0 if none is known.
-type route struct {
-	node    uint32
-	term    uint64
-	settled bool
-}
-
 func newView(self uint32, groups int, m *mesh.Mesh) *view {
 	v := &view{
-		self: self, mesh: m, changed: make(chan struct{}, 1), routes: make([]atomic.Pointer[route], groups),
+		self: self, mesh: m, changed: make(chan struct{}, 1), leaders: make([]atomic.Pointer[route.Leader], groups),
 		beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
@@ -45,32 +40,23 @@ func newView(self uint32, groups int, m *mesh.Mesh) *view {
 	return v
 }
 
-func (v *view) route(group int) route { return *v.routes[group].Load() }
+func (v *view) leader(group int) route.Leader { return *v.leaders[group].Load() }
 
 // reachable reports whether a group has a leader that answers.
 func (v *view) reachable(group int) bool {
-	to := v.route(group).node
+	to := v.leader(group).Node
 	return to == v.self || v.mesh.Alive(to)
 }
 
 // reroute follows the claim with the highest term. v.mu must be held.
 func (v *view) reroute() {
-	routes := make([]route, len(v.routes))
-	consider := func(node uint32, lead *control.Lead) {
-		if int(lead.Group) < len(routes) && lead.Term > routes[lead.Group].term {
-			routes[lead.Group] = route{node, lead.Term, lead.Settled}
-		}
-	}
-	for _, lead := range v.leads {
-		consider(v.self, lead)
-	}
+	claims := map[uint32][]*control.Lead{v.self: slices.Collect(maps.Values(v.leads))}
 	for node, beacon := range v.beacons {
-		for _, lead := range beacon.Leads {
-			consider(node, lead)
-		}
+		claims[node] = beacon.Leads
 	}
-	for group := range routes {
-		v.routes[group].Store(&routes[group])
+	leaders := route.Leaders(len(v.leaders), claims)
+	for group := range leaders {
+		v.leaders[group].Store(&leaders[group])
 	}
 }
 
@@ -106,10 +92,7 @@ func (v *view) claim(lead *control.Lead) {
 		delete(v.leads, lead.Group)
 	}
 	v.reroute()
-	select {
-	case v.changed <- struct{}{}:
-	default:
-	}
+	loop.Signal(v.changed)
 }
 
 func (v *view) claims() []*control.Lead {
@@ -130,10 +113,6 @@ func (v *view) alive() map[uint32]*control.Beacon {
 	slices.Sort(living)
 	v.living.Store(&living)
 	return alive
-}
-
-func (v *view) anyFitPeer() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(v.alive())), func(b *control.Beacon) bool { return !b.Unfit })
 }
 
 // gatherer picks a living node for a radio channel, taking them in turn. A death

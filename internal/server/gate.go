@@ -1,4 +1,4 @@
-package node
+package server
 
 import (
 	"context"
@@ -31,9 +31,9 @@ var roles = map[string][]pki.Role{
 // gate checks who calls, and cuts off a holder whose credential is revoked
 // or runs out.
 type gate struct {
-	layout *layout
-	mu     sync.Mutex
-	open   map[net.Conn]pass
+	topology func() *api.Topology
+	mu       sync.Mutex
+	open     map[net.Conn]pass
 }
 
 // pass is what let a connection in.
@@ -42,7 +42,9 @@ type pass struct {
 	expiry *time.Timer
 }
 
-func newGate(l *layout) *gate { return &gate{layout: l, open: map[net.Conn]pass{}} }
+func newGate(topology func() *api.Topology) *gate {
+	return &gate{topology: topology, open: map[net.Conn]pass{}}
+}
 
 // admissible says why a topology bars a certificate, if it does.
 func admissible(top *api.Topology, cert *x509.Certificate) error {
@@ -62,7 +64,7 @@ func (g *gate) check(id pki.Identity, cert *x509.Certificate, service string) er
 	if !slices.Contains(roles[service], id.Role) {
 		return status.Errorf(codes.PermissionDenied, "a %s credential may not use %s", id.Role, service)
 	}
-	return admissible(g.layout.get(), cert)
+	return admissible(g.topology(), cert)
 }
 
 func (g *gate) checkCall(ctx context.Context, method string) error {
@@ -118,7 +120,7 @@ func (g *gate) watch(w watched, cert *x509.Certificate) {
 func (g *gate) sweep(all bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	top := g.layout.get()
+	top := g.topology()
 	for conn, p := range g.open {
 		if all || admissible(top, p.cert) != nil {
 			_ = conn.Close()

@@ -1,4 +1,4 @@
-package node
+package server
 
 import (
 	"context"
@@ -11,18 +11,18 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// turnstile paces stations' handshakes, each of which costs as much as a
+// handshakeLimiter paces stations' handshakes, each of which costs as much as a
 // hundred reports. Unpaced, the stations of a node that falters all dial again,
 // take the CPU from replication, time out and dial once more.
 //
 // A handshake holds its slot across a short sleep. On a busy node, waking from
 // it waits for the other work, so the pace falls by itself.
-type turnstile chan struct{}
+type handshakeLimiter chan struct{}
 
-func newTurnstile() turnstile { return make(turnstile, runtime.GOMAXPROCS(0)) }
+func newHandshakeLimiter() handshakeLimiter { return make(handshakeLimiter, runtime.GOMAXPROCS(0)) }
 
 // pass is a tls.Config's GetConfigForClient, which runs before the dear part.
-func (t turnstile) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (t handshakeLimiter) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if !slices.Contains(hello.SupportedProtos, api.StationProtocol) {
 		return nil, nil
 	}

@@ -1,4 +1,4 @@
-package node
+package server
 
 import (
 	"context"
@@ -17,17 +17,13 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/dial"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/replica"
 )
-
-// snapshotProtocol is the ALPN name of a stream that carries one snapshot.
-const snapshotProtocol = "reweave-snapshot/1"
 
 // peers opens connections to the other nodes.
 type peers struct {
-	cred   *pki.Credential
-	layout *layout
-	dialer net.Dialer
+	cred     *pki.Credential
+	topology func() *api.Topology
+	dialer   net.Dialer
 
 	mu    sync.Mutex
 	conns map[uint32]*peerConn
@@ -40,8 +36,8 @@ type peerConn struct {
 
 // newPeers dials from the address that the node listens on, if that is a
 // particular one, so that firewall rules need know only that address.
-func newPeers(cred *pki.Credential, l *layout, local net.Addr) *peers {
-	p := &peers{cred: cred, layout: l, conns: map[uint32]*peerConn{}}
+func newPeers(cred *pki.Credential, topology func() *api.Topology, local net.Addr) *peers {
+	p := &peers{cred: cred, topology: topology, conns: map[uint32]*peerConn{}}
 	if tcp, ok := local.(*net.TCPAddr); ok && !tcp.IP.IsUnspecified() {
 		p.dialer.LocalAddr = &net.TCPAddr{IP: tcp.IP}
 	}
@@ -49,7 +45,7 @@ func newPeers(cred *pki.Credential, l *layout, local net.Addr) *peers {
 }
 
 func (p *peers) dialTCP(ctx context.Context, peer uint32) (net.Conn, error) {
-	node := topology.Find(p.layout.get(), peer)
+	node := topology.Find(p.topology(), peer)
 	if node == nil {
 		return nil, fmt.Errorf("node %d is not in the topology", peer)
 	}
@@ -57,7 +53,8 @@ func (p *peers) dialTCP(ctx context.Context, peer uint32) (net.Conn, error) {
 	return conn, err
 }
 
-func (p *peers) dial(ctx context.Context, peer uint32, protocol string) (net.Conn, error) {
+// Dial implements node.Network.
+func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Conn, error) {
 	raw, err := p.dialTCP(ctx, peer)
 	if err != nil {
 		return nil, err
@@ -66,7 +63,7 @@ func (p *peers) dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	config.DynamicRecordSizingDisabled = true
 	conn := tls.Client(raw, config)
 	if err = conn.HandshakeContext(ctx); err == nil {
-		err = admissible(p.layout.get(), conn.ConnectionState().PeerCertificates[0])
+		err = admissible(p.topology(), conn.ConnectionState().PeerCertificates[0])
 	}
 	if err != nil {
 		_ = raw.Close()
@@ -75,9 +72,9 @@ func (p *peers) dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	return conn, nil
 }
 
-// client returns a peer's control service. It starts a new connection when the
+// Peer returns a peer's control service. It starts a new connection when the
 // mesh has had to, as an old one may be waiting out a partition that is over.
-func (p *peers) client(peer, epoch uint32) (control.PeerClient, error) {
+func (p *peers) Peer(peer, epoch uint32) (control.PeerClient, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if old := p.conns[peer]; old == nil || old.epoch != epoch {
@@ -100,9 +97,10 @@ func dialControl(target string, config *tls.Config, options ...grpc.DialOption) 
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{}), grpc.MaxCallRecvMsgSize(64<<20)))...)
 }
 
-// fetchTopology returns the newest topology of the nodes that a credential
+// AskTopology returns the newest topology of the nodes that a credential
 // names, or an empty one.
-func fetchTopology(ctx context.Context, cred *pki.Credential) *api.Topology {
+func (s *server) AskTopology(ctx context.Context) *api.Topology {
+	cred := s.Credential
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	servers := cred.Servers()
@@ -124,15 +122,4 @@ func fetchTopology(ctx context.Context, cred *pki.Credential) *api.Topology {
 		}
 	}
 	return newest
-}
-
-// transport is the replica layer's way to its peers.
-type transport struct{ n *Node }
-
-func (t transport) Queue(to replica.NodeID, msg []byte) { t.n.mesh.Queue(uint32(to), kindReplica, msg) }
-
-func (t transport) Flush() { t.n.mesh.Flush() }
-
-func (t transport) Dial(ctx context.Context, to replica.NodeID) (net.Conn, error) {
-	return t.n.peers.dial(ctx, uint32(to), snapshotProtocol)
 }

@@ -1,4 +1,4 @@
-package node
+package server
 
 import (
 	"fmt"
@@ -10,18 +10,18 @@ import (
 
 // serveHTTP serves health, readiness and metrics, which hold no readings or keys.
 // It begins before all else: a node that waits for its peers, or reads a long log, is alive.
-func (n *Node) serveHTTP() (stop func(), err error) {
-	if n.HTTP == "" {
+func (s *server) serveHTTP() (stop func(), err error) {
+	if s.HTTP == "" {
 		return func() {}, nil
 	}
-	listener, err := net.Listen("tcp", n.HTTP)
+	listener, err := net.Listen("tcp", s.HTTP)
 	if err != nil {
 		return nil, err
 	}
-	metrics := sync.OnceValue(func() http.Handler { return n.metrics.Handler() })
+	metrics := sync.OnceValue(func() http.Handler { return s.node.Load().Metrics().Handler() })
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
-		if !n.assembled.Load() {
+		if s.node.Load() == nil {
 			http.Error(w, "starting", http.StatusServiceUnavailable)
 			return
 		}
@@ -29,13 +29,13 @@ func (n *Node) serveHTTP() (stop func(), err error) {
 	})
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !n.ready.Load() {
+		if n := s.node.Load(); n == nil || !n.Ready() {
 			http.Error(w, "not ready: reweave status says why", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
 	})
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = server.Serve(listener) }() // it ends with Close
-	return func() { _ = server.Close() }, nil
+	probes := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { _ = probes.Serve(listener) }() // it ends with Close
+	return func() { _ = probes.Close() }, nil
 }

@@ -1,4 +1,4 @@
-package node
+package server
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/server/node"
 )
 
 func TestAnEmptyNodeThatWaitsForItsPeersIsAliveAndNotReady(t *testing.T) {
@@ -20,7 +21,7 @@ func TestAnEmptyNodeThatWaitsForItsPeersIsAliveAndNotReady(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() {
-		ended <- Run(ctx, Config{Credential: credential, Dir: t.TempDir(), HTTP: probes.Addr().String(), Logger: slog.New(slog.DiscardHandler)})
+		ended <- Run(ctx, Config{Credential: credential, Settings: node.Settings{Dir: t.TempDir()}, HTTP: probes.Addr().String(), Logger: slog.New(slog.DiscardHandler)})
 	}()
 	for path, want := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable, "/metrics": http.StatusServiceUnavailable} {
 		await.Until(t, path+" answers "+http.StatusText(want), func() bool {

@@ -1,4 +1,4 @@
-package node
+package fitness
 
 import (
 	"math/rand/v2"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // network runs three nodes' judges on round trips that a test draws.
@@ -17,7 +18,7 @@ type network struct {
 
 // run lets time pass. trip gives the round trip between two nodes, the lower first.
 func (n *network) run(d, held time.Duration, trip func(a, b int) time.Duration) {
-	for range d / watchEvery {
+	for range d / timing.Watch {
 		links := [3]time.Duration{trip(1, 2), trip(0, 2), trip(0, 1)} // by the node that is not on it
 		var next [3]*control.Beacon
 		for i := range n.judges {
@@ -27,7 +28,7 @@ func (n *network) run(d, held time.Duration, trip func(a, b int) time.Duration) 
 			}
 			judge := &n.judges[i]
 			was := judge.far()
-			next[i] = &control.Beacon{RoundTripUs: judge.judge(map[uint32]time.Duration{uint32(j): links[k], uint32(k): links[j]}, held, alive), Unfit: judge.far(), Open: !judge.far()}
+			next[i] = &control.Beacon{RoundTripUs: uint32(judge.judge(map[uint32]time.Duration{uint32(j): links[k], uint32(k): links[j]}, held, alive).Microseconds()), Unfit: judge.far(), Open: !judge.far()}
 			if judge.far() != was {
 				n.changes[i]++
 			}
@@ -111,7 +112,7 @@ func TestANodeThatIsSlowOnlyWithItsWorkTriesLessAndLessOften(t *testing.T) {
 func TestOldNewsOfAPeerDoesNotMakeANodeFar(t *testing.T) {
 	var d distance
 	stale := map[uint32]*control.Beacon{2: {Open: true, RoundTripUs: 1000}}
-	for stalled := watchEvery; stalled < 2*time.Second; stalled += watchEvery {
+	for stalled := timing.Watch; stalled < 2*time.Second; stalled += timing.Watch {
 		if d.judge(map[uint32]time.Duration{2: stalled, 3: stalled}, 0, stale); d.far() {
 			t.Fatalf("far, after %v in which nothing came back", stalled)
 		}

@@ -1,4 +1,4 @@
-package node
+package server
 
 import (
 	"context"
@@ -15,9 +15,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
+	"fernmoor.example/reweave/internal/server/node"
 )
 
 const (
@@ -28,43 +28,43 @@ const (
 )
 
 // accept serves one port to everyone. ALPN says what each connection speaks.
-func (n *Node) accept(ctx context.Context, listener net.Listener) {
+func (s *server) accept(ctx context.Context, listener net.Listener) {
 	calls := &handedOver{Listener: listener, conns: make(chan net.Conn), done: ctx.Done()}
-	server := n.newGRPCServer()
-	go func() { _ = server.Serve(calls) }() // it ends when calls does
+	services := s.newGRPCServer()
+	go func() { _ = services.Serve(calls) }() // it ends when calls does
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	defer server.Stop()
-	defer n.gate.sweep(true)
+	defer services.Stop()
+	defer s.gate.sweep(true)
 
-	config := n.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, snapshotProtocol, "h2")
+	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
-	config.GetConfigForClient = newTurnstile().pass
+	config.GetConfigForClient = newHandshakeLimiter().pass
 	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
 		if err != nil {
 			if ctx.Err() == nil {
-				n.Logger.Warn("cannot accept a connection", "error", err)
+				s.Logger.Warn("cannot accept a connection", "error", err)
 				time.Sleep(100 * time.Millisecond)
 			}
 			continue
 		}
 		handshakes <- struct{}{}
 		go func() {
-			w := watched{intake.NewSocket(raw), n.gate}
+			w := watched{intake.NewSocket(raw), s.gate}
 			conn := tls.Server(w, config)
 			shaking, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			err := conn.HandshakeContext(shaking)
 			cancel()
 			if <-handshakes; err == nil {
-				err = n.serveConn(ctx, w, conn, calls)
+				err = s.serveConn(ctx, w, conn, calls)
 			} else if id, ok := expired(err); ok {
 				complaint.Do(func() {
-					n.Logger.Warn("refusing a credential that has expired", "holder", id.String(), "from", raw.RemoteAddr().String())
+					s.Logger.Warn("refusing a credential that has expired", "holder", id.String(), "from", raw.RemoteAddr().String())
 				})
 			}
 			if err != nil {
-				n.Logger.Debug("connection ended", "from", raw.RemoteAddr().String(), "error", err)
+				s.Logger.Debug("connection ended", "from", raw.RemoteAddr().String(), "error", err)
 				_ = w.Close()
 			}
 		}()
@@ -72,28 +72,27 @@ func (n *Node) accept(ctx context.Context, listener net.Listener) {
 }
 
 // serveConn closes or hands over conn, unless it returns an error.
-func (n *Node) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls *handedOver) error {
+func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls *handedOver) error {
 	state := conn.ConnectionState()
 	id, cert, err := pki.Peer(state)
 	if err != nil {
 		return err
 	}
-	n.gate.watch(w, cert)
+	s.gate.watch(w, cert)
 	switch state.NegotiatedProtocol {
 	case api.StationProtocol:
-		if err := n.gate.check(id, cert, api.Station_ServiceDesc.ServiceName); err != nil {
+		if err := s.gate.check(id, cert, api.Station_ServiceDesc.ServiceName); err != nil {
 			intake.EndFramed(conn, err)
 		} else {
-			n.intake.ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
+			s.node.Load().Intake().ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
 		}
-	case mesh.Protocol, snapshotProtocol:
-		if err := n.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName); err != nil {
+	case mesh.Protocol, node.SnapshotProtocol:
+		if err := s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName); err != nil {
 			return err
 		}
-		if state.NegotiatedProtocol == mesh.Protocol {
-			return n.mesh.Serve(id.NodeID(), conn)
+		if err := s.node.Load().ServePeer(id.NodeID(), state.NegotiatedProtocol, conn); err != nil {
+			return err
 		}
-		n.host.ServeStream(replica.NodeID(id.NodeID()), conn)
 	default:
 		select {
 		case calls.conns <- conn:
@@ -104,11 +103,11 @@ func (n *Node) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls *
 	return conn.Close()
 }
 
-func (n *Node) newGRPCServer() *grpc.Server {
-	server := grpc.NewServer(
+func (s *server) newGRPCServer() *grpc.Server {
+	services := grpc.NewServer(
 		grpc.Creds(shaken{credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13})}),
 		grpc.ForceServerCodecV2(api.Codec{MaxFields: maxCallFields}),
-		grpc.UnaryInterceptor(n.gate.unary), grpc.StreamInterceptor(n.gate.stream),
+		grpc.UnaryInterceptor(s.gate.unary), grpc.StreamInterceptor(s.gate.stream),
 		grpc.MaxRecvMsgSize(maxCallBytes), grpc.MaxConcurrentStreams(4096),
 		// A fixed window turns off the pings that would estimate one, which
 		// cost as much as a station's own messages.
@@ -116,11 +115,8 @@ func (n *Node) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	api.RegisterStationServer(server, stationService{n: n})
-	api.RegisterFeedServer(server, n.feeds)
-	api.RegisterAdminServer(server, adminService{n: n})
-	control.RegisterPeerServer(server, peerService{n: n})
-	return server
+	s.node.Load().Register(services)
+	return services
 }
 
 // handedOver is a listener of connections whose handshake is done.
@@ -153,17 +149,4 @@ func (shaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, er
 		State:          secured.ConnectionState(),
 		CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity},
 	}, nil
-}
-
-type stationService struct {
-	api.UnimplementedStationServer
-	n *Node
-}
-
-func (s stationService) Offer(stream api.Station_OfferServer) error {
-	id, _, err := pki.Caller(stream.Context())
-	if err != nil {
-		return err
-	}
-	return s.n.intake.ServeGRPC(id.StationEUI(), stream)
 }

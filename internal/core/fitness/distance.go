@@ -1,4 +1,4 @@
-package node
+package fitness
 
 import (
 	"maps"
@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	farTicks, windowTicks = 6, 10
 	// When the whole network slows down, peers' good news is still on its way. So it
 	// counts only if it is known to have been sent this long after the trouble began.
-	newsAfter = 3 * watchEvery
+	newsAfter = 3 * timing.Watch
 	// A far node must look well for leastProbation ticks. Having shed its work may
 	// be why it does, so each relapse doubles that, until it has stayed well for calmTicks.
 	leastProbation, mostProbation, calmTicks = 50, 1600, 600
@@ -40,7 +40,7 @@ func (d *distance) far() bool { return d.left > 0 }
 
 // judge takes the round trips to the peers, and how long the
 // process itself was held up. It returns the figure for the beacon.
-func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, alive map[uint32]*control.Beacon) (roundTripUs uint32) {
+func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, alive map[uint32]*control.Beacon) time.Duration {
 	if len(trips) == 0 {
 		return 0
 	}
@@ -62,7 +62,7 @@ func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, ali
 	if d.window = d.window << 1 % (1 << windowTicks); slower {
 		d.window++
 	}
-	if d.slowFor += watchEvery; d.window == 0 {
+	if d.slowFor += timing.Watch; d.window == 0 {
 		d.slowFor = 0
 	}
 	switch count := bits.OnesCount16(d.window); {
@@ -78,16 +78,5 @@ func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, ali
 	case len(alive) > 0:
 		d.left--
 	}
-	return uint32(d.worst.Microseconds())
-}
-
-// roundTrips leaves out the peers that have never answered.
-func (n *Node) roundTrips(top *api.Topology) map[uint32]time.Duration {
-	trips := map[uint32]time.Duration{}
-	for _, peer := range n.peerIDs(top) {
-		if trip, known := n.mesh.RoundTrip(peer); known {
-			trips[peer] = trip
-		}
-	}
-	return trips
+	return d.worst
 }

@@ -1,4 +1,4 @@
-package node
+package server
 
 import (
 	"context"
@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // heapHeadroom is how much garbage may gather between collections.
@@ -20,7 +22,7 @@ func paceCollector(ctx context.Context) {
 	}
 	var last uint64
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	every(ctx, 200*time.Millisecond, func() {
+	loop.Every(ctx, loop.System, 200*time.Millisecond, func() {
 		metrics.Read(live)
 		percent := min(max(100*heapHeadroom/(1+live[0].Value.Uint64()), 5), 400)
 		if percent != last {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,18 +11,11 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
-
-// How long each errand waits out a failover.
-const (
-	storeTimeout   = 2 * time.Second
-	tryTimeout     = 8 * time.Second
-	executeTimeout = 5 * time.Second
-)
-
-func randomID() uint64 { return rand.Uint64() | 1 }
 
 // encode marshals a message, which the generated code never fails to do.
 func encode(m api.Message) []byte {
@@ -36,7 +27,7 @@ func encode(m api.Message) []byte {
 }
 
 func (n *Node) store(number int, reports []byte, done func(intake.Outcome)) {
-	n.courier.send(number, errandStore, reports, storeTimeout, func(reply []byte, ok bool) {
+	n.router.send(number, requestStore, reports, timing.Store, func(reply []byte, ok bool) {
 		if !ok || len(reply) == 0 {
 			done(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE})
 			return
@@ -59,7 +50,7 @@ func encodeOutcome(o intake.Outcome) []byte {
 }
 
 func (n *Node) try(number int, candidates *control.Candidates, found func(finding []byte)) {
-	n.courier.send(number, errandTry, encode(candidates), tryTimeout, func(reply []byte, ok bool) {
+	n.router.send(number, requestTry, encode(candidates), timing.Try, func(reply []byte, ok bool) {
 		if !ok {
 			n.metrics.SearchDropped()
 		} else if len(reply) > 0 {
@@ -69,37 +60,34 @@ func (n *Node) try(number int, candidates *control.Candidates, found func(findin
 }
 
 func (n *Node) resolve(number int, resolution *control.Resolution) {
-	n.courier.send(number, errandResolve, encode(resolution), shard.HoldFor, func([]byte, bool) {})
+	n.router.send(number, requestResolve, encode(resolution), shard.HoldFor, func([]byte, bool) {})
 }
 
 func (n *Node) sendStray(to uint32, stray *control.Stray) { n.mesh.Send(to, kindStray, encode(stray)) }
 
 // execute runs a command through a group's log. Its errors are gRPC statuses.
 func (n *Node) execute(ctx context.Context, group int, command *control.Command) (*control.Result, error) {
-	replies := make(chan []byte, 1)
 	if err := ctx.Err(); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	id := n.courier.send(group, errandExecute, encode(command), executeTimeout, func(reply []byte, ok bool) {
-		if ok {
-			replies <- reply
-		}
-		close(replies)
+	var reply []byte
+	served, done := false, make(chan struct{})
+	id := n.router.send(group, requestExecute, encode(command), timing.Execute, func(body []byte, ok bool) {
+		reply, served = body, ok
+		close(done)
 	})
-	select {
-	case <-ctx.Done():
-		n.courier.withdraw(id)
+	if !n.Process.Wait(ctx, done, loop.Forever) {
+		n.router.withdraw(id)
 		return nil, status.FromContextError(ctx.Err()).Err()
-	case reply, ok := <-replies:
-		if !ok {
-			return nil, status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
-		}
-		result := &control.Result{}
-		if err := result.UnmarshalVT(reply); err != nil {
-			return nil, status.Error(codes.Internal, err.Error())
-		}
-		return result, status.Error(codes.Code(result.Code), result.Error)
 	}
+	if !served {
+		return nil, status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
+	}
+	result := &control.Result{}
+	if err := result.UnmarshalVT(reply); err != nil {
+		return nil, status.Error(codes.Internal, err.Error())
+	}
+	return result, status.Error(codes.Code(result.Code), result.Error)
 }
 
 // encodeResult puts a failure in place of a result that the mesh cannot carry.
@@ -110,4 +98,6 @@ func encodeResult(result *control.Result) []byte {
 	return encode(result)
 }
 
-func (n *Node) allShards() control.Shards { return control.Shards{Count: n.shards, Execute: n.execute} }
+func (n *Node) allShards() control.Shards {
+	return control.Shards{Count: n.shards, Execute: n.execute, Process: n.Process}
+}

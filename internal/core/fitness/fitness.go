@@ -1,0 +1,97 @@
+// Package fitness is a node's one judge of itself and its peers: who should lead,
+// and whether stations should stay. Observations and time go in, and an
+// Assessment comes out, which the node acts on.
+package fitness
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// Observations are what a node sees at one moment.
+type Observations struct {
+	State    api.NodeState // its own, in the topology
+	Stopping bool
+	// Held is how long the process has just been held up, by a pause or for want of CPU.
+	Held time.Duration
+	// Busy says that it has about as many reports as it can take.
+	Busy     bool
+	Stations int
+
+	// Of Shards, Unreachable have no leader that answers.
+	Shards, Unreachable uint32
+	// Detour says that a go-between reaches the leaders for it.
+	Detour bool
+	// ReplicasReady says that it is a current voter of every group that is placed on it.
+	ReplicasReady bool
+
+	Disk Disk
+	// Peers are all the other nodes of the topology, but the removed ones.
+	Peers []uint32
+	// Alive has the last beacon of each peer that answers, and RoundTrips each that ever has.
+	Alive      map[uint32]*control.Beacon
+	RoundTrips map[uint32]time.Duration
+}
+
+// Assessment is what the node should do and say until the next.
+type Assessment struct {
+	// Started says that it has been ready, and Ready that another node may be stopped.
+	Started, Ready bool
+	Door           Door
+	// MoveStations is how many it should send elsewhere now.
+	MoveStations int
+	// Unfit is the cause for which it should lead nothing, if any. Shed says that it should hand over.
+	Unfit string
+	Shed  bool
+	// Far says that its network is much slower than its peers'.
+	Far bool
+	// Fsync and RoundTrip are for its beacon.
+	Fsync, RoundTrip time.Duration
+	Peers            map[uint32]Peer
+}
+
+// Judge remembers what an Assessment needs of the past. Its zero value is a node that has just started.
+type Judge struct {
+	last     time.Duration
+	started  bool
+	door     door
+	disk     slowness
+	distance distance
+	crowded  time.Duration // for how long it has had too many stations
+	peers    map[uint32]Peer
+}
+
+// Assess should be called every timing.Watch. The clock that gives now must leave
+// out the process's own pauses, or they are taken for trouble elsewhere.
+func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
+	passed := min(now-j.last, timing.Watch*3/2) // one late look is not a lasting trouble
+	j.last = now
+	ready := o.ReplicasReady && o.Unreachable == 0
+	j.started = j.started || ready
+	j.peers = judgePeers(j.peers, o, passed)
+
+	a := &Assessment{Started: j.started, Peers: j.peers, Fsync: o.Disk.latency()}
+	a.RoundTrip = j.distance.judge(o.RoundTrips, o.Held, o.Alive)
+	a.Far = j.distance.far()
+	a.Door = j.door.judge(o, passed)
+	a.Ready = ready && a.Door != Shut && !o.Stopping
+	a.MoveStations = j.excessStations(o, passed)
+	switch slow := j.disk.judge(o, passed); {
+	case o.Stopping:
+		a.Unfit = "stopping"
+	case !j.started:
+		a.Unfit = "starting"
+	case o.Disk.Full:
+		a.Unfit = "full disk"
+	case slow:
+		a.Unfit = "slow or failing disk"
+	case a.Far:
+		a.Unfit = "slow network"
+	}
+	// A node that is starting may have to lead, to bring the others back.
+	a.Shed = a.Unfit != "" && j.started && AnyFit(o.Alive)
+	return a
+}

@@ -1,0 +1,140 @@
+package fitness
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// rig is node 1 of three, all well until the test changes what it observes.
+type rig struct {
+	Observations
+	judge Judge
+	now   time.Duration
+}
+
+func newRig() *rig {
+	return &rig{Observations: Observations{Shards: 6, ReplicasReady: true, Peers: []uint32{2, 3}, Alive: map[uint32]*control.Beacon{2: {}, 3: {}}}}
+}
+
+func (r *rig) look() *Assessment {
+	r.now += timing.Watch
+	return r.judge.Assess(&r.Observations, r.now)
+}
+
+func (r *rig) after(d time.Duration) (last *Assessment) {
+	for range d / timing.Watch {
+		last = r.look()
+	}
+	return last
+}
+
+func TestTheDoorAsksStationsToMoveBeforeItRefusesThem(t *testing.T) {
+	r := newRig()
+	one, both := map[uint32]*control.Beacon{2: {}}, r.Alive
+	for _, step := range []struct {
+		what        string
+		alive       map[uint32]*control.Beacon
+		unreachable uint32
+		detour      bool
+		held        time.Duration
+		looks       int
+		want        Door
+	}{
+		{what: "one link is still to come up", alive: one, unreachable: 3, looks: 1, want: Shut},
+		{what: "all links are up", alive: both, looks: 1, want: Open},
+		{what: "leaders are moving", alive: both, unreachable: 2, looks: 20, want: Open},
+		{what: "this process was held up", unreachable: 6, held: time.Second, looks: 1, want: Open},
+		{what: "and has yet to hear its peers", unreachable: 6, looks: 2, want: Open},
+		{what: "a restarted peer is not heard yet", alive: one, unreachable: 5, looks: 4, want: Open},
+		{what: "and its groups elect anew", alive: one, unreachable: 3, looks: 4, want: Open},
+		{what: "a cut link has a way round", alive: one, unreachable: 2, detour: true, looks: 20, want: Open},
+		{what: "it has just lost that", alive: one, unreachable: 2, looks: 5, want: Open},
+		{what: "it finds no other", alive: one, unreachable: 2, looks: 6, want: Leaving},
+		{what: "nor later", alive: one, unreachable: 2, looks: 1, want: Shut},
+		{what: "the leaders have left that peer", alive: one, looks: 1, want: Open},
+		{what: "alone", unreachable: 6, looks: 6, want: Leaving},
+		{what: "alone for long", unreachable: 6, looks: 1, want: Shut},
+	} {
+		r.Alive, r.Unreachable, r.Detour, r.Held = step.alive, step.unreachable, step.detour, step.held
+		for range step.looks {
+			if got := r.look().Door; got != step.want {
+				t.Fatalf("%s: the door is %v, want %v", step.what, got, step.want)
+			}
+		}
+	}
+}
+
+func TestOnlyALastingSlownessShedsLeaders(t *testing.T) {
+	for _, c := range []struct {
+		fsync, slowFor time.Duration
+		busy, sheds    bool
+	}{
+		{time.Second / 3, time.Second, false, false}, {time.Second / 3, 3 * time.Second, false, true},
+		{time.Second / 3, time.Minute, true, false}, {2 * time.Second, 3 * time.Second, true, true},
+	} {
+		r, shed := newRig(), false
+		r.Busy, r.Alive = c.busy, map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
+		for range 5 {
+			r.Disk.Fsync = 0
+			r.look()
+			r.Disk.Fsync = c.fsync
+			for range c.slowFor / timing.Watch {
+				shed = r.look().Shed || shed
+			}
+		}
+		if shed != c.sheds {
+			t.Errorf("%+v: shed is %v", c, shed)
+		}
+	}
+}
+
+func TestANodeHandsOverOnlyOnceStartedAndToAFitPeer(t *testing.T) {
+	r := newRig()
+	r.ReplicasReady = false
+	if a := r.look(); a.Unfit != "starting" || a.Shed || a.Ready {
+		t.Errorf("starting: %+v", a)
+	}
+	r.ReplicasReady, r.Disk.Full = true, true
+	if a := r.look(); a.Unfit != "full disk" || !a.Shed {
+		t.Errorf("with a full disk: %+v", a)
+	}
+	r.Alive = map[uint32]*control.Beacon{2: {Unfit: true}}
+	if a := r.look(); a.Shed {
+		t.Errorf("with no fit peer: %+v", a)
+	}
+}
+
+func TestAPeersFitnessChangesSlowlyUnlessItSaysSo(t *testing.T) {
+	r := newRig()
+	if r.after(timing.PeerFit - timing.Watch).Peers[2].Fit || !r.look().Peers[2].Fit {
+		t.Error("a peer that looks well is not fit after just PeerFit")
+	}
+	r.Alive = map[uint32]*control.Beacon{3: {Unfit: true}}
+	r.now += time.Hour // one late look
+	if peers := r.after(timing.PeerUnfit - 2*timing.Watch).Peers; !peers[2].Fit || peers[3].Fit {
+		t.Errorf("one is briefly silent and one says that it is unfit: %+v", peers)
+	}
+	if p := r.after(2 * timing.Watch).Peers[2]; p.Fit || !p.Lost() {
+		t.Errorf("long silent: %+v", p)
+	}
+}
+
+func TestACrowdedNodeSendsAwayAFewStationsAtATime(t *testing.T) {
+	r := newRig()
+	r.Stations, r.Alive = 900, map[uint32]*control.Beacon{2: {Open: true}, 3: {Open: true}}
+	for range 300 {
+		moved := r.look().MoveStations
+		if moved > 0 && r.now < 3*time.Second || moved > 150 {
+			t.Fatalf("after %v it moved %d", r.now, moved)
+		}
+		r.Stations -= moved
+		r.Alive[2].Stations += uint32(moved / 2)
+		r.Alive[3].Stations += uint32(moved - moved/2)
+	}
+	if r.Stations < 300 || r.Stations > 334 {
+		t.Errorf("it has %d of 900", r.Stations)
+	}
+}

@@ -1,0 +1,96 @@
+package fitness
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// Door says whether a node takes stations.
+type Door uint32
+
+const (
+	// Shut refuses every report, and sends stations elsewhere.
+	Shut Door = iota
+	// Leaving sends stations elsewhere, and serves them until they have gone.
+	Leaving
+	// Open takes stations.
+	Open
+)
+
+func (d Door) String() string { return [...]string{Shut: "shut", Leaving: "leaving", Open: "open"}[d] }
+
+// wakingFor follows a stall of this process, which peers' silence may only reflect.
+const wakingFor = 3 * timing.Watch
+
+// door sends stations away when another node would serve them better. They are
+// first asked to move, which loses nothing if the trouble passes, and their
+// reports are refused only if it lasts. A node that hears all its peers is never
+// stranded: it only learns of a new leader a moment before or after they do.
+type door struct {
+	serving     bool
+	stranded    time.Duration // for how long it has heard nobody, or others have reached shards that it cannot
+	waking      time.Duration // what is left of wakingFor
+	unreachable uint32        // shards, at the last look
+}
+
+func (d *door) judge(o *Observations, passed time.Duration) Door {
+	d.waking = max(0, d.waking-passed)
+	if o.Held > timing.Watch {
+		d.waking = wakingFor
+	}
+	cutOff := slices.ContainsFunc(o.Peers, func(peer uint32) bool { return o.Alive[peer] == nil })
+	alone, better := len(o.Alive) == 0, false
+	for _, peer := range o.Alive {
+		better = better || peer.Unreachable < o.Unreachable
+	}
+	d.stranded += passed
+	switch {
+	case alone && d.waking == 0:
+		d.stranded = max(d.stranded, timing.Leave) // the mesh has waited already
+	case !alone && (!better || !cutOff || o.Detour):
+		d.stranded = 0
+	case !alone && o.Unreachable != d.unreachable && d.stranded <= timing.Leave:
+		// Elections are under way, as after a peer's restart, and each node's count is of another moment.
+		d.stranded = timing.Watch
+	}
+	d.unreachable = o.Unreachable
+	d.serving = d.stranded < timing.Shut && (d.serving || d.stranded == 0 && o.Unreachable < o.Shards)
+	switch {
+	case !d.serving:
+		return Shut
+	case d.stranded >= timing.Leave, o.Stopping, o.State == api.NodeState_NODE_STATE_DRAINING, o.State == api.NodeState_NODE_STATE_REMOVED:
+		return Leaving
+	}
+	return Open
+}
+
+// excessStations moves stations, a few at a time, from a node that has far more
+// than its share: as when another has just come back.
+func (j *Judge) excessStations(o *Observations, passed time.Duration) int {
+	const patience, step = 3 * time.Second, 500 * time.Millisecond
+	if j.distance.far() {
+		return o.Stations // the door stays open, for a station that can reach no other node
+	}
+	all, open := o.Stations, 1
+	for _, peer := range o.Alive {
+		if peer.Open {
+			if peer.Unfit {
+				j.crowded = 0
+			}
+			all, open = all+int(peer.Stations), open+1
+		}
+	}
+	excess := o.Stations - all/open
+	j.crowded += passed
+	if excess <= 4+all/open/10 {
+		j.crowded = 0
+	}
+	if j.crowded < patience {
+		return 0
+	}
+	j.crowded -= step
+	return excess / 4
+}

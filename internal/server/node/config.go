@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// Settings are what an operator chooses. docs/operations.md describes them.
+type Settings struct {
+	Dir          string
+	StationRate  int
+	History      time.Duration
+	HistoryBytes uint64 // 0 for a share of the disk
+	KeptBytes    uint64 // the same
+	DeadAfter    time.Duration
+	Pulse        time.Duration
+}
+
+// Config is a node's settings, and all that it has of the world.
+type Config struct {
+	Settings
+	ID uint32
+	// Cluster tells its data directory from another cluster's.
+	Cluster       []byte
+	SearchWorkers int
+
+	Process loop.Process
+	Network Network
+	Logger  *slog.Logger
+}
+
+// SnapshotProtocol is the ALPN name of a stream that carries one snapshot.
+const SnapshotProtocol = "reweave-snapshot/1"
+
+// Network is a node's way to the others. It decides whom to trust.
+type Network interface {
+	// Dial opens a connection, which the peer passes to ServePeer.
+	Dial(ctx context.Context, peer uint32, protocol string) (net.Conn, error)
+	// Peer returns a peer's control service. epoch changes when the mesh has had to connect again.
+	Peer(peer, epoch uint32) (control.PeerClient, error)
+	// AskTopology returns the newest that some node gives, or an empty one.
+	AskTopology(ctx context.Context) *api.Topology
+	// TopologyChanged says that other credentials may be barred now.
+	TopologyChanged()
+	// Describe adds what there is to say of credentials to the node's status.
+	Describe(*api.NodeStatus)
+}

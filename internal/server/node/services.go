@@ -1,0 +1,69 @@
+package node
+
+import (
+	"context"
+	"net"
+
+	"google.golang.org/grpc"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/mesh"
+	"fernmoor.example/reweave/internal/server/metrics"
+)
+
+// Register adds the node's gRPC services to a server, which must check who calls.
+func (n *Node) Register(server grpc.ServiceRegistrar) {
+	api.RegisterStationServer(server, stationService{n: n})
+	api.RegisterFeedServer(server, n.feeds)
+	api.RegisterAdminServer(server, adminService{n: n})
+	control.RegisterPeerServer(server, peerService{n: n})
+}
+
+// ServePeer serves a connection that another node's Network has dialled, until it ends.
+func (n *Node) ServePeer(from uint32, protocol string, conn net.Conn) error {
+	if protocol == mesh.Protocol {
+		return n.mesh.Serve(from, conn)
+	}
+	n.host.ServeStream(replica.NodeID(from), conn)
+	return nil
+}
+
+// Intake serves the stations that do not speak gRPC.
+func (n *Node) Intake() *intake.Intake { return n.intake }
+
+// Metrics returns the node's instruments.
+func (n *Node) Metrics() *metrics.Node { return n.metrics }
+
+// Ready reports whether another node may be stopped.
+func (n *Node) Ready() bool { return n.assessment.Load().Ready }
+
+// Topology returns the newest that the node has heard of.
+func (n *Node) Topology() *api.Topology { return n.layout.get() }
+
+type stationService struct {
+	api.UnimplementedStationServer
+	n *Node
+}
+
+func (s stationService) Offer(stream api.Station_OfferServer) error {
+	id, _, err := pki.Caller(stream.Context())
+	if err != nil {
+		return err
+	}
+	return s.n.intake.ServeGRPC(id.StationEUI(), stream)
+}
+
+// transport is the replica layer's way to its peers.
+type transport struct{ n *Node }
+
+func (t transport) Queue(to replica.NodeID, msg []byte) { t.n.mesh.Queue(uint32(to), kindReplica, msg) }
+
+func (t transport) Flush() { t.n.mesh.Flush() }
+
+func (t transport) Dial(ctx context.Context, to replica.NodeID) (net.Conn, error) {
+	return t.n.Network.Dial(ctx, uint32(to), SnapshotProtocol)
+}

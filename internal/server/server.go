@@ -1,0 +1,76 @@
+// Package server is the shell around a node: the real clock, disk and sockets,
+// TLS and who may connect, gRPC, and the health probes.
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync/atomic"
+
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/server/node"
+)
+
+// Config is a server's settings. docs/operations.md describes them.
+type Config struct {
+	node.Settings
+	Credential *pki.Credential
+	Listen     string // by default, all interfaces at the port of the node's address
+	HTTP       string // none if empty
+	Logger     *slog.Logger
+}
+
+// server is a node's node.Network.
+type server struct {
+	Config
+	*peers
+	gate *gate
+	// node is nil until it is open.
+	node atomic.Pointer[node.Node]
+}
+
+// Run serves until ctx ends, then hands its work to the other nodes.
+func Run(ctx context.Context, cfg Config) error {
+	id := cfg.Credential.Identity().NodeID()
+	if id == 0 {
+		return fmt.Errorf("the credential is for %s, and serving needs a node's", cfg.Credential.Identity())
+	}
+	s := &server{Config: cfg}
+	s.Logger = cfg.Logger.With("node", id)
+	stopHTTP, err := s.serveHTTP()
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	n, err := node.Join(ctx, node.Config{
+		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger,
+		Process: loop.System, Network: s, SearchWorkers: max(1, runtime.GOMAXPROCS(0)/2),
+	})
+	if err != nil {
+		return err
+	}
+	_, port, _ := net.SplitHostPort(topology.Find(n.Topology(), id).Address)
+	// Listening comes first: it fails if this node runs already, and it stops
+	// peers from taking the node for dead while its log is read.
+	listener, err := net.Listen("tcp", cmp.Or(cfg.Listen, ":"+port))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	s.gate, s.peers = newGate(n.Topology), newPeers(cfg.Credential, n.Topology, listener.Addr())
+	if err := n.Open(); err != nil {
+		return err
+	}
+	s.node.Store(n)
+	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(n.Topology().Shards))
+	return n.Run(ctx, paceCollector, s.remindOfRenewal, func(life context.Context) { s.accept(life, listener) })
+}
+
+// TopologyChanged implements node.Network.
+func (s *server) TopologyChanged() { s.gate.sweep(false) }
