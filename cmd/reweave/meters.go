@@ -18,7 +18,7 @@ import (
 )
 
 type metersCmd struct {
-	Import metersImportCmd `cmd:"" help:"Add or re-key the meters in a CSV file."`
+	Import metersImportCmd `cmd:"" help:"Add or re-key the meters in a CSV or JSON file."`
 	Add    metersPutCmd    `cmd:"" help:"Add one meter, with the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
 	Rekey  metersRekeyCmd  `cmd:"" help:"Give a known meter its new address, and the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
 	Remove metersRemoveCmd `cmd:"" help:"End every session of some meters."`
@@ -57,11 +57,35 @@ func (f *profileFlags) defaults() meterlist.Defaults {
 	return d
 }
 
+// ruleFlags give each type of meter its own settings.
+type ruleFlags struct {
+	profileFlags
+	Rules string `type:"existingfile" placeholder:"FILE" help:"CSV of device types, each with its profile, length and header. They outrank the flags."`
+}
+
+func (f *ruleFlags) ruled() (d meterlist.Defaults, err error) {
+	d = f.defaults()
+	if f.Rules == "" {
+		return d, nil
+	}
+	file, err := os.Open(f.Rules)
+	if err != nil {
+		return d, err
+	}
+	defer file.Close()
+	d.Rules, err = meterlist.ReadRules(file, d)
+	if err != nil {
+		return d, fmt.Errorf("%s: %w", f.Rules, err)
+	}
+	return d, nil
+}
+
 type metersPutCmd struct {
 	connection
 	DevEUI   string `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
 	DevAddr  string `arg:"" name:"dev-addr" help:"8 hexadecimal digits."`
 	NextFcnt uint32 `help:"The lowest counter to deliver."`
+	Pending  bool   `help:"The network server has yet to see this session used, so accept it beside the current one."`
 	profileFlags
 }
 
@@ -76,11 +100,12 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 	if nwkSKey == "" || appSKey == "" {
 		return errors.New("put the session keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY")
 	}
-	m, err := meterlist.One(c.DevEUI, c.DevAddr, nwkSKey, appSKey, c.defaults())
+	sessions, err := meterlist.Device{EUI: c.DevEUI, Current: meterlist.Session{Addr: c.DevAddr, NwkSKey: nwkSKey, AppSKey: appSKey}}.Sessions(c.defaults())
 	if err != nil {
 		return err
 	}
-	m.NextFcnt, m.CounterUnknown = c.NextFcnt, false
+	m := sessions[0]
+	m.NextFcnt, m.CounterUnknown, m.Pending = c.NextFcnt, false, c.Pending
 	return c.with(func(admin *client.Client) error {
 		if mustExist {
 			info, err := admin.GetMeter(ctx, m.DevEui)
@@ -98,6 +123,8 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 			err = fmt.Errorf("a later session of %s has replaced this one, so nothing changed: to go back to it, remove the meter first", eui)
 		case done.Added > 0:
 			fmt.Println("added", eui)
+		case done.Pending > 0:
+			fmt.Println("added a pending session to", eui)
 		case done.Rekeyed > 0:
 			fmt.Println("re-keyed", eui)
 		default:

@@ -22,11 +22,11 @@ import (
 
 type metersImportCmd struct {
 	connection
-	File        *os.File `arg:"" help:"The Things Stack's CSV or a plain one, or - for standard input."`
+	File        *os.File `arg:"" help:"CSV or JSON, plain or as The Things Stack, ChirpStack or Kerlink give it, or - for standard input."`
 	DryRun      bool     `help:"Only check the file. This needs no cluster."`
 	SkipBadRows bool     `help:"Import the good rows of a file that has bad ones."`
 	NewMeters   bool     `help:"Meters with no counter have sent nothing yet. Without this, their counters are searched for."`
-	profileFlags
+	ruleFlags
 }
 
 func (c *metersImportCmd) Run(ctx context.Context) error {
@@ -45,13 +45,14 @@ func (c *metersImportCmd) Run(ctx context.Context) error {
 }
 
 func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
-	content, size, err := rereadable(c.File)
+	defaults, err := c.ruled()
 	if err != nil {
 		return err
 	}
-	bar, defaults := progressBar("checking", size), c.defaults()
+	first, second, size := twice(c.File)
+	bar := progressBar("checking", size)
 	defaults.NewMeters = c.NewMeters
-	list, err := meterlist.Check(io.TeeReader(io.NewSectionReader(content, 0, size), bar), defaults)
+	list, err := meterlist.Check(io.TeeReader(first, bar), defaults)
 	_ = bar.Finish()
 	if err = cmp.Or(ctx.Err(), err); err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)
@@ -74,10 +75,13 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	if err != nil {
 		return fmt.Errorf("nothing was imported: %w", err)
 	}
-	bar = progressBar("importing", int64(list.Good))
-	done, err := admin.LoadMeters(ctx, list.Meters(io.NewSectionReader(content, 0, size)), func(stored int) { _ = bar.Set(stored) })
+	bar = progressBar("importing", int64(list.Good+list.Pending))
+	done, err := admin.LoadMeters(ctx, list.Meters(second), func(stored int) { _ = bar.Set(stored) })
 	_ = bar.Finish()
 	fmt.Printf("Added %d, re-keyed %d, already known %d, left alone for a later session %d.\n", done.Added, done.Rekeyed, done.Known, done.Superseded)
+	if done.Pending > 0 {
+		fmt.Printf("Added %s.\n", english.Plural(int(done.Pending), "pending session", ""))
+	}
 	if err == nil {
 		err = list.Err()
 	}
@@ -87,14 +91,14 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	return nil
 }
 
-// rereadable returns a file's content for reading twice. A pipe's is held in
-// memory, since a temporary file would put keys on a disk.
-func rereadable(f *os.File) (io.ReaderAt, int64, error) {
+// twice returns two readers of a file, to be used in turn, and its size or -1. What the first
+// reads of a pipe is held in memory, since a temporary file would put keys on a disk.
+func twice(f *os.File) (first, second io.Reader, size int64) {
 	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-		return f, info.Size(), nil
+		return io.NewSectionReader(f, 0, info.Size()), io.NewSectionReader(f, 0, info.Size()), info.Size()
 	}
-	content, err := io.ReadAll(f)
-	return bytes.NewReader(content), int64(len(content)), err
+	held := new(bytes.Buffer)
+	return io.TeeReader(f, held), held, -1
 }
 
 func describe(list *meterlist.List, d meterlist.Defaults) {
@@ -114,8 +118,12 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.ByProfile[api.Profile_PROFILE_LEAN], "lean"},
 		{list.ByProfile[api.Profile_PROFILE_STRONG], "strong"},
 		{list.ByProfile[api.Profile_PROFILE_SPREAD], "spread"},
+		{list.Pending, "with a pending session"},
 		{list.Repeats, "left out as repeated"},
 		{list.NoSession, "left out for having no session yet"},
+		{list.Unsupported[meterlist.LaterVersion], "left out as LoRaWAN 1.1, which is not supported"},
+		{list.Unsupported[meterlist.ShortCounter], "left out for a 16-bit counter, which is not supported"},
+		{list.Unsupported[meterlist.Multicast], "left out as multicast"},
 		{list.Bad, "left out as bad"},
 	} {
 		if part.count > 0 {
@@ -123,19 +131,19 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		}
 	}
 	if list.ByProfile[api.Profile_PROFILE_LEAN]+list.ByProfile[api.Profile_PROFILE_STRONG]+list.ByProfile[api.Profile_PROFILE_SPREAD] > 0 {
-		fmt.Printf("Where a row does not say, their frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
+		fmt.Printf("Where no row or rule says, their frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
 	}
 	if len(list.Lengths) > 0 {
 		fmt.Printf("The list names readings of %s bytes.\n", explain.Lengths(list.Lengths))
 	}
-	if !list.HasCounter && list.Good > 0 && !d.NewMeters {
-		fmt.Println("There is no counter column (last_f_cnt_up, f_cnt_up, last_fcnt or next_fcnt), so each meter's counter is searched for, " +
-			"and its first reading may wait for its second. If the meters have sent nothing yet, add --new-meters.")
+	if list.NoCounter > 0 {
+		fmt.Printf("There is no counter (last_f_cnt_up, f_cnt_up, last_fcnt or next_fcnt) for %s. Each one's is searched for, "+
+			"and its first reading may wait for its second. If they have sent nothing yet, add --new-meters.\n", english.Plural(list.NoCounter, "meter", ""))
 	}
 }
 
 func progressBar(doing string, total int64) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(max(total, 1),
+	return progressbar.NewOptions64(cmp.Or(total, 1),
 		progressbar.OptionSetDescription(doing),
 		progressbar.OptionSetWriter(os.Stderr),
 		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),

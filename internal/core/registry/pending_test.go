@@ -15,8 +15,8 @@ const (
 	superseded = api.SessionState_SESSION_STATE_SUPERSEDED
 )
 
-func offered(eui uint64, join uint32) *api.Meter {
-	return with(joined(eui, join), &api.Meter{Pending: true})
+func offered(join uint32) *api.Meter {
+	return with(joined(1, join), &api.Meter{Pending: true})
 }
 
 // states gives the state of each of meter 1's sessions that has not ended, by its join.
@@ -37,15 +37,15 @@ func TestAPendingSessionAndTheCurrentOneLeaveEachOtherAlone(t *testing.T) {
 		put  *api.Meter
 		want want
 	}{
-		{with(offered(1, 2), &api.Meter{Profile: api.Profile_PROFILE_LEAN, Fport: 7}), want{2: pending}},
+		{with(offered(2), &api.Meter{Profile: api.Profile_PROFILE_LEAN, Fport: 7}), want{2: pending}},
 		{joined(1, 1), want{1: current, 2: pending}},
 		{joined(1, 1), want{1: current, 2: pending}},
-		{offered(1, 3), want{1: current, 2: superseded, 3: pending}},
-		{offered(1, 2), want{1: current, 2: superseded, 3: pending}},
+		{offered(3), want{1: current, 2: superseded, 3: pending}},
+		{offered(2), want{1: current, 2: superseded, 3: pending}},
 		{joined(1, 3), want{1: superseded, 2: superseded, 3: current}},
-		{offered(1, 3), want{1: superseded, 2: superseded, 3: current}},
-		{offered(1, 4), want{1: superseded, 2: superseded, 3: current, 4: pending}},
-		{offered(1, 5), want{1: superseded, 2: superseded, 3: current, 4: superseded, 5: pending}},
+		{offered(3), want{1: superseded, 2: superseded, 3: current}},
+		{offered(4), want{1: superseded, 2: superseded, 3: current, 4: pending}},
+		{offered(5), want{1: superseded, 2: superseded, 3: current, 4: superseded, 5: pending}},
 		{joined(1, 4), want{1: superseded, 2: superseded, 3: superseded, 4: current, 5: pending}},
 	} {
 		mustPut(t, g, step.put)
@@ -61,15 +61,15 @@ func TestAPendingSessionAndTheCurrentOneLeaveEachOtherAlone(t *testing.T) {
 	if r, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil || r.Removed != 1 || len(states(t, g)) > 0 {
 		t.Fatal(r, err, states(t, g))
 	}
-	if r := mustPut(t, g, joined(1, 4), offered(1, 5)); r.Added != 1 || r.Pending != 1 || !maps.Equal(states(t, g), want{4: current, 5: pending}) {
+	if r := mustPut(t, g, joined(1, 4), offered(5)); r.Added != 1 || r.Pending != 1 || !maps.Equal(states(t, g), want{4: current, 5: pending}) {
 		t.Fatal(r, states(t, g))
 	}
 }
 
 func TestARefusedPendingSessionReplacesNothing(t *testing.T) {
 	_, g := newCluster(3)
-	mustPut(t, g, joined(1, 1), offered(1, 2), joined(2, 1))
-	twin := offered(1, 3)
+	mustPut(t, g, joined(1, 1), offered(2), joined(2, 1))
+	twin := offered(3)
 	twin.DevAddr = joined(2, 1).DevAddr
 	if _, err := put(t, g, twin); err == nil || !maps.Equal(states(t, g), map[uint32]api.SessionState{1: current, 2: pending}) {
 		t.Fatal(err, states(t, g))
@@ -93,7 +93,7 @@ func TestTheRegistryFollowsAServerWithPendingSessions(t *testing.T) {
 				meters = append(meters, joined(1, v.current))
 			}
 			if v.pending > 0 {
-				meters = append(meters, offered(1, v.pending))
+				meters = append(meters, offered(v.pending))
 			}
 			c.left = rapid.IntRange(0, 8).Draw(r, "commands before the failure")
 			_, _ = put(t, g, meters...)

@@ -1,6 +1,7 @@
 package meterlist
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -20,8 +21,8 @@ var (
 	bytewise = regexp.MustCompile(`^[[:xdigit:]]{2}([:\- ][[:xdigit:]]{2})+$`)
 	// numeric is what a spreadsheet makes of digits: 1.2E+15, 26,011,234, 26011234.0.
 	numeric = regexp.MustCompile(`^\d[\d.,' \x{a0}\x{202f}]*([eE][+-]\d+)?$`)
-	// whole is a count with or without thousands marks and an empty fraction.
-	whole = regexp.MustCompile(`^(\d+|\d{1,3}(?:[.,' \x{a0}\x{202f}]\d{3})+)(?:[.,]00?)?$`)
+	// count is a whole number with or without thousands marks and an empty fraction.
+	count = regexp.MustCompile(`^(\d+|\d{1,3}(?:[.,' \x{a0}\x{202f}]\d{3})+)(?:[.,]00?)?$`)
 	// ambiguous is one to three decimal places, or a thousand.
 	ambiguous = regexp.MustCompile(`^\d{1,3}[.,]000$`)
 )
@@ -58,6 +59,27 @@ func decodeHex(dst []byte, text string) error {
 	return fmt.Errorf("is not %d hexadecimal digits (it has %d characters)", 2*len(dst), len([]rune(text)))
 }
 
+var errPlaceholder = errors.New("is all zeros or all Fs, which stands for a value that is missing or withheld")
+
+func isPlaceholder(value []byte) bool {
+	return (value[0] == 0 || value[0] == 0xff) && bytes.Count(value, value[:1]) == len(value)
+}
+
+func decodeKey(dst []byte, text string) error {
+	err := decodeHex(dst, text)
+	switch {
+	case text == Wrapped:
+		return errors.New("is encrypted with a key-encryption key, and Reweave needs it in the clear")
+	case err != nil:
+		return err
+	case isPlaceholder(dst):
+		return errPlaceholder
+	case mayBeRounded(text):
+		return errNumber
+	}
+	return nil
+}
+
 func allDecimal(text string) bool {
 	for i := range len(text) {
 		if text[i] < '0' || text[i] > '9' {
@@ -67,21 +89,12 @@ func allDecimal(text string) bool {
 	return true
 }
 
-// significantDigits is how many a spreadsheet keeps of a number.
-const significantDigits = 15
-
-// mayBeRounded reports whether text is what a spreadsheet would leave of a long
-// run of decimal digits, had it read them as a number.
-func mayBeRounded(text string) bool {
-	return len(text) > significantDigits && text[0] != '0' && strings.TrimLeft(text[significantDigits:], "0") == "" && allDecimal(text)
-}
-
 func parseCount(text string, limit uint32) (uint32, error) {
 	if !allDecimal(text) {
 		if ambiguous.MatchString(text) {
 			return 0, errors.New("could have a thousands mark or three decimal places: save it as plain digits")
 		}
-		if m := whole.FindStringSubmatch(text); m != nil {
+		if m := count.FindStringSubmatch(text); m != nil {
 			text = bare(m[1])
 		}
 	}

@@ -26,6 +26,18 @@ func parseType(text string) (*string, error) {
 	return &text, nil
 }
 
+// modelType makes a type of a server's names for a model, or returns nil. A long one is cut short.
+func modelType(brand, model string) *string {
+	if model == "" {
+		return nil
+	}
+	if brand != "" {
+		model = brand + "/" + model
+	}
+	name, _ := parseType(strings.ToValidUTF8(model[:min(len(model), maxTypeBytes)], ""))
+	return name
+}
+
 func parseLength(text string) (uint32, error) {
 	n, err := parseCount(text, frame.MaxReadingLen)
 	if err != nil || n == 0 {

@@ -1,35 +1,41 @@
 package meterlist
 
 import (
-	"bufio"
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"strings"
 	"unicode"
 )
 
-// column is a meaning that a column can have.
+// column is a meaning that a column, or a JSON field, can have.
 type column int
 
 const (
 	devEUI column = iota
 	devAddr
-	nwkSKey
 	appSKey
-	// LoRaWAN 1.0 has one network key, which servers also list under these two
-	// names. They differ only in 1.1, whose MIC is another function.
+	// LoRaWAN 1.0 has one network key, which servers also list under the names of 1.1's three.
+	nwkSKey
+	fNwkSIntKey
 	nwkSEncKey
 	sNwkSIntKey
 	lastFCnt
 	nextFCnt
+	pendingAddr
+	pendingAppSKey
+	pendingNwkSKey
+	macVersion
+	longCounter
+	multicast
+	brand
+	model
+	deviceType
+	// The settings, which a rule can give.
 	profile
 	fPort
 	confirmed
 	adr
-	deviceType
 	readingBytes
 	otherFormats // last, since it builds on the usual format
 	columns
@@ -39,13 +45,21 @@ const (
 var meanings = map[string]column{
 	"deveui": devEUI, "deviceeui": devEUI,
 	"devaddr": devAddr, "deviceaddress": devAddr,
-	"nwkskey": nwkSKey, "fnwksintkey": nwkSKey, "networksessionkey": nwkSKey,
 	"appskey": appSKey, "applicationsessionkey": appSKey,
-	"nwksenckey": nwkSEncKey, "snwksintkey": sNwkSIntKey,
+	"nwkskey": nwkSKey, "networksessionkey": nwkSKey,
+	"fnwksintkey": fNwkSIntKey, "nwksenckey": nwkSEncKey, "snwksintkey": sNwkSIntKey,
 	"lastfcntup": lastFCnt, "lastfcnt": lastFCnt,
 	"fcntup": nextFCnt, "nextfcnt": nextFCnt, "nextfcntup": nextFCnt,
+	"pendingdevaddr": pendingAddr, "pendingappskey": pendingAppSKey, "pendingnwkskey": pendingNwkSKey, "pendingfnwksintkey": pendingNwkSKey,
+	"macversion": macVersion, "lorawanversion": macVersion, "supports32bitfcnt": longCounter, "multicast": multicast,
+	"brandid": brand, "modelid": model, "deviceprofilename": model, "type": deviceType, "reweavetype": deviceType,
 	"profile": profile, "fport": fPort, "confirmed": confirmed, "adr": adr,
-	"type": deviceType, "readingbytes": readingBytes, "otherformats": otherFormats,
+	"readingbytes": readingBytes, "otherformats": otherFormats,
+}
+
+func (c column) isNamed(name string) bool {
+	meaning, known := meanings[bare(name)]
+	return known && meaning == c
 }
 
 func bare(name string) string {
@@ -57,95 +71,110 @@ func bare(name string) string {
 	}, name)
 }
 
-// header says how to read the rows after it.
+// header says how to read rows.
 type header struct {
-	line      int
-	separator rune
-	names     []string
-	at        [columns]int // -1 where there is no such column
-	needed    int          // a row must have this many cells
+	names  []string
+	at     [columns]int // -1 where there is no such column
+	needed int          // a row must have this many cells
+	// kerlink marks the export of Kerlink's Wanesy. Its fcntUp is the last counter, its
+	// profile says whether the device moves, and its addresses lack their leading zero.
+	kerlink bool
 }
 
-const maxTitleLines = 100
+var errWhichCounter = errors.New("could be the last counter used or the next: name it last_fcnt or next_fcnt")
 
-// findHeader reads up to the first line that has a dev_eui cell among others.
-// Whatever is above it is a title. That line also shows the separator.
-func findHeader(r *bufio.Reader) (*header, error) {
-	if start, _ := r.Peek(4); bytes.Equal(start, []byte("PK\x03\x04")) || bytes.Equal(start, []byte("\xd0\xcf\x11\xe0")) {
-		return nil, errors.New("this is a workbook or an archive: save the sheet as CSV")
-	}
-	for line := 1; line <= maxTitleLines; line++ {
-		text, err := r.ReadSlice('\n')
-		if bytes.ContainsRune(bytes.TrimRight(text, "\r\n"), '\r') {
-			return nil, errors.New("lines end with a bare carriage return: save the file as CSV UTF-8, not as Macintosh CSV")
-		}
-		for _, separator := range ";,\t|" {
-			names, _ := newCSV(bytes.NewReader(text), separator).Read()
-			for _, name := range names {
-				if meaning, known := meanings[bare(name)]; known && meaning == devEUI && len(names) > 1 {
-					h := &header{line: line, separator: separator, names: names}
-					if err := h.locate(); err != nil {
-						return nil, fmt.Errorf("line %d: %w", line, err)
-					}
-					return h, nil
-				}
-			}
-		}
-		if err != nil {
-			break
-		}
-	}
-	return nil, errors.New("no header found: a line near the top must name the columns dev_eui, dev_addr, nwk_s_key and app_s_key, between commas, semicolons or tabs")
-}
-
-func (h *header) locate() error {
+func newHeader(names []string) (*header, error) {
+	h := &header{names: names}
 	for c := range h.at {
 		h.at[c] = -1
 	}
-	for i, name := range h.names {
-		h.names[i] = strings.TrimSpace(name)
+	has := func(wanted string) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return bare(name) == wanted })
+	}
+	h.kerlink = has("macversion") && has("nwkskey") && (has("activation") || has("clusterid"))
+	for i, name := range names {
+		names[i] = strings.TrimSpace(name)
 		meaning, known := meanings[bare(name)]
+		if h.kerlink && bare(name) == "fcntup" {
+			meaning = lastFCnt
+		}
 		switch {
 		case bare(name) == "fcnt":
-			return fmt.Errorf("column %q could be the last counter used or the next: name it last_fcnt or next_fcnt", h.names[i])
+			return nil, fmt.Errorf("column %q %w", names[i], errWhichCounter)
 		case !known:
 			continue
 		case h.at[meaning] >= 0:
-			return fmt.Errorf("columns %q and %q mean the same: keep one", h.names[h.at[meaning]], h.names[i])
+			return nil, fmt.Errorf("columns %q and %q mean the same: keep one", names[h.at[meaning]], names[i])
 		}
 		h.at[meaning], h.needed = i, i+1
 	}
-	if h.at[nwkSKey] < 0 {
-		h.at[nwkSKey] = h.at[nwkSEncKey]
+	if h.has(lastFCnt) && h.has(nextFCnt) {
+		return nil, fmt.Errorf("columns %q and %q both give the counter: keep one", names[h.at[lastFCnt]], names[h.at[nextFCnt]])
 	}
-	if h.at[lastFCnt] >= 0 && h.at[nextFCnt] >= 0 {
-		return fmt.Errorf("columns %q and %q both give the counter: keep one", h.names[h.at[lastFCnt]], h.names[h.at[nextFCnt]])
-	}
-	for c, name := range []string{devAddr: "dev_addr", nwkSKey: "nwk_s_key (or f_nwk_s_int_key)", appSKey: "app_s_key"} {
-		if h.at[c] < 0 {
-			return fmt.Errorf("the header has no column %s; Reweave needs each meter's session, not its root keys", name)
-		}
-	}
-	return nil
+	return h, nil
 }
 
-// cell returns a row's text in a column, or "".
+// fields is the header of rows that have each meaning at its own index.
+var fields = func() *header {
+	h := &header{names: []string{
+		devEUI: "dev_eui", devAddr: "dev_addr", appSKey: "app_s_key", nwkSKey: "nwk_s_key",
+		fNwkSIntKey: "f_nwk_s_int_key", nwkSEncKey: "nwk_s_enc_key", sNwkSIntKey: "s_nwk_s_int_key", lastFCnt: "last_f_cnt_up", nextFCnt: "f_cnt_up",
+		pendingAddr: "the pending dev_addr", pendingAppSKey: "the pending app_s_key", pendingNwkSKey: "the pending network key",
+		macVersion: "lorawan_version", longCounter: "supports_32_bit_f_cnt", multicast: "multicast", brand: "brand_id", model: "the model", deviceType: "type",
+		profile: "profile", fPort: "fport", confirmed: "confirmed", adr: "adr", readingBytes: "reading_bytes", otherFormats: "other_formats",
+	}}
+	for c := range h.at {
+		h.at[c] = c
+	}
+	return h
+}()
+
+func (h *header) has(c column) bool { return h.at[c] >= 0 }
+
+// needSession says which of a session's columns is missing.
+func (h *header) needSession() error {
+	var missing string
+	switch {
+	case !h.has(devAddr):
+		missing = "dev_addr"
+	case !h.has(nwkSKey) && !h.has(fNwkSIntKey) && !h.has(nwkSEncKey):
+		missing = "nwk_s_key (or f_nwk_s_int_key)"
+	case !h.has(appSKey):
+		missing = "app_s_key"
+	default:
+		return nil
+	}
+	return fmt.Errorf("the header has no column %s; Reweave needs each meter's session, not its root keys", missing)
+}
+
+// cell returns a row's text in a column, or "". Databases write NULL or \N for that.
 func (h *header) cell(row []string, c column) string {
 	if i := h.at[c]; i >= 0 && i < len(row) {
-		return strings.TrimSpace(row[i])
+		return filled(row[i])
 	}
 	return ""
 }
 
-// blame names the column of a problem.
-func (h *header) blame(c column, err error) error {
-	return fmt.Errorf("%s %w", h.names[h.at[c]], err)
+func filled(cell string) string {
+	if text := strings.TrimSpace(cell); text != "NULL" && text != `\N` {
+		return text
+	}
+	return ""
 }
 
-func newCSV(r io.Reader, separator rune) *csv.Reader {
-	rows := csv.NewReader(r)
-	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
-	rows.TrimLeadingSpace = separator != '\t' // or it would swallow empty cells
-	rows.LazyQuotes = true                    // for ="0012" and 5" pipe; swallowsRows guards the risk
-	return rows
+// fits checks a row's width. A row that is cut short would lose its counter, and an
+// unquoted separator would shift it.
+func (h *header) fits(row []string) error {
+	if len(row) < h.needed || len(row) > len(h.names) && !blank(row[len(h.names):]) {
+		return fmt.Errorf("the row has %d cells, and the header %d", len(row), len(h.names))
+	}
+	return nil
+}
+
+// blame names the column of a problem, if there is one.
+func (h *header) blame(c column, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %w", h.names[h.at[c]], err)
 }

@@ -1,5 +1,5 @@
-// Package meterlist reads lists of meters, as network servers export them and
-// as spreadsheets then save them.
+// Package meterlist reads lists of meters, as network servers export them, in
+// CSV or JSON, and as spreadsheets then save them.
 //
 // A list is read twice: Check looks at all of it, and only then does Meters
 // yield any, so a bad file changes nothing. Between the two it keeps 24 bytes a
@@ -14,9 +14,7 @@ import (
 	"hash/maphash"
 	"io"
 	"iter"
-	"regexp"
 	"slices"
-	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -29,16 +27,19 @@ const MaxProblems = 20
 
 // Problem is a row that cannot be imported. It never quotes the row.
 type Problem struct {
-	Line  int
+	unit  string
+	row   int
 	Cause error
 }
 
-func (p Problem) Error() string { return fmt.Sprintf("line %d: %v", p.Line, p.Cause) }
+func (p Problem) Error() string { return fmt.Sprintf("%s %d: %v", p.unit, p.row, p.Cause) }
 
 // List is what Check found.
 type List struct {
 	// Good counts the meters that Meters will yield.
 	Good int
+	// Pending counts those with a pending session, and NoCounter those whose counter is unknown.
+	Pending, NoCounter int
 	// ByProfile counts them by api.Profile.
 	ByProfile [api.Profile_PROFILE_SPREAD + 1]int
 	// Lengths are the reading lengths that the rows name, in order.
@@ -47,56 +48,59 @@ type List struct {
 	Repeats int
 	// NoSession counts devices with no address and no keys, which have not joined.
 	NoSession int
+	// Unsupported counts the devices that are left out for what they are.
+	Unsupported [unsupportedKinds]int
 	// Bad counts the rows with a problem, and Problems lists the first of them.
 	Bad      int
 	Problems []Problem
-	// HasCounter says whether there is a column for the frame counter.
-	HasCounter bool
 
 	defaults Defaults
+	unit     string       // what its rows are called
 	skip     map[int]bool // lines that parse, and are left out
 	digest   uint64       // of the rows that parse
 	err      error
 }
 
-// row is the outcome of one line.
+// row is the outcome of a CSV row or a JSON device.
 type row struct {
-	line  int
-	cells []string
-	meter *api.Meter // reused
+	*device // reused
+	// line is a JSON device's place in the file, since a whole list may be on one line.
+	line int
+	// typed is the EUI's text, if it may have been through a spreadsheet.
+	typed string
 	err   error
 }
 
-// scan calls visit for each row after the header, until it returns false.
-func scan(r io.Reader, d Defaults, visit func(*header, row) bool) error {
-	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), 1<<20)
-	h, err := findHeader(text)
-	if err != nil {
-		return err
-	}
-	rows, m := newCSV(text, h.separator), newMeter()
-	for {
-		cells, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		line, _ := rows.FieldPos(0)
-		if slices.ContainsFunc(cells, swallowsRows) {
-			return Problem{h.line + line, errors.New("a quote is not closed, and takes in the rows after it")}
-		}
-		if !visit(h, row{h.line + line, cells, m, h.parse(cells, d, m)}) {
-			return nil
-		}
-	}
+// decoded returns a file's text, in a buffer that holds a whole row.
+func decoded(r io.Reader) *bufio.Reader {
+	return bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), maxRowBytes)
 }
 
-var keyOnALaterLine = regexp.MustCompile(`(?s)\n.*([[:xdigit:]]{2}[:\- ]?){16}`)
-
-// swallowsRows tells a cell that ran on from one that has several lines of text.
-func swallowsRows(cell string) bool {
-	return strings.IndexByte(cell, '\n') >= 0 && keyOnALaterLine.MatchString(cell)
+// scan calls visit for each row, until it returns false.
+func (l *List) scan(r io.Reader, visit func(row) bool) error {
+	text, dev := decoded(r), newDevice()
+	if isJSON(text) {
+		l.unit = "device"
+		return scanJSON(text, func(number int, cells []string, err error) bool {
+			if err == nil {
+				err = fields.parse(cells, &l.defaults, dev)
+			}
+			return visit(row{dev, number, "", err})
+		})
+	}
+	l.unit = "line"
+	t, err := findHeader(text, devEUI)
+	if errors.Is(err, errNoHeader) {
+		return fmt.Errorf("%w: a line near the top must name the columns dev_eui, dev_addr, nwk_s_key and app_s_key, between commas, semicolons or tabs; JSON must have nothing before it", err)
+	} else if err != nil {
+		return err
+	}
+	if err := t.needSession(); err != nil {
+		return fmt.Errorf("line %d: %w", t.line, err)
+	}
+	return t.rows(func(line int, cells []string) bool {
+		return visit(row{dev, line, t.cell(cells, devEUI), t.parse(cells, &l.defaults, dev)})
+	})
 }
 
 // sighting is enough of a row to find the others of the same meter.
@@ -104,7 +108,37 @@ type sighting struct {
 	eui     uint64
 	sender  uint64 // a hash of the address and network key
 	line    uint32
-	content uint32 // a hash, whose top three bits are the profile
+	content uint32 // a hash, under the profile and the two flags
+}
+
+const profileShift, hasPending, lacksCounter = 29, 1 << 28, 1 << 27
+
+// sightingOf also returns the whole hash of a row's content.
+func sightingOf(r row) (_ sighting, sum uint64) {
+	m := r.sessions[0]
+	content := uint32(m.Profile) << profileShift
+	for _, session := range r.sessions {
+		sum += fingerprint(session)
+		if session.Pending {
+			content |= hasPending
+		}
+	}
+	if m.CounterUnknown {
+		content |= lacksCounter
+	}
+	return sighting{m.DevEui, senderOf(m), uint32(r.line), content | uint32(sum)%lacksCounter}, sum
+}
+
+// count adds a meter to the good ones.
+func (l *List) count(s sighting) {
+	l.Good++
+	l.ByProfile[s.content>>profileShift]++
+	if s.content&hasPending != 0 {
+		l.Pending++
+	}
+	if s.content&lacksCounter != 0 {
+		l.NoCounter++
+	}
 }
 
 var seed = maphash.MakeSeed()
@@ -135,40 +169,27 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	l := &List{defaults: d, skip: map[int]bool{}}
 	var (
 		// Many short lists grow with less slack than one, and sort in the cache.
-		seen [1 << 10][]sighting
-		// An EUI of 16 decimal digits that ends in 0 may be true, or rounded. It
-		// is believed if another EUI shows that the column was kept as text.
-		maybeRounded = map[int]bool{}
-		keptAsText   bool
+		seen     [1 << 10][]sighting
+		decimals decimalEUIs
 	)
-	err := scan(r, d, func(h *header, r row) bool {
-		l.HasCounter = h.at[lastFCnt] >= 0 || h.at[nextFCnt] >= 0
-		switch {
-		case r.err == nil:
-			sum := fingerprint(r.meter)
-			l.digest += sum
-			l.Lengths = r.meter.AppendNewLengths(l.Lengths)
-			bucket := &seen[maphash.Comparable(seed, r.meter.DevEui)%uint64(len(seen))]
-			*bucket = append(*bucket, sighting{r.meter.DevEui, senderOf(r.meter), uint32(r.line), uint32(r.meter.Profile)<<29 | uint32(sum)>>3})
-			if text := h.cell(r.cells, devEUI); !keptAsText && allDecimal(text) {
-				if keptAsText = !mayBeRounded(text); !keptAsText {
-					maybeRounded[r.line] = true
-				}
-			}
-		case errors.Is(r.err, errNoSession):
-			l.NoSession++
-		case !errors.Is(r.err, errBlank):
-			l.reject(r.line, r.err)
+	err := l.scan(r, func(r row) bool {
+		decimals.note(r.line, r.typed)
+		if r.err != nil {
+			l.leaveOut(r.line, r.err)
+			return true
 		}
+		s, sum := sightingOf(r)
+		l.digest += sum
+		l.Lengths = r.sessions[0].AppendNewLengths(l.Lengths)
+		bucket := &seen[maphash.Comparable(seed, s.eui)%uint64(len(seen))]
+		*bucket = append(*bucket, s)
 		return true
 	})
 	if err != nil {
 		return nil, err
 	}
 	slices.Sort(l.Lengths)
-	if keptAsText {
-		maybeRounded = nil
-	}
+	maybeRounded := decimals.doubtful()
 	var good bySender
 	for i := range seen {
 		l.tally(seen[i], maybeRounded, &good)
@@ -178,7 +199,17 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 	return l, nil
 }
 
-var errMaybeRounded = errors.New("dev_eui is all decimal digits and ends in 0, as if a spreadsheet had turned it into a number and rounded it: if it is right, write 0x before it")
+func (l *List) leaveOut(line int, cause error) {
+	kind, unsupported := errors.AsType[Unsupported](cause)
+	switch {
+	case unsupported:
+		l.Unsupported[kind]++
+	case errors.Is(cause, ErrNoSession):
+		l.NoSession++
+	case !errors.Is(cause, errBlank):
+		l.reject(line, cause)
+	}
+}
 
 // tally adds each meter to good once. Where its rows disagree, none can be believed.
 func (l *List) tally(seen []sighting, maybeRounded map[int]bool, good *bySender) {
@@ -205,7 +236,7 @@ func (l *List) tally(seen []sighting, maybeRounded map[int]bool, good *bySender)
 				if s.content == first.content {
 					other = rival
 				}
-				l.reject(line, fmt.Errorf("the same meter is on line %d, with other values", other))
+				l.reject(line, fmt.Errorf("the same meter is on %s %d, with other values", l.unit, other))
 			case i > 0:
 				l.Repeats++
 			default:
@@ -220,22 +251,25 @@ func (l *List) tally(seen []sighting, maybeRounded map[int]bool, good *bySender)
 
 func (l *List) reject(line int, cause error) {
 	l.Bad++
-	at, _ := slices.BinarySearchFunc(l.Problems, line, func(p Problem, line int) int { return p.Line - line })
+	at, _ := slices.BinarySearchFunc(l.Problems, line, func(p Problem, line int) int { return p.row - line })
 	if at < MaxProblems {
-		l.Problems = slices.Insert(l.Problems, at, Problem{line, cause})
+		l.Problems = slices.Insert(l.Problems, at, Problem{l.unit, line, cause})
 		l.Problems = l.Problems[:min(len(l.Problems), MaxProblems)]
 	}
 }
 
-// Meters yields the good meters from a second reading of the same file, all in
-// one Meter. Call Err afterwards.
+// Meters yields the good meters' sessions from a second reading of the same file,
+// in Meters that it reuses. A pending session follows the current one. Call Err afterwards.
 func (l *List) Meters(r io.Reader) iter.Seq[*api.Meter] {
 	return func(yield func(*api.Meter) bool) {
 		digest, more := uint64(0), true
-		l.err = scan(r, l.defaults, func(_ *header, r row) bool {
-			if r.err == nil {
-				digest += fingerprint(r.meter)
-				more = l.skip[r.line] || yield(r.meter)
+		l.err = l.scan(r, func(r row) bool {
+			if r.err != nil {
+				return true
+			}
+			for _, m := range r.sessions {
+				digest += fingerprint(m)
+				more = more && (l.skip[r.line] || yield(m))
 			}
 			return more
 		})

@@ -24,112 +24,207 @@ type Defaults struct {
 	OtherFormats   string // as in a cell
 	// NewMeters says that a meter with no counter has sent nothing yet. Otherwise its counter is unknown.
 	NewMeters bool
+	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
+	Rules Rules
 }
 
 var (
-	errBlank     = errors.New("the row is blank, or repeats the header")
-	errNoSession = errors.New("the device has not joined")
+	errBlank = errors.New("the row is blank, or repeats the header")
+	// ErrNoSession is for a device with no address and no keys.
+	ErrNoSession = errors.New("the device has not joined")
 )
 
-// parse overwrites m, whose keys must have their 16 bytes, with one row.
-func (h *header) parse(row []string, d Defaults, m *api.Meter) error {
+// device is a row's sessions, in memory that the next row reuses.
+type device struct {
+	current, pending *api.Meter
+	sessions         []*api.Meter // those of the two that it has
+}
+
+func newDevice() *device {
+	session := func(pending bool) *api.Meter {
+		return &api.Meter{NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16), Pending: pending}
+	}
+	return &device{current: session(false), pending: session(true)}
+}
+
+// parse overwrites dev with one row.
+func (h *header) parse(row []string, d *Defaults, dev *device) error {
 	var eui [8]byte
 	if err := decodeHex(eui[:], h.cell(row, devEUI)); err != nil {
-		if blank(row) || bare(h.cell(row, devEUI)) == bare(h.names[h.at[devEUI]]) {
+		if blank(row) || devEUI.isNamed(h.cell(row, devEUI)) {
 			return errBlank
 		}
-		return h.blame(devEUI, err)
+		return cmp.Or(h.multicast(row), h.blame(devEUI, err))
 	}
-	// A row that is cut short would lose its counter, and an unquoted separator
-	// would shift it.
-	if len(row) < h.needed || len(row) > len(h.names) && !blank(row[len(h.names):]) {
-		return fmt.Errorf("the row has %d cells, and the header %d", len(row), len(h.names))
-	}
-	if h.cell(row, devAddr) == "" && h.cell(row, nwkSKey) == "" && h.cell(row, appSKey) == "" {
-		return errNoSession
-	}
-	var addr [4]byte
-	if err := decodeHex(addr[:], h.cell(row, devAddr)); err != nil {
-		return h.blame(devAddr, err)
-	}
-	m.DevEui, m.DevAddr = binary.BigEndian.Uint64(eui[:]), binary.BigEndian.Uint32(addr[:])
-	if err := h.parseKeys(row, m); err != nil {
+	if err := cmp.Or(h.fits(row), h.supported(row)); err != nil {
 		return err
 	}
-
-	m.NextFcnt, m.Profile, m.Fport, m.Confirmed, m.Adr = 0, d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
-	m.Type, m.ReadingBytes, m.OtherFormats = d.Type, d.ReadingBytes, nil
-	m.CounterUnknown = !d.NewMeters && h.cell(row, lastFCnt) == "" && h.cell(row, nextFCnt) == ""
-	for c := lastFCnt; c < columns; c++ {
-		text := h.cell(row, c)
-		if text == "" {
-			continue
+	dev.sessions = dev.sessions[:0]
+	if h.anyOf(row, devAddr, sNwkSIntKey) {
+		if err := h.parseCurrent(row, d, dev.current); err != nil {
+			return err
 		}
-		var err error
-		switch c {
-		case lastFCnt:
-			// The Things Stack also has 0 for a session that is yet to send anything.
-			if m.NextFcnt, err = parseCount(text, math.MaxUint32-1); m.NextFcnt > 0 {
-				m.NextFcnt++
-			}
-		case nextFCnt:
-			m.NextFcnt, err = parseCount(text, math.MaxUint32)
-		case profile:
-			m.Profile, err = ParseProfile(text)
-		case fPort:
-			m.Fport, err = parseCount(text, math.MaxUint8)
-		case confirmed:
-			m.Confirmed, err = parseYesNo(text)
-		case adr:
-			m.Adr, err = parseYesNo(text)
-		case deviceType:
-			m.Type, err = parseType(text)
-		case readingBytes:
-			m.ReadingBytes, err = parseLength(text)
-		case otherFormats:
-			m.OtherFormats, err = parseOtherFormats(text, m)
-		}
-		if err != nil {
-			return h.blame(c, err)
-		}
+		dev.sessions = append(dev.sessions, dev.current)
 	}
-	if d.OtherFormats != "" && h.cell(row, otherFormats) == "" {
-		var err error
-		if m.OtherFormats, err = parseOtherFormats(d.OtherFormats, m); err != nil {
-			return fmt.Errorf("--other-formats %w", err)
+	if h.anyOf(row, pendingAddr, pendingNwkSKey) {
+		if err := h.parseSession(row, pendingAddr, pendingNwkSKey, pendingAppSKey, dev.pending); err != nil {
+			return err
+		}
+		dev.sessions = append(dev.sessions, dev.pending)
+	}
+	if len(dev.sessions) == 0 {
+		return ErrNoSession
+	}
+	if isPlaceholder(eui[:]) {
+		return h.blame(devEUI, errPlaceholder)
+	}
+	for _, m := range dev.sessions {
+		m.DevEui = binary.BigEndian.Uint64(eui[:])
+		if err := h.parseSettings(row, d, m); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (h *header) parseKeys(row []string, m *api.Meter) error {
-	key := func(c column, dst []byte) error {
-		text := h.cell(row, c)
-		err := decodeHex(dst, text)
-		if err == nil && mayBeRounded(text) {
-			err = errNumber
+// anyOf reports whether a row has text in a range of columns.
+func (h *header) anyOf(row []string, first, last column) bool {
+	for c := first; c <= last; c++ {
+		if h.cell(row, c) != "" {
+			return true
 		}
-		if err != nil {
-			return h.blame(c, err)
-		}
-		return nil
 	}
-	if err := cmp.Or(key(nwkSKey, m.NwkSKey), key(appSKey, m.AppSKey)); err != nil {
+	return false
+}
+
+func (h *header) parseCurrent(row []string, d *Defaults, m *api.Meter) (err error) {
+	key := h.networkKey(row)
+	if err := cmp.Or(h.parseSession(row, devAddr, key, appSKey, m), h.oneNetworkKey(row, key, m.NwkSKey)); err != nil {
 		return err
 	}
-	for _, c := range [...]column{nwkSEncKey, sNwkSIntKey} {
-		if text := h.cell(row, c); text == "" || text == h.cell(row, nwkSKey) {
+	m.NextFcnt, m.CounterUnknown = 0, false
+	switch last, next := h.cell(row, lastFCnt), h.cell(row, nextFCnt); {
+	case last != "" && next != "":
+		return errors.New("it gives both the last counter and the next: keep one")
+	case last != "":
+		// The Things Stack also has 0 for a session that is yet to send anything.
+		m.NextFcnt, err = parseCount(last, math.MaxUint32-1)
+		if m.NextFcnt > 0 {
+			m.NextFcnt++
+		}
+		return h.blame(lastFCnt, err)
+	case next != "":
+		m.NextFcnt, err = parseCount(next, math.MaxUint32)
+		return h.blame(nextFCnt, err)
+	}
+	m.CounterUnknown = !d.NewMeters
+	return nil
+}
+
+// networkKey returns the first of the network key's columns that a row fills, or else one that it has.
+func (h *header) networkKey(row []string) (key column) {
+	for c := nwkSKey; c <= nwkSEncKey; c++ {
+		if h.cell(row, c) != "" {
+			return c
+		}
+		if h.has(c) {
+			key = cmp.Or(key, c)
+		}
+	}
+	return key
+}
+
+// oneNetworkKey compares the columns after the network key's with it.
+func (h *header) oneNetworkKey(row []string, first column, key []byte) error {
+	if h.kerlink { // which has a version, and uses those columns only for 1.1
+		return nil
+	}
+	for c := first + 1; c <= sNwkSIntKey; c++ {
+		if text := h.cell(row, c); text == "" || text == h.cell(row, first) {
 			continue
 		}
 		var other [16]byte
-		if err := key(c, other[:]); err != nil {
-			return err
-		}
-		if !bytes.Equal(other[:], m.NwkSKey) {
-			return h.blame(c, errors.New("differs from the other network key: this is a LoRaWAN 1.1 session, and Reweave reads 1.0.x"))
+		switch err := decodeKey(other[:], h.cell(row, c)); {
+		case err != nil:
+			return h.blame(c, err)
+		case bytes.Equal(other[:], key):
+		case h.cell(row, macVersion) == "":
+			return LaterVersion
+		default:
+			return h.blame(c, errors.New("differs from the other network key, though LoRaWAN 1.0 has only one"))
 		}
 	}
 	return nil
+}
+
+func (h *header) parseSession(row []string, addr, nwkKey, appKey column, m *api.Meter) error {
+	if !h.has(addr) || !h.has(nwkKey) || !h.has(appKey) {
+		return errors.New("a pending session needs pending_dev_addr, pending_nwk_s_key and pending_app_s_key")
+	}
+	var address [4]byte
+	text := h.cell(row, addr)
+	if h.kerlink && len(text) == 2*len(address)-1 {
+		text = "0" + text
+	}
+	err := h.blame(addr, decodeHex(address[:], text))
+	m.DevAddr = binary.BigEndian.Uint32(address[:])
+	return cmp.Or(err, h.blame(nwkKey, decodeKey(m.NwkSKey, h.cell(row, nwkKey))), h.blame(appKey, decodeKey(m.AppSKey, h.cell(row, appKey))))
+}
+
+// parseSettings reads all but the session.
+func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err error) {
+	m.Type = d.Type
+	if text := h.cell(row, deviceType); text != "" {
+		m.Type, err = parseType(text)
+	} else if d.Type == nil && d.Rules != nil {
+		m.Type = modelType(h.cell(row, brand), h.cell(row, model))
+	}
+	if err != nil {
+		return h.blame(deviceType, err)
+	}
+	formatsFrom := "--other-formats"
+	if rule := d.Rules.of(m.GetType()); rule != nil {
+		d, formatsFrom = rule, "its rule's other_formats"
+	}
+	m.Profile, m.Fport, m.Confirmed, m.Adr = d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
+	m.ReadingBytes, m.OtherFormats = d.ReadingBytes, nil
+	for c := profile; c < columns; c++ {
+		if text := h.cell(row, c); text != "" {
+			if err := h.parseSetting(c, text, m); err != nil {
+				return h.blame(c, err)
+			}
+		}
+	}
+	if d.OtherFormats != "" && h.cell(row, otherFormats) == "" {
+		m.OtherFormats, err = parseOtherFormats(d.OtherFormats, m)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %w", formatsFrom, err)
+	}
+	return nil
+}
+
+func (h *header) parseSetting(c column, text string, m *api.Meter) (err error) {
+	switch c {
+	case profile:
+		named, err := ParseProfile(text)
+		if err == nil {
+			m.Profile = named
+		} else if !h.kerlink {
+			return err
+		}
+	case fPort:
+		m.Fport, err = parseCount(text, math.MaxUint8)
+	case confirmed:
+		m.Confirmed, err = parseYesNo(text)
+	case adr:
+		m.Adr, err = parseYesNo(text)
+	case readingBytes:
+		m.ReadingBytes, err = parseLength(text)
+	case otherFormats:
+		m.OtherFormats, err = parseOtherFormats(text, m)
+	}
+	return err
 }
 
 func blank(cells []string) bool {
@@ -140,15 +235,3 @@ func blank(cells []string) bool {
 	}
 	return true
 }
-
-// One reads a single meter from text, by the rules for a row.
-func One(eui, addr, nwkKey, appKey string, d Defaults) (*api.Meter, error) {
-	h := &header{names: []string{"dev_eui", "dev_addr", "nwk_s_key", "app_s_key"}}
-	if err := h.locate(); err != nil {
-		return nil, err
-	}
-	m := newMeter()
-	return m, h.parse([]string{eui, addr, nwkKey, appKey}, d, m)
-}
-
-func newMeter() *api.Meter { return &api.Meter{NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16)} }

@@ -38,11 +38,10 @@ func (l *List) countAllButTwins(meters *bySender) {
 			case i+1 < len(bucket) && bucket[i+1].sender == s.sender:
 				twin = bucket[i+1].line
 			default:
-				l.Good++
-				l.ByProfile[s.content>>29]++
+				l.count(s)
 				continue
 			}
-			l.reject(int(s.line), fmt.Errorf("another meter, on line %d, has the same address and network key", twin))
+			l.reject(int(s.line), fmt.Errorf("another meter, on %s %d, has the same address and network key", l.unit, twin))
 			l.skip[int(s.line)] = true
 		}
 	}

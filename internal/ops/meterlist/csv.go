@@ -1,0 +1,101 @@
+package meterlist
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// table is a CSV file whose header has been read.
+type table struct {
+	*header
+	text      *bufio.Reader
+	line      int // the header's
+	separator rune
+}
+
+const maxTitleLines = 100
+
+var errNoHeader = errors.New("no header found")
+
+// findHeader reads up to the first line that has the key column among others.
+// Whatever is above it is a title. That line also shows the separator.
+func findHeader(r *bufio.Reader, key column) (*table, error) {
+	if start, _ := r.Peek(4); bytes.Equal(start, []byte("PK\x03\x04")) || bytes.Equal(start, []byte("\xd0\xcf\x11\xe0")) {
+		return nil, errors.New("this is a workbook or an archive: save the sheet as CSV")
+	}
+	for line := 1; line <= maxTitleLines; line++ {
+		text, err := r.ReadSlice('\n')
+		if bytes.ContainsRune(bytes.TrimRight(text, "\r\n"), '\r') {
+			return nil, errors.New("lines end with a bare carriage return: save the file as CSV UTF-8, not as Macintosh CSV")
+		}
+		if errors.Is(err, bufio.ErrBufferFull) {
+			return nil, fmt.Errorf("line %d %w", line, errTooLong)
+		}
+		for _, separator := range ";,\t|" {
+			names, _ := newCSV(bytes.NewReader(text), separator).Read()
+			if len(names) > 1 && slices.ContainsFunc(names, key.isNamed) {
+				h, err := newHeader(names)
+				if err != nil {
+					return nil, fmt.Errorf("line %d: %w", line, err)
+				}
+				return &table{h, r, line, separator}, nil
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, errNoHeader
+}
+
+// rows calls visit for each row after the header, until it returns false.
+func (t *table) rows(visit func(line int, cells []string) bool) error {
+	limit := &rowLimit{Reader: t.text}
+	rows, line := newCSV(limit, t.separator), t.line
+	for {
+		cells, err := rows.Read()
+		if err == nil {
+			err = limit.endRow(rows.InputOffset())
+		}
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case errors.Is(err, errTooLong):
+			return fmt.Errorf("the row after line %d %w, or has a quote that is not closed", line, errTooLong)
+		case err != nil:
+			return err
+		}
+		line, _ = rows.FieldPos(0)
+		line += t.line
+		if slices.ContainsFunc(cells, swallowsRows) {
+			return fmt.Errorf("line %d: a quote is not closed, and takes in the rows after it", line)
+		}
+		if !visit(line, cells) {
+			return nil
+		}
+	}
+}
+
+var keyOnALaterLine = regexp.MustCompile(`(?s)\n.*([[:xdigit:]]{2}[:\- ]?){16}`)
+
+// swallowsRows tells a cell that ran on from one that has several lines of text.
+func swallowsRows(cell string) bool {
+	return strings.IndexByte(cell, '\n') >= 0 && keyOnALaterLine.MatchString(cell)
+}
+
+func newCSV(r io.Reader, separator rune) *csv.Reader {
+	rows := csv.NewReader(r)
+	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
+	rows.TrimLeadingSpace = separator != '\t' // or it would swallow empty cells
+	rows.LazyQuotes = true                    // for ="0012" and 5" pipe; swallowsRows guards the risk
+	return rows
+}
