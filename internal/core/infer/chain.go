@@ -2,6 +2,7 @@ package infer
 
 import (
 	"math"
+	"math/bits"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/repair"
@@ -79,10 +80,11 @@ type chain struct {
 	first, enter, stay float64
 	none               float64 // the chance of no burst at all
 	prices             prices
+	scatters           bool // its bursts are single bits
 }
 
 func newChain(g *grid, s shape, cellLength float64) *chain {
-	c := &chain{grid: g, enter: s.bursts / float64(g.cells())}
+	c := &chain{grid: g, scatters: s.length == 1, enter: s.bursts / float64(g.cells())}
 	c.first, c.stay = c.enter+s.before, max(c.enter, 1-cellLength/s.length)
 	c.none = (1 - c.first) * math.Pow(1-c.enter, float64(g.cells()-1))
 	return c
@@ -139,9 +141,10 @@ func (c *chain) share(of *repair.Shares) float32 {
 // All are costs: a cost of c bits is a chance of 2^-c.
 type prices struct {
 	*grid
-	lead  []float32 // of the first flipped cell, by the cells before it
-	gap   []float32 // of each later one, by the cells between
-	trail []float32 // of the cells after the last
+	lead   []float32 // of the first flipped cell, by the cells before it
+	gap    []float32 // of each later one, by the cells between
+	rest   []float32 // of the cells after the last
+	random []float32 // of the value in each cell of a burst
 }
 
 func newPrices(c *chain) prices {
@@ -157,8 +160,11 @@ func newPrices(c *chain) prices {
 	}
 	walk(c.first, func(burst, _ float64) { p.lead = append(p.lead, float32(-math.Log2(burst/(1-c.none)))) })
 	walk(c.stay, func(burst, either float64) {
-		p.gap, p.trail = append(p.gap, float32(-math.Log2(burst))), append(p.trail, float32(-math.Log2(either)))
+		p.gap, p.rest = append(p.gap, float32(-math.Log2(burst))), append(p.rest, float32(-math.Log2(either)))
 	})
+	for k := range c.cells() {
+		p.random = append(p.random, float32(len(c.bitsOf(k))))
+	}
 	return p
 }
 
@@ -169,21 +175,26 @@ const neverCost = 1e6
 func (p *prices) cost(flips []uint64) (cost float32) {
 	if p.width > 1 {
 		var hit [maxCellWords]uint64
-		for at := range ones(flips) {
-			k := p.cellOf[at]
-			hit[k>>6] |= 1 << (k & 63)
+		for w, v := range flips {
+			for ; v != 0; v &= v - 1 {
+				k := p.cellOf[64*w+bits.TrailingZeros64(v)]
+				hit[k>>6] |= 1 << (k & 63)
+			}
 		}
 		flips = hit[:p.words()]
 	}
-	table, next, random := p.lead, 0, uint16(0)
-	for k := range ones(flips) {
-		cost += table[k-next]
-		table, next, random = p.gap, k+1, random+p.start[k+1]-p.start[k]
+	table, next := p.lead, 0
+	for w, v := range flips {
+		for ; v != 0; v &= v - 1 {
+			k := 64*w + bits.TrailingZeros64(v)
+			cost += table[k-next] + p.random[k]
+			table, next = p.gap, k+1
+		}
 	}
 	if next == 0 {
 		return neverCost
 	}
-	return cost + float32(random) + p.trail[p.cells()-next]
+	return cost + p.rest[p.cells()-next]
 }
 
 // maxCellWords holds a bit for each symbol of the longest frame.

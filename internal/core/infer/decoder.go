@@ -14,6 +14,9 @@ type decoder struct {
 	prediction history.Prediction
 	ones       [][8]float32 // the chance that each bit of the clear reading is set
 
+	bases []basis
+	vague []int
+
 	ranked []repair.Copy
 	copies []heard
 	heard  [maxCopies]heard
@@ -29,10 +32,18 @@ type decoder struct {
 	erased    []float32
 	system    system
 
+	trails  uint64       // begun so far
+	priced  [2048]uint64 // recent solutions: the hash of each, XOR its trail's number
+	frame   bitset
 	offers  []offer
 	offered []byte
 	out     []repair.Candidate
 }
+
+const (
+	vagueBit  = 0.003
+	vagueBits = 2
+)
 
 // candidates returns what the copies may have been if m sent them, likeliest
 // first. Full and Deep leave out what Quick gives. The result is valid until the
@@ -48,8 +59,20 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Share
 		return nil
 	}
 	d.ones = resize(d.ones, d.layout.ReadingLen())
+	d.vague = d.vague[:0]
+	d.bases = resize(d.bases, len(d.ones))
 	for i := range d.ones {
+		d.bases[i].known = false
 		d.ones[i] = d.prediction.Bytes[i].Ones()
+		n := 0
+		for _, p := range d.ones[i] {
+			if p > vagueBit && p < 1-vagueBit {
+				n++
+			}
+		}
+		if n >= vagueBits {
+			d.vague = append(d.vague, i)
+		}
 	}
 	d.shares, d.work, d.offers, d.offered = shares, 0, d.offers[:0], d.offered[:0]
 	d.views, d.groupNorm = d.views[:0], neverCost

@@ -16,7 +16,7 @@ type plan struct {
 var plans = [...]plan{
 	repair.Quick: {candidates: 8, least: -4, work: 60_000, rarest: 0.07, rounds: 1},
 	repair.Full:  {candidates: 48, least: -10, work: 500_000, rarest: 0.01, rounds: 4},
-	repair.Deep:  {candidates: repair.MaxCandidates, least: -12, work: 800_000, rarest: 0.01, rounds: 5},
+	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 800_000, rarest: 0.01, rounds: 5},
 }
 
 // A round takes every trail a step further, so that a long shot on a likely one
@@ -33,10 +33,10 @@ type round struct {
 
 var rounds = [...]round{
 	{draws: 10, excess: 0, faintest: -5},
-	{draws: 10, excess: 0, faintest: -14},
-	{draws: 50, excess: 2, faintest: -14},
-	{draws: 150, excess: 4, faintest: -16},
-	{draws: 250, excess: 7, faintest: -16},
+	{draws: 10, excess: 0, faintest: -25},
+	{draws: 50, excess: 2, faintest: -25},
+	{draws: 150, excess: 4, faintest: -25},
+	{draws: 250, excess: 7, faintest: -25},
 }
 
 func (d *decoder) done() bool { return d.sure || d.work >= d.limit }

@@ -70,7 +70,7 @@ func rankOf(c repair.Candidate) int {
 func (s *Searcher) needsBlind(m *Match) bool {
 	d := &s.decoder
 	unseen := d.bits - len(d.addrAt) - len(d.readingAt) + int(m.Model.Surprise())
-	return len(d.copies) > 1 || 3*unseen > d.bits
+	return 3*unseen > d.bits
 }
 
 // withSender returns the copies with what the match says of their addresses.

@@ -8,11 +8,11 @@ import "slices"
 
 const (
 	// oddCost is the least cost of a byte that may be part of a surprise.
-	oddCost = 9
+	oddCost = 11
 	// maxOdd is the most stretches of odd bytes that are told apart.
 	maxOdd = 5
 	// oddGap is how many usual bytes a stretch may span.
-	oddGap = 2
+	oddGap = 1
 	// longestMet is the longest stretch that is searched as a surprise and a burst.
 	longestMet = 12
 )

@@ -109,13 +109,17 @@ const (
 	// elsewhere scales the chance of damage away from the bursts that were drawn,
 	elsewhere = 0.05
 	// and beyond that of one going on further.
-	beyond = 0.9
+	beyond = 0.6
 )
 
 // around fills erased with the chance that each cell is in a burst, if the bursts
 // are about where they were drawn: each may go on further, at either end.
 func (s *sweep) around(erased []float32, bursts []span) {
 	inside := s.locate()
+	if s.scatters {
+		copy(erased, inside)
+		return
+	}
 	for k, in := range inside {
 		erased[k] = in * (elsewhere + (1-elsewhere)*in*in)
 	}

@@ -6,14 +6,21 @@ import "fernmoor.example/reweave/frame"
 // bursts are, and solves for what is in them.
 type trail struct {
 	sweep
+	number uint64 // no other trail of the decoder has had it
 	drawn  uint32
 	covers []uint64  // for each solve, the set of cells that it settled
 	doubts []float32 // doubts[k] is about how many bits are unknown in the first k cells
 }
 
-func (t *trail) begin(c *chain, share float32, ratios []float32) {
+func (t *trail) begin(number uint64, c *chain, share float32, ratios []float32) {
 	t.run(c, share, ratios)
-	t.drawn, t.covers, t.doubts = 0, t.covers[:0], t.doubts[:0]
+	t.number, t.drawn, t.covers, t.doubts = number, 0, t.covers[:0], t.doubts[:0]
+}
+
+// tieBreak returns a cell, which is another for each solve.
+func (t *trail) tieBreak() int {
+	solves := uint32(len(t.covers) / t.words())
+	return int(uint64(solves*strides[0]) * uint64(t.cells()) >> 32)
 }
 
 // guess goes on until the trail has had so many draws. Its first guess is that
@@ -21,6 +28,14 @@ func (t *trail) begin(c *chain, share float32, ratios []float32) {
 func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 	if len(t.covers) == 0 {
 		d.solve(v, t, nil, 0)
+	}
+	if t.scatters {
+		// Guesses at single bits are nearly always wrong, but each solve tries
+		// every pair of spares, and the next has other spares.
+		for ; t.drawn+scatterDraws <= draws && !d.done(); t.drawn += scatterDraws {
+			d.solve(v, t, nil, 0)
+		}
+		return
 	}
 	evidence := d.evidence(v.base.marks)
 	for ; t.drawn < draws && !d.done(); t.drawn++ {
@@ -39,7 +54,11 @@ func (d *decoder) unknowns(v *view, t *trail, bursts []span) (n float32) {
 		for k := range t.cells() {
 			sum := t.doubts[k]
 			for _, at := range t.bitsOf(k) {
-				sum += 1 - abs(2*v.wrong[at]-1)
+				doubt := 1 - abs(2*v.wrong[at]-1)
+				if d.inReading.bit(int(at)) == 1 && doubt < 0.999 {
+					doubt *= readingDoubt
+				}
+				sum += doubt
 			}
 			t.doubts = append(t.doubts, sum)
 		}
@@ -79,10 +98,13 @@ func (d *decoder) fresh(v *view, t *trail, bursts []span) bool {
 // A solve lists solutions, and keeps the best of them to be priced exactly. The
 // first solve of a trail is the likeliest to be near, and lists more.
 const (
-	leastKept   = 3
+	leastKept   = 6
 	keptMargin  = 0
 	leastListed = 16
 	firstListed = 64
+	// scatterDraws is how many draws a solve for scattered bits counts as.
+	scatterDraws = 8
+	readingDoubt = 1
 )
 
 // solve considers the best solutions around some bursts, which have so many more
@@ -94,9 +116,12 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, excess float32) {
 	if bursts == nil {
 		listed = firstListed
 	}
+	if t.scatters {
+		listed = maxChoices
+	}
 	d.erased = resize(d.erased, t.cells())
 	t.around(d.erased, bursts)
-	sys.pose(d.code, v.base, t.grid, d.erased, v.wrong)
+	d.pose(v, t.grid, d.erased, t.tieBreak())
 	first, ok := sys.eliminate(d.code, min(maxSpares, 8+listed/4))
 	d.work += 2*d.bits + d.equations*min(len(sys.moves), 3*d.equations/2)*((d.equations+63)/64)
 
@@ -112,14 +137,14 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, excess float32) {
 		return
 	}
 	ceiling := *v.norm - v.baseCost + d.evidence(v.base.marks) + log2(t.share(&d.shares))
-	sys.apply(&flips, d.words, choice{pivots: first})
-	if d.consider(v, &flips, t.chain, ceiling); d.sure {
+	sys.apply(&flips, d.code, choice{pivots: first})
+	if d.consider(v, t, &flips, ceiling); d.sure {
 		return
 	}
 	for _, c := range sys.list(first, listed, keep) {
 		if c.spares != 0 && !d.sure {
-			sys.apply(&flips, d.words, c)
-			d.consider(v, &flips, t.chain, ceiling)
+			sys.apply(&flips, d.code, c)
+			d.consider(v, t, &flips, ceiling)
 		}
 	}
 	d.work += 500 + 10*len(sys.choices)

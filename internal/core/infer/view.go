@@ -18,6 +18,8 @@ type view struct {
 	swept  uint8     // a bit for each of the chains that has one
 	room   [maxChains]trail
 
+	mended mended
+
 	// baseCost is that of the base's reading being what was sent. Costs of readings
 	// leave out the tag and checks, which are the same for all.
 	baseCost float32
@@ -38,7 +40,9 @@ const (
 	// sure bounds how certain any one bit is taken to be.
 	sure = 1e-5
 	// allowedCost is the highest cost of a byte that the prediction allows.
-	allowedCost = 14
+	allowedCost   = 14
+	disputed      = 12
+	disputedLeast = 0.5
 )
 
 // maxViews bounds the views of one search.
@@ -61,6 +65,7 @@ func (d *decoder) look(base int, helped bool, sent surprises) *view {
 			v.isSent.set(i)
 		}
 	}
+	v.mended.reset(v.base)
 	v.baseCost = sent.cost() + v.readingCost()
 	var last *heard
 	weigh := func(h *heard) {
@@ -149,8 +154,12 @@ func (d *decoder) fromCopy(v *view, last, h *heard) (cost float32) {
 	}
 	product := 1.0
 	for at, e := range erased {
-		right := abs(float32(1^last.bits.bit(at)^h.bits.bit(at)) - min(max(e*v.wrong[at], sure), 1-sure))
+		differs := last.bits.bit(at) ^ h.bits.bit(at)
+		right := abs(float32(1^differs) - min(max(e*v.wrong[at], sure), 1-sure))
 		v.wrong[at], v.ratios[at], product = 1-right, 0.5/right, product*float64(right)
+		if differs == 1 && v.base == h {
+			v.wrong[at] = min(1-right, max(1-disputed*right, disputedLeast))
+		}
 		if product < 1e-30 {
 			cost, product = cost-log2(float32(product)), 1
 		}
@@ -164,7 +173,8 @@ func (d *decoder) fromCopy(v *view, last, h *heard) (cost float32) {
 func (d *decoder) sweepAll(v *view, h *heard) {
 	for i, c := range h.chains {
 		if share := c.share(&d.shares); v.swept>>i&1 == 0 && (share >= d.plan.rarest || i == 0) {
-			v.room[i].begin(c, share, v.ratios)
+			d.trails++
+			v.room[i].begin(d.trails, c, share, v.ratios)
 			v.trails, v.swept = append(v.trails, &v.room[i]), v.swept|1<<i
 			d.work += d.bits + 5*c.cells()
 		}
