@@ -92,8 +92,8 @@ func newChain(g *grid, s shape, cellLength float64) *chain {
 
 // newChains returns the kinds of damage for each spreading factor.
 func newChains(bits int) (chains [maxSF + 1][]*chain) {
-	// Runs of bits are located to the nibble, which is four times as fast, and priced to the bit.
-	single, nibbles := runGrid(bits, 1), runGrid(bits, 4)
+	// Runs of bits are located to two bits, which is twice as fast, and priced to one.
+	single, pairs := runGrid(bits, 1), runGrid(bits, 2)
 	runs := func(g *grid, s shape, takes repair.Shares) *chain {
 		c := newChain(g, s, float64(g.width))
 		c.takes, c.prices = takes, newPrices(newChain(single, s, 1))
@@ -105,8 +105,8 @@ func newChains(bits int) (chains [maxSF + 1][]*chain) {
 		return c
 	}
 	anySF := []*chain{
-		runs(nibbles, bitBursts, repair.Shares{BitBursts: 1}),
-		runs(nibbles, lostTail, repair.Shares{LostTails: 1}),
+		runs(pairs, bitBursts, repair.Shares{BitBursts: 1}),
+		runs(pairs, lostTail, repair.Shares{LostTails: 1}),
 		runs(single, scatteredBits, repair.Shares{ScatteredBits: 1}),
 	}
 	for sf := range chains {

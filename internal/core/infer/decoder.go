@@ -14,9 +14,6 @@ type decoder struct {
 	prediction history.Prediction
 	ones       [][8]float32 // the chance that each bit of the clear reading is set
 
-	bases []basis
-	vague []int
-
 	ranked []repair.Copy
 	copies []heard
 	heard  [maxCopies]heard
@@ -40,11 +37,6 @@ type decoder struct {
 	out     []repair.Candidate
 }
 
-const (
-	vagueBit  = 0.003
-	vagueBits = 2
-)
-
 // candidates returns what the copies may have been if m sent them, likeliest
 // first. Full and Deep leave out what Quick gives. The result is valid until the
 // next call.
@@ -59,20 +51,8 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Share
 		return nil
 	}
 	d.ones = resize(d.ones, d.layout.ReadingLen())
-	d.vague = d.vague[:0]
-	d.bases = resize(d.bases, len(d.ones))
 	for i := range d.ones {
-		d.bases[i].known = false
 		d.ones[i] = d.prediction.Bytes[i].Ones()
-		n := 0
-		for _, p := range d.ones[i] {
-			if p > vagueBit && p < 1-vagueBit {
-				n++
-			}
-		}
-		if n >= vagueBits {
-			d.vague = append(d.vague, i)
-		}
 	}
 	d.shares, d.work, d.offers, d.offered = shares, 0, d.offers[:0], d.offered[:0]
 	d.views, d.groupNorm = d.views[:0], neverCost

@@ -14,9 +14,9 @@ type plan struct {
 }
 
 var plans = [...]plan{
-	repair.Quick: {candidates: 8, least: -4, work: 60_000, rarest: 0.07, rounds: 1},
-	repair.Full:  {candidates: 48, least: -10, work: 500_000, rarest: 0.01, rounds: 4},
-	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 800_000, rarest: 0.01, rounds: 5},
+	repair.Quick: {candidates: 8, least: -5, work: 60_000, rarest: 0.07, rounds: 1},
+	repair.Full:  {candidates: 64, least: -11, work: 500_000, rarest: 0.01, rounds: 4},
+	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 700_000, rarest: 0.01, rounds: 5},
 }
 
 // A round takes every trail a step further, so that a long shot on a likely one
@@ -27,17 +27,9 @@ type round struct {
 	draws float32
 	// excess is how many more unknowns than equations such a guess may have.
 	excess float32
-	// faintest is log2 of the least chance of a trail that is followed at all.
-	faintest float32
 }
 
-var rounds = [...]round{
-	{draws: 10, excess: 0, faintest: -5},
-	{draws: 10, excess: 0, faintest: -25},
-	{draws: 50, excess: 2, faintest: -25},
-	{draws: 150, excess: 4, faintest: -25},
-	{draws: 250, excess: 7, faintest: -25},
-}
+var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {160, 6}, {280, 6}}
 
 func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 
@@ -97,6 +89,8 @@ func (d *decoder) widen(round int, add func(base int, helped bool, sent surprise
 const (
 	// outclassed is how many bits behind its view's other trails one is dropped.
 	outclassed = 7
+	// faintest is log2 of the least chance of a trail that is followed at all.
+	faintest = -25
 	// excessPerChance is what a trail loses of a round's excess for each halving of its chance.
 	excessPerChance = 0.5
 )
@@ -105,7 +99,7 @@ const (
 func (d *decoder) follow(v *view, r *round) {
 	for _, t := range v.trails {
 		chance := t.fit - v.fit + *v.norm - v.cost
-		if chance >= r.faintest && t.fit-v.fit > -outclassed && !d.done() {
+		if chance > faintest && t.fit-v.fit > -outclassed && !d.done() {
 			d.guess(v, t, uint32(r.draws*exp2(chance/2)), r.excess+chance*excessPerChance)
 		}
 	}

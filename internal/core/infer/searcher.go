@@ -64,9 +64,9 @@ func rankOf(c repair.Candidate) int {
 	return 1
 }
 
-// needsBlind reports whether the blind solver's dear searches can add anything:
-// it knows more ways to splice copies, and is better at damage that nothing shows,
-// of which there is much where over a third of a frame cannot be predicted.
+// needsBlind reports whether the blind solver's dear searches can add anything.
+// They are better only at damage that nothing shows, and there is much of that
+// only where over a third of a frame cannot be predicted.
 func (s *Searcher) needsBlind(m *Match) bool {
 	d := &s.decoder
 	unseen := d.bits - len(d.addrAt) - len(d.readingAt) + int(m.Model.Surprise())

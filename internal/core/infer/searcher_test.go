@@ -2,6 +2,7 @@ package infer
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"fmt"
 	"reflect"
 	"slices"
@@ -63,6 +64,20 @@ func TestCopiesHelpOneAnother(t *testing.T) {
 		return r.hear(r.hear(r.send(nil), span{20, 34}, span{48, 55}), span{22, 44})
 	}, repair.Quick, repair.Full)
 	if got < 90 {
+		t.Errorf("recovered %d%%", got)
+	}
+}
+
+func TestScatteredBitsAreFoundWhereNothingShowsThem(t *testing.T) {
+	r := newRig(t, frame.Lean, 40)
+	got := r.share(100, func() *transmission {
+		sent := r.hear(r.send(nil))
+		for _, at := range append(r.Perm(11)[:3], -10, -15, -20, -25) {
+			sent.copies[0].Frame[44+at] ^= 1 << r.IntN(8)
+		}
+		return sent
+	}, repair.Quick, repair.Full)
+	if got < 95 {
 		t.Errorf("recovered %d%%", got)
 	}
 }
@@ -149,6 +164,33 @@ func TestSearchesDoNotAllocate(t *testing.T) {
 	if allocs != 0 {
 		t.Errorf("%v allocations", allocs)
 	}
+}
+
+// FuzzCandidates gives a real match copies that may be anything.
+func FuzzCandidates(f *testing.F) {
+	for i := range uint8(12) {
+		f.Add(i, i/2+5, bytes.Repeat([]byte{0, 0xff, i}, int(i)*60), bytes.Repeat([]byte{0xff}, int(i%3)*130))
+	}
+	f.Fuzz(func(t *testing.T, kind, sf uint8, flips, otherFlips []byte) {
+		r := newRig(t, profiles[kind%3], []int{12, 40, frame.MaxReadingLen}[kind/3%3])
+		sent := r.hear(r.hear(r.send(nil)))
+		m := r.match(sent)
+		for i, flips := range [][]byte{flips, otherFlips} {
+			c := &sent.copies[i]
+			c.SF = sf
+			subtle.XORBytes(c.Frame, c.Frame, flips)
+		}
+		for n := 1; n <= 2; n++ {
+			for _, c := range r.searcher.Candidates(r.layout, sent.copies[:n], m, r.hints, repair.Deep) {
+				if !r.layout.Intact(c.Frame) {
+					t.Fatalf("%x is not intact", c.Frame)
+				}
+			}
+			if d := &r.searcher.decoder; d.work > 2*plans[repair.Deep].work {
+				t.Fatalf("the search took %d units of work", d.work)
+			}
+		}
+	})
 }
 
 func BenchmarkLostTransmission(b *testing.B) {

@@ -13,32 +13,20 @@ const (
 	stepsPerBit = 8
 	dearest     = 12 * stepsPerBit
 
-	maxSpares  = 64
-	wholly     = 0.9
-	quickBases = false
-	maxMoves   = 128 + maxSpares
+	maxSpares = 64
+	maxMoves  = 128 + maxSpares
 	// maxChoices bounds the solutions that one elimination lists.
 	maxChoices = 2200
 )
 
 // A move is a bit that may have to be flipped.
 type move struct {
-	at    uint16 // a bit of the frame, or if flips is set a byte of the reading
-	flips byte
-	cost  uint8 // log2 of the odds against it, in steps
+	at   uint16
+	cost uint8 // log2 of the odds against it, in steps
 }
 
 // halves returns the cost in half bits, which is fine enough to compare solutions.
 func (m move) halves() int32 { return int32(m.cost / (stepsPerBit / 2)) }
-
-func (m move) make(flips *bitset, c *code) {
-	if m.flips == 0 {
-		flips.flip(int(m.at))
-	}
-	for f := m.flips; f != 0; f &= f - 1 {
-		flips.flip(int(c.readingAt[8*int(m.at)+bits.TrailingZeros8(f)]))
-	}
-}
 
 // A choice is a solution: which moves to make, beyond the likely ones.
 type choice struct {
@@ -75,33 +63,11 @@ func stepsAgainst(p float32) uint32 { // a float's bits are nearly its logarithm
 // pose lists the moves, cheapest first. erased has the chance that each cell is in
 // a burst, and wrong the chance that each bit is wrong if it is. Ties go to the cells
 // from first on.
-func (d *decoder) pose(v *view, g *grid, erased []float32, first int) {
-	s, c, h, wrong := &d.system, d.code, v.base, v.wrong
+func (s *system) pose(c *code, h *heard, g *grid, erased, wrong []float32, first int) {
 	const least = 1.0 / (1<<(dearest/stepsPerBit) - 1)
 	var starts [dearest + 1]uint16
 	copy(s.guess[:c.words], h.addrFlips[:])
 	target, unsorted := h.target, s.unsorted[:0]
-	var whole bitset
-	if g.width == 4 && len(v.helpers) == 0 && (d.plan != &plans[0] || quickBases) {
-		for _, i := range d.vague {
-			positions := c.readingAt[8*i:][:8]
-			if v.isSent.bit(i) == 1 || erased[g.cellOf[positions[0]]] < wholly || erased[g.cellOf[positions[7]]] < wholly {
-				continue
-			}
-			b := d.basisOf(i)
-			for j, at := range positions {
-				whole.set(int(at))
-				if (b.best^h.reading[i])>>j&1 == 1 {
-					s.guess.flip(int(at))
-					target = target.Xor(c.columns[at])
-				}
-			}
-			for _, ch := range b.changes {
-				unsorted = append(unsorted, move{uint16(i), ch.flips, ch.cost})
-				starts[ch.cost+1]++
-			}
-		}
-	}
 	for i := range erased {
 		k := i + first
 		if k >= len(erased) {
@@ -113,16 +79,13 @@ func (d *decoder) pose(v *view, g *grid, erased []float32, first int) {
 		}
 		for _, at := range g.bitsOf(k) {
 			p := e * wrong[at]
-			if whole.bit(int(at)) == 1 {
-				continue
-			}
 			if p > 0.5 {
 				s.guess.flip(int(at))
 				p, target = 1-p, target.Xor(c.columns[at])
 			}
 			if p > least {
 				cost := stepsAgainst(p)
-				unsorted = append(unsorted, move{at: at, cost: uint8(cost)})
+				unsorted = append(unsorted, move{at, uint8(cost)})
 				starts[cost+1]++
 			}
 		}
@@ -146,14 +109,7 @@ func (s *system) eliminate(c *code, spares int) (vec, bool) {
 	n, wide := min(len(s.moves), c.equations+spares), c.equations > 64
 	lo, hi := s.lo[:n+1], s.hi[:n+1]
 	for i, m := range s.moves[:n] {
-		column := c.columns[m.at]
-		if m.flips != 0 {
-			column = vec{}
-			for j := range ones([]uint64{uint64(m.flips)}) {
-				column = column.Xor(c.columns[c.readingAt[8*int(m.at)+j]])
-			}
-		}
-		lo[i], hi[i] = column.Lo, column.Hi
+		lo[i], hi[i] = c.columns[m.at].Lo, c.columns[m.at].Hi
 	}
 	lo[n], hi[n] = s.target.Lo, s.target.Hi
 	s.spares, s.planes = s.spares[:0], [len(s.planes)]vec{}
@@ -289,16 +245,16 @@ func (s *system) spareBound(n int) int32 {
 }
 
 // apply sets flips to all of a choice's.
-func (s *system) apply(flips *bitset, code *code, c choice) {
-	copy(flips[:code.words], s.guess[:])
+func (s *system) apply(flips *bitset, words int, c choice) {
+	copy(flips[:words], s.guess[:])
 	for v := c.pivots.Lo; v != 0; v &= v - 1 {
-		s.pivots[bits.TrailingZeros64(v)].make(flips, code)
+		flips.flip(int(s.pivots[bits.TrailingZeros64(v)].at))
 	}
 	for v := c.pivots.Hi; v != 0; v &= v - 1 {
-		s.pivots[64+bits.TrailingZeros64(v)].make(flips, code)
+		flips.flip(int(s.pivots[64+bits.TrailingZeros64(v)].at))
 	}
 	for v := c.spares; v != 0; v &= v - 1 {
-		s.spares[bits.TrailingZeros64(v)].make(flips, code)
+		flips.flip(int(s.spares[bits.TrailingZeros64(v)].at))
 	}
 }
 

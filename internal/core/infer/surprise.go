@@ -1,7 +1,5 @@
 package infer
 
-import "slices"
-
 // A surprise is a run of bytes that the meter really sent although the prediction
 // all but ruled them out, as with a leak or an alarm. It looks just like a burst,
 // so the search supposes one and then the other.
@@ -14,7 +12,7 @@ const (
 	// oddGap is how many usual bytes a stretch may span.
 	oddGap = 1
 	// longestMet is the longest stretch that is searched as a surprise and a burst.
-	longestMet = 12
+	longestMet = 18
 )
 
 // surprises are runs of a reading's bytes, in order, that could have had any value.
@@ -23,7 +21,7 @@ type surprises []span
 // cost returns that of a reading having them, without their values. It is low for
 // how rare they are, since such readings matter most.
 func (s surprises) cost() (cost float32) {
-	const first, later, perByte = 10, 7, 0.5
+	const first, later, perByte = 10, 5, 0.5
 	for _, run := range s {
 		cost += later + perByte*float32(run.to-run.from)
 	}
@@ -54,10 +52,7 @@ func (d *decoder) agreed() surprises {
 		for c := range d.copies {
 			h := &d.copies[c]
 			for o := 0; o < c && h.costs[i] > oddCost; o++ {
-				// Two bursts agree on one byte by chance, but seldom on its neighbours too.
-				if from, to := max(i-1, 0), min(i+2, len(h.reading)); slices.Equal(h.reading[from:to], d.copies[o].reading[from:to]) ||
-					h.reading[i] == d.copies[o].reading[i] && i+1 < len(h.reading) && h.reading[i+1] == d.copies[o].reading[i+1] ||
-					h.reading[i] == d.copies[o].reading[i] && i > 0 && h.reading[i-1] == d.copies[o].reading[i-1] {
+				if alike(h.reading, d.copies[o].reading, i) {
 					return true
 				}
 			}
@@ -65,6 +60,12 @@ func (d *decoder) agreed() surprises {
 		return false
 	})
 	return d.odd
+}
+
+// alike reports whether two readings have byte i and a neighbour of it in common.
+// Two bursts may agree on one byte by chance, but seldom on two.
+func alike(a, b []byte, i int) bool {
+	return a[i] == b[i] && (i > 0 && a[i-1] == b[i-1] || i+1 < len(a) && a[i+1] == b[i+1])
 }
 
 // findOdd lists a copy's odd stretches in d.odd, unless there are too many to tell apart.
@@ -96,9 +97,12 @@ func (d *decoder) wholeSurprises(h *heard, visit func(surprises)) {
 // of one odd stretch was sent, and all of the others.
 func (d *decoder) partSurprises(h *heard, visit func(surprises)) {
 	d.findOdd(h)
-	for _, size := range [...]int{4, 2} {
+	for _, size := range [...]int{4, 3, 2} {
 		for i, run := range d.odd {
-			for from := run.from; from+size <= run.to && size < run.to-run.from && run.to-run.from <= longestMet; from++ {
+			if n := run.to - run.from; n <= size || n > longestMet {
+				continue
+			}
+			for from := run.from; from+size <= run.to; from++ {
 				d.sent = append(d.sent[:0], d.odd...)
 				d.sent[i] = span{from, from + size}
 				visit(d.sent)

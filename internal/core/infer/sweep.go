@@ -109,7 +109,7 @@ const (
 	// elsewhere scales the chance of damage away from the bursts that were drawn,
 	elsewhere = 0.05
 	// and beyond that of one going on further.
-	beyond = 0.6
+	beyond = 0.4
 )
 
 // around fills erased with the chance that each cell is in a burst, if the bursts

@@ -54,11 +54,7 @@ func (d *decoder) unknowns(v *view, t *trail, bursts []span) (n float32) {
 		for k := range t.cells() {
 			sum := t.doubts[k]
 			for _, at := range t.bitsOf(k) {
-				doubt := 1 - abs(2*v.wrong[at]-1)
-				if d.inReading.bit(int(at)) == 1 && doubt < 0.999 {
-					doubt *= readingDoubt
-				}
-				sum += doubt
+				sum += 1 - abs(2*v.wrong[at]-1)
 			}
 			t.doubts = append(t.doubts, sum)
 		}
@@ -99,19 +95,17 @@ func (d *decoder) fresh(v *view, t *trail, bursts []span) bool {
 // first solve of a trail is the likeliest to be near, and lists more.
 const (
 	leastKept   = 6
-	keptMargin  = 0
 	leastListed = 16
 	firstListed = 64
 	// scatterDraws is how many draws a solve for scattered bits counts as.
 	scatterDraws = 8
-	readingDoubt = 1
 )
 
 // solve considers the best solutions around some bursts, which have so many more
 // unknowns than there are equations. It notes the cells that it has covered.
 func (d *decoder) solve(v *view, t *trail, bursts []span, excess float32) {
 	sys := &d.system
-	keep := leastKept + int(exp2(excess+keptMargin))
+	keep := leastKept + int(exp2(excess))
 	listed := leastListed + 2*keep
 	if bursts == nil {
 		listed = firstListed
@@ -121,7 +115,7 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, excess float32) {
 	}
 	d.erased = resize(d.erased, t.cells())
 	t.around(d.erased, bursts)
-	d.pose(v, t.grid, d.erased, t.tieBreak())
+	sys.pose(d.code, v.base, t.grid, d.erased, v.wrong, t.tieBreak())
 	first, ok := sys.eliminate(d.code, min(maxSpares, 8+listed/4))
 	d.work += 2*d.bits + d.equations*min(len(sys.moves), 3*d.equations/2)*((d.equations+63)/64)
 
@@ -137,13 +131,13 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, excess float32) {
 		return
 	}
 	ceiling := *v.norm - v.baseCost + d.evidence(v.base.marks) + log2(t.share(&d.shares))
-	sys.apply(&flips, d.code, choice{pivots: first})
+	sys.apply(&flips, d.words, choice{pivots: first})
 	if d.consider(v, t, &flips, ceiling); d.sure {
 		return
 	}
 	for _, c := range sys.list(first, listed, keep) {
 		if c.spares != 0 && !d.sure {
-			sys.apply(&flips, d.code, c)
+			sys.apply(&flips, d.words, c)
 			d.consider(v, t, &flips, ceiling)
 		}
 	}

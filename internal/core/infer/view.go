@@ -40,13 +40,13 @@ const (
 	// sure bounds how certain any one bit is taken to be.
 	sure = 1e-5
 	// allowedCost is the highest cost of a byte that the prediction allows.
-	allowedCost   = 14
-	disputed      = 12
-	disputedLeast = 0.5
+	allowedCost = 14
+	// disputed is how much likelier a helper is wrong at a bit, once the base is seen to differ.
+	disputed = 12
 )
 
 // maxViews bounds the views of one search.
-const maxViews = 32
+const maxViews = 40
 
 // look adds a view.
 func (d *decoder) look(base int, helped bool, sent surprises) *view {
@@ -157,8 +157,8 @@ func (d *decoder) fromCopy(v *view, last, h *heard) (cost float32) {
 		differs := last.bits.bit(at) ^ h.bits.bit(at)
 		right := abs(float32(1^differs) - min(max(e*v.wrong[at], sure), 1-sure))
 		v.wrong[at], v.ratios[at], product = 1-right, 0.5/right, product*float64(right)
-		if differs == 1 && v.base == h {
-			v.wrong[at] = min(1-right, max(1-disputed*right, disputedLeast))
+		if differs == 1 && h == v.base {
+			v.wrong[at] = min(1-right, max(1-disputed*right, 0.5))
 		}
 		if product < 1e-30 {
 			cost, product = cost-log2(float32(product)), 1
