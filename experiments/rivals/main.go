@@ -27,16 +27,19 @@ var (
 type options struct {
 	Study  study    `embed:""`
 	Plot   string   `placeholder:"FILE" help:"Write the comparison to this file as an SVG plot."`
-	Tables []string `default:"rivals,models,scenarios,energy" enum:"rivals,models,scenarios,energy" help:"Which tables to print."`
+	Tables []string `default:"history,history-models,fleets,rivals,models,scenarios,energy" enum:"history,history-models,fleets,rivals,models,scenarios,energy" help:"Which tables to print."`
+
+	Payloads []string `default:"water,gas" help:"What meters send in the first three tables: water, gas or files of series. The first must be able to show a leak."`
 }
 
 func main() {
 	var o options
 	cmd := kong.Parse(&o, kong.Description("Compare ways of recovering damaged frames."))
-	if o.Study.Seeds < 1 || o.Study.Lost < 1 {
-		cmd.Fatalf("--seeds and --lost must be at least 1")
+	if o.Study.Seeds < 1 || o.Study.Lost < 1 || len(o.Payloads) == 0 {
+		cmd.Fatalf("--seeds and --lost must be at least 1, and --payloads not empty")
 	}
 	tables := map[string]func() (table, error){
+		"history": o.history, "history-models": o.historyModels, "fleets": o.fleets,
 		"rivals": o.rivals, "models": o.Study.models, "scenarios": o.Study.scenarios, "energy": o.Study.energy,
 	}
 	for _, name := range o.Tables {

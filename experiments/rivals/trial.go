@@ -88,11 +88,16 @@ var weathers = [2]string{"normal", "storm"}
 // pair holds one method's runs in each of the weathers.
 type pair [2]runs
 
-// measureModel is measure in both weathers.
+// measureModel is measureWeathers for one damage model.
 func (s study) measureModel(p frame.Profile, model string, methods ...method) ([]pair, error) {
+	return s.measureWeathers(p, func(sc *sim.Scenario) { sc.Model = model }, methods...)
+}
+
+// measureWeathers is measure in both weathers.
+func (s study) measureWeathers(p frame.Profile, adjust func(*sim.Scenario), methods ...method) ([]pair, error) {
 	pairs := make([]pair, len(methods))
 	for w, weather := range weathers {
-		all, err := s.measure(p, weather, func(sc *sim.Scenario) { sc.Model = model }, methods...)
+		all, err := s.measure(p, weather, adjust, methods...)
 		if err != nil {
 			return nil, err
 		}

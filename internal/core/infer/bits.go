@@ -19,6 +19,7 @@ type bitset [maxWords]uint64
 
 func (s *bitset) flip(i int)       { s[i>>6] ^= 1 << (i & 63) }
 func (s *bitset) set(i int)        { s[i>>6] |= 1 << (i & 63) }
+func (s *bitset) unset(i int)      { s[i>>6] &^= 1 << (i & 63) }
 func (s *bitset) bit(i int) uint64 { return s[i>>6] >> (i & 63) & 1 }
 
 func (s *bitset) load(data []byte) {

@@ -85,10 +85,22 @@ func (c *code) syndrome(data []byte, addr frame.DevAddr, fcnt uint32) vec {
 	return compact(c.layout.Syndrome(data).Xor(frame.HeaderSyndrome(addr, fcnt)))
 }
 
+// Most equations cover the whole frame. A chunk check covers only its chunk, and
+// the prefix bits that are not folded only themselves, at the frame's end.
+
+// global returns how many cover the whole frame.
+func (c *code) global() int { return c.layout.Spec().ChecksumBits() + headerBits - c.unfolded() }
+
+func (c *code) unfolded() int { return frame.PrefixBits - c.layout.Spec().FoldedAddrBits }
+
 // evidence returns how unlikely it is, in bits, that other damage gives the same
-// syndrome. Chunk checks count for less than their length, because most damage
-// leaves most of them at zero.
-func (c *code) evidence(marks frame.Marks) float32 {
+// syndrome. Most damage leaves most of the local equations at zero.
+func (c *code) evidence(marks frame.Marks, syndrome vec) float32 {
+	const someMarks, hitEnd = 1.5, 2.5
 	spec := c.layout.Spec()
-	return float32(spec.ChecksumBits()+headerBits+max(spec.ChunkCheckBits-1, 0)*marks.Count()) + 0.85*float32(spec.Chunks)
+	n := float32(c.global()+max(spec.ChunkCheckBits-1, 0)*marks.Count()) + someMarks
+	if syndrome.Lo&(1<<frame.PrefixBits-1)>>spec.FoldedAddrBits != 0 {
+		n += float32(c.unfolded()) + hitEnd
+	}
+	return n
 }

@@ -20,7 +20,8 @@ type heard struct {
 	addrFlips bitset // what puts the address right
 	target    vec    // and what the other flips must then add up to
 
-	norm float32 // see view.norm
+	evidence float32 // see code.evidence
+	norm     float32 // see view.norm
 
 	reading []byte    // decrypted
 	costs   []float32 // of each byte of it under the prediction
@@ -51,6 +52,7 @@ func (d *decoder) hear(copies []repair.Copy, m *Match) {
 			h.addrFlips.flip(int(d.addrAt[bit]))
 			h.target = h.target.Xor(d.columns[d.addrAt[bit]])
 		}
+		h.evidence = d.evidence(h.marks, h.target)
 		h.reading = l.AppendCipher(h.reading[:0], c.Frame)
 		h.costs = resize(h.costs, len(h.reading))
 		for j := range h.reading {

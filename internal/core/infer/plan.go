@@ -14,8 +14,8 @@ type plan struct {
 }
 
 var plans = [...]plan{
-	repair.Quick: {candidates: 8, least: -5, work: 60_000, rarest: 0.07, rounds: 1},
-	repair.Full:  {candidates: 64, least: -11, work: 500_000, rarest: 0.01, rounds: 4},
+	repair.Quick: {candidates: 8, least: -7, work: 60_000, rarest: 0.07, rounds: 1},
+	repair.Full:  {candidates: 64, least: -14, work: 500_000, rarest: 0.01, rounds: 4},
 	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 700_000, rarest: 0.01, rounds: 5},
 }
 
@@ -29,7 +29,7 @@ type round struct {
 	excess float32
 }
 
-var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {160, 6}, {280, 6}}
+var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 7}, {230, 8}}
 
 func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 

@@ -11,10 +11,10 @@ import (
 // Odds are in bits: how much likelier a solution is to be what was sent than
 // anything else that passes the checks.
 const (
-	sureOdds   = 6 // the search stops
+	sureOdds   = 4 // the search stops
 	likelyOdds = 2 // the candidate is Likely
 
-	leastOdds = -12 // it is forgotten
+	leastOdds = -15 // it is forgotten
 
 	maxOffers = 512
 )

@@ -43,9 +43,10 @@ type system struct {
 	unsorted, moves []move
 	lo, hi          [maxMoves + 1]uint64 // the moves' columns, and then the target
 
-	pivots [128]move // by the equation that each settles
-	planes [4]vec    // their costs, by binary digit
-	spares []spare   // the moves that the equations leave free, cheapest first
+	pivots  [128]move // by the equation that each settles
+	planes  [4]vec    // their costs, by binary digit
+	settled int       // how many moves come before the first spare
+	spares  []spare   // the moves that the equations leave free, cheapest first
 
 	choices, open []choice
 }
@@ -113,6 +114,7 @@ func (s *system) eliminate(c *code, spares int) (vec, bool) {
 	}
 	lo[n], hi[n] = s.target.Lo, s.target.Hi
 	s.spares, s.planes = s.spares[:0], [len(s.planes)]vec{}
+	s.settled = n
 	var settled vec
 	for i, m := range s.moves[:n] {
 		var pivot vec
@@ -122,6 +124,9 @@ func (s *system) eliminate(c *code, spares int) (vec, bool) {
 		case h != 0:
 			pivot.Hi, s.pivots[64+bits.TrailingZeros64(h)] = h&-h, m
 		default:
+			if len(s.spares) == 0 {
+				s.settled = i
+			}
 			if len(s.spares) < maxSpares {
 				s.spares = append(s.spares, spare{m, vec{Lo: lo[i], Hi: hi[i]}})
 			}
@@ -258,12 +263,17 @@ func (s *system) apply(flips *bitset, words int, c choice) {
 	}
 }
 
-// reach returns the least chance of being in a burst at which the equations
-// settled a cell's bits, or nearly did.
-func (s *system) reach() float32 {
-	const nearly = 2
-	if len(s.spares) <= nearly {
-		return 1.0 / 1024
+// excess returns about how many bits the equations leave unknown.
+func (s *system) excess() (n float32) {
+	for _, sp := range s.spares {
+		if sp.cost > 2*stepsPerBit {
+			break
+		}
+		n += log2(1 + exp2(-float32(sp.cost)/stepsPerBit))
 	}
-	return 2 / (1 + exp2(float32(s.spares[nearly].cost)/stepsPerBit))
+	return n
 }
+
+// unsettled returns the moves from the first spare on. Solutions that need
+// them are not sure to be kept.
+func (s *system) unsettled() []move { return s.moves[s.settled:] }

@@ -64,9 +64,9 @@ type span struct{ from, to int }
 var strides = [...]uint32{0x9e3779b9, 0x6a09e667, 0xbb67ae85, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 	0xcbbb9d5d, 0x629a292a, 0x9159015a, 0x152fecd8, 0x67332667, 0x8eb44a87, 0xdb0c2e0d, 0x47b5481d}
 
-// boldDraws of every four take a further burst to be four times as likely as it is.
-// Most others repeat a guess that has failed already.
-const boldDraws = 2
+// boldness makes further bursts likelier than they are, in some draws of every four.
+// Each step doubles their rate. Most other draws repeat a guess that has failed.
+var boldness = [...]int{4, 2, 0, 0}
 
 // draw returns the nth of a series of guesses at where the bursts are. Each
 // guess comes up about as often as it is right.
@@ -80,8 +80,14 @@ func (s *sweep) draw(bursts []span, n uint32) []span {
 		if len(bursts) == 0 {
 			u = s.none + u*(1-s.none)
 		}
-		if (len(bursts) > 0 || s.none < 0.01) && n%4 < boldDraws {
-			u = float32(math.Sqrt(math.Sqrt(float64(u))))
+		if len(bursts) > 0 || s.none < 0.01 {
+			steps := boldness[n%4]
+			if len(bursts) > 1 {
+				steps = min(steps, 2)
+			}
+			for range steps {
+				u = float32(math.Sqrt(float64(u)))
+			}
 		}
 		for quiet := float32(1); k < cells; k++ {
 			quiet *= 1 - s.enters[k]

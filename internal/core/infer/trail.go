@@ -37,12 +37,11 @@ func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 		}
 		return
 	}
-	evidence := d.evidence(v.base.marks)
 	for ; t.drawn < draws && !d.done(); t.drawn++ {
 		d.bursts = t.draw(d.bursts, t.drawn)
 		d.work += 60 + t.cells()
-		if excess := d.unknowns(v, t, d.bursts) - evidence; excess <= max(most, 0)+0.5 && d.fresh(v, t, d.bursts) {
-			d.solve(v, t, d.bursts, excess)
+		if d.fresh(v, t, d.bursts, max(most, 0)) {
+			d.solve(v, t, d.bursts, most)
 		}
 	}
 }
@@ -66,8 +65,9 @@ func (d *decoder) unknowns(v *view, t *trail, bursts []span) (n float32) {
 	return n
 }
 
-// fresh reports whether the bursts explain the marks, and no solve has covered them.
-func (d *decoder) fresh(v *view, t *trail, bursts []span) bool {
+// fresh reports whether the bursts explain the marks, have at most so many more
+// unknowns than equations, and have not been covered by a solve.
+func (d *decoder) fresh(v *view, t *trail, bursts []span, most float32) bool {
 	var cells bitset
 	var chunks frame.Marks
 	for _, b := range bursts {
@@ -76,7 +76,11 @@ func (d *decoder) fresh(v *view, t *trail, bursts []span) bool {
 			chunks |= 1<<d.chunkOf[t.bit[t.start[k]]] | 1<<d.chunkOf[t.bit[t.start[k+1]-1]]
 		}
 	}
-	if v.base.marks&^chunks != 0 {
+	equations := d.global() + d.layout.Spec().ChunkCheckBits*chunks.Count()
+	if cells.bit(t.cells()-1) == 1 {
+		equations += d.unfolded()
+	}
+	if v.base.marks&^chunks != 0 || d.unknowns(v, t, bursts) > float32(equations)+most+0.5 {
 		return false
 	}
 	for words, covers := t.words(), t.covers; len(covers) > 0; covers = covers[words:] {
@@ -99,14 +103,15 @@ const (
 	firstListed = 64
 	// scatterDraws is how many draws a solve for scattered bits counts as.
 	scatterDraws = 8
+	// someSpares is how many moves beyond the equations the least of solves has.
+	someSpares = 12
 )
 
-// solve considers the best solutions around some bursts, which have so many more
-// unknowns than there are equations. It notes the cells that it has covered.
-func (d *decoder) solve(v *view, t *trail, bursts []span, excess float32) {
+// solve considers the best solutions around some bursts, and up to 2^most of
+// them where the equations are too few.
+func (d *decoder) solve(v *view, t *trail, bursts []span, most float32) {
 	sys := &d.system
-	keep := leastKept + int(exp2(excess))
-	listed := leastListed + 2*keep
+	listed := leastListed
 	if bursts == nil {
 		listed = firstListed
 	}
@@ -116,30 +121,45 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, excess float32) {
 	d.erased = resize(d.erased, t.cells())
 	t.around(d.erased, bursts)
 	sys.pose(d.code, v.base, t.grid, d.erased, v.wrong, t.tieBreak())
-	first, ok := sys.eliminate(d.code, min(maxSpares, 8+listed/4))
+	first, ok := sys.eliminate(d.code, min(maxSpares, someSpares+listed/4))
 	d.work += 2*d.bits + d.equations*min(len(sys.moves), 3*d.equations/2)*((d.equations+63)/64)
 
-	var cells, flips bitset
-	reach := min(sys.reach(), 1)
-	for k, e := range d.erased {
-		if e >= reach {
-			cells.set(k)
-		}
-	}
-	t.covers = append(t.covers, cells[:t.words()]...)
+	d.cover(v, t)
 	if !ok {
 		return
 	}
-	ceiling := *v.norm - v.baseCost + d.evidence(v.base.marks) + log2(t.share(&d.shares))
+	ceiling := *v.norm - v.baseCost + v.base.evidence + log2(t.share(&d.shares))
+	var flips bitset
 	sys.apply(&flips, d.words, choice{pivots: first})
 	if d.consider(v, t, &flips, ceiling); d.sure {
 		return
 	}
-	for _, c := range sys.list(first, listed, keep) {
+	keep := leastKept + int(exp2(min(sys.excess(), max(most, 0)+0.5)))
+	for _, c := range sys.list(first, listed+2*keep, keep) {
 		if c.spares != 0 && !d.sure {
 			sys.apply(&flips, d.words, c)
 			d.consider(v, t, &flips, ceiling)
 		}
 	}
 	d.work += 500 + 10*len(sys.choices)
+}
+
+// cover notes the cells in which the last solve would have found any burst.
+func (d *decoder) cover(v *view, t *trail) {
+	const (
+		faint    = 1.0 / 1024 // a cell with less chance of a burst may have no moves at all
+		doubtful = 0.1
+	)
+	var cells bitset
+	for k, e := range d.erased {
+		if e > faint {
+			cells.set(k)
+		}
+	}
+	for _, m := range d.system.unsettled() {
+		if k := int(t.cellOf[m.at]); d.erased[k] < 1 && v.wrong[m.at] > doubtful {
+			cells.unset(k)
+		}
+	}
+	t.covers = append(t.covers, cells[:t.words()]...)
 }

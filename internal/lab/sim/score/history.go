@@ -20,7 +20,7 @@ type fleetHistory struct {
 	batch  *history.Batch
 	room   int // for so many meters, in the index
 
-	learnt, fitted int // readings in all, and at the last fit
+	learnt, fitted int // readings that followed another: in all, and at the last fit
 	predicts       bool
 }
 
@@ -35,7 +35,7 @@ func (h *fleetHistory) init(meters int) {
 
 // fitEvery returns how many readings pass between fits. A node fits once a second,
 // and a short log stands for a slow start.
-func (h *fleetHistory) fitEvery() int { return min(max(h.fitted, 100), fleetRate) }
+func (h *fleetHistory) fitEvery() int { return min(max(h.fitted/2, 100), fleetRate) }
 
 // deliver moves the meters on, and learns from their readings.
 func (r *registry) deliver(readings []delivery) {
@@ -43,13 +43,15 @@ func (r *registry) deliver(readings []delivery) {
 	for _, d := range readings {
 		m := r.byIndex[d.Meter]
 		m.next = max(m.next, d.FCnt+1)
+		if m.trace.Known() {
+			h.learnt++
+		}
 		h.models.Learn(m.kind, uint64(m.index), m.trace, d.FCnt, d.payload)
 		before := slices.Clone(m.trace)
 		if m.trace.Push(d.FCnt, d.payload) {
 			r.enter(*m, before)
 		}
 	}
-	h.learnt += len(readings)
 }
 
 func (r *registry) enter(m meter, before history.Trace) {
