@@ -29,6 +29,8 @@ type Config struct {
 	Path string
 	// Borrow returns a peer's saved models, for a node that has none.
 	Borrow func(context.Context) ([]byte, error)
+	// Workers is how many cores it may use while it is behind.
+	Workers int
 	// Busy reports whether the node needs its CPU for acknowledging reports.
 	Busy   func() bool
 	Logger *slog.Logger
@@ -86,21 +88,28 @@ func (h *Historian) Indexed() (replicas int) {
 	return replicas
 }
 
+// Indexing reports whether some senders have yet to be entered in the index.
+func (h *Historian) Indexing() bool { return h.Predicts() && h.Indexed() < len(h.attached()) }
+
 // Run works until ctx ends.
 func (h *Historian) Run(ctx context.Context) {
 	tasks := loop.NewGroup(h.cfg.Process)
-	tasks.Go(func() { h.study(ctx) })
+	workers := max(1, h.cfg.Workers)
+	for worker := range workers {
+		tasks.Go(func() { h.study(ctx, worker, workers) })
+	}
 	tasks.Go(func() { h.fit(ctx) })
 	tasks.Go(func() { h.keepModels(ctx) })
 	_ = tasks.Wait() // none of them fails
 }
 
-// study takes each shard's lessons in turn.
-func (h *Historian) study(ctx context.Context) {
+// study takes the lessons of one worker's share of the shards, in turn.
+func (h *Historian) study(ctx context.Context, worker, workers int) {
 	batch, taken := h.Index.NewBatch(), lessons{}
 	for loop.Sleep(ctx, h.cfg.Process, studyEvery) {
 		busy := h.cfg.Busy()
-		for _, q := range h.attached() {
+		for queues, at := h.attached(), worker; at < len(queues); at += workers {
+			q := queues[at]
 			q.swap(&taken)
 			if !busy {
 				q.recallSome()
@@ -113,6 +122,7 @@ func (h *Historian) study(ctx context.Context) {
 				batch.Enter(h.Models, l.Kind, l.Addr, &l.AppKey, l.FCnt, l.Before, l.After)
 			}
 			batch.Flush()
+			h.cfg.Process.Wait(ctx, nil, 0) // the clean path may need this core
 			h.learned.Add(uint64(len(taken.items)))
 		}
 	}
@@ -131,6 +141,7 @@ func (h *Historian) fit(ctx context.Context) {
 			sessions, traces = sessions+int(q.sessions.Load()), traces+int(q.traces.Load())
 		}
 		if h.Index.Reserve(indexSize(sessions, traces)) || refill {
+			h.cfg.Logger.Info("filling the index of senders afresh", "new_fingerprints", refill, "traces", traces)
 			for _, q := range h.attached() {
 				q.refill()
 			}
@@ -139,11 +150,12 @@ func (h *Historian) fit(ctx context.Context) {
 }
 
 // indexSize returns how many traces to make room for. Each new size means a
-// refill, so while a fleet sends its first readings the size grows in leaps.
+// refill, so while a fleet sends its first readings the size grows in leaps, and
+// reaches the whole fleet's while there is still little to enter again.
 func indexSize(sessions, traces int) int {
 	leap := 1
-	for leap < traces {
-		leap *= 4
+	for leap/4 < traces && leap < sessions {
+		leap *= 8
 	}
-	return min(leap, max(sessions, traces))
+	return max(min(leap, sessions), traces)
 }

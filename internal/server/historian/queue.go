@@ -65,7 +65,10 @@ func (q *Queue) Learn(l *shard.Lesson) {
 
 // swap gives the waiting lessons for the memory of some that are done with.
 func (q *Queue) swap(done *lessons) {
-	clear(done.items) // they hold keys
+	clear(done.items)                            // they hold keys
+	if cap(done.items) > 256+4*len(done.items) { // a rush is over
+		*done = lessons{}
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	*done, q.waiting = q.waiting, lessons{done.items[:0], done.traces[:0]}
