@@ -1187,6 +1187,8 @@ type NodeStatus struct {
 	CertificateExpiresUnix int64   `protobuf:"varint,17,opt,name=certificate_expires_unix,json=certificateExpiresUnix,proto3" json:"certificate_expires_unix,omitempty"`
 	// The node refuses reports for the shards that it leads, for lack of disk.
 	DiskFull bool `protobuf:"varint,21,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// It is still entering meters' histories in its index of senders, as after a start.
+	HistoryIndexing bool `protobuf:"varint,22,opt,name=history_indexing,json=historyIndexing,proto3" json:"history_indexing,omitempty"`
 	// With detail.
 	Stations         []*StationStatus `protobuf:"bytes,18,rep,name=stations,proto3" json:"stations,omitempty"`
 	WorstMeters      []*MeterTrouble  `protobuf:"bytes,19,rep,name=worst_meters,json=worstMeters,proto3" json:"worst_meters,omitempty"`
@@ -1347,6 +1349,13 @@ func (x *NodeStatus) GetCertificateExpiresUnix() int64 {
 func (x *NodeStatus) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *NodeStatus) GetHistoryIndexing() bool {
+	if x != nil {
+		return x.HistoryIndexing
 	}
 	return false
 }
@@ -2276,7 +2285,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xb9\x06\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xe4\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2297,7 +2306,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x11failed_tag_trials\x18\x0f \x01(\x04R\x0ffailedTagTrials\x12%\n" +
 	"\x0eexpected_wrong\x18\x10 \x01(\x01R\rexpectedWrong\x128\n" +
 	"\x18certificate_expires_unix\x18\x11 \x01(\x03R\x16certificateExpiresUnix\x12\x1b\n" +
-	"\tdisk_full\x18\x15 \x01(\bR\bdiskFull\x125\n" +
+	"\tdisk_full\x18\x15 \x01(\bR\bdiskFull\x12)\n" +
+	"\x10history_indexing\x18\x16 \x01(\bR\x0fhistoryIndexing\x125\n" +
 	"\bstations\x18\x12 \x03(\v2\x19.reweave.v1.StationStatusR\bstations\x12;\n" +
 	"\fworst_meters\x18\x13 \x03(\v2\x18.reweave.v1.MeterTroubleR\vworstMeters\x12@\n" +
 	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\"\x8d\x03\n" +

@@ -24,7 +24,7 @@ func paceCollector(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	loop.Every(ctx, loop.System, 200*time.Millisecond, func() {
 		metrics.Read(live)
-		percent := min(max(100*heapHeadroom/(1+live[0].Value.Uint64()), 5), 400)
+		percent := min(max(100*heapHeadroom/(1+live[0].Value.Uint64()), 4), 400)
 		if percent != last {
 			last = percent
 			debug.SetGCPercent(int(percent))

@@ -3,6 +3,7 @@ package play
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +79,21 @@ func (r *run) sendEarlier(ctx context.Context) error {
 		return err
 	}
 	r.Logf("Sent %d earlier readings in %.1f s, and %d were delivered.", res.Earlier, res.EarlierSeconds, res.EarlierDelivered)
-	return sleepUntil(ctx, time.Now().Add(earlierRest))
+	return r.rest(ctx)
+}
+
+// rest lets the nodes digest in a few seconds what a real fleet sends in hours.
+func (r *run) rest(ctx context.Context) error {
+	for giveUp := time.Now().Add(earlierPatience); ; {
+		if err := sleepUntil(ctx, time.Now().Add(earlierRest)); err != nil {
+			return err
+		}
+		status, err := r.admin.GetStatus(ctx, &api.StatusRequest{})
+		if err != nil || !slices.ContainsFunc(status.Nodes, (*api.NodeStatus).GetHistoryIndexing) || time.Now().After(giveUp) {
+			return err
+		}
+		r.Logf("The nodes are still indexing those readings.")
+	}
 }
 
 // sendWave sends the earlier readings of the cast's members in [from, to).
