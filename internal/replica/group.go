@@ -43,10 +43,11 @@ type Group struct {
 	// busy is held for as long as there is an Image, or the machine's state is being replaced.
 	busy semaphore
 
-	tickDue, beatDue, forceDue atomic.Bool
-	placement                  atomic.Pointer[placement]
-	status                     atomic.Pointer[Status]
-	statusAt                   atomic.Int64 // in the host's ticks
+	tickDue, beatDue   atomic.Bool
+	forceDue, vouchDue atomic.Bool
+	placement          atomic.Pointer[placement]
+	status             atomic.Pointer[Status]
+	statusAt           atomic.Int64 // in the host's ticks
 
 	// needs is the oldest record that a restart would read, and retains the
 	// oldest that a lagging member could use. Both are log positions.
@@ -144,6 +145,13 @@ func (g *Group) Force() {
 	g.mail.Wake()
 }
 
+// Vouch passes on an operator's word that this replica's disk has lost nothing, so that
+// a majority of such replicas can elect a leader. It does nothing to a group with one.
+func (g *Group) Vouch() {
+	g.vouchDue.Store(true)
+	g.mail.Wake()
+}
+
 func (g *Group) run(stored consensus.Stored) {
 	defer close(g.done)
 	p, ok := g.load()
@@ -171,7 +179,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.placed, g.checkpointed = nil, p.Applied
 	needs := stored.Needs(p)
 	g.needs.Store(uint64(needs))
-	opts := consensus.Options{ID: g.host.cfg.ID, Seed: rand.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes}
+	opts := consensus.Options{ID: g.host.cfg.ID, Seed: rand.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark()}
 	g.core = consensus.New(opts, world{g}, stored, p)
 	g.mail.Wake()
 }
@@ -230,6 +238,9 @@ func (g *Group) tick() {
 	g.tickDue.Store(false)
 	if g.forceDue.Swap(false) {
 		g.core.Force()
+	}
+	if g.vouchDue.Swap(false) {
+		g.core.Vouch()
 	}
 	g.core.Slow(g.host.slow.Load())
 	g.core.Tick(g.beatDue.Swap(false))

@@ -41,6 +41,8 @@ type Config struct {
 	// Wanted, if set, hears that a group which does not run here counts on this
 	// node's vote. It should have the group started, and must not block.
 	Wanted func(GroupID)
+	// Marks may be nil. Every start then counts as one on a disk that may be old.
+	Marks Marks
 	// Grown, if set, is called each time the groups have taken a little more data,
 	// before they take the next. A replica that catches up can fill a disk between
 	// two polls, so this is the time to call Full.
@@ -64,6 +66,8 @@ type Host struct {
 	gate  *disk.Gate
 	crew  crew
 	ticks atomic.Int64
+
+	contacts contacts
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -291,6 +295,7 @@ func (h *Host) bury(id GroupID, s *consensus.Stored) {
 
 // Deliver takes a message that node from gave to its Transport, and keeps msg. It never blocks.
 func (h *Host) Deliver(from NodeID, msg []byte) {
+	h.contacts.hear(from)
 	id, m, err := parseGrouped(msg, consensus.ParseMessage)
 	if err != nil {
 		h.cfg.Logger.Warn("ignoring a replication message", "from", from, "error", err)
@@ -304,6 +309,7 @@ func (h *Host) Deliver(from NodeID, msg []byte) {
 // PeerGone says that a node's process is known to be dead, so that nobody waits
 // for a timeout. A wrong call costs an election and never safety.
 func (h *Host) PeerGone(node NodeID) {
+	h.contacts.forget(node)
 	for _, g := range h.running() {
 		g.mail.post(letter{from: node, gone: true}, 0)
 	}
@@ -385,6 +391,7 @@ func (h *Host) flush() {
 func (h *Host) tick() {
 	ticks := h.ticks.Add(1)
 	h.slow.Store(h.log.Slow())
+	h.contacts.tick()
 	for _, g := range h.running() {
 		if ticks%consensus.HeartbeatEvery == 0 {
 			g.beatDue.Store(true)

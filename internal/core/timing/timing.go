@@ -35,8 +35,12 @@ const (
 	Behind = 2 * time.Second
 	// StatusLasts is how long a replica's status holds without a turn.
 	StatusLasts = time.Second
-	// Demote is how long a voter may be silent or stalled.
-	Demote = 10 * time.Second
+	// Patience replaces Lease, Election and Abdicate for a node that is late rather than silent.
+	Patience = 2 * time.Second
+	// DemoteSilent is how long a voter may be silent. Demote is how long it may be
+	// stalled, or its process gone: that leaves time for a restart.
+	DemoteSilent = 5 * time.Second
+	Demote       = 10 * time.Second
 	// RetainEntries is how long the log is kept for a silent member.
 	RetainEntries = 90 * time.Second
 )

@@ -16,6 +16,9 @@ func TestOrder(t *testing.T) {
 		{Election, Abdicate, "a leader does not step down before its followers miss it"},
 		{DiskLagging, Election, "a candidate hears of a lagging disk before its ballot times out"},
 		{CommitWait, DiskStalled, "a leader refuses reports before its disk counts as stalled"},
+		{Abdicate, Patience, "a node that is late is given longer than one that is silent"},
+		{Patience, DemoteSilent, "a node that is late keeps its vote"},
+		{Hold + Patience + CommitWait, Deadline, "a verdict is in time when a late node fails"},
 		{DiskStalled, Demote, "a stalled leader hands over before it is demoted"},
 		{Demote, RetainEntries, "a demoted member can still catch up without a snapshot"},
 		{2 * Tick, StatusLasts, "a status outlasts one late tick"},
@@ -53,7 +56,7 @@ func TestOrder(t *testing.T) {
 }
 
 func TestReplicasTimersAreWholeTicks(t *testing.T) {
-	for _, d := range []time.Duration{Heartbeat, Lease, Election, Abdicate, DiskLagging, DiskStalled, Behind, Demote, RetainEntries} {
+	for _, d := range []time.Duration{Heartbeat, Lease, Election, Abdicate, DiskLagging, DiskStalled, Behind, Patience, DemoteSilent, Demote, RetainEntries} {
 		if d%Tick != 0 {
 			t.Errorf("%v is not a multiple of %v", d, Tick)
 		}

@@ -17,6 +17,8 @@
 //  5. A replica is blank only if its disk was lost: none becomes a voter before
 //     it has stored an entry or a Floor. So an election counts one blank vote at
 //     most. Two are from former members, which would have known better.
+//  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
+//     nothing: by its Mark, or by the operator's Vouch.
 package consensus
 
 import (
@@ -28,6 +30,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // NodeID names a node. Ids start at 1; 0 means no node.
@@ -39,9 +43,9 @@ const (
 	// MaxEntry is the largest proposal.
 	MaxEntry = 4 << 20
 	// TickInterval is how often Tick should be called.
-	TickInterval = 50 * time.Millisecond
+	TickInterval = timing.Tick
 	// HeartbeatEvery is how many ticks lie between two heartbeats.
-	HeartbeatEvery = 2
+	HeartbeatEvery = int64(timing.Heartbeat / timing.Tick)
 )
 
 // ticks counts calls of Tick. A starved or paused process misses ticks, and so
@@ -51,13 +55,16 @@ type ticks int64
 const (
 	second           = ticks(time.Second / TickInterval)
 	helloEvery       = 4
-	leaseFor         = 8  // a leader heard this recently is defended against pre-votes
-	electionAfter    = 12 // of silence from the leader
-	abdicateAfter    = 16 // of silence from a majority
-	stalledAfter     = 2 * second
-	behindAfter      = 2 * second // without applying what the leader has committed
-	demoteAfter      = 10 * second
-	retainEntriesFor = 90 * second // for a silent member
+	leaseFor         = ticks(timing.Lease / TickInterval)
+	electionAfter    = ticks(timing.Election / TickInterval)
+	abdicateAfter    = ticks(timing.Abdicate / TickInterval)
+	patientFor       = ticks(timing.Patience / TickInterval)
+	laggingAfter     = ticks(timing.DiskLagging / TickInterval)
+	stalledAfter     = ticks(timing.DiskStalled / TickInterval)
+	behindAfter      = ticks(timing.Behind / TickInterval)
+	demoteSilent     = ticks(timing.DemoteSilent / TickInterval)
+	demoteAfter      = ticks(timing.Demote / TickInterval)
+	retainEntriesFor = ticks(timing.RetainEntries / TickInterval)
 )
 
 const (
@@ -78,6 +85,10 @@ type Env interface {
 	Read(at Position) (Record, error)
 	// SendSnapshot starts a stream that opens with offer and ends in Core.SnapshotSent.
 	SendSnapshot(to NodeID, offer Message)
+	// Keep replaces the replica's Mark with a copy of m before it returns, or else destroys it.
+	Keep(m *Mark)
+	// Silent is the opinion of the node's Contact.
+	Silent(node NodeID) bool
 	// Apply, Lead and Follow are the state machine's.
 	Apply(data []byte)
 	Lead()
@@ -93,6 +104,8 @@ type Options struct {
 	Spread uint32
 	// TailBytes is how much of the applied log stays in memory.
 	TailBytes int
+	// Mark is what Env.Keep was last given, or nil if that is not known.
+	Mark *Mark
 }
 
 // Core is one replica. It is not safe for concurrent use.
@@ -137,6 +150,8 @@ type Core struct {
 	election
 	reign
 	forcing
+	vouching
+	memory
 }
 
 // New starts a replica whose machine is at p, and applies the committed entries after that.
@@ -151,6 +166,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c.startedAt, c.grewAt, c.campaignAt = c.now, c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.rebase(p)
+	c.recall(opts.Mark)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)
 	c.Flush()
@@ -217,7 +233,7 @@ func (c *Core) admit(from NodeID, m *Message) bool {
 		return false
 	}
 	c.Flush()
-	c.peer(from).hear(m, c.now)
+	c.hear(from, m)
 	switch theirs, ours := Lineage(m.Term), Lineage(c.Term); {
 	case theirs > ours:
 		c.superseded = theirs << lineageShift
@@ -237,6 +253,12 @@ func (c *Core) step(from NodeID, m *Message) {
 
 func (c *Core) send(to NodeID, m Message) {
 	c.stamp(&m)
+	if m.Kind.testifies() {
+		m.Hint, m.Commit = c.peer(to).earlier, 0
+		if c.intact {
+			m.Commit = 1
+		}
+	}
 	c.env.Send(to, m)
 }
 
@@ -263,7 +285,8 @@ func (c *Core) Tick(heartbeat bool) {
 		return
 	}
 	c.Flush()
-	if c.now++; c.lagging() || c.slow {
+	c.now++
+	if c.lagging() || c.slow {
 		c.laggedAt = c.now
 	}
 	if c.applied.Index >= min(c.owed, c.leaderCommit) { // a Force may have set the commit index back
@@ -272,6 +295,7 @@ func (c *Core) Tick(heartbeat bool) {
 	if c.role == raft.StateLeader {
 		c.tickLeader(heartbeat)
 	} else {
+		c.tickVouch()
 		c.tickElection()
 		c.tickForce()
 	}

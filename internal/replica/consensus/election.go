@@ -21,11 +21,18 @@ type election struct {
 	grants map[NodeID]Standing
 	// blanks lists the blank voters of that round. Only the first is among the grants.
 	blanks []NodeID
+	// rival was last granted a pre-vote, for rivalTerm. gaveWay is the last term that was left to it.
+	rival              NodeID
+	rivalTerm, gaveWay uint64
 }
 
 func (c *Core) tickElection() {
-	if c.leader != 0 && c.now-c.leaderHeard >= electionAfter {
+	if c.leader != 0 && c.missed(c.leader, c.leaderHeard, electionAfter) {
 		c.forgetLeader()
+		c.campaignAt = max(c.campaignAt, c.now)
+	}
+	if c.leader != 0 && (c.now+ticks(c.opts.Spread))%second == 0 {
+		c.greetFollowers()
 	}
 	if c.leader == 0 && c.now >= c.quietUntil && (c.now-c.startedAt)%helloEvery == 1 {
 		c.helloAll()
@@ -34,6 +41,15 @@ func (c *Core) tickElection() {
 		c.campaignAt = max(c.campaignAt, c.now+helloEvery) // time to hear from the winner
 	}
 	c.maybeCampaign()
+}
+
+// greetFollowers lets them know this boot, to which they may have to be witnesses.
+func (c *Core) greetFollowers() {
+	for _, id := range c.members.all {
+		if id != c.opts.ID && id != c.leader {
+			c.hello(id, flagAnswer)
+		}
+	}
 }
 
 func (c *Core) forgetLeader() {
@@ -113,8 +129,11 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		return
 	}
 	if m.Kind == PreVote {
-		if c.role == raft.StateLeader || c.leader != 0 && c.leader != from && c.now-c.leaderHeard < leaseFor {
+		if c.role == raft.StateLeader || c.leader != 0 && c.leader != from && !c.missed(c.leader, c.leaderHeard, leaseFor) {
 			return
+		}
+		if !m.Log.Before(c.log.last()) {
+			c.rival, c.rivalTerm = from, m.Term
 		}
 		if m.Term > c.Term+1 { // invariant 2
 			c.Term, c.Vote = m.Term-1, 0
@@ -146,11 +165,30 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 			return
 		}
 	}
-	c.grants[from] = m.Standing
-	granted := func(id NodeID) (Standing, bool) { s, ok := c.grants[id]; return s, ok }
-	if _, own := granted(c.opts.ID); own && c.members.elects(granted) {
+	c.grants[from] = weight(m.Standing, m.Commit == 1)
+	granted := func(id NodeID) (Standing, bool) {
+		s, ok := c.grants[id]
+		return weight(s, id == c.opts.ID && c.intact), ok
+	}
+	if _, own := granted(c.opts.ID); own && c.members.elects(granted) && !c.givesWay(m) {
 		for _, id := range slices.Sorted(maps.Keys(c.grants)) {
 			c.step(id, m)
 		}
 	}
+}
+
+// givesWay keeps two replicas that have granted each other a pre-vote from splitting
+// the vote. Taking turns does that only while a round trip is shorter than a turn.
+// The same one of them gives way, once in a term, since the other may fail to win.
+func (c *Core) givesWay(m *Message) bool {
+	if m.Kind != PreVoteReply {
+		return false
+	}
+	_, mutual := c.grants[c.rival]
+	if mutual && c.rivalTerm == m.Term && c.gaveWay != m.Term && (c.rival < c.opts.ID) == (c.opts.Spread%2 == 0) {
+		c.gaveWay, c.campaignAt = m.Term, c.now+electionAfter
+		clear(c.grants) // its own too, which only a new round brings back
+		return true
+	}
+	return false
 }

@@ -5,7 +5,9 @@ import "go.etcd.io/raft/v3"
 // peer is what this replica last heard of another.
 type peer struct {
 	boot     uint64
+	earlier  uint64 // the boot before
 	standing Standing
+	intact   bool
 	flags    Flags
 	heard    ticks
 	lagged   ticks // when it last said that its disk lags
@@ -34,13 +36,20 @@ func (c *Core) peer(id NodeID) *peer {
 	return p
 }
 
-func (p *peer) hear(m *Message, now ticks) {
+func (c *Core) hear(from NodeID, m *Message) {
+	p := c.peer(from)
+	p.flags, p.heard, p.gone = m.Flags, c.now, false
 	if p.boot != m.Boot {
-		p.boot, p.standing, p.answered, p.lagged = m.Boot, Suspect, 0, 0
+		p.earlier, p.boot, p.standing, p.intact, p.answered, p.lagged = p.boot, m.Boot, Suspect, false, 0, 0
+		c.meet()
 	}
-	p.standing, p.flags, p.heard, p.gone = max(p.standing, m.Standing), m.Flags, now, false
+	p.standing = max(p.standing, m.Standing)
 	if m.has(flagLagging) {
-		p.lagged = now
+		p.lagged = c.now
+	}
+	if m.Kind.testifies() {
+		p.intact = m.Commit == 1
+		c.witness(m.Hint)
 	}
 }
 
@@ -170,7 +179,7 @@ func (c *Core) Installed(p Point) {
 	}
 	c.drain()
 	leader := c.leader
-	c.receiving, c.applied, c.members, c.grewAt = false, p.Applied, p.members, c.now
+	c.receiving, c.applied, c.members, c.narrow, c.grewAt = false, p.Applied, p.members, nil, c.now
 	c.rebase(p)
 	c.restartRaft()
 	c.write(c.log.last(), nil)

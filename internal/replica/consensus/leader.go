@@ -20,8 +20,8 @@ type reign struct {
 	briskAt  ticks // when an election could last have been won without a slow disk
 	review   bool  // something has changed that govern should see
 	changing bool  // a membership change is proposed and not yet applied
-	// commits holds the commit index at each recent tick.
-	commits [second + 1]uint64
+	// commits and ends hold the commit index and the last index at each recent tick.
+	commits, ends [second + 1]uint64
 
 	// successor is who leads next, perhaps this replica again. While it is set,
 	// proposals are refused, so that those already made can finish.
@@ -31,8 +31,8 @@ type reign struct {
 }
 
 func (c *Core) tickLeader(heartbeat bool) {
-	c.commits[c.now%ticks(len(c.commits))] = c.commit
-	if c.now-c.ledSince >= abdicateAfter && !c.members.majority(c.answering) {
+	c.commits[c.now%ticks(len(c.commits))], c.ends[c.now%ticks(len(c.ends))] = c.commit, c.log.lastIndex()
+	if !c.members.majority(c.answering) {
 		c.restartRaft()
 		c.helloAll() // followers that can still hear this need not wait
 		return
@@ -74,14 +74,14 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 // unless one is all that the group is meant to have.
 func (c *Core) maybeLead() {
 	alone := len(c.members.voters) == 1 && len(c.placement()) > 1
-	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.votes(c.opts.ID) && !alone && !c.leading {
+	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.votes(c.opts.ID) && !alone && c.narrow == nil && !c.leading {
 		c.leading, c.review = true, true
 		c.env.Lead()
 	}
 }
 
 func (c *Core) answering(id NodeID) bool {
-	return id == c.opts.ID || c.now-c.peer(id).answered < abdicateAfter
+	return id == c.opts.ID || !c.missed(id, max(c.peer(id).answered, c.ledSince), abdicateAfter)
 }
 
 // working says whether a member follows this leader just now, with a disk that takes writes.
@@ -93,12 +93,14 @@ func (c *Core) working(id NodeID) bool {
 	return !p.gone && p.worked >= c.ledSince && p.worked == p.answered && c.now-p.worked < leaseFor
 }
 
+// dead says whether a member should lose its vote. That lets the other two restart on
+// any disk, but then neither can be lost until this one is back.
 func (c *Core) dead(id NodeID) bool {
 	if id == c.opts.ID {
 		return false
 	}
 	p := c.peer(id)
-	return p.gone && c.now-c.ledSince >= HeartbeatEvery || c.now-max(p.worked, c.ledSince) >= demoteAfter
+	return !p.gone && c.now-max(p.heard, c.ledSince) >= demoteSilent || c.now-max(p.worked, c.ledSince) >= demoteAfter
 }
 
 // current says whether a member is Trusted, working, and holds what was committed lag ago.
@@ -133,6 +135,8 @@ func (c *Core) govern() {
 	case c.mustFence():
 		c.beginHandover(c.opts.ID)
 	case c.changing || c.applied.Term != c.Term:
+	case c.narrow != nil:
+		c.ratify()
 	case c.members.joint():
 		c.change(pb.ConfChangeTransitionAuto)
 	case c.converge():
@@ -146,8 +150,8 @@ func (c *Core) govern() {
 // it could be won by one more sync of a stalled disk.
 func (c *Core) mustFence() bool {
 	restarted := first(c.members.all, func(id NodeID) bool {
-		standing, here := c.present(id)
-		return id != c.opts.ID && here && standing == Suspect && c.peer(id).boot != c.peer(id).fence
+		_, here := c.present(id)
+		return id != c.opts.ID && here && c.peer(id).standing == Suspect && c.peer(id).boot != c.peer(id).fence
 	})
 	return restarted != 0 && (c.members.elects(c.present) || !c.members.majority(c.working) && c.members.elects(c.reachable))
 }
@@ -186,8 +190,19 @@ func (c *Core) betterLeader() NodeID {
 func (c *Core) beginHandover(to NodeID) {
 	if to != 0 {
 		c.successor, c.handoverEnds = to, c.now+handoverTimeout
+		if !c.shedding && c.members.elects(c.brisk) {
+			c.handoverEnds += c.commitTakes()
+		}
 		c.handOver()
 	}
+}
+
+// commitTakes is how long the oldest entry that is not committed has waited, up to a second.
+func (c *Core) commitTakes() (waited ticks) {
+	for waited < second && c.ends[(c.now-waited)%ticks(len(c.ends))] > c.commit {
+		waited++
+	}
+	return waited
 }
 
 // handOver steps down once all proposals are applied and the successor holds them.

@@ -97,7 +97,7 @@ func (c *Core) acquaintances() []NodeID {
 }
 
 // decreeType marks an entry that sets the membership outright: a group's first,
-// and that of a Force. Raft's old form of change is otherwise unused.
+// and that of a Force or a Vouch. Raft's old form of change is otherwise unused.
 const decreeType = pb.EntryConfChange
 
 func decree(id EntryID, voters, learners []NodeID) *pb.Entry {
@@ -113,7 +113,7 @@ func mustUnmarshal[M proto.Message](e *pb.Entry, m M) M {
 }
 
 func (c *Core) applyDecree(e *pb.Entry) {
-	c.members = newMembership(idOf(e), mustUnmarshal(e, new(pb.ConfState)))
+	c.members, c.narrow = newMembership(idOf(e), mustUnmarshal(e, new(pb.ConfState))), nil
 	c.restartRaft()
 }
 

@@ -34,6 +34,9 @@ var raftTypes = [kinds]pb.MessageType{
 	Vote: pb.MsgVote, VoteReply: pb.MsgVoteResp, TimeoutNow: pb.MsgTimeoutNow,
 }
 
+// testifies says whether messages of this kind speak of marks.
+func (k Kind) testifies() bool { return k == Hello || PreVote <= k && k <= VoteReply }
+
 // Standing says how far a replica has come since it started. It only rises.
 type Standing uint8
 
@@ -78,9 +81,11 @@ type Message struct {
 	Echo uint64
 	Term uint64
 	// Log is Raft's LogTerm and Index; in a Hello, the sender's last entry.
-	Log    EntryID
+	Log EntryID
+	// Commit is Raft's; in a Hello and in elections, 1 if the sender is intact.
 	Commit uint64
-	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index.
+	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index; in a
+	// Hello and in elections, the boot that the sender knew of the receiver before the last.
 	Hint uint64
 	// Config is, in a Hello or a Heartbeat, the last membership change that the sender applied.
 	Config  EntryID

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -28,7 +29,8 @@ type unsyncedWrite struct {
 	at       Position
 	since    ticks
 	bytes    int
-	lastTerm uint64
+	promises Promises
+	last     EntryID
 }
 
 // reply is a promise, to be sent once the record at after is durable.
@@ -154,7 +156,7 @@ func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 			c.grewAt = c.now
 		}
 	}
-	w := unsyncedWrite{at: c.Newest, since: c.now, bytes: payloadBytes(entries), lastTerm: c.log.last().Term}
+	w := unsyncedWrite{at: c.Newest, since: c.now, bytes: payloadBytes(entries), promises: c.Promises, last: c.log.last()}
 	c.unsynced = append(c.unsynced, w)
 	c.unsyncedBytes += w.bytes
 	return c.Newest
@@ -205,10 +207,12 @@ func (c *Core) Durable(end Position) {
 	n := 0
 	for ; n < len(c.unsynced) && c.unsynced[n].at < end; n++ {
 		c.unsyncedBytes -= c.unsynced[n].bytes
-		if c.standing == Fenced && c.unsynced[n].lastTerm >= c.fencedAt {
+		if c.standing == Fenced && c.unsynced[n].last.Term >= c.fencedAt {
 			c.standing = Trusted
+			c.trust()
 		}
 	}
+	c.keep(&c.unsynced[n-1])
 	c.unsynced = slices.Delete(c.unsynced, 0, n)
 	for n = 0; n < len(c.held) && c.held[n].after < end; n++ {
 		c.release(&c.held[n])
@@ -224,6 +228,10 @@ func (c *Core) Durable(end Position) {
 
 func (c *Core) apply(m *pb.Message) {
 	for _, e := range m.Entries {
+		if c.narrow != nil && e.GetType() == pb.EntryConfChangeV2 {
+			c.unwiden()
+			return // Raft starts again from before it, on the membership that it changes
+		}
 		c.applied = idOf(e)
 		switch {
 		case e.GetType() == decreeType:
@@ -256,4 +264,4 @@ func (c *Core) Checkpoint() (Point, Position, error) {
 }
 
 // Point returns where the machine stands.
-func (c *Core) Point() Point { return Point{c.applied, c.members} }
+func (c *Core) Point() Point { return Point{c.applied, *cmp.Or(c.narrow, &c.members)} }

@@ -5,8 +5,6 @@ package consensus
 // as they can. They change only when things are tried, never what is allowed.
 
 const (
-	// laggingAfter is short enough for a candidate to hear of it before its ballot times out.
-	laggingAfter = 4
 	// slowFor is how long a disk that lagged counts as slow.
 	slowFor = 3 * second
 	// forbearFor is how long a leader puts off work that can wait, once it needs a
@@ -30,10 +28,10 @@ func (c *Core) stalled() bool {
 // reachable gives the standing of each replica that could vote if its disk let it.
 func (c *Core) reachable(id NodeID) (Standing, bool) {
 	if id == c.opts.ID {
-		return c.standing, true
+		return weight(c.standing, c.intact), true
 	}
 	p := c.peer(id)
-	return p.standing, !p.gone && c.now-p.heard < electionAfter
+	return weight(p.standing, p.intact), !p.gone && c.now-p.heard < electionAfter
 }
 
 // present is reachable, with a disk that takes writes.

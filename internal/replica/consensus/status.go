@@ -27,6 +27,8 @@ type Status struct {
 	Removed bool
 	// Waiting says what the replica waits for and from whom, unless it is Ready.
 	Waiting string
+	// Vouchable means that the group waits, and that a Vouch to the replicas in reach would end that.
+	Vouchable bool
 	// Elections counts this replica's campaigns since it started.
 	Elections uint64
 }
@@ -43,7 +45,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.applied.Index,
 		LastIndex: last.Index, LastTerm: last.Term, Lineage: Lineage(c.Term),
-		Voters: m.voters, Learners: m.learners, Trusted: c.standing == Trusted, Elections: c.elections,
+		Voters: m.voters, Learners: m.learners, Trusted: c.standing == Trusted, Elections: c.elections, Vouchable: c.vouchable(),
 		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && len(m.all) > 0 && !m.has(c.opts.ID)),
 	}
 	if m.joint() {

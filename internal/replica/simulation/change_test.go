@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // change is a membership change to be interrupted.
@@ -15,10 +17,10 @@ type change struct {
 }
 
 var changes = []change{
-	{name: "demote", from: trio, to: trio, begin: func(w *world) { w.node(3).kill() }},
+	{name: "demote", from: trio, to: trio, begin: func(w *world) { w.node(3).kill(); w.wait(timing.Demote - 200*ms) }},
 	{
 		name: "promote", from: trio, to: trio,
-		prepare: func(w *world) { w.node(3).kill(); w.wait(500 * ms) },
+		prepare: func(w *world) { w.node(3).kill(); w.wait(timing.Demote + time.Second) },
 		begin:   func(w *world) { w.node(3).start() },
 	},
 	{name: "move one", from: trio, to: []id{1, 2, 4}},
@@ -79,7 +81,7 @@ func TestRollbackAcrossEachStepOfEachChange(t *testing.T) {
 				w.heal()
 			}
 			victim := w.anyNode()
-			victim.crash()
+			w.end(victim)
 			steps := slices.DeleteFunc(append(slices.Clone(victim.landmarks), before[victim.id]), func(i int) bool {
 				return i < before[victim.id] || i >= len(victim.backups)
 			})
@@ -89,7 +91,7 @@ func TestRollbackAcrossEachStepOfEachChange(t *testing.T) {
 			powerCut := w.chance(0.5)
 			for _, n := range w.nodes {
 				if powerCut {
-					n.crash()
+					w.end(n)
 				}
 				if n != victim && w.chance(0.4) {
 					w.isolate(n.id, true, true)

@@ -10,7 +10,7 @@ func (w *world) spell(limit time.Duration) time.Duration { return w.upTo(limit >
 
 // mayLoseData says whether a node's disk can go bad within the protocol's assumption.
 func (w *world) mayLoseData(n *node) bool {
-	return !slices.ContainsFunc(w.nodes, func(other *node) bool { return other.bad && other != n })
+	return !w.vouched && !slices.ContainsFunc(w.nodes, func(other *node) bool { return other.bad && other != n })
 }
 
 func (w *world) restartLater(n *node) { w.after(w.spell(12*time.Second), n.start) }
@@ -27,8 +27,11 @@ func (w *world) rollBack(n *node) {
 	n.spoil("old", n.backups[i])
 }
 
+// end ends a process, with its machine or without.
+func (w *world) end(n *node) { []func(){n.crash, n.exit}[w.IntN(2)]() }
+
 func (w *world) spoilDisk(n *node) {
-	n.crash()
+	w.end(n)
 	d := n.disk
 	switch w.IntN(8) {
 	case 0:
@@ -47,7 +50,7 @@ func (w *world) spoilDisk(n *node) {
 // faults is everything that can be done to a node, or to the world around it.
 func (w *world) faults() []func(n *node) {
 	return []func(n *node){
-		func(n *node) { n.crash(); w.restartLater(n) },
+		func(n *node) { w.end(n); w.restartLater(n) },
 		func(n *node) { n.kill(); w.restartLater(n) },
 		func(n *node) { n.pause(); w.after(w.spell(16*time.Second), n.resume) },
 		func(n *node) {
@@ -56,9 +59,9 @@ func (w *world) faults() []func(n *node) {
 				w.after(w.spell(time.Second), n.start)
 			}
 		},
-		func(n *node) { // a power cut
+		func(n *node) { // a power cut, or the end of every process
 			for _, each := range w.nodes {
-				each.crash()
+				w.end(each)
 				w.after(w.spell(3*time.Second), each.start)
 			}
 			if w.mayLoseData(n) && w.chance(0.5) {

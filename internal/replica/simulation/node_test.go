@@ -36,6 +36,8 @@ type node struct {
 	landmarks []int
 	// bad says that the disk has lost something and the replica is not yet Trusted.
 	bad bool
+	// mark is in the machine's memory.
+	mark []byte
 	// highestTerm is the highest that it ever wrote, whatever it remembers.
 	highestTerm uint64
 
@@ -56,10 +58,12 @@ type life struct {
 	head     consensus.Position
 	unsynced []storedRecord
 	syncing  bool
-	ticks    int
+	ticks    int64
 	busy     bool // with a checkpoint or a snapshot
 	paused   bool
 	deferred []func(*life)
+	contacts [maxNodes + 1]consensus.Contact
+	heard    [maxNodes + 1]bool
 
 	leading  bool
 	proposed [][]byte
@@ -103,24 +107,34 @@ func (n *node) begin(stored consensus.Stored) {
 	}
 	n.life = l
 	n.release(stored.Needs(p))
-	l.core = consensus.New(consensus.Options{ID: n.id, Seed: n.Uint64(), Spread: uint32(len(n.nodes)), TailBytes: 1 << 10}, l, stored, p)
+	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Spread: uint32(len(n.nodes)), TailBytes: 1 << 10}
+	if n.mark != nil {
+		opts.Mark = new(must(consensus.ParseMark(n.mark)))
+	}
+	l.core = consensus.New(opts, l, stored, p)
 	l.core.Place(n.members, n.preferred)
 	l.later(n.upTo(consensus.TickInterval), l.tick)
 }
 
-// crash ends the process. Only a prefix of what was not synced survives.
+// crash is a loss of power, which takes the machine's memory too.
 func (n *node) crash() {
+	n.exit()
+	n.mark = nil
+}
+
+// exit ends the process. Only a prefix of what was not synced survives.
+func (n *node) exit() {
 	if l := n.life; l != nil {
-		n.note("crash node %d", n.id)
+		n.note("end node %d", n.id)
 		n.counts.crashes++
 		n.life = nil
 		l.persist(n.IntN(len(l.unsynced) + 1))
 	}
 }
 
-// kill is a crash that the others notice at once.
+// kill is an exit that the others notice at once.
 func (n *node) kill() {
-	n.crash()
+	n.exit()
 	for _, other := range n.nodes {
 		n.after(n.weather.latency+n.upTo(5*ms), func() { other.do(func(l *life) { l.core.PeerGone(n.id) }) })
 	}
@@ -199,6 +213,10 @@ func (l *life) tick() {
 	l.core.Slow(l.crawl > 0)
 	l.core.Full(l.full)
 	l.ticks++
+	for i := range l.contacts {
+		l.contacts[i].Tick(l.heard[i])
+	}
+	clear(l.heard[:])
 	l.core.Tick(l.ticks%consensus.HeartbeatEvery == 0)
 	if l.bad || *trace {
 		s := l.core.Status()
@@ -211,6 +229,14 @@ func (l *life) tick() {
 }
 
 func (l *life) Send(to id, m consensus.Message) { l.send(l.id, to, m) }
+
+func (l *life) Silent(node id) bool { return l.contacts[node].Silent() }
+
+func (l *life) Keep(m *consensus.Mark) {
+	if l.bug != markNeverRenewed || l.mark == nil {
+		l.mark = m.AppendTo(nil)
+	}
+}
 
 func (l *life) Write(r *consensus.Record) consensus.Position {
 	at := l.head
@@ -234,6 +260,9 @@ func (l *life) Write(r *consensus.Record) consensus.Position {
 	}
 	if membership && l.leading && len(r.Entries) > 0 {
 		l.counts.changes++
+	}
+	if len(r.Entries) == 1 && r.Entries[0].GetType() == pb.EntryConfChange && r.Prev.Index > 0 {
+		l.counts.decrees++
 	}
 	return at
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -132,14 +133,15 @@ func TestSecondNodeRestartsWhileOneIsLongDead(t *testing.T) {
 		a, b, c := w.cast()
 		if w.chance(0.5) {
 			c.kill()
-			w.wait(500 * ms)
+			w.wait(timing.Demote + time.Second)
 		} else {
 			c.crash()
-			w.wait(12 * time.Second)
+			w.wait(timing.DemoteSilent + 2*time.Second)
 		}
 		for _, restarted := range [][]*node{{a}, {b}, {a, b}} {
 			for _, n := range restarted {
 				n.kill()
+				n.mark = nil
 			}
 			if restarted[0] == b {
 				w.spoilDisk(b)

@@ -34,6 +34,8 @@ const (
 	ackBeforeFsync
 	voteBeforeCatchingUp
 	forceDropsTail
+	markNeverRenewed
+	vouchForBadDisk
 )
 
 type event struct {
@@ -87,6 +89,7 @@ type world struct {
 	history map[[2]uint64]appliedEntry // by lineage and index
 	leaders map[uint64]uint64          // the boot that led, by term
 	forced  bool                       // so acknowledged writes that a survivor lacks may be lost
+	vouched bool                       // so no more disks may go bad
 	digest  uint32                     // of every message sent
 	counts  counts
 }
@@ -98,7 +101,7 @@ type appliedEntry struct {
 
 // counts shows that runs reach the states they are meant to.
 type counts struct {
-	acks, terms, crashes, badDisks, snapshots, drops, changes, forces int
+	acks, terms, crashes, badDisks, snapshots, drops, changes, forces, decrees int
 	// Of the acknowledgements from before a Force, those that it had to keep, and the others.
 	inherited, forfeited int
 }
@@ -106,7 +109,7 @@ type counts struct {
 func (c *counts) add(o counts) {
 	*c = counts{
 		c.acks + o.acks, c.terms + o.terms, c.crashes + o.crashes, c.badDisks + o.badDisks,
-		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces,
+		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces, c.decrees + o.decrees,
 		c.inherited + o.inherited, c.forfeited + o.forfeited,
 	}
 }
@@ -225,7 +228,10 @@ func (w *world) send(from, to id, m consensus.Message) {
 			delay += w.upTo(10 * time.Second >> w.IntN(10))
 		}
 		w.after(delay, func() { // so it may reach a later life of the node
-			w.node(to).do(func(l *life) { l.core.Step(from, new(must(consensus.ParseMessage(wire)))) })
+			w.node(to).do(func(l *life) {
+				l.heard[from] = true
+				l.core.Step(from, new(must(consensus.ParseMessage(wire))))
+			})
 		})
 	}
 }

@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// An operator may know what no replica can: that its disk was not restored. It is
+// then intact, as by a mark.
+//
+// The missing node may be one of only two voters. The survivors then widen the
+// electorate to all three members, in memory. Every quorum of the real membership,
+// and of those before and after it, meets every two of those three, so this is
+// ordinary Raft. The winner commits one decree that makes all three voters.
+
+// vouchLasts is how long the electorate may be widened, after the operator's word.
+const vouchLasts = 10 * second
+
+type vouching struct {
+	vouchEnds ticks
+	// narrow is the real membership, while members is widened.
+	narrow *membership
+}
+
+// Vouch takes the operator's word that this replica's disk has lost nothing. It does
+// nothing if the group has a leader, or the replica knows better.
+func (c *Core) Vouch() {
+	if c.leader == 0 && !c.halted && c.credible() {
+		c.trust()
+		c.vouchEnds = c.now + vouchLasts
+		c.write(c.log.last(), nil) // which renews the mark
+		c.helloAll()
+	}
+}
+
+func (c *Core) credible() bool {
+	return !c.lost && c.log.lastIndex() > 0 && !c.log.last().Before(c.Floor)
+}
+
+// vouchable says whether the group waits, and a Vouch to the replicas in reach would end that.
+func (c *Core) vouchable() bool {
+	if c.leader != 0 || !c.credible() || c.members.elects(c.present) {
+		return false
+	}
+	here := func(id NodeID) bool { _, ok := c.present(id); return ok }
+	wide, ok := c.members.widened()
+	return c.members.majority(here) || ok && wide.majority(here)
+}
+
+// widened makes all members voters, if they are three and no half has fewer than two.
+func (m *membership) widened() (membership, bool) {
+	if len(m.all) != MaxVoters || len(m.voters) < 2 || len(m.outgoing) == 1 {
+		return membership{}, false
+	}
+	return newMembership(m.id, &pb.ConfState{Voters: convert[uint64](m.all)}), true
+}
+
+func (c *Core) tickVouch() {
+	switch wanted := c.leader == 0 && c.now < c.vouchEnds; {
+	case c.narrow != nil && !wanted:
+		c.drain()
+		c.unwiden()
+	case c.narrow == nil && wanted && !c.receiving && !c.members.elects(c.present):
+		if wide, ok := c.members.widened(); ok && slices.Contains(wide.voters, c.opts.ID) && wide.elects(c.present) {
+			c.drain()
+			c.narrow, c.members = new(c.members), wide
+			c.restartRaft()
+		}
+	}
+}
+
+func (c *Core) unwiden() {
+	if c.narrow != nil {
+		c.members, c.narrow = *c.narrow, nil
+		c.restartRaft()
+	}
+}
+
+// ratify proposes the widened membership. Raft parses a decree as its own old form of change, and lets it pass.
+func (c *Core) ratify() {
+	proposal := &pb.Message{Type: new(pb.MsgProp), From: new(uint64(c.opts.ID)), Entries: []*pb.Entry{decree(EntryID{}, c.members.voters, nil)}}
+	c.changing = c.role == raft.StateLeader && c.stir().Step(proposal) == nil
+}

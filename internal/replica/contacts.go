@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"fernmoor.example/reweave/internal/replica/consensus"
+)
+
+// contacts follows each peer's traffic, over all groups.
+type contacts struct {
+	byNode sync.Map // of *contact
+}
+
+type contact struct {
+	consensus.Contact // the ticker's own
+	heard, silent     atomic.Bool
+}
+
+func (cs *contacts) hear(node NodeID) {
+	c, known := cs.byNode.Load(node)
+	if !known {
+		c, _ = cs.byNode.LoadOrStore(node, new(contact))
+	}
+	c.(*contact).heard.Store(true)
+}
+
+// forget is for a process that is gone, whose absence says nothing of the next one's pace.
+func (cs *contacts) forget(node NodeID) { cs.byNode.Delete(node) }
+
+func (cs *contacts) tick() {
+	cs.byNode.Range(func(_, value any) bool {
+		c := value.(*contact)
+		c.Tick(c.heard.Swap(false))
+		c.silent.Store(c.Silent())
+		return true
+	})
+}
+
+func (w world) Silent(node NodeID) bool {
+	c, known := w.host.contacts.byNode.Load(node)
+	return !known || c.(*contact).silent.Load()
+}

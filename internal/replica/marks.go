@@ -1,0 +1,33 @@
+package replica
+
+import "fernmoor.example/reweave/internal/replica/consensus"
+
+// Marks holds a few bytes for each group where they outlive the process, and are
+// never restored with the disk. A replica that its mark vouches for can vote at once.
+type Marks interface {
+	// Load returns what Store was last given, or nil.
+	Load(group uint32) []byte
+	// Store copies mark. If it cannot, the mark before must be lost too.
+	Store(group uint32, mark []byte)
+}
+
+// mark returns nil unless the group has one that this release can read.
+func (g *Group) mark() *consensus.Mark {
+	marks := g.host.cfg.Marks
+	if marks == nil {
+		return nil
+	}
+	m, err := consensus.ParseMark(marks.Load(uint32(g.id)))
+	if err != nil {
+		marks.Store(uint32(g.id), nil) // it would not be renewed
+		return nil
+	}
+	return &m
+}
+
+func (w world) Keep(m *consensus.Mark) {
+	if marks := w.host.cfg.Marks; marks != nil {
+		w.scratch = m.AppendTo(w.scratch[:0])
+		marks.Store(uint32(w.id), w.scratch)
+	}
+}

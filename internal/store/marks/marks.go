@@ -1,0 +1,140 @@
+// Package marks keeps a few bytes for each group in the machine's memory, where they
+// outlive the process. No backup of the data directory holds them, so they can show
+// that it was not put back to an earlier state.
+//
+// They are in a file of shared memory, in slots of 256 bytes:
+//
+//	slot 0      | version (1) | the kernel's id of this boot |
+//	slot 1 + N  | length (1) | group N's mark |
+//
+// A slot lies within one page, so a killed process has written all of it or none.
+package marks
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+)
+
+const (
+	// Dir is where Linux has shared memory.
+	Dir = "/dev/shm"
+	// MaxMark is the size of the largest mark.
+	MaxMark = slotBytes - 1
+	// Lasts is how long marks hold without a process. The node may have run on
+	// another machine meanwhile, and then they are as old as the disk that it left here.
+	Lasts = 10 * time.Minute
+
+	version   = 1
+	slotBytes = 256
+	pattern   = "reweave-%s.marks"
+)
+
+// File is one node's marks. It is safe for concurrent use.
+type File struct {
+	file   *os.File
+	closed chan struct{}
+
+	mu     sync.RWMutex
+	failed bool
+}
+
+// Path returns the name of a node's file.
+func Path(dir string, cluster []byte, node uint32) string {
+	return filepath.Join(dir, fmt.Sprintf(pattern, fmt.Sprintf("%x-%d", cluster, node)))
+}
+
+// Open takes the marks at path, or begins with none if they are of another boot or too old.
+func Open(path string) (*File, error) {
+	sweep(filepath.Dir(path))
+	file, boot, err := openInMemory(path)
+	if err != nil {
+		return nil, err
+	}
+	head := append([]byte{version}, boot...)
+	found := make([]byte, len(head))
+	if _, err = file.ReadAt(found, 0); err != nil || !bytes.Equal(found, head) {
+		if err = file.Truncate(0); err == nil {
+			_, err = file.WriteAt(head, 0)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	f := &File{file: file, closed: make(chan struct{})}
+	go f.renew()
+	return f, nil
+}
+
+// sweep deletes the marks that have lapsed, of any node. Those of other users are out of its reach.
+func sweep(dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, fmt.Sprintf(pattern, "*"))) // the pattern is valid
+	for _, path := range paths {
+		if info, err := os.Lstat(path); err == nil && time.Since(info.ModTime()).Abs() > Lasts {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+// renew keeps an idle node's marks from lapsing.
+func (f *File) renew() {
+	for {
+		f.write([]byte{version}, 0)
+		select {
+		case <-f.closed:
+			return
+		case <-time.After(Lasts / 20):
+		}
+	}
+}
+
+// Load returns a group's mark, or nil.
+func (f *File) Load(group uint32) []byte {
+	slot := make([]byte, slotBytes)
+	n, err := f.file.ReadAt(slot, offset(group))
+	if err != nil && !errors.Is(err, io.EOF) || n <= int(slot[0]) || slot[0] == 0 {
+		return nil
+	}
+	return slot[1:][:slot[0]]
+}
+
+// Store replaces a group's mark, of at most MaxMark bytes. If it cannot, all marks are lost.
+func (f *File) Store(group uint32, mark []byte) {
+	slot := [slotBytes]byte{byte(len(mark))}
+	f.write(slot[:1+copy(slot[1:], mark)], offset(group))
+}
+
+func offset(group uint32) int64 { return (1 + int64(group)) * slotBytes }
+
+func (f *File) write(b []byte, at int64) {
+	var err error
+	f.mu.RLock()
+	if !f.failed {
+		_, err = f.file.WriteAt(b, at)
+	}
+	f.mu.RUnlock()
+	if err == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failed = true
+	if err := f.file.Truncate(0); err != nil {
+		// An outdated mark would vouch for an outdated disk. Up to now it is true.
+		panic(fmt.Errorf("cannot renew or destroy the marks in %s: %w", f.file.Name(), err))
+	}
+}
+
+// Close leaves the marks for the next process. Store must not be called afterwards.
+func (f *File) Close() error {
+	close(f.closed)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failed = true
+	return f.file.Close()
+}

@@ -1,0 +1,74 @@
+package marks
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// left returns the path of the marks that a process has left, in groups 0 and 40.
+func left(t *testing.T) string {
+	dir, err := os.MkdirTemp(Dir, "marks-test-")
+	must(t, err)
+	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
+	path := Path(dir, []byte{0xab}, 2)
+	f, err := Open(path)
+	must(t, err)
+	f.Store(0, bytes.Repeat([]byte{1}, MaxMark))
+	f.Store(40, []byte("the first, and longer"))
+	f.Store(40, []byte("second"))
+	if _, err := Open(path); err == nil {
+		t.Error("two processes have the same marks")
+	}
+	must(t, f.Close())
+	return path
+}
+
+func TestMarksOutliveTheProcess(t *testing.T) {
+	f, err := Open(left(t))
+	must(t, err)
+	defer f.Close()
+	if len(f.Load(0)) != MaxMark || string(f.Load(40)) != "second" || f.Load(1) != nil || f.Load(41) != nil {
+		t.Errorf("got %q, %q, %q and %q", f.Load(0), f.Load(40), f.Load(1), f.Load(41))
+	}
+}
+
+func TestMarksThatMayBeOldAreNotUsed(t *testing.T) {
+	stamp := func(age time.Duration) func(string) error {
+		return func(path string) error { return os.Chtimes(path, time.Time{}, time.Now().Add(-age)) }
+	}
+	for name, spoil := range map[string]func(path string) error{
+		"lapsed":              stamp(Lasts + time.Minute),
+		"clock stepped back":  stamp(-Lasts - time.Minute),
+		"writable for others": func(path string) error { return os.Chmod(path, 0o666) },
+		"a link": func(path string) error {
+			must(t, os.Rename(path, path+".copy"))
+			return os.Symlink(path+".copy", path)
+		},
+		"of another boot": func(path string) error {
+			content, err := os.ReadFile(path)
+			must(t, err)
+			content[1]++
+			return os.WriteFile(path, content, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := left(t)
+			must(t, spoil(path))
+			if f, err := Open(path); err == nil {
+				defer f.Close()
+				if f.Load(40) != nil {
+					t.Error("the mark is still there")
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package marks
+
+import (
+	"errors"
+	"os"
+)
+
+func openInMemory(string) (file *os.File, boot []byte, err error) {
+	return nil, nil, errors.ErrUnsupported
+}
