@@ -145,7 +145,7 @@ func TestLateAndRepeatedCopies(t *testing.T) {
 		// A copy that comes after its counter has left the window.
 		for i, m := range meters {
 			want := []uint32{1, 2, 3}
-			for fcnt := uint32(50); fcnt <= 1000; fcnt += 50 {
+			for fcnt := uint32(25); fcnt <= 1000; fcnt += 25 {
 				r.wantVerdict(clean, s.hear(m.send(fcnt)))
 				want = append(want, fcnt)
 			}

@@ -8,54 +8,86 @@ import (
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
-// farSearch looks for the counter of a kept frame that no Window had. Each goes on
-// where it stopped, and stations take turns, so a hopeless one holds up no other.
+// farSearch looks for the counter of one station's kept frames at one address,
+// which no Window had. It goes on where it stopped. Stations take turns, and so
+// do each one's searches, so a hopeless one holds up no other.
 type farSearch struct {
-	verify.FarSearch
 	addr     frame.DevAddr
-	report   Report
+	station  uint64
+	frames   []farFrame // none once it is over
+	turns    int
 	position uint64 // its address is not due before it
-	over     bool
+	ofRetry  bool
+	hasNew   bool // some frame joined it as it arrived
+}
+
+type farFrame struct {
+	verify.FarSearch
+	report Report
 }
 
 type farSearches struct {
 	byAddr    map[frame.DevAddr][]*farSearch
-	byStation map[uint64][]*farSearch
+	byStation map[uint64]*stationSearches
 	turns     []uint64 // the stations that have any
-	count     int
+	// Counts of frames: all, and those of searches that a Retry began.
+	count, ofRetries int
+}
+
+type stationSearches struct {
+	queue []*farSearch
+	count int
 }
 
 const (
-	mostSearches = 1 << 14
-	// mostAlike searches may run for one address and station. One that succeeds settles all of its meter's frames.
-	mostAlike  = 4
-	searchTurn = 256 // trials
+	mostFarFrames = 1 << 16
+	// mostInASearch frames are enough, since the one that is found settles all of its meter's.
+	mostInASearch = 16
+	// A search's turn is so many trials. It goes on to another frame after a few.
+	searchTurn, turnsAFrame = 256, 4
 )
 
-func (l *Leader) searchFar(addr frame.DevAddr, r Report) {
+func (l *Leader) searchFar(addr frame.DevAddr, r Report, ofRetry bool) {
 	s, station := &l.keeper.searches, r.Station()
-	if len(s.byStation[station]) >= mostSearches-s.count {
+	if s.byAddr == nil {
+		s.byAddr, s.byStation = map[frame.DevAddr][]*farSearch{}, map[uint64]*stationSearches{}
+	}
+	own := s.byStation[station]
+	if own == nil {
+		own = &stationSearches{}
+		s.byStation[station], s.turns = own, append(s.turns, station)
+	}
+	if own.count >= mostFarFrames-s.count {
 		l.postpone(addr)
 		return
 	}
-	if s.byAddr == nil {
-		s.byAddr, s.byStation = map[frame.DevAddr][]*farSearch{}, map[uint64][]*farSearch{}
+	at := slices.IndexFunc(s.byAddr[addr], func(other *farSearch) bool { return other.station == station })
+	if at < 0 {
+		fresh := &farSearch{addr: addr, station: station, position: l.state.kept.dueEnd(), ofRetry: ofRetry}
+		at, s.byAddr[addr], own.queue = len(s.byAddr[addr]), append(s.byAddr[addr], fresh), append(own.queue, fresh)
 	}
-	alike := 0
-	for _, other := range s.byAddr[addr] {
-		if other.report.Station() == station {
-			alike++
-		}
+	if one := s.byAddr[addr][at]; len(one.frames) < mostInASearch {
+		one.frames = append(one.frames, farFrame{report: slices.Clone(r)})
+		one.hasNew = one.hasNew || !ofRetry
+		s.recount(one, 1)
 	}
-	if alike >= mostAlike {
-		return
+}
+
+func (s *farSearches) recount(one *farSearch, by int) {
+	s.count += by
+	s.byStation[one.station].count += by
+	if one.ofRetry {
+		s.ofRetries += by
 	}
-	if len(s.byStation[station]) == 0 {
-		s.turns = append(s.turns, station)
+}
+
+// cancel ends the searches at an address.
+func (s *farSearches) cancel(addr frame.DevAddr) {
+	for _, one := range s.byAddr[addr] {
+		s.recount(one, -len(one.frames))
+		one.frames = nil
 	}
-	one := &farSearch{addr: addr, report: slices.Clone(r), position: l.state.kept.dueEnd()}
-	s.byAddr[addr], s.byStation[station] = append(s.byAddr[addr], one), append(s.byStation[station], one)
-	s.count++
+	delete(s.byAddr, addr)
 }
 
 func (s *farSearches) from() uint64 {
@@ -72,45 +104,42 @@ func (l *Leader) stepSearches(work int) (used int) {
 	s := &l.keeper.searches
 	for used < work && len(s.turns) > 0 {
 		station := pop(&s.turns)
-		queue := s.byStation[station]
-		one := pop(&queue)
-		if !one.over {
+		own := s.byStation[station]
+		if len(own.queue) == 0 {
+			delete(s.byStation, station)
+			continue
+		}
+		one := pop(&own.queue)
+		if len(one.frames) > 0 {
 			used += 2 * l.stepSearch(one)
 		}
-		if one.over {
-			s.count--
-		} else {
-			queue = append(queue, one)
+		if len(one.frames) > 0 {
+			own.queue = append(own.queue, one)
 		}
-		if len(queue) == 0 {
-			delete(s.byStation, station)
-		} else {
-			s.byStation[station], s.turns = queue, append(s.turns, station)
-		}
+		s.turns = append(s.turns, station)
 	}
 	return used
 }
 
 func (l *Leader) stepSearch(one *farSearch) (trials int) {
-	k, layout := &l.keeper, one.report.Layout(l.state.format)
+	k, at := &l.keeper, one.turns/turnsAFrame%len(one.frames)
+	one.turns++
+	f := &one.frames[at]
+	layout := f.report.Layout(l.state.format)
 	meters := l.metersAt(layout, one.addr, anyMeter)
-	result := one.Step(layout, one.report.Frame(), meters, searchTurn)
-	if result.Starved {
-		return result.Failed + 1
-	}
-	one.over = true
-	if result.OK { // the Retry begins the other searches again, if they are still needed
+	result := f.Step(layout, f.report.Frame(), meters, searchTurn)
+	switch {
+	case result.OK: // the Retry begins the searches again, if they are still needed
 		k.leads[one.addr] = append(k.leads[one.addr], verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt})
-		l.markDue(dueAddr(one.addr))
-		for _, other := range k.searches.byAddr[one.addr] {
-			other.over = true
-		}
-	}
-	left := slices.DeleteFunc(k.searches.byAddr[one.addr], func(s *farSearch) bool { return s.over })
-	k.searches.byAddr[one.addr] = left
-	if len(left) == 0 {
-		delete(k.searches.byAddr, one.addr)
-		if !result.OK {
+		k.searches.cancel(one.addr)
+		l.markDue(dueAddr(one.addr) | dueChanged)
+	case !result.Starved:
+		one.frames = slices.Delete(one.frames, at, at+1)
+		k.searches.recount(one, -1)
+		left := slices.DeleteFunc(k.searches.byAddr[one.addr], func(s *farSearch) bool { return len(s.frames) == 0 })
+		k.searches.byAddr[one.addr] = left
+		if len(left) == 0 {
+			delete(k.searches.byAddr, one.addr)
 			delete(k.leads, one.addr)
 		}
 	}

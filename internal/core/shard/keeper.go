@@ -117,7 +117,7 @@ func (l *Leader) keep(r Report, next follows) {
 	l.keeper.unapplied += keptBytes(r)
 	l.keptStep(keptAdd, le.AppendUint32([]byte{byte(next)}, *k.changesAt(l.devAddrOf(r))), r)
 	if next == followsSearch {
-		l.searchFar(l.devAddrOf(r), r)
+		l.searchFar(l.devAddrOf(r), r, false)
 	}
 }
 
@@ -149,7 +149,7 @@ func (l *Leader) lastChance(now time.Duration, h *Held) {
 // Retrying reports whether kept frames need Flush to be called soon.
 func (l *Leader) Retrying() bool {
 	k := &l.keeper
-	return k.retry != nil || k.taken < l.state.kept.dueEnd() || k.searches.count > 0
+	return k.retry != nil || k.taken < l.state.kept.dueEnd() || len(k.searches.turns) > 0
 }
 
 // tendKept does the work on kept frames that the time since the last call has earned.
@@ -165,7 +165,9 @@ func (l *Leader) tendKept(now time.Duration) {
 	k.work, k.workedAt = min(k.work+l.RetryRate*(now-k.workedAt).Seconds(), mostWork), now
 	if k.work > 0 && len(l.inFlight)+len(l.full) <= mostWaiting {
 		share := int(k.work) + 1
-		if k.searches.count > 0 {
+		if k.searches.ofRetries > mostFarFrames/8 { // it would only outrun them
+			share = share/8 + 1
+		} else if k.searches.count > 0 {
 			share = share/2 + 1
 		}
 		k.work -= float64(l.stepRetry(now, share))

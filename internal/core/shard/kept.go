@@ -32,7 +32,7 @@ type kept struct {
 	// position firstDue. A leader removes them once it has, so a new one goes on from there.
 	due      []dueAddr
 	firstDue uint64
-	// changes counts calls of sessionChanged, by a hash of the address. It shows
+	// changes counts the changes to sessions, by a hash of the address. It shows
 	// that a frame was tried with a session that changed before the frame was stored.
 	changes [256]uint32
 	arrears map[row]arrears
@@ -65,6 +65,8 @@ const (
 	dueInHand dueAddr = 1 << (32 + iota)
 	// dueChanged says that its frames have yet to be tried with a session as it is now.
 	dueChanged
+	// dueAdvanced says that kept plain frames were delivered there, so that others may now be expected.
+	dueAdvanced
 )
 
 // bitmap is a set of offsets, none below base.
@@ -242,7 +244,7 @@ func (k *kept) dueEnd() uint64 { return k.firstDue + uint64(len(k.due)) }
 //	keptDue      dueAddr (8)
 //	keptRetried  the position before which due addresses are done (8)
 //	keptPurses   plain's purses, to the end
-//	keptSettled  an address (4) at which plain frames were delivered, so that others may now be expected
+//	keptSettled  an address (4) that is dueAdvanced
 const (
 	keptAdd byte = iota + 1
 	keptDrop
@@ -296,7 +298,9 @@ func (s *State) applyKept(body []byte, l *Leader) (ok bool) {
 		k.settle(offset)
 		k.Delivered += s.readingsEnd() - before
 	case keptSettled:
-		k.sessionChanged(frame.DevAddr(c.u32()))
+		addr := frame.DevAddr(c.u32())
+		*k.changesAt(addr)++
+		k.retry(dueAddr(addr) | dueAdvanced)
 	case keptDue:
 		k.due = append(k.due, dueAddr(c.u64()))
 	case keptRetried:

@@ -98,6 +98,16 @@ func TestAPlainJumpWaitsForASecondFrame(t *testing.T) {
 	}
 }
 
+func TestAMeterThatIsSeldomHeardIsOneFrameBehind(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	r.put(m)
+	for _, fcnt := range []uint32{0, 100, 200, 600} {
+		r.offer(r.heard(m, fcnt, 0))
+		r.run(time.Second)
+	}
+	r.wantCounters(m, 0, 100, 200)
+}
+
 func TestTheLastFrameOfABurstAfterAJumpDoesNotWait(t *testing.T) {
 	for frames := uint32(2); frames < 12; frames++ {
 		r, m := newRig(t), newMeter(1, frame.Plain, 0)

@@ -26,8 +26,8 @@ type Retry struct {
 	frames   []keptFrame     // by address, and then by offset
 	rest     []frame.DevAddr // whose frames did not fit
 
-	changed map[frame.DevAddr]bool // see dueChanged
-	covers  uint64                 // the due addresses before this position
+	why     map[frame.DevAddr]dueAddr // its flags
+	covers  uint64                    // the due addresses before this position
 	current *settling
 }
 
@@ -72,7 +72,7 @@ func (l *Leader) stepRetry(now time.Duration, work int) (used int) {
 			used += trials
 			if result != nil {
 				used += deliveryWork * len(r.current.frames)
-				l.conclude(r.current, result)
+				l.conclude(r.current, result, r.why)
 				r.current = nil
 			}
 		case len(r.frames) == 0:
@@ -94,17 +94,17 @@ func (l *Leader) beginRetry(now time.Duration) {
 		return
 	}
 	addrs, covers := k.later.take(now)
-	changed := make(map[frame.DevAddr]bool, len(addrs))
+	why := make(map[frame.DevAddr]dueAddr, len(addrs))
 	for _, addr := range addrs {
-		changed[addr] = true
+		why[addr] = dueChanged
 	}
 	for ; k.taken < kept.dueEnd(); k.taken++ {
-		addr, inherited := kept.due[k.taken-kept.firstDue], k.taken < k.ownFrom
-		if addr&dueInHand == 0 || inherited {
-			addrs = append(addrs, frame.DevAddr(addr))
+		due := kept.due[k.taken-kept.firstDue]
+		if k.taken < k.ownFrom { // how far the last leader came with it is not known
+			due = due&^dueInHand | dueChanged
 		}
-		if addr&dueChanged != 0 || inherited {
-			changed[frame.DevAddr(addr)] = true
+		if addr := frame.DevAddr(due); due&dueInHand == 0 {
+			addrs, why[addr] = append(addrs, addr), why[addr]|due
 		}
 	}
 	// Frames that wait no more give back their room only when none before them waits.
@@ -112,7 +112,7 @@ func (l *Leader) beginRetry(now time.Duration) {
 	switch {
 	case len(addrs) > 0:
 		k.retried = min(k.retried, covers)
-		l.gather(&Retry{addrs: addrs, changed: changed, covers: k.taken})
+		l.gather(&Retry{addrs: addrs, why: why, covers: k.taken})
 	case sparse && len(l.inFlight) <= 1:
 		l.gather(&Retry{tidy: true, covers: k.taken})
 	default:
@@ -132,7 +132,7 @@ func (l *Leader) endRetry(now time.Duration) {
 	const pause, pausePerFrame = 50 * time.Millisecond, 100 * time.Nanosecond
 	k, r := &l.keeper, l.keeper.retry
 	if len(r.rest) > 0 {
-		l.gather(&Retry{addrs: r.rest, changed: r.changed, covers: r.covers})
+		l.gather(&Retry{addrs: r.rest, why: r.why, covers: r.covers})
 		return
 	}
 	if r.failed {
@@ -162,7 +162,7 @@ func (l *Leader) newSettling(r *Retry) *settling {
 		if alike := slices.IndexFunc(frames[:i], func(other verify.Frame) bool { return other.Layout == frames[i].Layout }); alike >= 0 {
 			s.meters[i] = s.meters[alike]
 		} else {
-			s.meters[i] = l.copyMetersAt(frames[i].Layout, addr, r.changed[addr])
+			s.meters[i] = l.copyMetersAt(frames[i].Layout, addr, r.why[addr]&(dueChanged|dueAdvanced) != 0)
 		}
 		frames[i].Meters = s.meters[i].meters
 	}
@@ -185,14 +185,13 @@ func (l *Leader) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed 
 func anyMeter(row, uint32) bool { return true }
 
 // conclude delivers what is proven at an address, and goes on with the rest.
-func (l *Leader) conclude(s *settling, result *verify.Settlement) {
-	const mostSearched = 4
+func (l *Leader) conclude(s *settling, result *verify.Settlement, why map[frame.DevAddr]dueAddr) {
 	k, addr := &l.keeper, s.frames[0].addr
-	plain := false
+	plain, found := false, map[uint32]bool{}
 	for _, proven := range result.Proven {
 		f, from := s.frames[proven.Frame], s.meters[proven.Frame]
 		p := from.proofs[proven.Meter]
-		p.fcnt = proven.FCnt
+		p.fcnt, found[uint32(p.session)] = proven.FCnt, true
 		if m := session(l.state.sessions.at(p.session)); m.usable() && m.id() == from.ids[proven.Meter] {
 			l.keptStep(keptDeliver, p.append(le.AppendUint64(nil, f.offset)), f.report)
 			plain = plain || f.report.Layout(l.state.format).Profile() == frame.Plain
@@ -206,20 +205,35 @@ func (l *Leader) conclude(s *settling, result *verify.Settlement) {
 		l.postpone(addr)
 		return
 	case s.partial && len(result.Proven) > 0:
-		l.markDue(dueAddr(addr))
+		l.markDue(dueAddr(addr) | dueChanged)
 		return
 	}
 	k.later.patience = 0
-	searched := 0
-	for _, i := range slices.Backward(result.Unknown) {
-		if searched < mostSearched && len(s.meters[i].meters) > 0 {
-			l.markDue(dueAddr(addr) | dueInHand)
-			l.searchFar(addr, s.frames[i].report)
-			searched++
-		}
+	// Any other time, each frame has had its search as it came.
+	if why[addr]&dueChanged != 0 {
+		l.searchAgain(s, result.Unknown, found)
 	}
-	if searched == 0 {
+	if len(k.searches.byAddr[addr]) == 0 {
 		delete(k.leads, addr)
+	}
+}
+
+// searchAgain replaces an address's searches with those for the frames that are
+// still unknown, if there is a meter whose counter has not just been found.
+func (l *Leader) searchAgain(s *settling, unknown []int, found map[uint32]bool) {
+	addr := s.frames[0].addr
+	unknown = slices.DeleteFunc(unknown, func(i int) bool {
+		return !slices.ContainsFunc(s.meters[i].meters, func(m verify.Meter) bool { return !found[m.ID] })
+	})
+	// A frame that has come since the Retry began is not among these.
+	if !slices.ContainsFunc(l.keeper.searches.byAddr[addr], func(one *farSearch) bool { return one.hasNew }) {
+		l.keeper.searches.cancel(addr)
+	}
+	if len(unknown) > 0 {
+		l.markDue(dueAddr(addr) | dueInHand)
+	}
+	for _, i := range slices.Backward(unknown) {
+		l.searchFar(addr, s.frames[i].report, true)
 	}
 }
 

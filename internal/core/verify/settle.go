@@ -213,15 +213,15 @@ func (s *Settler) tryFar() bool {
 	return false
 }
 
-// hasNeighbour reports whether a frame matched a meter at another counter, at most so far off.
-func (s *Settler) hasNeighbour(meter, fcnt, within uint32) bool {
+// hasNeighbour reports whether a frame matched a meter at another counter, at most so far below or above.
+func (s *Settler) hasNeighbour(meter, fcnt, below, above uint32) bool {
 	counters := s.matched[meter]
 	at, same := slices.BinarySearch(counters, fcnt)
-	above := at
+	after := at
 	if same {
-		above++
+		after++
 	}
-	return at > 0 && fcnt-counters[at-1] <= within || above < len(counters) && counters[above]-fcnt <= within
+	return at > 0 && fcnt-counters[at-1] <= below || after < len(counters) && counters[after]-fcnt <= above
 }
 
 // judgeTagged takes every match that was paid for. A lead was not, so it needs a neighbour.
@@ -233,7 +233,7 @@ func (s *Settler) judgeTagged() {
 		g := s.guesses[i][0]
 		m := &f.Meters[g.meter]
 		onlyALead := slices.Contains(s.leads, Match{m.ID, g.fcnt}) && CounterOf(f.Layout, f.Data).guess(m.Next) != int64(g.fcnt)
-		if !onlyALead || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind) {
+		if !onlyALead || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind, Behind) {
 			s.prove(i, g)
 		}
 	}
@@ -302,8 +302,14 @@ func (s *Settler) weigh(f Frame, guesses []guess) {
 		g := &guesses[i]
 		m := &f.Meters[g.meter]
 		g.grounds = groundsFor(m, g.fcnt) &^ (1 << expected)
-		if s.hasNeighbour(m.ID, g.fcnt, PlainStep) && m.open(g.fcnt) {
+		if !m.open(g.fcnt) {
+			continue
+		}
+		if s.hasNeighbour(m.ID, g.fcnt, PlainStep, PlainStep) {
 			g.grounds |= 1 << paired
+		}
+		if s.hasNeighbour(m.ID, g.fcnt, 0, plainBehind) { // which may have to wait itself
+			g.grounds |= 1 << skipped
 		}
 	}
 }
