@@ -22,6 +22,12 @@ func (s *bitset) set(i int)        { s[i>>6] |= 1 << (i & 63) }
 func (s *bitset) unset(i int)      { s[i>>6] &^= 1 << (i & 63) }
 func (s *bitset) bit(i int) uint64 { return s[i>>6] >> (i & 63) & 1 }
 
+func (s *bitset) setSpan(of span) {
+	for from := of.from; from < of.to; from = from&^63 + 64 {
+		s[from>>6] |= (1<<min(of.to-from, 64) - 1) << (from & 63)
+	}
+}
+
 func (s *bitset) load(data []byte) {
 	var padded [8 * maxWords]byte
 	copy(padded[:], data)

@@ -25,6 +25,11 @@ type heard struct {
 
 	reading []byte    // decrypted
 	costs   []float32 // of each byte of it under the prediction
+
+	// These are a view's, for no surprise and no helper. They are empty until compare.
+	wrong, ratios []float32
+	bitCosts      []float32 // of each byte, by its ratios
+	addrCost      float32
 }
 
 // hear takes the best copies that have the layout's length.
@@ -42,7 +47,7 @@ func (d *decoder) hear(copies []repair.Copy, m *Match) {
 	for i := range d.copies {
 		h, c := &d.copies[i], &d.ranked[i]
 		h.bits.load(c.Frame)
-		h.norm = neverCost
+		h.norm, h.wrong = neverCost, h.wrong[:0]
 		h.marks, h.chains, h.target = c.Marks, d.chains[0], d.syndrome(c.Frame, m.Addr, m.FCnt)
 		if c.SF <= maxSF {
 			h.chains = d.chains[c.SF]
@@ -60,4 +65,41 @@ func (d *decoder) hear(copies []repair.Copy, m *Match) {
 			h.costs[j] = -log2(d.prediction.Bytes[j].P(h.reading[j]))
 		}
 	}
+}
+
+// allowedCost is the highest cost of a byte that the prediction allows.
+const allowedCost = 14
+
+// compare weighs each bit of a copy against the sender's address and the prediction.
+func (d *decoder) compare(h *heard) {
+	h.wrong, h.ratios = append(h.wrong[:0], d.halves...), append(h.ratios[:0], d.units...)
+	h.bitCosts, h.addrCost = resize(h.bitCosts, len(h.reading)), 0
+	for _, at := range d.addrAt {
+		h.wrong[at], h.ratios[at] = sure, 0.5
+		if h.addrFlips.bit(int(at)) == 1 {
+			h.wrong[at], h.ratios[at], h.addrCost = 1-sure, 0.5/sure, h.addrCost-log2(sure)
+		}
+	}
+	wrong, ratios := h.wrong, h.ratios
+	for i, value := range h.reading {
+		positions, product := d.readingAt[8*i:][:8], float32(1)
+		for j, one := range &d.ones[i] {
+			right := abs(float32(^value>>j&1) - one)
+			if right < sure {
+				right = sure
+			}
+			wrong[positions[j]], ratios[positions[j]], product = 1-right, 0.5/right, product*right
+		}
+		// A carry changes many bits, and is one event. So the bits of a value that
+		// the prediction allows are made to cost what the value does.
+		apart, whole := -log2(max(product, 1e-37)), h.costs[i]
+		if whole < allowedCost && abs(apart-whole) > 0.5 {
+			for _, at := range positions {
+				ratios[at] = exp2(log2(2*ratios[at])*whole/apart - 1)
+			}
+			apart = whole
+		}
+		h.bitCosts[i] = apart
+	}
+	d.work += 3 * d.bits
 }

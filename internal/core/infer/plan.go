@@ -25,11 +25,12 @@ type round struct {
 	// draws is how many guesses a trail that is certain has had by the round's end.
 	// One with a chance of p has had √p as many.
 	draws float32
-	// excess is how many more unknowns than equations such a guess may have.
+	// excess is how many more unknowns than equations such a guess may have. It
+	// is one less for each halving of the trail's chance.
 	excess float32
 }
 
-var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 7}, {230, 8}}
+var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {210, 6}}
 
 func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 
@@ -91,8 +92,6 @@ const (
 	outclassed = 7
 	// faintest is log2 of the least chance of a trail that is followed at all.
 	faintest = -25
-	// excessPerChance is what a trail loses of a round's excess for each halving of its chance.
-	excessPerChance = 0.5
 )
 
 // follow takes a view's trails through a round.
@@ -100,7 +99,7 @@ func (d *decoder) follow(v *view, r *round) {
 	for _, t := range v.trails {
 		chance := t.fit - v.fit + *v.norm - v.cost
 		if chance > faintest && t.fit-v.fit > -outclassed && !d.done() {
-			d.guess(v, t, uint32(r.draws*exp2(chance/2)), r.excess+chance*excessPerChance)
+			d.guess(v, t, uint32(r.draws*exp2(chance/2)), r.excess+chance)
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package infer
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // A sweep is where a chain puts the damage of one copy, given what is believed of
 // the frame: the result of the forward-backward algorithm. It is a Markov chain
@@ -14,12 +17,13 @@ type sweep struct {
 
 	enters, stays []float32 // the chance of a burst in a cell, after a clear one and after a burst
 	inside        []float32 // and whatever came before; see locate
+	summed        []float64 // see hazards
 }
 
 // run takes, for each bit, how much likelier its value is in a burst than in the clear.
 func (s *sweep) run(c *chain, share float32, ratios []float32) {
 	n := c.cells()
-	s.chain, s.enters, s.stays, s.inside = c, resize(s.enters, n), resize(s.stays, n), s.inside[:0]
+	s.chain, s.enters, s.stays, s.inside, s.summed = c, resize(s.enters, n), resize(s.stays, n), s.inside[:0], s.summed[:0]
 	// The likelihood of the cells from k on, after a clear cell and after a burst.
 	quiet, burst, scaled := 1.0, 1.0, 0
 	for k, enter := n-1, c.enter; k >= 0; k-- {
@@ -64,35 +68,35 @@ type span struct{ from, to int }
 var strides = [...]uint32{0x9e3779b9, 0x6a09e667, 0xbb67ae85, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 	0xcbbb9d5d, 0x629a292a, 0x9159015a, 0x152fecd8, 0x67332667, 0x8eb44a87, 0xdb0c2e0d, 0x47b5481d}
 
-// boldness makes further bursts likelier than they are, in some draws of every four.
-// Each step doubles their rate. Most other draws repeat a guess that has failed.
-var boldness = [...]int{4, 2, 0, 0}
+// boldness multiplies the rate of a second burst, by the draw. Most draws at the
+// true rate would repeat a guess that has failed. Later bursts get at most boldLater.
+var boldness = [...]float32{16, 4, 1, 1}
+
+const boldLater = 4
 
 // draw returns the nth of a series of guesses at where the bursts are. Each
-// guess comes up about as often as it is right.
+// guess comes up about as often as it is right, but for boldness.
 func (s *sweep) draw(bursts []span, n uint32) []span {
 	uniform := func(i int) float32 {
-		return float32((n*strides[i%len(strides)]+1<<31+uint32(i/len(strides))*strides[0])>>8) / (1 << 24)
+		return (float32((n*strides[i%len(strides)]+1<<31+uint32(i/len(strides))*strides[0])>>9) + 0.5) / (1 << 23)
 	}
+	hazards, cells := s.hazards(), len(s.enters)
 	bursts = bursts[:0]
-	for k, cells := 0, len(s.enters); k < cells; k++ {
-		u := uniform(2 * len(bursts))
-		if len(bursts) == 0 {
-			u = s.none + u*(1-s.none)
+	for k := 0; k < cells; k++ {
+		u, bold := uniform(2*len(bursts)), boldness[n%uint32(len(boldness))]
+		wait := hazard(u)
+		switch {
+		case len(bursts) == 0 && s.none > 0.01: // there must be one
+			wait = hazard(u * (1 - s.none))
+		case len(bursts) > 1:
+			wait /= min(bold, boldLater)
+		default:
+			wait /= bold
 		}
-		if len(bursts) > 0 || s.none < 0.01 {
-			steps := boldness[n%4]
-			if len(bursts) > 1 {
-				steps = min(steps, 2)
-			}
-			for range steps {
-				u = float32(math.Sqrt(float64(u)))
-			}
-		}
-		for quiet := float32(1); k < cells; k++ {
-			quiet *= 1 - s.enters[k]
-			if quiet <= u {
-				break
+		// The burst starts in the cell in which the wait runs out.
+		for end, step := hazards[k]+float64(wait), 1<<bits.Len(uint(cells))>>1; step > 0; step >>= 1 {
+			if next := min(k+step, cells); hazards[next] < end {
+				k = next
 			}
 		}
 		if k == cells {
@@ -109,6 +113,25 @@ func (s *sweep) draw(bursts []span, n uint32) []span {
 		bursts = append(bursts, span{from, k})
 	}
 	return bursts
+}
+
+// hazard is about -ln(1-p). Hazards add up as chances do not.
+func hazard(p float32) float32 {
+	if p < 0.5 {
+		return p / float32(math.Sqrt(float64(1-p)))
+	}
+	return -math.Ln2 * log2(max(1-p, 1e-9))
+}
+
+// hazards returns, for each k, the sum of the first k cells' hazards of a burst.
+func (s *sweep) hazards() []float64 {
+	if len(s.summed) == 0 {
+		s.summed = append(s.summed, 0)
+		for k, enter := range s.enters {
+			s.summed = append(s.summed, s.summed[k]+float64(hazard(enter)))
+		}
+	}
+	return s.summed
 }
 
 const (

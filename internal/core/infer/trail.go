@@ -39,7 +39,7 @@ func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 	}
 	for ; t.drawn < draws && !d.done(); t.drawn++ {
 		d.bursts = t.draw(d.bursts, t.drawn)
-		d.work += 60 + t.cells()
+		d.work += 120
 		if d.fresh(v, t, d.bursts, max(most, 0)) {
 			d.solve(v, t, d.bursts, most)
 		}
@@ -71,10 +71,8 @@ func (d *decoder) fresh(v *view, t *trail, bursts []span, most float32) bool {
 	var cells bitset
 	var chunks frame.Marks
 	for _, b := range bursts {
-		for k := b.from; k < b.to; k++ {
-			cells.set(k)
-			chunks |= 1<<d.chunkOf[t.bit[t.start[k]]] | 1<<d.chunkOf[t.bit[t.start[k+1]-1]]
-		}
+		cells.setSpan(b)
+		chunks |= 2<<d.chunkOf[t.bit[t.start[b.to]-1]] - 1<<d.chunkOf[t.bit[t.start[b.from]]]
 	}
 	equations := d.global() + d.layout.Spec().ChunkCheckBits*chunks.Count()
 	if cells.bit(t.cells()-1) == 1 {

@@ -39,8 +39,6 @@ type helper struct {
 const (
 	// sure bounds how certain any one bit is taken to be.
 	sure = 1e-5
-	// allowedCost is the highest cost of a byte that the prediction allows.
-	allowedCost = 14
 	// disputed is how much likelier a helper is wrong at a bit, once the base is seen to differ.
 	disputed = 12
 )
@@ -105,38 +103,20 @@ func (v *view) readingCost() (cost float32) {
 // fromPrediction sets wrong and ratios for a copy, and returns the cost that they
 // give to its having no damage.
 func (d *decoder) fromPrediction(v *view, h *heard) (cost float32) {
-	v.wrong, v.ratios = resize(v.wrong, d.bits), resize(v.ratios, d.bits)
-	copy(v.wrong, d.halves)
-	copy(v.ratios, d.units)
-	for _, at := range d.addrAt {
-		v.wrong[at], v.ratios[at] = sure, 0.5
-		if h.addrFlips.bit(int(at)) == 1 {
-			v.wrong[at], v.ratios[at], cost = 1-sure, 0.5/sure, cost-log2(sure)
-		}
+	if len(h.wrong) == 0 {
+		d.compare(h)
 	}
-	for i, value := range h.reading {
+	v.wrong, v.ratios = append(v.wrong[:0], h.wrong...), append(v.ratios[:0], h.ratios...)
+	for i, c := range h.bitCosts {
 		if v.isSent.bit(i) == 1 {
-			cost += 8
-			continue
-		}
-		positions, product := d.readingAt[8*i:][:8], float32(1)
-		for j, one := range &d.ones[i] {
-			right := max(abs(float32(^value>>j&1)-one), sure)
-			v.wrong[positions[j]], v.ratios[positions[j]], product = 1-right, 0.5/right, product*right
-		}
-		// A carry changes many bits, and is one event. So the bits of a value that
-		// the prediction allows are made to cost what the value does.
-		apart, whole := -log2(max(product, 1e-37)), h.costs[i]
-		if whole < allowedCost && abs(apart-whole) > 0.5 {
-			for _, at := range positions {
-				v.ratios[at] = exp2(log2(2*v.ratios[at])*whole/apart - 1)
+			c = 8
+			for _, at := range d.readingAt[8*i:][:8] {
+				v.wrong[at], v.ratios[at] = 0.5, 1
 			}
-			apart = whole
 		}
-		cost += apart
+		cost += c
 	}
-	d.work += 3 * d.bits
-	return cost
+	return cost + h.addrCost
 }
 
 // fromCopy is fromPrediction for a later copy, given the sweeps of the last.

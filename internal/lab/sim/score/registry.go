@@ -20,6 +20,7 @@ type registry struct {
 	lengths frame.Lengths
 	listed  []meter // the log's, in order
 	byIndex map[uint32]*meter
+	highest uint32 // index of any meter
 	history fleetHistory
 }
 
@@ -39,6 +40,7 @@ type delivery struct {
 func newRegistry(fleet sim.Fleet, log []sim.Transmission) *registry {
 	senders := sim.Senders(log)
 	r := &registry{fleet: fleet, lengths: frame.Lengths{fleet.Format.ReadingLen()}, listed: make([]meter, len(senders)), byIndex: map[uint32]*meter{}}
+	r.highest = sim.FleetMeters - 1
 	turns := 0
 	for i, index := range slices.Sorted(maps.Keys(senders)) {
 		s := senders[index]
@@ -47,7 +49,7 @@ func newRegistry(fleet sim.Fleet, log []sim.Transmission) *registry {
 			index: index, next: fleet.NextCounter(index, s), trace: make(history.Trace, history.TraceSize(n)),
 			kind: history.Kind{Type: s.Type, Len: n, Port: fleet.Session(index).Usual.Port},
 		}
-		r.byIndex[index], turns = &r.listed[i], max(turns, len(s.Earlier))
+		r.byIndex[index], r.highest, turns = &r.listed[i], max(r.highest, index), max(turns, len(s.Earlier))
 		if !slices.Contains(r.lengths, n) {
 			r.lengths = append(r.lengths, n)
 		}
@@ -78,6 +80,9 @@ func (r *registry) layoutOf(data []byte) *frame.Layout {
 // each visits the meters on an address.
 func (r *registry) each(addr frame.DevAddr, visit func(meter)) {
 	for index := range r.fleet.MetersAt(addr) {
+		if index > r.highest {
+			continue
+		}
 		if m := r.byIndex[index]; m != nil {
 			visit(*m)
 		} else if index < sim.FleetMeters {
