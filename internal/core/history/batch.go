@@ -10,10 +10,17 @@ import (
 // A Batch gathers changes to an Index, so that their cache misses overlap. It is
 // not safe for concurrent use.
 type Batch struct {
-	index    *Index
-	changes  []change
-	masks    []*mask // of the insertions
-	readings int
+	index            *Index
+	changes          []change
+	masks            []*mask // of the insertions
+	readings, wanted int     // and the entries that they have use for
+
+	// These are of the meter that is being entered.
+	addr     frame.DevAddr
+	key      frame.Key
+	stream   *frame.KeyStream
+	streamed []uint32 // the counter of each of streams
+	streams  [2 * maxProbes][maxLen]byte
 	space    viewSpace
 	cipher   [maxLen]byte
 }
@@ -38,69 +45,80 @@ func (b *Batch) Enter(ms *Models, kind Kind, addr frame.DevAddr, key *frame.Key,
 	if f == nil {
 		return
 	}
-	// A short mask would match too many of a large fleet.
-	leastBits := bits.Len(uint(b.index.table.Load().meters)) + 4
-	var stream *frame.KeyStream
-	for side, t := range [...]Trace{before, after} {
-		if !kind.fits(t) {
-			continue
-		}
-		v := unpack(t, b.space[:])
-		m := f.layouts[0].model // an odd meter's entries cost less than looking for it
-		if len(f.layouts) > 1 {
-			m = f.pick(&v)
-		}
-		if m == nil || len(m.masks) == 0 {
-			continue
-		}
-		if stream == nil {
-			stream = keyStream(addr, key)
-		}
-		last := fcnt - uint32(t.Gap(fcnt))
-		// The next reading gets both masks, and the one after it the better.
-		for k, masks := range [...][]*mask{m.masks, m.masks[:1]} {
-			gap := (k + 1) * m.period
-			v.ask(gap, m.period)
-			cipher := b.cipher[:kind.Len]
-			for _, mask := range masks {
-				for _, at := range mask.bytes {
-					cipher[at.at] = m.sketches[k].guesses[at.at].of(&v)
-				}
-			}
-			stream.XOR(cipher, last+uint32(gap))
-			for _, mask := range masks {
-				if mask.count >= leastBits {
-					b.add(mask, change{mask.fingerprint(cipher), addr.NwkAddr(), side == 0})
-				}
-			}
-		}
+	b.addr, b.key = addr, *key
+	start := len(b.changes)
+	if kind.fits(before) {
+		b.probe(f, before, fcnt, true)
 	}
-	b.readings++
+	if removals := len(b.changes); kind.fits(after) {
+		b.wanted += b.probe(f, after, fcnt, false)
+		b.readings++
+		// What was expected after next is often what is now expected next.
+		inserted := b.changes[removals:]
+		kept := slices.DeleteFunc(b.changes[start:removals], func(c change) bool {
+			return slices.Contains(inserted, change{c.fingerprint, c.addr, false})
+		})
+		b.changes = append(b.changes[:start+len(kept)], inserted...)
+	}
+	b.key, b.stream, b.streamed = frame.Key{}, nil, b.streamed[:0]
 	if len(b.changes) >= batchChanges {
 		b.Flush()
 	}
 }
 
-func (b *Batch) add(m *mask, c change) {
-	if !c.remove {
-		if !slices.Contains(b.masks, m) {
-			b.masks = append(b.masks, m)
+// probe adds the changes for one trace, and returns how many entries it has use for.
+func (b *Batch) probe(f *family, t Trace, near uint32, remove bool) int {
+	v := unpack(t, b.space[:])
+	m := f.layouts[0].model // an odd meter's entries cost less than looking for it
+	if len(f.layouts) > 1 {
+		m = f.pick(&v)
+	}
+	if m == nil {
+		return 0
+	}
+	table, last := b.index.table.Load(), near-uint32(t.Gap(near))
+	for _, p := range m.probes[:min(len(m.probes), table.probes)] {
+		// A short mask would match too many of a large fleet.
+		if p.mask.count < bits.Len(uint(table.meters))+4 {
+			continue
 		}
-		// What was expected after next is often what is now expected next.
-		if n := len(b.changes) - 1; n >= 0 && b.changes[n] == (change{c.fingerprint, c.addr, true}) {
-			b.changes = b.changes[:n]
+		v.ask(p.periods*m.period, m.period)
+		guesses, stream := m.sketches[sketchFor(p.periods)].guesses, b.streamFor(last+uint32(v.gap), v.n)
+		for _, at := range p.mask.bytes {
+			b.cipher[at.at] = guesses[at.at].of(&v) ^ stream[at.at]
+		}
+		b.changes = append(b.changes, change{p.mask.fingerprint(b.cipher[:]), b.addr.NwkAddr(), remove})
+		if !remove && !slices.Contains(b.masks, p.mask) {
+			b.masks = append(b.masks, p.mask)
 		}
 	}
-	b.changes = append(b.changes, c)
+	return len(m.probes)
+}
+
+// streamFor returns the first n bytes of the present meter's key stream for a counter.
+func (b *Batch) streamFor(fcnt uint32, n int) []byte {
+	k := slices.Index(b.streamed, fcnt)
+	if k >= 0 {
+		return b.streams[k][:n]
+	}
+	if b.stream == nil {
+		b.stream = keyStream(b.addr, &b.key)
+	}
+	stream := b.streams[len(b.streamed)][:n]
+	b.streamed = append(b.streamed, fcnt)
+	clear(stream)
+	b.stream.XOR(stream, fcnt)
+	return stream
 }
 
 // Flush makes the changes.
 func (b *Batch) Flush() {
-	if b.readings == 0 {
+	if len(b.changes) == 0 && b.readings == 0 {
 		return
 	}
 	t := b.index.table.Load()
 	now := b.index.count(t, b.readings)
+	t.wanted.Add(int64(b.wanted))
 	for _, m := range b.masks {
 		b.index.use(t, m, now)
 	}
@@ -114,7 +132,7 @@ func (b *Batch) Flush() {
 			t.bucket(c.fingerprint).insert(e)
 		}
 	}
-	b.changes, b.masks, b.readings = b.changes[:0], b.masks[:0], 0
+	b.changes, b.masks, b.readings, b.wanted = b.changes[:0], b.masks[:0], 0, 0
 }
 
 func keyStream(addr frame.DevAddr, appKey *frame.Key) *frame.KeyStream {

@@ -137,6 +137,7 @@ func (m *Model) chooseMasks(had, used []*mask) []*mask {
 		}
 		m.masks, first = append(m.masks, best), best
 	}
+	m.chooseProbes()
 	return used
 }
 

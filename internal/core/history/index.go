@@ -21,9 +21,11 @@ type Index struct {
 
 type table struct {
 	meters  int
+	probes  int // the most entries that a meter may have
 	words   []uint32
 	masks   atomic.Pointer[[]*maskUse] // replaced, never changed
 	entered atomic.Int64               // readings
+	wanted  atomic.Int64               // entries that they had use for
 }
 
 // A maskUse is a mask that some entries may have been made with.
@@ -39,9 +41,11 @@ const (
 	bucketWords, bucketEntries = 16, 14
 	addrBits, checkBits        = 32 - frame.PrefixBits, 11
 
-	// bytesPerMeter leaves a meter's three entries filling two thirds of the table.
-	bytesPerMeter = 20
-	leastMeters   = 1 << 16
+	// metersPerBucket, at leastProbes each, leaves the table two thirds full.
+	metersPerBucket = 3.2
+	// roomyEntries, which take 540 MB, is how far the table grows for more probes than that.
+	roomyEntries = 27_000_000 * leastProbes
+	leastMeters  = 1 << 16
 	// maskLife is for how many readings of each meter an unused mask is still looked up.
 	maskLife = 8
 )
@@ -49,25 +53,36 @@ const (
 // NewIndex returns an index with room for a small fleet.
 func NewIndex() *Index {
 	ix := new(Index)
-	ix.table.Store(newTable(leastMeters))
+	ix.table.Store(newTable(leastMeters, leastProbes))
 	return ix
 }
 
-func newTable(meters int) *table {
-	t := &table{meters: meters, words: hugepage.Make[uint32](meters / (4 * bucketWords) * bytesPerMeter * bucketWords)}
+func newTable(meters, probes int) *table {
+	buckets := int(float64(meters) * float64(probes) / leastProbes / metersPerBucket)
+	t := &table{meters: meters, probes: probes, words: hugepage.Make[uint32](buckets * bucketWords)}
 	t.masks.Store(new([]*maskUse))
 	return t
 }
 
-// Reserve makes room for a number of traces. It reports whether that took a new,
-// empty table, which should be refilled. A fleet grows by an eighth between two.
+// Reserve makes room for a number of traces, and for more entries each if meters
+// often go unheard. It reports whether that took a new, empty table, which should be
+// refilled. A fleet grows by an eighth between two.
 func (ix *Index) Reserve(meters int) (refill bool) {
 	ix.mu.Lock()
 	defer ix.mu.Unlock()
-	if have := ix.table.Load().meters; meters <= have+have/8 {
+	t := ix.table.Load()
+	probes := t.probes
+	if entered := t.entered.Load(); entered > 0 && t.wanted.Load() > entered*int64(probes+1) {
+		probes = maxProbes
+	}
+	if meters <= t.meters+t.meters/8 {
+		meters = t.meters
+	}
+	probes = max(leastProbes, min(probes, roomyEntries/meters))
+	if meters == t.meters && probes == t.probes {
 		return false
 	}
-	ix.table.Store(newTable(meters))
+	ix.table.Store(newTable(meters, probes))
 	return true
 }
 

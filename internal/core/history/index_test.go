@@ -133,6 +133,23 @@ func TestAFullIndexFindsItsMetersAndFewOthers(t *testing.T) {
 	}
 }
 
+func TestMetersThatOftenGoUnheardGetMoreEntriesIfThereIsRoom(t *testing.T) {
+	t.Parallel()
+	f, n := newFleet(4, 100, shiftedLog), newNode()
+	heard := func(readings int) []sent {
+		return slices.DeleteFunc(f.send(3*readings), func(s sent) bool { return mix(uint64(s.fcnt))%3 > 0 })
+	}
+	n.play(heard(1000))
+	few := n.play(heard(500))
+	if !n.index.Reserve(100) || n.index.Reserve(100) {
+		t.Fatal("the index did not grow, once")
+	}
+	n.play(heard(500))
+	if many := n.play(heard(500)); few.share(few.found) < 0.6 || many.share(many.found) < 0.85 {
+		t.Errorf("%v, and with room %v", few, many)
+	}
+}
+
 func TestAnUnusedMaskIsRetired(t *testing.T) {
 	ix := NewIndex()
 	table, old, current := ix.table.Load(), newMask(5, []int{1}), newMask(5, []int{2})

@@ -10,8 +10,10 @@ type Model struct {
 	// sketches holds one for each of sketchPeriods.
 	sketches [len(sketchPeriods)]sketch
 	// masks are the bits that make fingerprints, the better first. There may be none.
-	masks []*mask
-	bits  float32 // the mean surprise of a reading
+	masks  []*mask
+	probes []probe
+	gaps   [maxProbes + 1]float64 // see gapShares
+	bits   float32                // the mean surprise of a reading
 }
 
 const (
@@ -49,6 +51,7 @@ func fitModel(rows []row) *Model {
 		m.bits += max(g.bits, 0) / float32(len(rows))
 	}
 	m.fitSketches(rows, columns)
+	m.gaps = gapShares(rows)
 	return m
 }
 
