@@ -29,6 +29,10 @@ const (
 	massUnit  = 1<<16 - 1
 	// leastFloor is the chance of what no sample has shown, such as a first alarm.
 	leastFloor = 0.001
+	// A leak shows in bytes that vary anyway, and in the higher bytes beside them. Such
+	// readings matter most, so those bytes allow for more than the sample shows: any
+	// value, or one up to maxJump higher than expected.
+	livelyFloor, jumpChance, maxJump = 0.015, 0.015, 16
 	// rivalBits is what a rival must save.
 	rivalBits = 6
 )
@@ -154,7 +158,7 @@ func (c *column) agree(d *draft, k int, rows []uint16) bool {
 	})
 }
 
-func (c *column) leaf(d *draft, rows []uint16) *leaf {
+func (c *column) leaf(d *draft, rows []uint16, lively bool) *leaf {
 	l := &leaf{main: c.candidates[d.main].guess, mode: d.mode}
 	for j, k := range d.rivals {
 		l.rivals = append(l.rivals, rival{c.candidates[k].guess, d.chances[j]})
@@ -165,12 +169,20 @@ func (c *column) leaf(d *draft, rows []uint16) *leaf {
 		l.rivals = append(l.rivals, rival{c.candidates[asItWas].guess, 0.3})
 	}
 	s := d.offsets.smooth()
-	share, kept := 1-leastFloor-0.25/(s.total+1), 0
+	floor, jump := float32(leastFloor), float32(0)
+	if lively {
+		floor, jump = livelyFloor, jumpChance
+	}
+	share, kept := 1-floor-jump-0.25/(s.total+1), 0
 	for v := range 256 {
 		if v%64 == 0 {
 			l.below[v/64] = uint8(len(l.mass))
 		}
-		mass := int(share * s.chance(&d.offsets, byte(v), 0) * massUnit)
+		chance := share * s.chance(&d.offsets, byte(v), 0)
+		if byte(v)-d.mode-1 < maxJump {
+			chance += jump / maxJump
+		}
+		mass := int(chance * massUnit)
 		if mass < 4 || l.main.decimal && (int8(v) < -50 || int8(v) >= 50) {
 			continue
 		}

@@ -45,8 +45,10 @@ func fitModel(rows []row) *Model {
 		return nil
 	}
 	all, meters := features(rows), metersOf(rows)
+	varies := func(d *draft) bool { return d.bits > float32(len(rows)) }
 	for i, c := range columns {
 		g := grower{column: c, features: near(all, i, n), meters: meters}
+		g.lively = slices.ContainsFunc(drafts[max(i-1, 0):min(i+2, n)], varies)
 		m.trees[i] = g.grow(slices.Clone(order), drafts[i], 0)
 		m.bits += max(g.bits, 0) / float32(len(rows))
 	}

@@ -94,7 +94,8 @@ func checkByte(t *testing.T, b *Byte) {
 	}
 }
 
-// The decoder weighs a surprise against damage, so the chances must be honest.
+// The decoder weighs a surprise against damage, so the chances must be honest, but
+// for the allowance for leaks.
 func TestChancesAreCalibrated(t *testing.T) {
 	f := newFleet(11, 100, shiftedLog)
 	n := trained(f, 2000)
@@ -111,8 +112,23 @@ func TestChancesAreCalibrated(t *testing.T) {
 		}
 		n.deliver(s)
 	}
-	if math.Abs(wrong/expected-1) > 0.1 {
+	if wrong > 1.05*expected || wrong < 0.8*expected {
 		t.Errorf("%v bytes were wrong, and %.0f were expected to be", wrong, expected)
+	}
+}
+
+func TestABurstPipeIsNotRuledOut(t *testing.T) {
+	f := newFleet(15, 100, ownInterval)
+	n := trained(f, 1000)
+	var usual, leaking score
+	for _, s := range f.send(90) {
+		n.ask(&usual, s)
+		s.reading[4] += 7 // the total, and the newest entry, by 1,792 litres
+		s.reading[6] += 7
+		n.ask(&leaking, s)
+	}
+	if more := leaking.surprise() - usual.surprise(); more > 22 {
+		t.Errorf("it costs %.1f bits more", more)
 	}
 }
 

@@ -88,6 +88,7 @@ func binTops(h *histogram, rows int) (tops []byte) {
 type grower struct {
 	*column
 	features []feature
+	lively   bool     // see livelyFloor
 	meters   []uint32 // by row, or nil if there are too few to speak of an odd one
 	bits     float32  // what the rows cost in the leaves so far
 }
@@ -120,7 +121,7 @@ func (g *grower) grow(rows []uint16, d *draft, depth int) *node {
 		}
 	}
 	g.bits += d.bits
-	return &node{leaf: g.leaf(d, rows)}
+	return &node{leaf: g.leaf(d, rows, g.lively)}
 }
 
 // mostlyOneMeter reports whether one meter sent more than half of some rows. An odd
