@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 type clusterInitCmd struct {
@@ -17,7 +18,10 @@ type clusterInitCmd struct {
 }
 
 func (c *clusterInitCmd) Run() error {
-	plan := provision.Plan{Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: node.Bootstrap}
+	bootstrap := func(dir string, id uint32, genesis *api.Topology) error {
+		return node.Bootstrap(vfs.System, dir, id, genesis)
+	}
+	plan := provision.Plan{Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
 	for i, text := range c.Nodes {
 		address, zone, _ := strings.Cut(text, "@")
 		plan.Nodes = append(plan.Nodes, &api.Node{Id: uint32(i + 1), Address: address, Zone: zone})

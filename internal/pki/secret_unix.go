@@ -7,7 +7,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // saveSecret does without renameio.WriteFile, which would keep the mode of a file
@@ -24,5 +24,5 @@ func saveSecret(path string, text []byte) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return disk.SyncDir(filepath.Dir(path))
+	return vfs.Sync(vfs.System, filepath.Dir(path))
 }

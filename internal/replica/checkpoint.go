@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
-	"fernmoor.example/reweave/internal/store/direct"
-	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const retryInterval = 500 * time.Millisecond
@@ -26,27 +26,27 @@ func (h *Host) checkpointPath(id GroupID) string {
 // findCheckpoints adds the groups that have a checkpoint and no log, and
 // finishes the removals that a crash cut short.
 func (h *Host) findCheckpoints() error {
-	files, err := os.ReadDir(h.path(checkpointDir))
+	names, err := h.cfg.FS.List(h.path(checkpointDir))
 	if err != nil {
 		return err
 	}
-	for _, f := range files {
-		id, notID := strconv.ParseUint(f.Name(), 10, 32)
-		if strings.HasSuffix(f.Name(), partialSuffix) || notID == nil && h.rest(GroupID(id)).Dropped {
-			err = errors.Join(err, os.Remove(h.path(checkpointDir, f.Name())))
+	for _, name := range names {
+		id, notID := strconv.ParseUint(name, 10, 32)
+		if strings.HasSuffix(name, vfs.PartialSuffix) || notID == nil && h.rest(GroupID(id)).Dropped {
+			err = errors.Join(err, h.cfg.FS.RemoveAll(h.path(checkpointDir, name)))
 		}
 	}
-	return errors.Join(err, disk.SyncDir(h.path(checkpointDir)))
+	return errors.Join(err, vfs.Sync(h.cfg.FS, h.path(checkpointDir)))
 }
 
 func (h *Host) removeCheckpoint(id GroupID) error {
-	if err := os.Remove(h.checkpointPath(id)); err != nil {
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
+	if _, err := h.cfg.FS.Stat(h.checkpointPath(id)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := h.cfg.FS.RemoveAll(h.checkpointPath(id)); err != nil {
 		return err
 	}
-	return disk.SyncDir(h.path(checkpointDir))
+	return vfs.Sync(h.cfg.FS, h.path(checkpointDir))
 }
 
 // erase deletes the checkpoint before the side files that it refers to.
@@ -64,7 +64,7 @@ func (g *Group) erase() error {
 // empty one. The log is then of use only if it still begins at the beginning.
 func (g *Group) load() (p consensus.Point, ok bool) {
 	ok = g.insist(g.ctx, "read the checkpoint", func() error {
-		f, err := direct.OpenFile(g.host.checkpointPath(g.id), os.O_RDONLY, 0)
+		f, err := g.host.cfg.FS.Open(g.host.checkpointPath(g.id), vfs.Direct|os.O_RDONLY)
 		if errors.Is(err, fs.ErrNotExist) {
 			return g.erase()
 		} else if err != nil {
@@ -92,13 +92,13 @@ func (g *Group) usable() bool {
 	return !g.spoilt || g.insist(g.ctx, "reset the replica", g.erase)
 }
 
-func (g *Group) readCheckpoint(f *os.File) (consensus.Point, error) {
-	info, err := f.Stat()
+func (g *Group) readCheckpoint(f vfs.File) (consensus.Point, error) {
+	info, err := g.host.cfg.FS.Stat(f.Name())
 	if err != nil {
 		return consensus.Point{}, err
 	}
-	g.checkpointBytes.Store(info.Size())
-	r := &frameReader{r: direct.NewReader(f)}
+	g.checkpointBytes.Store(info.Size)
+	r := &frameReader{r: vfs.NewReader(vfs.Contents(f))}
 	p, err := r.point()
 	if err != nil {
 		return p, err
@@ -116,10 +116,8 @@ func (g *Group) insist(ctx context.Context, what string, step func() error) bool
 		if first && ctx.Err() == nil {
 			g.logger.Error("cannot "+what+"; retrying", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !loop.Sleep(ctx, g.process, retryInterval) {
 			return false
-		case <-time.After(retryInterval):
 		}
 	}
 }
@@ -187,7 +185,7 @@ func (g *Group) save(p consensus.Point, image Image) error {
 	err := g.host.log.Wait(g.ctx)
 	var size int64
 	if err == nil {
-		size, err = writeState(g.ctx, g.host.checkpointPath(g.id), p, image.Save)
+		size, err = writeState(g.ctx, g.host.cfg.FS, g.host.checkpointPath(g.id), p, image.Save)
 	}
 	image.Release(err == nil)
 	if err == nil {
@@ -206,10 +204,10 @@ func (g *Group) setAside() error {
 	}
 	defer image.Release(false)
 	path := g.host.path(asideDir, fmt.Sprintf("group-%d-term-%d-index-%d", g.id, p.Applied.Term, p.Applied.Index))
-	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), disk.SyncDir(g.host.cfg.Dir)); err != nil {
+	if err := vfs.MakeDir(g.host.cfg.FS, filepath.Dir(path)); err != nil {
 		return err
 	}
-	if _, err = writeState(g.ctx, path, p, func(w io.Writer) error { return image.Send(w, nil) }); err == nil {
+	if _, err = writeState(g.ctx, g.host.cfg.FS, path, p, func(w io.Writer) error { return image.Send(w, nil) }); err == nil {
 		g.logger.Warn("a forced recovery overruled this replica; its data is set aside", "file", path)
 	}
 	return err

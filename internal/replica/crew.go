@@ -3,6 +3,8 @@ package replica
 import (
 	"sync"
 	"time"
+
+	"fernmoor.example/reweave/internal/loop"
 )
 
 const (
@@ -17,7 +19,8 @@ const (
 // then flushes: the round shares one sync, and one write to each peer. More
 // workers join a round that lasts, as under heavy load or when a machine blocks.
 type crew struct {
-	flush func()
+	process loop.Process
+	flush   func()
 
 	mu      sync.Mutex
 	waiting []*seat // from next on; a seat is there at most once
@@ -25,9 +28,13 @@ type crew struct {
 	idle    []chan struct{} // the one that worked last comes last
 	coming  bool            // a worker has been woken, and has not begun
 	// helpAt is when waiting groups get another worker. It is zero if the last one has left.
-	helpAt  time.Time
+	helpAt  time.Duration
 	closed  bool
-	workers sync.WaitGroup
+	workers *loop.Group
+}
+
+func newCrew(p loop.Process, flush func()) *crew {
+	return &crew{process: p, flush: flush, workers: loop.NewGroup(p)}
 }
 
 // seat is one group's place with a crew. Its turns never overlap.
@@ -72,12 +79,12 @@ func (s *seat) Wake() {
 // summon gets a worker if one is called for. It needs mu. No timer watches a
 // worker that blocks: the next Wake of any seat finds it late, a tick at the latest.
 func (c *crew) summon() {
-	if c.next == len(c.waiting) || c.coming || c.closed || time.Until(c.helpAt) > 0 {
+	if c.next == len(c.waiting) || c.coming || c.closed || c.helpAt > c.process.Now() {
 		return
 	}
 	c.coming = true
 	if n := len(c.idle); n > 0 {
-		c.idle[n-1] <- struct{}{}
+		loop.Signal(c.idle[n-1])
 		c.idle = c.idle[:n-1]
 	} else {
 		c.workers.Go(c.work)
@@ -85,36 +92,35 @@ func (c *crew) summon() {
 }
 
 func (c *crew) work() {
-	bell := make(chan struct{}, 1)
-	for more := true; more; _, more = <-bell {
-		c.round(bell)
+	for bell := loop.NewBell(); c.round(bell); {
+		loop.Await(c.process, bell)
 	}
 }
 
-// round gives turns until nobody waits, and then lists bell as idle.
-func (c *crew) round(bell chan struct{}) {
-	flushed := time.Now()
+// round gives turns until nobody waits, and then lists bell as idle, unless the crew is closed.
+func (c *crew) round(bell chan struct{}) (listed bool) {
+	flushed := c.process.Now()
 	c.mu.Lock()
-	c.coming, c.helpAt = false, flushed.Add(helpAfter)
+	c.coming, c.helpAt = false, flushed+helpAfter
 	for s := c.take(); s != nil; s = c.take() {
 		c.summon()
 		c.mu.Unlock()
 		more := s.turn()
-		if time.Since(flushed) > flushAfter {
+		if c.process.Now()-flushed > flushAfter {
 			c.flush()
-			flushed = time.Now()
+			flushed = c.process.Now()
 		}
 		if c.mu.Lock(); more {
 			s.back()
 		}
 	}
-	if c.helpAt = (time.Time{}); c.closed {
-		close(bell)
-	} else {
+	c.helpAt, listed = 0, !c.closed
+	if listed {
 		c.idle = append(c.idle, bell)
 	}
 	c.mu.Unlock()
 	c.flush()
+	return listed
 }
 
 // take returns the seat that has waited longest, or nil. It needs mu.
@@ -134,9 +140,9 @@ func (c *crew) take() *seat {
 func (c *crew) close() {
 	c.mu.Lock()
 	for _, bell := range c.idle {
-		close(bell)
+		loop.Signal(bell)
 	}
 	c.idle, c.closed = nil, true
 	c.mu.Unlock()
-	c.workers.Wait()
+	_ = c.workers.Wait() // none of them fails
 }

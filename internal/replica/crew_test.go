@@ -2,58 +2,52 @@ package replica
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"fernmoor.example/reweave/internal/lab/simulation/virtual"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 func TestARoundSharesOneFlush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var turns, flushes int
-		c := &crew{flush: func() { flushes++ }}
-		defer c.close()
-		woken := make(chan struct{})
-		for range 10 {
-			s := c.seat(func() bool { <-woken; turns++; return true })
-			s.Wake()
-			s.Wake()
-			s.open()
-		}
-		close(woken)
-		if synctest.Wait(); turns != 10 || flushes != 1 {
-			t.Errorf("%d turns and %d flushes, want 10 and 1", turns, flushes)
-		}
-	})
+	var turns, flushes int
+	w := virtual.NewWorld(1)
+	c := newCrew(w.NewProcess(), func() { flushes++ })
+	for range 10 {
+		s := c.seat(func() bool { turns++; return true })
+		s.Wake()
+		s.Wake()
+		s.open()
+	}
+	if w.Run(time.Second, nil); turns != 10 || flushes != 1 {
+		t.Errorf("%d turns and %d flushes, want 10 and 1", turns, flushes)
+	}
 }
 
 func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var turns, flushes atomic.Int32
-		c := &crew{flush: func() { flushes.Add(1) }}
-		defer c.close()
-		unblock := make(chan struct{})
-		defer close(unblock)
-		stuck := c.seat(func() bool { <-unblock; return true })
-		other := c.seat(func() bool { turns.Add(1); return true })
-		for _, s := range []*seat{stuck, other} {
-			s.open()
-			s.Wake()
-			synctest.Wait()
+	var turns, flushes int
+	w := virtual.NewWorld(1)
+	p := w.NewProcess()
+	c := newCrew(p, func() { flushes++ })
+	stuck := c.seat(func() bool { loop.Await(p, nil); return true })
+	other := c.seat(func() bool { turns++; return true })
+	for _, s := range []*seat{stuck, other} {
+		s.open()
+		s.Wake()
+		w.Run(0, nil)
+	}
+	w.Run(helpAfter, nil)
+	for want := 1; want <= 3; want++ {
+		p.After(0, other.Wake)
+		if w.Run(0, nil); turns != want || flushes != want {
+			t.Fatalf("%d turns and %d flushes, want %d", turns, flushes, want)
 		}
-		time.Sleep(helpAfter)
-		for want := int32(1); want <= 3; want++ {
-			other.Wake()
-			if synctest.Wait(); turns.Load() != want || flushes.Load() != want {
-				t.Fatalf("%d turns and %d flushes, want %d", turns.Load(), flushes.Load(), want)
-			}
-		}
-	})
+	}
 }
 
 // The race detector finds turns that overlap, and a lost Wake hangs.
 func TestEveryWakeIsFollowedByATurn(*testing.T) {
-	c := &crew{flush: func() {}}
+	c := newCrew(loop.System, func() {})
 	defer c.close()
 	var callers sync.WaitGroup
 	for range 8 {

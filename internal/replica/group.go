@@ -6,21 +6,17 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // tailBytes of each group's applied log stay in memory, for a member that is only a little behind.
 const tailBytes = 512 << 10
-
-// statusLasts is for how many of the host's ticks a group's status holds. It is
-// renewed at each, unless the group is blocked. A pause of the process costs none.
-const statusLasts = int64(time.Second / consensus.TickInterval)
 
 var errStopped = errors.New("the group has stopped")
 
@@ -30,6 +26,7 @@ var errStopped = errors.New("the group has stopped")
 type Group struct {
 	id      GroupID
 	host    *Host
+	process loop.Process
 	machine Machine
 	logger  *slog.Logger
 	mail    mailbox
@@ -41,13 +38,13 @@ type Group struct {
 	// final is what the disk holds, once done is closed.
 	final consensus.Stored
 	// busy is held for as long as there is an Image, or the machine's state is being replaced.
-	busy semaphore
+	busy loop.Lock
 
 	tickDue, beatDue   atomic.Bool
 	forceDue, vouchDue atomic.Bool
 	placement          atomic.Pointer[placement]
 	status             atomic.Pointer[Status]
-	statusAt           atomic.Int64 // in the host's ticks
+	statusAt           atomic.Int64 // in awake time, so that a pause of the process expires nothing
 
 	// needs is the oldest record that a restart would read, and retains the
 	// oldest that a lagging member could use. Both are log positions.
@@ -65,7 +62,7 @@ type Group struct {
 	endLife   context.CancelFunc
 	placed    *placement
 	streaming map[NodeID]bool
-	tasks     sync.WaitGroup
+	tasks     *loop.Group
 	scratch   []byte
 	letters   []letter
 	jobs      []func()
@@ -78,12 +75,12 @@ type placement struct {
 
 func newGroup(h *Host, id GroupID) *Group {
 	g := &Group{
-		id: id, host: h, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
-		halted: make(chan struct{}), done: make(chan struct{}), busy: make(semaphore, 1),
+		id: id, host: h, process: h.cfg.Process, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
+		halted: make(chan struct{}), done: make(chan struct{}), busy: loop.NewLock(1), tasks: loop.NewGroup(h.cfg.Process),
 	}
 	g.mail.seat = h.crew.seat(g.takeTurn)
 	g.ctx, g.stop = context.WithCancel(h.ctx)
-	context.AfterFunc(g.ctx, g.mail.Wake)
+	loop.AfterFunc(g.ctx, g.process, g.mail.Wake)
 	g.retains.Store(math.MaxUint64)
 	g.status.Store(&Status{Waiting: "loading from disk"})
 	return g
@@ -100,7 +97,7 @@ func (g *Group) call(f func()) error {
 	if !g.mail.add(func() { f(); close(ran) }, math.MaxInt) {
 		return errStopped
 	}
-	<-ran
+	loop.Await(g.process, ran)
 	return nil
 }
 
@@ -116,7 +113,7 @@ func (g *Group) Quiet() time.Duration { return g.core.Quiet() }
 // Status is at most a tick old, and always current as to who leads. Whatever keeps
 // the group from its turns, it stops saying that the replica is current, or has a leader.
 func (g *Group) Status() Status {
-	expired := g.host.ticks.Load()-g.statusAt.Load() > statusLasts
+	expired := g.process.Awake()-time.Duration(g.statusAt.Load()) > timing.StatusLasts
 	s := *g.status.Load()
 	if expired && len(s.Voters) > 0 {
 		s.Leader, s.Leading, s.Current, s.Ready = 0, false, false, false
@@ -166,10 +163,10 @@ func (g *Group) run(stored consensus.Stored) {
 	g.begin(stored, p)
 	g.loaded.Store(true)
 	g.mail.open()
-	<-g.halted
+	loop.Await(g.process, g.halted)
 	g.status.Store(&Status{Waiting: "stopped"})
-	g.tasks.Wait()
-	g.busy <- struct{}{} // for good
+	_ = g.tasks.Wait()            // none of them fails
+	loop.Await(g.process, g.busy) // for good
 	g.final = g.core.Stored
 }
 
@@ -179,7 +176,7 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.placed, g.checkpointed = nil, p.Applied
 	needs := stored.Needs(p)
 	g.needs.Store(uint64(needs))
-	opts := consensus.Options{ID: g.host.cfg.ID, Seed: rand.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark()}
+	opts := consensus.Options{ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark()}
 	g.core = consensus.New(opts, world{g}, stored, p)
 	g.mail.Wake()
 }
@@ -255,7 +252,7 @@ func (g *Group) tick() {
 func (g *Group) publish() {
 	now := g.core.Status()
 	was := g.status.Swap(&now)
-	g.statusAt.Store(g.host.ticks.Load())
+	g.statusAt.Store(int64(g.process.Awake()))
 	if now.Lineage != was.Lineage && was.Term != 0 {
 		g.logger.Warn("the group was forced to go on without some members", "lineage", now.Lineage)
 	}
@@ -269,10 +266,10 @@ func (g *Group) rebuild() {
 	g.endLife()
 	aside := g.core.Point().Applied.Index > 0 && !g.spoilt
 	g.tasks.Go(func() {
-		if g.busy.acquire(g.ctx) != nil {
+		if !g.process.Wait(g.ctx, g.busy, loop.Forever) {
 			return
 		}
-		defer g.busy.release()
+		defer g.busy.Release()
 		if aside && !g.insist(g.ctx, "set the data of an older lineage aside", g.setAside) {
 			return
 		}

@@ -1,22 +1,24 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/replica/wal"
-	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // A Host's directory holds these three.
@@ -31,8 +33,10 @@ type Config struct {
 	ID        NodeID
 	Dir       string
 	Transport Transport
-	// Logger defaults to slog's own.
-	Logger *slog.Logger
+	// FS and Process default to the real ones, and Logger to slog's own.
+	FS      vfs.FS
+	Process loop.Process
+	Logger  *slog.Logger
 	// DiskBytes is the room that the log is sized for. 0 means the whole file system.
 	DiskBytes int64
 	// SideBytes, if set, returns how much state the machines load from side files.
@@ -61,21 +65,21 @@ type Health struct {
 // Host runs a node's groups over one log. It is safe for concurrent use.
 type Host struct {
 	cfg   Config
-	lock  *os.File
+	lock  io.Closer
 	log   *wal.Log
-	gate  *disk.Gate
-	crew  crew
-	ticks atomic.Int64
+	gate  *vfs.Gate
+	crew  *crew
+	ticks int64 // the ticker's own
 
 	contacts contacts
 
 	ctx    context.Context
 	stop   context.CancelFunc
-	tasks  sync.WaitGroup
+	tasks  *loop.Group
 	failed chan error
 
 	// groups is replaced, never changed, so that Deliver takes no lock.
-	groups    atomic.Pointer[map[GroupID]*Group]
+	groups    atomic.Pointer[groupSet]
 	shedding  atomic.Bool
 	slow      atomic.Bool   // the disk, as of the last tick
 	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
@@ -87,28 +91,28 @@ type Host struct {
 	// resting holds the replicas that are on disk and not running, tombstones among them.
 	resting map[GroupID]*consensus.Stored
 
-	sending, receiving                            semaphore
+	sending, receiving                            loop.Lock
 	checkpoints, snapshotsSent, snapshotsReceived atomic.Uint64
 }
 
 // Bootstrap prepares dir with the first state of each group, whose machine
 // starts empty. Every member must be given the same list for a group. It is the
 // only way to begin a group: an empty disk waits to be filled by the others.
-func Bootstrap(dir string, groups map[GroupID][]NodeID) error {
+func Bootstrap(files vfs.FS, dir string, groups map[GroupID][]NodeID) error {
 	for id, members := range groups {
 		if len(members) == 0 || !validMembers(members) {
 			return fmt.Errorf("group %d needs members that are distinct and not 0, not %v", id, members)
 		}
 	}
-	h, err := open(Config{Dir: dir})
+	h, err := open(Config{FS: files, Dir: dir})
 	if err != nil {
 		return err
 	}
 	if len(h.resting) > 0 {
 		return errors.Join(fmt.Errorf("%s already holds replicated data", dir), h.Close())
 	}
-	for id, members := range groups {
-		genesis := consensus.Genesis(members)
+	for _, id := range slices.Sorted(maps.Keys(groups)) {
+		genesis := consensus.Genesis(groups[id])
 		h.write(id, &genesis, nil)
 	}
 	return h.Close()
@@ -129,40 +133,40 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.tasks.Go(func() { h.every(consensus.TickInterval, h.tick) })
+	h.every(consensus.TickInterval, h.tick)
 	t := newTrimmer(h)
-	h.tasks.Go(func() { h.every(consensus.TickInterval, t.checkpoint) })
-	h.tasks.Go(func() { h.every(consensus.TickInterval, t.release) })
-	h.tasks.Go(func() { h.every(retryInterval, t.prepare) })
+	h.every(consensus.TickInterval, t.checkpoint)
+	h.every(consensus.TickInterval, t.release)
+	h.every(retryInterval, t.prepare)
 	return h, nil
 }
 
 func open(cfg Config) (*Host, error) {
-	if cfg.Logger == nil {
-		cfg.Logger = slog.Default()
-	}
+	cfg.FS, cfg.Process, cfg.Logger = cmp.Or(cfg.FS, vfs.System), cmp.Or(cfg.Process, loop.System), cmp.Or(cfg.Logger, slog.Default())
 	h := &Host{
-		cfg: cfg, failed: make(chan error, 1), resting: map[GroupID]*consensus.Stored{},
-		sending: make(semaphore, maxSending), receiving: make(semaphore, maxReceiving),
+		cfg: cfg, tasks: loop.NewGroup(cfg.Process), failed: make(chan error, 1), resting: map[GroupID]*consensus.Stored{},
+		sending: loop.NewLock(maxSending), receiving: loop.NewLock(maxReceiving),
 	}
-	h.groups.Store(&map[GroupID]*Group{})
-	err := errors.Join(os.MkdirAll(h.path(logDir), 0o700), os.MkdirAll(h.path(checkpointDir), 0o700),
-		disk.SyncDir(cfg.Dir), disk.SyncDir(filepath.Dir(cfg.Dir)))
+	h.setGroups(map[GroupID]*Group{})
+	err := errors.Join(vfs.MakeDir(cfg.FS, h.path(logDir)), vfs.MakeDir(cfg.FS, h.path(checkpointDir)),
+		vfs.Sync(cfg.FS, cfg.Dir), vfs.Sync(cfg.FS, filepath.Dir(cfg.Dir))) // a killed process may have made them
 	if err == nil && cfg.DiskBytes == 0 {
-		h.cfg.DiskBytes, err = disk.Capacity(cfg.Dir)
+		var total uint64
+		_, total, err = cfg.FS.Space(cfg.Dir)
+		h.cfg.DiskBytes = int64(total)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if h.lock, err = disk.Lock(h.path(logDir)); err != nil {
+	if h.lock, err = cfg.FS.Lock(h.path(logDir)); err != nil {
 		return nil, err
 	}
-	opts := wal.Options{SegmentSize: segmentSize(h.cfg.DiskBytes), SyncInterval: syncInterval, Logger: cfg.Logger}
+	opts := wal.Options{FS: cfg.FS, Process: cfg.Process, SegmentSize: segmentSize(h.cfg.DiskBytes), SyncInterval: syncInterval, Logger: cfg.Logger}
 	if h.log, err = wal.Open(h.path(logDir), opts, h.replay); err != nil {
 		return nil, errors.Join(err, h.lock.Close())
 	}
-	h.crew.flush = h.flush
-	h.gate = disk.NewGate(h.log.Slow)
+	h.crew = newCrew(cfg.Process, h.flush)
+	h.gate = vfs.NewGate(cfg.Process, h.log.Slow)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	if err := h.findCheckpoints(); err != nil {
 		return nil, errors.Join(err, h.Close())
@@ -218,7 +222,18 @@ func (h *Host) rest(id GroupID) *consensus.Stored {
 	return h.resting[id]
 }
 
-func (h *Host) running() map[GroupID]*Group { return *h.groups.Load() }
+// groupSet is the running groups.
+type groupSet struct {
+	byID    map[GroupID]*Group
+	inOrder []*Group
+}
+
+func (h *Host) setGroups(byID map[GroupID]*Group) {
+	h.groups.Store(&groupSet{byID, slices.SortedFunc(maps.Values(byID), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })})
+}
+
+func (h *Host) running() map[GroupID]*Group { return h.groups.Load().byID }
+func (h *Host) inOrder() []*Group           { return h.groups.Load().inOrder }
 
 // Stored lists the groups that have a replica on this node, running or not.
 func (h *Host) Stored() []GroupID {
@@ -249,8 +264,8 @@ func (h *Host) Start(id GroupID, machineFor func(*Group) Machine) *Group {
 	g.machine = machineFor(g)
 	groups := maps.Clone(h.running())
 	groups[id] = g
-	h.groups.Store(&groups)
-	go g.run(stored)
+	h.setGroups(groups)
+	h.cfg.Process.Go(func() { g.run(stored) })
 	return g
 }
 
@@ -261,7 +276,7 @@ func (h *Host) Drop(id GroupID) error {
 	g := h.running()[id]
 	if g != nil {
 		g.stop()
-		<-g.done
+		loop.Await(h.cfg.Process, g.done)
 	}
 	if err := h.ctx.Err(); err != nil {
 		return err
@@ -272,7 +287,7 @@ func (h *Host) Drop(id GroupID) error {
 		*s = g.final
 		groups := maps.Clone(h.running())
 		delete(groups, id)
-		h.groups.Store(&groups)
+		h.setGroups(groups)
 	}
 	h.bury(id, s)
 	h.mu.Unlock()
@@ -310,7 +325,7 @@ func (h *Host) Deliver(from NodeID, msg []byte) {
 // for a timeout. A wrong call costs an election and never safety.
 func (h *Host) PeerGone(node NodeID) {
 	h.contacts.forget(node)
-	for _, g := range h.running() {
+	for _, g := range h.inOrder() {
 		g.mail.post(letter{from: node, gone: true}, 0)
 	}
 }
@@ -318,7 +333,7 @@ func (h *Host) PeerGone(node NodeID) {
 // Shed makes the node's groups hand over their leadership and avoid regaining it, or ends that.
 func (h *Host) Shed(on bool) {
 	h.shedding.Store(on)
-	for _, g := range h.running() {
+	for _, g := range h.inOrder() {
 		g.mail.Wake()
 	}
 }
@@ -343,7 +358,7 @@ func (h *Host) Health() Health {
 }
 
 // Gate is for the machines' own writes to the disk that holds the log.
-func (h *Host) Gate() *disk.Gate { return h.gate }
+func (h *Host) Gate() *vfs.Gate { return h.gate }
 
 // Failed delivers the reason why a group cannot run at all. The node should then stop.
 func (h *Host) Failed() <-chan error { return h.failed }
@@ -358,25 +373,16 @@ func (h *Host) fail(err error) {
 // Close stops every group. No method of their machines is called afterwards.
 func (h *Host) Close() error {
 	h.stop()
-	h.tasks.Wait()
-	for _, g := range h.running() {
-		<-g.done
+	_ = h.tasks.Wait() // none of them fails
+	for _, g := range h.inOrder() {
+		loop.Await(h.cfg.Process, g.done)
 	}
 	h.crew.close()
 	return errors.Join(h.log.Close(), h.lock.Close())
 }
 
 func (h *Host) every(interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			f()
-		case <-h.ctx.Done():
-			return
-		}
-	}
+	h.tasks.Go(func() { loop.Every(h.ctx, h.cfg.Process, interval, f) })
 }
 
 // flush ends a round.
@@ -389,11 +395,11 @@ func (h *Host) flush() {
 
 // tick has all groups send their heartbeats in the same round.
 func (h *Host) tick() {
-	ticks := h.ticks.Add(1)
+	h.ticks++
 	h.slow.Store(h.log.Slow())
 	h.contacts.tick()
-	for _, g := range h.running() {
-		if ticks%consensus.HeartbeatEvery == 0 {
+	for _, g := range h.inOrder() {
+		if h.ticks%consensus.HeartbeatEvery == 0 {
 			g.beatDue.Store(true)
 		}
 		g.tickDue.Store(true)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"sync"
 
 	"fernmoor.example/reweave/internal/replica/consensus"
@@ -66,26 +65,3 @@ func (m *mailbox) take(letters []letter, jobs []func(), last bool) ([]letter, []
 	m.letterBytes, m.closed = 0, last
 	return letters, jobs
 }
-
-// semaphore has as many places as its capacity.
-type semaphore chan struct{}
-
-func (s semaphore) acquire(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s semaphore) try() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s semaphore) release() { <-s }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -23,29 +24,32 @@ const (
 var errRefused = errors.New("the snapshot is not wanted now")
 
 // patientConn gives up on a peer that stops, however long the stream.
-type patientConn struct{ net.Conn }
+type patientConn struct {
+	net.Conn
+	process loop.Process
+}
 
 func (c patientConn) Read(p []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(streamTimeout)); err != nil {
+	if err := c.SetReadDeadline(c.process.Wall().Add(streamTimeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Read(p)
 }
 
 func (c patientConn) Write(p []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(streamTimeout)); err != nil {
+	if err := c.SetWriteDeadline(c.process.Wall().Add(streamTimeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(p)
 }
 
-func framed(conn net.Conn) (*frameReader, *frameWriter) {
-	return &frameReader{r: patientConn{conn}}, &frameWriter{w: patientConn{conn}}
+func (h *Host) framed(conn net.Conn) (*frameReader, *frameWriter) {
+	return &frameReader{r: patientConn{conn, h.cfg.Process}}, &frameWriter{w: patientConn{conn, h.cfg.Process}}
 }
 
 // closeOn closes conn when ctx ends, until stop is called.
-func closeOn(ctx context.Context, conn net.Conn) (stop func() bool) {
-	return context.AfterFunc(ctx, func() { _ = conn.Close() }) // only to interrupt it
+func (h *Host) closeOn(ctx context.Context, conn net.Conn) (stop func()) {
+	return loop.AfterFunc(ctx, h.cfg.Process, func() { _ = conn.Close() }) // only to interrupt it
 }
 
 func (w world) SendSnapshot(to NodeID, offer consensus.Message) {
@@ -69,32 +73,32 @@ func (w world) SendSnapshot(to NodeID, offer consensus.Message) {
 }
 
 func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Message) (err error) {
-	if err := g.host.sending.acquire(ctx); err != nil {
-		return err
+	if !g.process.Wait(ctx, g.host.sending, loop.Forever) {
+		return ctx.Err()
 	}
-	defer g.host.sending.release()
+	defer g.host.sending.Release()
 	if s := g.Status(); s.Term > offer.Term {
 		return errRefused
 	}
 	defer func() {
 		if err != nil && ctx.Err() == nil {
-			time.Sleep(refusalPause)
+			loop.Sleep(ctx, g.process, refusalPause)
 		}
 	}()
-	if err := g.busy.acquire(ctx); err != nil {
-		return err
+	if !g.process.Wait(ctx, g.busy, loop.Forever) {
+		return ctx.Err()
 	}
-	defer g.busy.release()
+	defer g.busy.Release()
 	const dialTimeout = 2 * time.Second
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialing, cancel := g.process.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := g.host.cfg.Transport.Dial(dialing, to)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	defer closeOn(ctx, conn)()
-	r, w := framed(conn)
+	defer g.host.closeOn(ctx, conn)()
+	r, w := g.host.framed(conn)
 	if w.frame(offer.AppendTo(appendGroup(nil, g.id))) != nil {
 		return errRefused
 	}
@@ -119,22 +123,22 @@ func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Mes
 // dialled. It returns, and closes conn, when the stream ends.
 func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 	defer conn.Close()
-	if !h.receiving.try() {
+	if !loop.Try(h.receiving) {
 		return
 	}
-	defer h.receiving.release()
-	defer closeOn(h.ctx, conn)()
-	r, w := framed(conn)
+	defer h.receiving.Release()
+	defer h.closeOn(h.ctx, conn)()
+	r, w := h.framed(conn)
 	opening, err := r.frame()
 	if err != nil {
 		return
 	}
 	id, offer, err := parseGrouped(opening, consensus.ParseMessage)
 	g := h.running()[id]
-	if err != nil || g == nil || !g.loaded.Load() || !g.busy.try() {
+	if err != nil || g == nil || !g.loaded.Load() || !loop.Try(g.busy) {
 		return
 	}
-	defer g.busy.release()
+	defer g.busy.Release()
 	var (
 		life context.Context
 		have []byte
@@ -146,7 +150,7 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 	}) != nil || life == nil {
 		return
 	}
-	defer closeOn(life, conn)()
+	defer h.closeOn(life, conn)()
 	if err := g.receiveSnapshot(life, r, w, have); err != nil {
 		if life.Err() == nil && !errors.Is(err, errRefused) {
 			g.logger.Warn("a snapshot did not arrive whole", "from", from, "error", err)

@@ -2,8 +2,12 @@ package replica
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
+
+	"fernmoor.example/reweave/internal/loop"
 )
 
 const (
@@ -21,7 +25,7 @@ func (h *Host) checkpointBytes() (total int64) {
 	if h.cfg.SideBytes != nil {
 		total = h.cfg.SideBytes()
 	}
-	for _, g := range h.running() {
+	for _, g := range h.inOrder() {
 		total += g.checkpointBytes.Load()
 	}
 	return total
@@ -39,12 +43,12 @@ type trimmer struct {
 	// growth is how much the log grew in the last whole minCycle.
 	growth     uint64
 	cycleHead  uint64
-	cycleBegan time.Time
+	cycleBegan time.Duration
 }
 
 func newTrimmer(h *Host) *trimmer {
 	_, head := h.log.Bounds()
-	return &trimmer{Host: h, turn: head, cycleHead: head, cycleBegan: time.Now()}
+	return &trimmer{Host: h, turn: head, cycleHead: head, cycleBegan: h.cfg.Process.Now()}
 }
 
 // target is how far the log may run past a checkpoint. A restart replays about
@@ -61,8 +65,8 @@ func (t *trimmer) lately(head uint64) uint64 {
 	t.cycle.Lock()
 	defer t.cycle.Unlock()
 	head = max(head, t.cycleHead)
-	if time.Since(t.cycleBegan) >= minCycle {
-		t.growth, t.cycleHead, t.cycleBegan = head-t.cycleHead, head, time.Now()
+	if t.cfg.Process.Now()-t.cycleBegan >= minCycle {
+		t.growth, t.cycleHead, t.cycleBegan = head-t.cycleHead, head, t.cfg.Process.Now()
 	}
 	return max(t.growth, head-t.cycleHead)
 }
@@ -78,10 +82,10 @@ func (t *trimmer) checkpoint() {
 
 // checkpointOldest says whether it made a checkpoint.
 func (t *trimmer) checkpointOldest(head, target uint64) bool {
-	groups := t.running()
+	groups := t.inOrder()
 	var oldest *Group
 	for _, g := range groups {
-		if g.loaded.Load() && len(g.busy) == 0 && (oldest == nil || g.needs.Load() < oldest.needs.Load()) {
+		if g.loaded.Load() && len(g.busy) > 0 && (oldest == nil || g.needs.Load() < oldest.needs.Load()) {
 			oldest = g
 		}
 	}
@@ -93,11 +97,11 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	// On a slow disk, its several syncs would hold up the log's.
 	pressing := oldest.needs.Load()+2*target <= head
 	putOff := func() bool { return !pressing && t.log.Slow() }
-	if !overdue && head-t.turn < target/uint64(len(groups)) || putOff() || !oldest.busy.try() {
+	if !overdue && head-t.turn < target/uint64(len(groups)) || putOff() || !loop.Try(oldest.busy) {
 		return false
 	}
 	err := oldest.checkpoint(putOff)
-	oldest.busy.release()
+	oldest.busy.Release()
 	if err == nil {
 		t.turn, t.failing = head, false
 		return true
@@ -106,10 +110,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 		t.failing = true
 		oldest.logger.Warn("cannot checkpoint; the log grows until it can", "error", err)
 	}
-	select {
-	case <-t.ctx.Done():
-	case <-time.After(retryInterval):
-	}
+	loop.Sleep(t.ctx, t.cfg.Process, retryInterval)
 	return false
 }
 
@@ -134,10 +135,11 @@ func (t *trimmer) release() {
 	}
 	keep := t.log.Durable()
 	t.mu.Lock()
-	for _, g := range t.running() {
+	for _, g := range t.inOrder() {
 		keep = min(keep, g.needs.Load(), max(g.retains.Load(), head-min(head, spare)))
 	}
-	for id, s := range t.resting {
+	for _, id := range slices.Sorted(maps.Keys(t.resting)) {
+		s := t.resting[id]
 		if s.Dropped && uint64(s.Newest)+target < head {
 			t.bury(id, s)
 		}

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Config is a server's settings. docs/operations.md describes them.
@@ -50,7 +51,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopHTTP()
 	n, err := node.Join(ctx, node.Config{
 		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger,
-		Process: loop.System, Network: s, SearchWorkers: max(1, runtime.GOMAXPROCS(0)/2),
+		FS: vfs.System, Process: loop.System, Network: s, SearchWorkers: max(1, runtime.GOMAXPROCS(0)/2),
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 type countingFeed int
@@ -87,12 +88,12 @@ func BenchmarkLoad(b *testing.B) {
 	for from := uint64(0); from < meters; from += 2500 {
 		r.register(from, from+2500)
 	}
-	tables, random := ledger.New(dir), rand.New(rand.NewPCG(1, 2))
+	tables, random := ledger.New(vfs.System, dir), rand.New(rand.NewPCG(1, 2))
 	checkpoint := r.save(tables)
 	whole := tables.Bytes()
 	load := func(b *testing.B) {
 		for b.Loop() {
-			r.must(New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(dir)))
+			r.must(New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(vfs.System, dir)))
 		}
 		b.ReportMetric(float64(tables.Bytes())/1e6, "MB")
 	}

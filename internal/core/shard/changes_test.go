@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // failing takes some writes, and then fails.
@@ -53,7 +54,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 		r, meters := newRig(rt), uint64(600)
 		r.must(err)
 		defer os.RemoveAll(dir)
-		tables := ledger.New(dir)
+		tables := ledger.New(vfs.System, dir)
 		r.register(0, meters)
 		change := func() {
 			for range rapid.IntRange(0, 6).Draw(rt, "changes") {
@@ -90,7 +91,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 			case 1: // a snapshot is installed
 				r.elect()
 			case 2: // a restart
-				tables, r.state = ledger.New(dir), New(frame.Default(), &r.readings, &r.verdicts)
+				tables, r.state = ledger.New(vfs.System, dir), New(frame.Default(), &r.readings, &r.verdicts)
 				r.must(r.state.Load(bytes.NewReader(durable), tables))
 				r.kept = r.kept[:r.state.Kept().End]
 				r.state.KeepIn(&r.kept)
@@ -106,7 +107,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 				durable, want = checkpoint.Bytes(), whole.Bytes()
 			}
 			loaded := New(frame.Default(), nil, nil)
-			if r.must(loaded.Load(bytes.NewReader(durable), ledger.New(dir))); !bytes.Equal(imageBytes(rt, loaded), want) {
+			if r.must(loaded.Load(bytes.NewReader(durable), ledger.New(vfs.System, dir))); !bytes.Equal(imageBytes(rt, loaded), want) {
 				rt.Fatal("the checkpoint does not give the state that was saved")
 			}
 		}
@@ -116,7 +117,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 // twoParts returns a checkpoint whose ledger has a whole copy and then changes.
 func twoParts(t *testing.T) (checkpoint []byte, dir, file string) {
 	r, dir := newFirstLevelRig(t), t.TempDir()
-	tables := ledger.New(dir)
+	tables := ledger.New(vfs.System, dir)
 	r.register(0, 1000)
 	r.save(tables)
 	whole := tables.Bytes()
@@ -147,7 +148,7 @@ func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
 		if err := os.WriteFile(file, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(dir)); err == nil || errors.Is(err, errors.ErrUnsupported) {
+		if err := New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(vfs.System, dir)); err == nil || errors.Is(err, errors.ErrUnsupported) {
 			t.Fatalf("got %v", err)
 		}
 	})
@@ -170,7 +171,7 @@ func TestTheGoldenChangesLoad(t *testing.T) {
 	r := newRig(t)
 	if dir := *freezeInto; dir != "" {
 		r.must(os.Mkdir(dir, 0o755))
-		tables := ledger.New(filepath.Join(dir, "tables"))
+		tables := ledger.New(vfs.System, filepath.Join(dir, "tables"))
 		r.register(0, 300)
 		r.save(tables)
 		r.register(300, 303)
@@ -190,7 +191,7 @@ func TestTheGoldenChangesLoad(t *testing.T) {
 		return data
 	}
 	got, want := New(frame.Default(), nil, nil), New(frame.Default(), nil, nil)
-	r.must(got.Load(bytes.NewReader(read("checkpoint")), ledger.New("testdata/v2/tables")))
+	r.must(got.Load(bytes.NewReader(read("checkpoint")), ledger.New(vfs.System, "testdata/v2/tables")))
 	r.must(want.Read(bytes.NewReader(read("whole"))))
 	if got.totals.sessions != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
 		t.Fatal("the checkpoint does not give the state that was saved")

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/numbering"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
@@ -30,7 +31,7 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 	}
 
 	var checkpoint bytes.Buffer
-	tables, image, loaded := ledger.New(t.TempDir()), r.state.Capture(), commandState()
+	tables, image, loaded := ledger.New(vfs.System, t.TempDir()), r.state.Capture(), commandState()
 	r.must(image.Save(&checkpoint, tables))
 	image.Release()
 	if whole, saved := imageBytes(t, r.state)[0], checkpoint.Bytes()[0]; whole != 3 || saved != 4 {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // MaxRecord is the largest payload.
@@ -20,12 +22,13 @@ var ErrReleased = errors.New("the record has been released")
 
 // Log is safe for concurrent use. Its callers must bound what they leave unsynced.
 type Log struct {
-	dir     string
-	opts    Options
-	work    bell
-	closing chan struct{}
-	closed  chan struct{}
-	durable atomic.Uint64
+	dir        string
+	opts       Options
+	work       chan struct{}
+	open       context.Context // until Close begins
+	beginClose context.CancelFunc
+	closed     chan struct{}
+	durable    atomic.Uint64
 
 	mu     sync.Mutex
 	queued batch
@@ -33,8 +36,8 @@ type Log struct {
 	head, limit uint64
 	lastBatch   uint64    // its size
 	segments    []segment // oldest first
-	spares      []*os.File
-	writing     time.Time // when the batch being written was begun, or zero
+	spares      []vfs.File
+	writing     time.Duration // when the batch being written was begun, or zero
 	stats       Stats
 
 	written span // of the newest segment; the write loop's own
@@ -45,7 +48,7 @@ type batch struct {
 	buf   []byte
 	cuts  []cut
 	wake  []Waker
-	since time.Time
+	since time.Duration
 	end   uint64
 }
 
@@ -101,7 +104,7 @@ func (l *Log) Append(wake Waker, encode func([]byte) []byte) uint64 {
 		b.wake = append(b.wake, wake)
 	}
 	if offset == 0 {
-		b.since = time.Now()
+		b.since = l.now()
 	}
 	return at
 }
@@ -111,19 +114,16 @@ func (l *Log) Flush() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queued.buf) > 0 {
-		l.work.Wake()
+		loop.Signal(l.work)
 	}
 }
 
 // bell has room for one value.
 type bell chan struct{}
 
-func (c bell) Wake() {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
+func (c bell) Wake() { loop.Signal(c) }
+
+func (l *Log) now() time.Duration { return l.opts.Process.Now() }
 
 // Durable returns a position below which every record is on disk.
 func (l *Log) Durable() uint64 { return l.durable.Load() }
@@ -135,13 +135,11 @@ func (l *Log) Wait(ctx context.Context) error {
 	end := l.head
 	if l.Durable() < end {
 		l.queued.wake = append(l.queued.wake, wake)
-		l.work.Wake()
+		loop.Signal(l.work)
 	}
 	l.mu.Unlock()
 	for l.Durable() < end {
-		select {
-		case <-wake:
-		case <-ctx.Done():
+		if !l.opts.Process.Wait(ctx, wake, loop.Forever) {
 			return ctx.Err()
 		}
 	}
@@ -193,7 +191,7 @@ func (l *Log) Release(before uint64) error {
 	l.mu.Unlock()
 	var err error
 	for _, f := range surplus {
-		err = errors.Join(err, remove(f))
+		err = errors.Join(err, l.remove(f))
 	}
 	return err
 }
@@ -204,10 +202,10 @@ func (l *Log) Stats() Stats {
 	defer l.mu.Unlock()
 	s := l.stats
 	s.LogBytes, s.UnsyncedBytes = int64(l.limit-l.oldest()), l.head-l.Durable()
-	if !l.writing.IsZero() {
-		s.UnsyncedFor = time.Since(l.writing)
+	if l.writing != 0 {
+		s.UnsyncedFor = l.now() - l.writing
 	} else if len(l.queued.buf) > 0 {
-		s.UnsyncedFor = time.Since(l.queued.since)
+		s.UnsyncedFor = l.now() - l.queued.since
 	}
 	return s
 }
@@ -220,8 +218,8 @@ func (l *Log) Slow() bool {
 
 // Close writes what is queued, unless the disk refuses it. Nothing may be appended afterwards.
 func (l *Log) Close() error {
-	close(l.closing)
-	<-l.closed
+	l.beginClose()
+	loop.Await(l.opts.Process, l.closed)
 	return errors.Join(l.Stats().Stalled, l.closeFiles())
 }
 

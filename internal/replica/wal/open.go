@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,13 +12,17 @@ import (
 	"strings"
 	"time"
 
-	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const suffix = ".log"
 
 // Options are a log's settings.
 type Options struct {
+	// FS and Process default to the real ones.
+	FS          vfs.FS
+	Process     loop.Process
 	SegmentSize int64
 	// SyncInterval is the least time between the starts of two fsyncs. On a fast
 	// disk it trades a little latency for fewer, larger writes.
@@ -30,25 +35,27 @@ type Options struct {
 // its segment, so replay must be able to tell when records are missing. It may
 // also be given records that had been released.
 func Open(dir string, opts Options, replay func(at uint64, payload []byte) error) (*Log, error) {
-	l := &Log{dir: dir, opts: opts, work: make(bell, 1), closing: make(chan struct{}), closed: make(chan struct{})}
+	opts.FS, opts.Process = cmp.Or(opts.FS, vfs.System), cmp.Or(opts.Process, loop.System)
+	l := &Log{dir: dir, opts: opts, work: loop.NewBell(), closed: make(chan struct{})}
+	l.open, l.beginClose = context.WithCancel(context.Background())
 	if err := l.recover(replay); err != nil {
 		return nil, errors.Join(err, l.closeFiles())
 	}
 	l.durable.Store(l.head)
-	go l.writeLoop()
+	opts.Process.Go(l.writeLoop)
 	return l, nil
 }
 
 func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
-	names, err := os.ReadDir(l.dir)
+	names, err := l.opts.FS.List(l.dir)
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if !strings.HasSuffix(name.Name(), suffix) {
+		if !strings.HasSuffix(name, suffix) {
 			continue
 		}
-		f, err := os.OpenFile(filepath.Join(l.dir, name.Name()), os.O_RDWR, 0)
+		f, err := l.opts.FS.Open(filepath.Join(l.dir, name), os.O_RDWR)
 		if err != nil {
 			return err
 		}
@@ -65,7 +72,7 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 	// A killed process leaves writes that can be read and are not yet durable.
 	// Each segment is synced before the next begins, so they lie in the last.
 	if n := len(l.segments); n > 0 {
-		if err := disk.SyncData(l.segments[n-1].file); err != nil {
+		if err := l.segments[n-1].file.SyncData(); err != nil {
 			return err
 		}
 	}
@@ -74,11 +81,11 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 			return fmt.Errorf("%s: %w", s.file.Name(), err)
 		}
 	}
-	return disk.SyncDir(l.dir)
+	return vfs.Sync(l.opts.FS, l.dir)
 }
 
 func (l *Log) replaySegment(s segment, replay func(at uint64, payload []byte) error) error {
-	info, err := s.file.Stat()
+	info, err := l.opts.FS.Stat(s.file.Name())
 	if err != nil {
 		return err
 	}
@@ -86,10 +93,10 @@ func (l *Log) replaySegment(s segment, replay func(at uint64, payload []byte) er
 		l.opts.Logger.Warn("the log is damaged; what is missing will come from the other replicas",
 			"bytes", s.previous.end-l.written.end)
 	}
-	end, err := s.scan(s.file, info.Size(), replay)
+	end, err := s.scan(s.file, info.Size, replay)
 	l.written = span{s.start, end}
 	// Nothing is ever added to a recovered segment: older bytes may lie beyond its end.
-	l.head = max(l.head, s.start+uint64(info.Size()))
+	l.head = max(l.head, s.start+uint64(info.Size))
 	l.limit = l.head
 	return err
 }

@@ -20,7 +20,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
+
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -115,5 +116,5 @@ func (h header) scan(f io.ReaderAt, size int64, visit func(at uint64, payload []
 // segment is a file in use.
 type segment struct {
 	header
-	file *os.File
+	file vfs.File
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
+	"strconv"
 
-	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -34,11 +36,11 @@ func (l *Log) Prepare(ctx context.Context) error {
 	zeros := make([]byte, min(fillBytes, l.opts.SegmentSize))
 	for at := int64(0); at < l.opts.SegmentSize && err == nil && ctx.Err() == nil && !l.Slow(); at += fillBytes {
 		if _, err = f.WriteAt(zeros[:min(fillBytes, l.opts.SegmentSize-at)], at); err == nil {
-			err = disk.SyncData(f)
+			err = f.SyncData()
 		}
 	}
 	if err != nil {
-		return errors.Join(err, remove(f))
+		return errors.Join(err, l.remove(f))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -46,7 +48,7 @@ func (l *Log) Prepare(ctx context.Context) error {
 	return nil
 }
 
-func (l *Log) takeFile() (*os.File, error) {
+func (l *Log) takeFile() (vfs.File, error) {
 	l.mu.Lock()
 	if len(l.spares) > 0 {
 		defer l.mu.Unlock()
@@ -58,15 +60,15 @@ func (l *Log) takeFile() (*os.File, error) {
 	return l.newFile()
 }
 
-func (l *Log) newFile() (*os.File, error) {
-	f, err := os.CreateTemp(l.dir, "*"+suffix)
+func (l *Log) newFile() (vfs.File, error) {
+	f, err := l.opts.FS.Open(filepath.Join(l.dir, strconv.FormatUint(l.opts.Process.Uint64(), 10)+suffix), os.O_RDWR|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(disk.Reserve(f, l.opts.SegmentSize), disk.SyncDir(l.dir)); err != nil {
-		return nil, errors.Join(err, remove(f))
+	if err := errors.Join(f.Reserve(l.opts.SegmentSize), vfs.Sync(l.opts.FS, l.dir)); err != nil {
+		return nil, errors.Join(err, l.remove(f))
 	}
 	return f, nil
 }
 
-func remove(f *os.File) error { return errors.Join(os.Remove(f.Name()), f.Close()) }
+func (l *Log) remove(f vfs.File) error { return errors.Join(l.opts.FS.RemoveAll(f.Name()), f.Close()) }

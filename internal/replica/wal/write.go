@@ -1,13 +1,13 @@
 package wal
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"syscall"
 	"time"
 
-	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 const (
@@ -19,37 +19,33 @@ const (
 func (l *Log) writeLoop() {
 	defer close(l.closed)
 	var b batch
-	var next time.Time // the earliest for a sync
+	var next time.Duration // the earliest for a sync
 	for last := false; !last; {
-		select {
-		case <-l.work:
-		case <-l.closing:
-			last = true
+		l.opts.Process.Wait(l.open, l.work, loop.Forever)
+		last = l.open.Err() != nil
+		if early := next - l.now(); early > 0 {
+			loop.Sleep(context.Background(), l.opts.Process, early)
 		}
-		time.Sleep(time.Until(next))
 		if cap(b.buf) > maxIdleBuffer {
 			b.buf = nil
 		}
 		l.mu.Lock()
 		b, l.queued = l.queued, batch{buf: b.buf[:0], cuts: b.cuts[:0], wake: b.wake[:0]}
 		l.writing, l.lastBatch = b.since, uint64(len(b.buf))
-		select {
-		case <-l.work: // for records that are in this batch
-		default:
-		}
+		loop.Try(l.work) // for records that are in this batch
 		l.mu.Unlock()
-		began := time.Now()
+		began := l.now()
 		if len(b.buf) > 0 && !l.commit(&b) {
 			return
 		}
 		for _, c := range b.wake {
 			c.Wake()
 		}
-		took := time.Since(began)
+		took := l.now() - began
 		if took >= slowSync {
 			l.opts.Logger.Debug("a sync of the log was slow", "took", took.String(), "bytes", len(b.buf))
 		}
-		next = began.Add(max(l.opts.SyncInterval, took+Linger(took)))
+		next = began + max(l.opts.SyncInterval, took+Linger(took))
 	}
 }
 
@@ -65,7 +61,7 @@ func Linger(took time.Duration) time.Duration {
 
 // commit makes b durable. It returns false only if the log closes while stalled.
 func (l *Log) commit(b *batch) bool {
-	began, from := time.Now(), 0
+	began, from := l.now(), 0
 	for _, c := range b.cuts {
 		if !l.extend(b.buf[from:c.offset]) || !l.retry(func() error { return l.roll(c.start) }) {
 			return false
@@ -78,9 +74,9 @@ func (l *Log) commit(b *batch) bool {
 	l.durable.Store(b.end)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.writing = time.Time{}
+	l.writing = 0
 	l.stats.Fsyncs++
-	l.stats.FsyncLatency += (time.Since(began) - l.stats.FsyncLatency) / time.Duration(min(l.stats.Fsyncs, 16))
+	l.stats.FsyncLatency += (l.now() - began - l.stats.FsyncLatency) / time.Duration(min(l.stats.Fsyncs, 16))
 	return true
 }
 
@@ -101,7 +97,7 @@ func (l *Log) extend(records []byte) bool {
 	if !l.retry(func() error { _, err := s.file.WriteAt(records, offset); return err }) {
 		return false
 	}
-	if err := disk.SyncData(s.file); err != nil {
+	if err := s.file.SyncData(); err != nil {
 		// The kernel may have dropped the pages, and a second fsync would report
 		// success. Only a restart, after which this disk is suspect, is safe.
 		panic(fmt.Errorf("fsync of %s failed: %w", s.file.Name(), err))
@@ -116,7 +112,7 @@ func (l *Log) roll(start uint64) error {
 	if err != nil {
 		return err
 	}
-	h := header{start: start, previous: l.written, salt: rand.Uint32()}
+	h := header{start: start, previous: l.written, salt: uint32(l.opts.Process.Uint64())}
 	_, err = f.WriteAt(h.encode(), 0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -154,10 +150,8 @@ func (l *Log) retry(write func() error) bool {
 		if !failed {
 			l.opts.Logger.Error("cannot write the log; retrying until the disk takes it", "error", err)
 		}
-		select {
-		case <-l.closing:
+		if !loop.Sleep(l.open, l.opts.Process, retryInterval) {
 			return false
-		case <-time.After(retryInterval):
 		}
 	}
 }

@@ -21,7 +21,7 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	records := feed.New(t.TempDir())
+	records := feed.New(t.TempDir(), feed.Options{})
 	defer records.Close()
 	for range 200 { // a block each, so over a segment
 		records.Append(make([]byte, feed.MaxRecord))
@@ -76,7 +76,7 @@ func (s *endsSent) SendMsg(m any) error {
 }
 
 func TestABatchNeverGivesAShortEnd(t *testing.T) {
-	records, replaced := feed.New(t.TempDir()), false
+	records, replaced := feed.New(t.TempDir(), feed.Options{}), false
 	defer records.Close()
 	s := New(Config{Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
 		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return replaced }}, nil

@@ -6,6 +6,7 @@
 package historian
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 
 // Config connects a Historian to its node.
 type Config struct {
+	// FS and Process default to the real ones.
+	FS      vfs.FS
 	Process loop.Process
 	// Path is the file in which the models outlast a restart.
 	Path string
@@ -51,6 +55,7 @@ type Historian struct {
 
 // New returns a historian that knows nothing until it runs.
 func New(cfg Config) *Historian {
+	cfg.FS, cfg.Process = cmp.Or(cfg.FS, vfs.System), cmp.Or(cfg.Process, loop.System)
 	return &Historian{Models: history.NewModels(), Index: history.NewIndex(), cfg: cfg}
 }
 

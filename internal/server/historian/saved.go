@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -21,7 +19,7 @@ const (
 // that has been away or is new. A large fleet would teach them again in seconds,
 // but a small one takes hours. No failure here stops the node: it only learns afresh.
 func (h *Historian) keepModels(ctx context.Context) {
-	saved, err := os.ReadFile(h.cfg.Path)
+	saved, err := vfs.ReadFile(h.cfg.FS, h.cfg.Path)
 	if err == nil {
 		err = h.Models.UnmarshalBinary(saved)
 	}
@@ -51,5 +49,5 @@ func (h *Historian) save() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(h.cfg.Path, saved, 0o600)
+	return vfs.WriteFile(h.cfg.FS, h.cfg.Path, saved)
 }

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Settings are what an operator chooses. docs/operations.md describes them.
@@ -30,6 +31,10 @@ type Config struct {
 	Cluster       []byte
 	SearchWorkers int
 
+	// FeedSegmentBlocks is 0, but in a simulation.
+	FeedSegmentBlocks uint64
+
+	FS      vfs.FS
 	Process loop.Process
 	Network Network
 	Logger  *slog.Logger

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -42,12 +40,12 @@ func (n *Node) measureDisk() error {
 	for _, s := range n.hostedShards() {
 		owed += s.readings.Unwritten() + s.verdicts.Unwritten()
 	}
-	var fs unix.Statfs_t
-	if err := unix.Statfs(n.Dir, &fs); err != nil {
+	available, total, err := n.FS.Space(n.Dir)
+	if err != nil {
 		return err
 	}
-	available, was := fs.Bavail*uint64(fs.Bsize), n.disk.Load()
-	d := was.next(available-min(available, owed), fs.Blocks*uint64(fs.Bsize))
+	was := n.disk.Load()
+	d := was.next(available-min(available, owed), total)
 	n.disk.Store(d)
 	n.host.Full(d.exhausted)
 	if d.full != was.full {

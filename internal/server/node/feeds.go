@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -35,7 +34,7 @@ func (n *Node) removeOrphanFeeds() {
 		if n.hosted[number].Load() != nil || slices.Contains(placement.Nodes, n.ID) {
 			continue
 		}
-		if err := errors.Join(os.RemoveAll(n.feedDir(number)), os.RemoveAll(n.tablesDir(number))); err != nil {
+		if err := errors.Join(n.FS.RemoveAll(n.feedDir(number)), n.FS.RemoveAll(n.tablesDir(number))); err != nil {
 			n.Logger.Warn("cannot delete the feeds of a replica that has moved", "shard", number, "error", err)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 func (n *Node) newHistorian() *historian.Historian {
-	return historian.New(historian.Config{Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: n.borrowModels, Busy: n.intake.Busy, Logger: n.Logger})
+	return historian.New(historian.Config{FS: n.FS, Workers: n.SearchWorkers, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: n.borrowModels, Busy: n.intake.Busy, Logger: n.Logger})
 }
 
 // borrowModels returns the fullest models that a peer has.

@@ -9,18 +9,16 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // layout is the newest topology that this node has heard of. It is kept in a
@@ -30,6 +28,7 @@ import (
 //
 // The cluster is the key id of its first authority, and is empty before the first start.
 type layout struct {
+	fs      vfs.FS
 	path    string
 	node    uint32
 	cluster []byte
@@ -42,33 +41,30 @@ type layout struct {
 
 const layoutVersion = 1
 
-func newLayout(dir string, node uint32) *layout {
-	return &layout{path: filepath.Join(dir, "topology"), node: node, writing: loop.NewLock(1)}
+func newLayout(files vfs.FS, dir string, node uint32) *layout {
+	return &layout{fs: files, path: filepath.Join(dir, "topology"), node: node, writing: loop.NewLock(1)}
 }
 
 // Bootstrap writes a node's share of a new cluster to an empty directory.
-func Bootstrap(dir string, id uint32, genesis *api.Topology) error {
+func Bootstrap(files vfs.FS, dir string, id uint32, genesis *api.Topology) error {
 	groups := map[replica.GroupID][]replica.NodeID{}
 	for group, placement := range topology.Groups(genesis) {
 		if slices.Contains(placement.Nodes, id) {
 			groups[replica.GroupID(group)] = members(placement)
 		}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := replica.Bootstrap(files, replicaDir(dir), groups); err != nil {
 		return err
 	}
-	if err := replica.Bootstrap(replicaDir(dir), groups); err != nil {
-		return err
-	}
-	return newLayout(dir, id).save(genesis)
+	return newLayout(files, dir, id).save(genesis)
 }
 
 // openLayout reads the topology from disk. If it is missing or corrupt, it
 // asks the other nodes, until one lists this node.
 func openLayout(ctx context.Context, cfg Config) (*layout, error) {
-	l, dir := newLayout(cfg.Dir, cfg.ID), cfg.Dir
+	l, dir := newLayout(cfg.FS, cfg.Dir, cfg.ID), cfg.Dir
 	l.cluster, l.logger, l.process = cfg.Cluster, cfg.Logger, cfg.Process
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := vfs.MakeDir(cfg.FS, dir); err != nil {
 		return nil, err
 	}
 	top, err := l.load()
@@ -90,7 +86,7 @@ func openLayout(ctx context.Context, cfg Config) (*layout, error) {
 func (l *layout) load() (*api.Topology, error) {
 	const head = 10
 	top := &api.Topology{}
-	data, err := os.ReadFile(l.path)
+	data, err := vfs.ReadFile(l.fs, l.path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return top, nil
@@ -120,7 +116,7 @@ func (l *layout) save(top *api.Topology) error {
 	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, layoutVersion}, l.node)
 	data = slices.Concat(data, []byte{byte(len(l.cluster))}, l.cluster, body)
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
-	return renameio.WriteFile(l.path, data, 0o600)
+	return vfs.WriteFile(l.fs, l.path, data)
 }
 
 func (l *layout) get() *api.Topology { return l.top.Load() }

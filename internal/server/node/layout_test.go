@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
 	dir := t.TempDir()
 	of := func(node uint32, cluster string) *layout {
-		l := newLayout(dir, node)
+		l := newLayout(vfs.System, dir, node)
 		l.cluster, l.logger = []byte(cluster), slog.New(slog.DiscardHandler)
 		return l
 	}

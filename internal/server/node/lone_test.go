@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // lone is node 1 of three, and the only member of the only shard. It has no
@@ -31,11 +32,11 @@ func newLone(t *testing.T) *lone {
 	top := must(topology.Genesis([]*api.Node{{Id: 1, Address: "one.invalid:1"}, {Id: 2, Address: "two.invalid:1"}, {Id: 3, Address: "three.invalid:1"}}, 1, 40))
 	cfg := Config{
 		Settings: Settings{Dir: t.TempDir(), StationRate: 1000}, ID: 1, SearchWorkers: 1,
-		Process: loop.System, Logger: slog.New(slog.DiscardHandler),
+		FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler),
 	}
 	l := &lone{t: t}
-	l.check(replica.Bootstrap(replicaDir(cfg.Dir), map[replica.GroupID][]replica.NodeID{0: {1}}))
-	l.check(newLayout(cfg.Dir, cfg.ID).save(top))
+	l.check(replica.Bootstrap(vfs.System, replicaDir(cfg.Dir), map[replica.GroupID][]replica.NodeID{0: {1}}))
+	l.check(newLayout(vfs.System, cfg.Dir, cfg.ID).save(top))
 	n := must(Join(t.Context(), cfg))
 	l.Node = n
 	l.check(n.Open())

@@ -3,22 +3,21 @@ package node
 import (
 	"context"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 func (n *Node) asideDir() string { return filepath.Join(replicaDir(n.Dir), "set-aside") }
 
 // setAside lists the replicas that accepting loss has overruled on this node.
 // They may be the only copy of lost readings, so only the operator deletes them.
-func (n *Node) setAside() (files []fs.FileInfo) {
-	entries, _ := os.ReadDir(n.asideDir()) // there is seldom such a directory
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
+func (n *Node) setAside() (files []vfs.Info) {
+	names, _ := n.FS.List(n.asideDir()) // there is seldom such a directory
+	for _, name := range names {
+		if info, err := n.FS.Stat(filepath.Join(n.asideDir(), name)); err == nil {
 			files = append(files, info)
 		}
 	}
@@ -34,7 +33,7 @@ func (n *Node) notices() (alerts []string) {
 	if files := n.setAside(); len(files) > 0 {
 		var bytes int64
 		for _, f := range files {
-			bytes += f.Size()
+			bytes += f.Size
 		}
 		alerts = append(alerts, fmt.Sprintf("Accepting loss overruled %d of its replicas. Their data, %d MB with meters' keys and perhaps lost readings, "+
 			"is in %s. Move it or delete it.", len(files), (bytes+1<<20-1)>>20, n.asideDir()))

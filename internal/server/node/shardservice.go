@@ -76,12 +76,12 @@ type summary struct {
 }
 
 func newShardService(h *hosted) *shardService {
-	dir := h.node.feedDir(h.number)
-	s := &shardService{hosted: h, readings: feed.New(filepath.Join(dir, "readings")), verdicts: feed.New(filepath.Join(dir, "verdicts"))}
-	s.kept = feed.New(filepath.Join(dir, "kept"))
-	s.readings.Gate, s.verdicts.Gate, s.kept.Gate = h.node.host.Gate(), h.node.host.Gate(), h.node.host.Gate()
+	n := h.node
+	dir, on := n.feedDir(h.number), feed.Options{FS: n.FS, Process: n.Process, Gate: n.host.Gate(), SegmentBlocks: n.FeedSegmentBlocks}
+	s := &shardService{hosted: h, readings: feed.New(filepath.Join(dir, "readings"), on), verdicts: feed.New(filepath.Join(dir, "verdicts"), on)}
+	s.kept = feed.New(filepath.Join(dir, "kept"), on)
 	s.lessons = historian.NewQueue(func(visit func(*shard.State)) bool { return h.group.Do(func() { visit(s.state) }) })
-	s.state, s.tables = s.newState(), ledger.New(h.node.tablesDir(h.number))
+	s.state, s.tables = s.newState(), ledger.New(n.FS, n.tablesDir(h.number))
 	s.budget = verify.NewBudget(h.node.now(), 0)
 	s.summary.Store(&summary{})
 	return s

@@ -7,7 +7,7 @@ import (
 	"hash/crc32"
 	"iter"
 
-	"fernmoor.example/reweave/internal/store/direct"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // A feed is a sequence of blocks of one size, so a block's place on disk
@@ -42,7 +42,7 @@ type block []byte
 // openBlock starts a block in buf, which it allocates if nil.
 func openBlock(buf []byte, first uint64) block {
 	if buf == nil {
-		buf = direct.Buffer(blockBytes)
+		buf = vfs.Buffer(blockBytes)
 	}
 	buf = binary.LittleEndian.AppendUint64(buf[:0], formatVersion<<32)
 	return binary.LittleEndian.AppendUint64(buf, first)

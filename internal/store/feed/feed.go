@@ -4,34 +4,43 @@
 package feed
 
 import (
+	"cmp"
+	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/reweave/internal/store/disk"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/numbering"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
+
+// Options say where a feed is kept. The zero value is the real disk.
+type Options struct {
+	FS      vfs.FS
+	Process loop.Process
+	// Gate should be shared by all users of the disk.
+	Gate *vfs.Gate
+	// SegmentBlocks is part of the stored format, and is set only to make a simulation's
+	// feeds small. It is a multiple of 4, and also how many blocks may wait for the disk.
+	SegmentBlocks uint64
+}
 
 // Files are written past the page cache, so the feed batches its own writes,
 // and keeps its newest blocks for the readers that are following it. A write
-// costs about as much CPU whatever its size.
-const (
-	writeBlocks = 32  // a write ends at a multiple of this many, so that none straddles two segments
-	keptBlocks  = 40  // stay in memory, written or not
-	maxQueued   = 128 // blocks that may wait for the disk
-)
+// costs about as much CPU whatever its size. It ends at a multiple of
+// writeBlocks, so that none straddles two segments.
+func (f *Feed) writeBlocks() uint64 { return f.SegmentBlocks / 4 }
+func (f *Feed) keptBlocks() int     { return int(f.SegmentBlocks * 5 / 16) }
 
 // ErrClosed reports use of a feed after Close.
 var ErrClosed = errors.New("feed is closed")
 
 // Feed is one sequence of records. One goroutine appends; any may read.
 type Feed struct {
-	// Gate may be replaced, before the first Append, by one that all users of the disk share.
-	Gate *disk.Gate
-
+	Options
 	files files
 	end   atomic.Uint64 // open.end(), for readers that poll
 	forks atomic.Pointer[numbering.Forks]
@@ -42,11 +51,11 @@ type Feed struct {
 	unpublished int
 
 	// replacing keeps a Reset apart from the mending of a block, and resets counts them.
-	replacing sync.Mutex
+	replacing loop.Lock
 	resets    atomic.Uint64
 
 	mu      sync.Mutex
-	changed sync.Cond // written, writing or closed
+	changed loop.Cond // written, writing or closed
 	// Block numbers: first <= written <= sealed, and checkpointed <= written.
 	first        uint64 // oldest on disk, at the start of a segment
 	checkpointed uint64 // blocks that the last durable checkpoint counts on
@@ -74,9 +83,10 @@ type page struct {
 
 // New returns an empty feed that keeps its files in dir. Load attaches those
 // that are there already.
-func New(dir string) *Feed {
-	f := &Feed{Gate: disk.NewGate(func() bool { return false }), files: files(dir), doubted: map[uint64]bool{}}
-	f.changed.L = &f.mu
+func New(dir string, o Options) *Feed {
+	o.FS, o.Process, o.SegmentBlocks = cmp.Or(o.FS, vfs.System), cmp.Or(o.Process, loop.System), cmp.Or(o.SegmentBlocks, segmentBlocks)
+	o.Gate = cmp.Or(o.Gate, vfs.NewGate(o.Process, func() bool { return false }))
+	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks}, replacing: loop.NewLock(1), doubted: map[uint64]bool{}}
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f
 }
@@ -112,15 +122,15 @@ func (f *Feed) publish() {
 func (f *Feed) sealOpen() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for f.publish(); f.sealed-f.written >= maxQueued && !f.closed; {
-		f.changed.Wait()
+	for f.publish(); f.sealed-f.written >= f.SegmentBlocks && !f.closed; {
+		f.changed.Wait(f.Process, &f.mu)
 	}
 	f.open.block = f.open.seal()
 	f.tail = append(f.tail, f.open)
 	f.sealed++
 	var buf []byte
 	// Two go for each that comes, until a tail that a slow write lengthened is short again.
-	for range min(2, len(f.tail)-max(keptBlocks, int(f.sealed-f.written))) {
+	for range min(2, len(f.tail)-max(f.keptBlocks(), int(f.sealed-f.written))) {
 		if f.tail[0].readers == 0 {
 			buf = f.tail[0].block
 		}
@@ -132,7 +142,7 @@ func (f *Feed) sealOpen() {
 }
 
 func (f *Feed) worthWriting() bool {
-	batch := uint64(writeBlocks)
+	batch := f.writeBlocks()
 	if f.Gate.Slow() {
 		batch *= 2
 	}
@@ -142,7 +152,7 @@ func (f *Feed) worthWriting() bool {
 func (f *Feed) startWriter() {
 	if !f.writing && f.worthWriting() {
 		f.writing = true
-		go f.write()
+		f.Process.Go(f.write)
 	}
 }
 
@@ -156,14 +166,14 @@ func (f *Feed) write() {
 		f.Gate.Enter() // the blocks that are sealed meanwhile go in the same write
 		f.mu.Lock()
 		number, queued := f.written, f.tail[len(f.tail)-int(f.sealed-f.written):]
-		blocks := make([]block, min(len(queued), roomAfter(number)))
+		blocks := make([]block, min(len(queued), f.files.roomAfter(number)))
 		for i := range blocks {
 			blocks[i] = queued[i].block
 		}
 		f.mu.Unlock()
 		err := f.files.write(number, blocks)
 		if f.Gate.Leave(); err != nil {
-			time.Sleep(100 * time.Millisecond)
+			loop.Sleep(context.Background(), f.Process, 100*time.Millisecond)
 		}
 		f.mu.Lock()
 		if f.writeErr = err; err == nil {
@@ -189,25 +199,25 @@ func (f *Feed) Close() {
 	f.closed = true
 	f.changed.Broadcast()
 	for f.writing {
-		f.changed.Wait()
+		f.changed.Wait(f.Process, &f.mu)
 	}
 }
 
 // Reset empties the feed and deletes its files.
 func (f *Feed) Reset() error {
-	f.replacing.Lock()
-	defer f.replacing.Unlock()
+	loop.Await(f.Process, f.replacing)
+	defer f.replacing.Release()
 	f.resets.Add(1)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	closed := f.closed
 	for f.closed = true; f.writing; {
-		f.changed.Wait()
+		f.changed.Wait(f.Process, &f.mu)
 	}
 	f.closed, f.checkpointed, f.writeErr, f.lostBefore = closed, 0, nil, 0
 	clear(f.doubted)
 	f.moveTo(0, 0, openBlock(nil, 0))
-	return os.RemoveAll(string(f.files))
+	return f.FS.RemoveAll(f.files.dir)
 }
 
 // moveTo replaces the feed's position. The writer must be idle.

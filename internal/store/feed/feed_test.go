@@ -64,7 +64,7 @@ func TestNeededRecordsSurviveTrimsRestartsAndTransfers(t *testing.T) {
 		dir, err := os.MkdirTemp(t.TempDir(), "")
 		must(rt, err)
 		defer os.RemoveAll(dir)
-		f, follower := New(dir+"/a"), New(dir+"/b")
+		f, follower := New(dir+"/a", Options{}), New(dir+"/b", Options{})
 		defer func() { f.Close(); follower.Close() }()
 		saved, needed := checkpoint(rt, f), uint64(0)
 		for range 6 {
@@ -77,7 +77,7 @@ func TestNeededRecordsSurviveTrimsRestartsAndTransfers(t *testing.T) {
 			case 2:
 				end := f.End()
 				f.Close()
-				f = New(dir + "/a")
+				f = New(dir+"/a", Options{})
 				must(rt, f.Load(bytes.NewReader(saved)))
 				fill(f, int(end-f.End()))
 			case 3:
@@ -94,7 +94,7 @@ func TestNeededRecordsSurviveTrimsRestartsAndTransfers(t *testing.T) {
 }
 
 func TestTrimmedOffsetIsAnErrorNotASkip(t *testing.T) {
-	f, follower := New(t.TempDir()), New(t.TempDir())
+	f, follower := New(t.TempDir(), Options{}), New(t.TempDir(), Options{})
 	defer f.Close()
 	fill(f, 3000)
 	checkpoint(t, f)
@@ -120,7 +120,7 @@ func TestTrimmedOffsetIsAnErrorNotASkip(t *testing.T) {
 }
 
 func TestFlippedBitIsFound(t *testing.T) {
-	f := New(t.TempDir())
+	f := New(t.TempDir(), Options{})
 	defer f.Close()
 	fill(f, 100)
 	saved := checkpoint(t, f)
@@ -135,11 +135,11 @@ func TestFlippedBitIsFound(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	seed := New(f.TempDir())
+	seed := New(f.TempDir(), Options{})
 	fill(seed, 2)
 	f.Add(checkpoint(f, seed))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		loaded := New(t.TempDir())
+		loaded := New(t.TempDir(), Options{})
 		if loaded.Load(bytes.NewReader(data)) == nil && loaded.End() != loaded.open.end() {
 			t.Fatal("the end does not match the open block")
 		}
@@ -149,7 +149,7 @@ func FuzzLoad(f *testing.F) {
 // Readers use blocks in place, while the appender fills and reuses them.
 func TestRunsStayWholeBesideTheAppender(t *testing.T) {
 	const records = 3000
-	f := New(t.TempDir())
+	f := New(t.TempDir(), Options{})
 	defer f.Close()
 	fill(f, 2)
 	held, err := f.NewReader().Read(1)

@@ -8,29 +8,32 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
-	"golang.org/x/sys/unix"
-
-	"fernmoor.example/reweave/internal/store/direct"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // files is a directory of segments. Segment n holds the blocks from
 // n*segmentBlocks on, and is named by n in 16 hexadecimal digits.
-type files string
+type files struct {
+	fs            vfs.FS
+	dir           string
+	segmentBlocks uint64
+}
 
 func (d files) path(segment uint64) string {
-	return filepath.Join(string(d), fmt.Sprintf("%016x", segment))
+	return filepath.Join(d.dir, fmt.Sprintf("%016x", segment))
 }
 
 // roomAfter returns how many blocks a segment holds from this one on.
-func roomAfter(number uint64) int { return int(segmentBlocks - number%segmentBlocks) }
+func (d files) roomAfter(number uint64) int { return int(d.segmentBlocks - number%d.segmentBlocks) }
 
 // write stores aligned blocks of one segment, and syncs the segment if they fill it.
 func (d files) write(number uint64, blocks []block) error {
-	if err := direct.MakeDir(string(d)); err != nil {
+	if err := vfs.MakeDir(d.fs, d.dir); err != nil {
 		return err
 	}
-	file, err := direct.OpenFile(d.path(number/segmentBlocks), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := d.fs.Open(d.path(number/d.segmentBlocks), vfs.Direct|os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return err
 	}
@@ -38,14 +41,9 @@ func (d files) write(number uint64, blocks []block) error {
 	for i, b := range blocks {
 		buffers[i] = b
 	}
-	n, err := unix.Pwritev(int(file.Fd()), buffers, int64(number%segmentBlocks)*blockBytes)
-	switch {
-	case err != nil:
-		err = &fs.PathError{Op: "write", Path: file.Name(), Err: err}
-	case n < len(blocks)*blockBytes:
-		err = &fs.PathError{Op: "write", Path: file.Name(), Err: io.ErrShortWrite}
-	case len(blocks) == roomAfter(number):
-		direct.MustSync(file)
+	err = file.WriteAllAt(buffers, int64(number%d.segmentBlocks)*blockBytes)
+	if err == nil && len(blocks) == d.roomAfter(number) {
+		vfs.MustSync(file)
 	}
 	return errors.Join(err, file.Close())
 }
@@ -55,20 +53,20 @@ func (d files) sync(blocks uint64) error {
 	if blocks == 0 {
 		return nil
 	}
-	dir := string(d)
-	return errors.Join(direct.Sync(d.path((blocks-1)/segmentBlocks)), direct.Sync(dir), direct.Sync(filepath.Dir(dir)))
+	dir := d.dir
+	return errors.Join(vfs.Sync(d.fs, d.path((blocks-1)/d.segmentBlocks)), vfs.Sync(d.fs, dir), vfs.Sync(d.fs, filepath.Dir(dir)))
 }
 
 // read fills buf, of blockBytes, with a block and checks it.
 func (d files) read(number uint64, buf []byte) (block, error) {
-	file, err := os.Open(d.path(number / segmentBlocks))
+	file, err := d.fs.Open(d.path(number/d.segmentBlocks), os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if _, err = file.ReadAt(buf, int64(number%segmentBlocks)*blockBytes); errors.Is(err, io.EOF) {
+	if _, err = file.ReadAt(buf, int64(number%d.segmentBlocks)*blockBytes); errors.Is(err, io.EOF) {
 		err = fmt.Errorf("%w: cut short", ErrCorrupt)
-	} else if errors.Is(err, unix.EIO) { // a bad sector, which a write may replace
+	} else if errors.Is(err, syscall.EIO) { // a bad sector, which a write may replace
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err == nil {
 		err = block(buf).check()
@@ -83,13 +81,13 @@ func (d files) read(number uint64, buf []byte) (block, error) {
 // files from there on are all present and long enough.
 func (d files) survey(blocks uint64) (first uint64, complete bool, err error) {
 	starts, err := d.starts()
-	first = blocks - blocks%segmentBlocks
+	first = blocks - blocks%d.segmentBlocks
 	if len(starts) > 0 {
 		first = min(first, starts[0])
 	}
-	for at := first; at < blocks && err == nil; at += segmentBlocks {
-		info, missing := os.Stat(d.path(at / segmentBlocks))
-		if missing != nil || uint64(info.Size()) < min(blocks-at, segmentBlocks)*blockBytes {
+	for at := first; at < blocks && err == nil; at += d.segmentBlocks {
+		info, missing := d.fs.Stat(d.path(at / d.segmentBlocks))
+		if missing != nil || uint64(info.Size) < min(blocks-at, d.segmentBlocks)*blockBytes {
 			return first, false, nil //nolint:nilerr // a file that cannot be found is damage
 		}
 	}
@@ -98,13 +96,13 @@ func (d files) survey(blocks uint64) (first uint64, complete bool, err error) {
 
 // starts returns the first block of each segment that has a file, in order.
 func (d files) starts() (starts []uint64, err error) {
-	entries, err := os.ReadDir(string(d))
+	names, err := d.fs.List(d.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	for _, entry := range entries {
-		if segment, bad := strconv.ParseUint(entry.Name(), 16, 56); bad == nil {
-			starts = append(starts, segment*segmentBlocks)
+	for _, name := range names {
+		if segment, bad := strconv.ParseUint(name, 16, 56); bad == nil {
+			starts = append(starts, segment*d.segmentBlocks)
 		}
 	}
 	return starts, err
@@ -115,7 +113,7 @@ func (d files) remove(unwanted func(start uint64) bool) error {
 	starts, err := d.starts()
 	for _, start := range starts {
 		if unwanted(start) {
-			err = errors.Join(err, os.RemoveAll(d.path(start/segmentBlocks)))
+			err = errors.Join(err, d.fs.RemoveAll(d.path(start/d.segmentBlocks)))
 		}
 	}
 	return err

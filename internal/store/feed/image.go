@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"fernmoor.example/reweave/internal/store/direct"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Image is a feed at one moment: the count of its sealed blocks, which never
@@ -43,7 +43,7 @@ func (f *Feed) awaitWritten(blocks uint64) error {
 		case !f.writing:
 			return ErrClosed
 		}
-		f.changed.Wait()
+		f.changed.Wait(f.Process, &f.mu)
 	}
 	return nil
 }
@@ -69,7 +69,7 @@ func decodeImage(r io.Reader) (sealed uint64, open block, err error) {
 	if head.Open < headerBytes || head.Open > blockBytes {
 		return 0, nil, fmt.Errorf("%w: an open block of %d bytes", ErrCorrupt, head.Open)
 	}
-	open = direct.Buffer(blockBytes)[:head.Open]
+	open = vfs.Buffer(blockBytes)[:head.Open]
 	if _, err := io.ReadFull(r, open); err != nil {
 		return 0, nil, err
 	}
@@ -190,7 +190,7 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 		return nil, err
 	}
 	gap := from > have // the sender has trimmed what lies between
-	if gap && from%segmentBlocks != 0 {
+	if gap && from%f.SegmentBlocks != 0 {
 		return nil, errors.New("feed was trimmed past the image that was being sent")
 	}
 	if err := f.receiveBlocks(r, from, sealed); err != nil {
@@ -209,9 +209,9 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 
 func (f *Feed) receiveBlocks(r io.Reader, from, to uint64) error {
 	const most = 32
-	buf := direct.Buffer(most * blockBytes)
+	buf := vfs.Buffer(most * blockBytes)
 	for from < to {
-		blocks := make([]block, min(to-from, most, uint64(roomAfter(from))))
+		blocks := make([]block, min(to-from, most, uint64(f.files.roomAfter(from))))
 		for i := range blocks {
 			blocks[i] = buf[i*blockBytes:][:blockBytes]
 			if _, err := io.ReadFull(r, blocks[i]); err != nil {

@@ -6,7 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"fernmoor.example/reweave/internal/store/direct"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Every replica of a feed has the same blocks. So a damaged one is mended in
@@ -60,11 +61,11 @@ func (f *Feed) Damaged() bool { return len(f.suspects()) > 0 }
 // damage seldom comes alone. It needs f.mu.
 func (f *Feed) suspect(number uint64) {
 	if len(f.doubted) == 0 {
-		for at := f.first; at < f.written; at += segmentBlocks {
+		for at := f.first; at < f.written; at += f.SegmentBlocks {
 			f.doubted[at] = true
 		}
 	}
-	f.doubted[number-number%segmentBlocks] = true
+	f.doubted[number-number%f.SegmentBlocks] = true
 }
 
 // suspects returns the first block of each segment in doubt.
@@ -87,7 +88,7 @@ func (f *Feed) Mend(fetch Fetch) (failure error) {
 		case err == nil:
 			delete(f.doubted, first)
 		case errors.Is(err, ErrExpired):
-			f.lostBefore = max(f.lostBefore, first+segmentBlocks)
+			f.lostBefore = max(f.lostBefore, first+f.SegmentBlocks)
 		}
 		f.mu.Unlock()
 		if failure == nil {
@@ -106,13 +107,13 @@ func (f *Feed) Extend(fetch Fetch) error {
 	if first == 0 {
 		return ErrExpired
 	}
-	if err := f.mendSegment(first-segmentBlocks, resets, fetch); err != nil {
+	if err := f.mendSegment(first-f.SegmentBlocks, resets, fetch); err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.first == first && f.resets.Load() == resets {
-		f.first -= segmentBlocks
+		f.first -= f.SegmentBlocks
 	}
 	return nil
 }
@@ -120,7 +121,7 @@ func (f *Feed) Extend(fetch Fetch) error {
 // mendSegment goes on past a block that is damaged everywhere.
 func (f *Feed) mendSegment(first, resets uint64, fetch Fetch) (failure error) {
 	f.mu.Lock()
-	end := min(first+segmentBlocks, f.written)
+	end := min(first+f.SegmentBlocks, f.written)
 	f.mu.Unlock()
 	buf := make([]byte, blockBytes)
 	whole := func(number uint64) bool {
@@ -156,14 +157,14 @@ func (f *Feed) replace(number uint64, data []byte, resets uint64) (count int, er
 		return 0, fmt.Errorf("%w: %d bytes came in place of blocks", ErrCorrupt, len(data))
 	}
 	var blocks []block
-	for b := range slices.Chunk(append(direct.Buffer(len(data))[:0], data...), blockBytes) {
+	for b := range slices.Chunk(append(vfs.Buffer(len(data))[:0], data...), blockBytes) {
 		if err := block(b).check(); err != nil {
 			return 0, err
 		}
 		blocks = append(blocks, b)
 	}
-	f.replacing.Lock()
-	defer f.replacing.Unlock()
+	loop.Await(f.Process, f.replacing)
+	defer f.replacing.Release()
 	if f.resets.Load() != resets {
 		return 0, ErrClosed
 	}

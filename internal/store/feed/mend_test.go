@@ -15,12 +15,12 @@ const someSegments = 2500 // records
 
 // replicaIn returns a feed of someSegments as after a restart, with no block in memory.
 func replicaIn(t fataler, dir string, damage func(files)) *Feed {
-	f := New(dir)
+	f := New(dir, Options{})
 	fill(f, someSegments)
 	saved := checkpoint(t, f)
 	f.Close()
 	damage(f.files)
-	f = New(dir)
+	f = New(dir, Options{})
 	must(t, f.Load(bytes.NewReader(saved)))
 	return f
 }
@@ -50,8 +50,8 @@ func TestAnyDamageIsMendedFromAWholeReplica(t *testing.T) {
 		dir, err := os.MkdirTemp(t.TempDir(), "")
 		must(rt, err)
 		defer os.RemoveAll(dir)
-		must(rt, os.CopyFS(dir, os.DirFS(string(whole.files))))
-		f := New(dir)
+		must(rt, os.CopyFS(dir, os.DirFS(whole.files.dir)))
+		f := New(dir, Options{})
 		for range rapid.IntRange(1, 4).Draw(rt, "faults") {
 			number := rapid.Uint64Range(0, whole.written-1).Draw(rt, "block")
 			spoilBlock(rt, f.files, number)
@@ -129,7 +129,7 @@ func TestABlockFromBeforeAResetIsNotStored(t *testing.T) {
 
 func TestAnImageLeavesOutHistoryThatItsReceiverWouldTrim(t *testing.T) {
 	const needed = someSegments / 2
-	f, small := replicaIn(t, t.TempDir(), func(files) {}), New(t.TempDir())
+	f, small := replicaIn(t, t.TempDir(), func(files) {}), New(t.TempDir(), Options{})
 	image := f.Capture()
 	var wire bytes.Buffer
 	must(t, image.Send(&wire, image.Start(Retention{Needed: needed})))

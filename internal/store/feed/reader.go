@@ -1,19 +1,20 @@
 package feed
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // ErrExpired reports an offset that is no longer kept.
 var ErrExpired = errors.New("offset is no longer kept")
 
-// ErrStuck reports a read for a consumer that the disk has not answered within stuckAfter.
+// ErrStuck reports a read for a consumer that the disk has not answered within timing.DiskRead.
 var ErrStuck = errors.New("the disk does not answer")
-
-const stuckAfter = 3 * time.Second
 
 // Reader reads a feed. It is quickest when it goes straight on.
 type Reader struct {
@@ -31,7 +32,7 @@ type Reader struct {
 // NewReader returns a reader, for one goroutine.
 func (f *Feed) NewReader() *Reader { return &Reader{feed: f} }
 
-func (f *Feed) impatientReader() *Reader { return &Reader{feed: f, patience: stuckAfter} }
+func (f *Feed) impatientReader() *Reader { return &Reader{feed: f, patience: timing.DiskRead} }
 
 // Read returns records from an offset on, at most a block of them, and none at
 // or past the end. They are valid until the next call.
@@ -124,18 +125,17 @@ func (r *Reader) read(number uint64) (block, error) {
 	if r.patience == 0 {
 		return files.read(number, buf)
 	}
-	done := make(chan error, 1)
-	go func() {
-		_, err := files.read(number, buf)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return buf, err
-	case <-time.After(r.patience):
+	var err error
+	done := make(chan struct{})
+	r.feed.Process.Go(func() {
+		_, err = files.read(number, buf)
+		close(done)
+	})
+	if !r.feed.Process.Wait(context.Background(), done, r.patience) {
 		r.buf = nil
 		return nil, ErrStuck
 	}
+	return buf, err
 }
 
 // Oldest returns the first offset that is kept.

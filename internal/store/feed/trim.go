@@ -3,7 +3,6 @@ package feed
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"time"
 )
 
@@ -37,7 +36,7 @@ func (f *Feed) Trim(keep Retention) error {
 		f.mu.Lock()
 		first, checkpointed := f.first, f.checkpointed
 		f.mu.Unlock()
-		after := first + segmentBlocks
+		after := first + f.SegmentBlocks
 		if after >= checkpointed {
 			return nil
 		}
@@ -53,7 +52,7 @@ func (f *Feed) Trim(keep Retention) error {
 		if !unmoved {
 			return nil
 		}
-		if err := os.RemoveAll(f.files.path(first / segmentBlocks)); err != nil {
+		if err := f.FS.RemoveAll(f.files.path(first / f.SegmentBlocks)); err != nil {
 			return err
 		}
 	}
@@ -66,20 +65,20 @@ func (r *Reader) outlived(first uint64, keep Retention) (bool, error) {
 	f.mu.Lock()
 	written, lost := f.written, first < f.lostBefore
 	f.mu.Unlock()
-	info, err := os.Stat(f.files.path(first / segmentBlocks))
+	info, err := f.FS.Stat(f.files.path(first / f.SegmentBlocks))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	if err == nil && !lost && (written-first)*blockBytes <= keep.MaxBytes && info.ModTime().After(keep.Since) {
+	if err == nil && !lost && (written-first)*blockBytes <= keep.MaxBytes && info.Modified.After(keep.Since) {
 		return false, nil
 	}
-	after := first + segmentBlocks
+	after := first + f.SegmentBlocks
 	last, err := r.block(after - 1)
 	if err == nil {
 		return last.end() <= keep.Needed, nil
 	}
 	// A later block bounds its end too.
-	for ; errors.Is(err, ErrCorrupt) && after < written; after += segmentBlocks {
+	for ; errors.Is(err, ErrCorrupt) && after < written; after += f.SegmentBlocks {
 		var next block
 		if next, err = r.block(after); err == nil {
 			return next.first() <= keep.Needed, nil
@@ -94,7 +93,7 @@ func (im Image) Start(keep Retention) uint64 {
 	f.mu.Lock()
 	first, end := f.first, min(im.sealed, f.written)
 	f.mu.Unlock()
-	for reader := f.NewReader(); first+segmentBlocks < end; first += segmentBlocks {
+	for reader := f.NewReader(); first+f.SegmentBlocks < end; first += f.SegmentBlocks {
 		if goes, _ := reader.outlived(first, keep); !goes { // Send meets any error again
 			break
 		}

@@ -18,7 +18,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"fernmoor.example/reweave/internal/store/direct"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Mark is the start of a file, up to the end of some part.
@@ -35,13 +35,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Ledger is a directory of such files. Only Bytes is safe for concurrent use.
 type Ledger struct {
+	fs    vfs.FS
 	dir   string
 	mark  Mark
 	bytes atomic.Int64 // the mark's, or 0 if its file is gone
 }
 
 // New returns an empty ledger. Read attaches a file that is there already.
-func New(dir string) *Ledger { return &Ledger{dir: dir} }
+func New(files vfs.FS, dir string) *Ledger { return &Ledger{fs: files, dir: dir} }
 
 func (l *Ledger) path(generation uint64) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%016x", generation))
@@ -57,16 +58,16 @@ func (l *Ledger) moveTo(mark Mark) {
 
 // Begin writes a whole copy to a new file, durably.
 func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
-	if err := direct.MakeDir(l.dir); err != nil {
+	if err := vfs.MakeDir(l.fs, l.dir); err != nil {
 		return Mark{}, err
 	}
 	fresh := Mark{Generation: l.mark.Generation + 1}
 	mark, err := l.extend(fresh, os.O_CREATE|os.O_TRUNC, write)
 	if err == nil {
-		err = direct.Sync(l.dir)
+		err = vfs.Sync(l.fs, l.dir)
 	}
 	if err != nil {
-		_ = os.Remove(l.path(fresh.Generation)) // for the room; it may not exist
+		_ = l.fs.RemoveAll(l.path(fresh.Generation)) // for the room; it may not exist
 		return Mark{}, err
 	}
 	l.moveTo(mark)
@@ -85,11 +86,11 @@ func (l *Ledger) Append(write func(io.Writer) error) (Mark, error) {
 }
 
 func (l *Ledger) extend(mark Mark, flag int, write func(io.Writer) error) (Mark, error) {
-	file, err := direct.OpenFile(l.path(mark.Generation), os.O_WRONLY|flag, 0o600)
+	file, err := l.fs.Open(l.path(mark.Generation), vfs.Direct|os.O_WRONLY|flag)
 	if err != nil {
 		return mark, err
 	}
-	w := direct.NewWriter(summed{file, &mark})
+	w := vfs.NewWriter(summed{file, &mark})
 	if err = write(w); err == nil {
 		err = errors.Join(w.Flush(), file.Sync())
 	}
@@ -98,7 +99,7 @@ func (l *Ledger) extend(mark Mark, flag int, write func(io.Writer) error) (Mark,
 
 // summed reads or writes a file at a mark, and moves the mark on.
 type summed struct {
-	file *os.File
+	file vfs.File
 	mark *Mark
 }
 
@@ -121,13 +122,13 @@ func (s summed) pass(p []byte) int {
 // Read gives each part under a mark to read, which must take all of it but the
 // padding. The checksum is tested last, so read must bear any bytes.
 func (l *Ledger) Read(mark Mark, read func(io.Reader) error) error {
-	file, err := direct.OpenFile(l.path(mark.Generation), os.O_RDONLY, 0)
+	file, err := l.fs.Open(l.path(mark.Generation), vfs.Direct|os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	found := Mark{Generation: mark.Generation}
-	r := direct.NewReader(io.LimitReader(summed{file, &found}, mark.Bytes))
+	r := vfs.NewReader(io.LimitReader(summed{file, &found}, mark.Bytes))
 	for at := int64(0); at < mark.Bytes; at = found.Bytes - int64(r.SkipPadding()) {
 		if err := read(r); err != nil {
 			return fmt.Errorf("%s: %w", file.Name(), err)
@@ -142,10 +143,10 @@ func (l *Ledger) Read(mark Mark, read func(io.Reader) error) error {
 
 // Prune deletes all files but the newest. A checkpoint with a mark in that one must be durable.
 func (l *Ledger) Prune() error {
-	entries, err := os.ReadDir(l.dir)
-	for _, entry := range entries {
-		if path := filepath.Join(l.dir, entry.Name()); path != l.path(l.mark.Generation) {
-			err = errors.Join(err, os.Remove(path))
+	names, err := l.fs.List(l.dir)
+	for _, name := range names {
+		if path := filepath.Join(l.dir, name); path != l.path(l.mark.Generation) {
+			err = errors.Join(err, l.fs.RemoveAll(path))
 		}
 	}
 	return err
@@ -154,5 +155,5 @@ func (l *Ledger) Prune() error {
 // Reset empties the ledger and deletes its files.
 func (l *Ledger) Reset() error {
 	l.bytes.Store(0)
-	return os.RemoveAll(l.dir)
+	return l.fs.RemoveAll(l.dir)
 }

@@ -1,4 +1,4 @@
-package direct
+package vfs
 
 import "io"
 
@@ -12,7 +12,7 @@ type Writer struct {
 	buf []byte
 }
 
-// NewWriter returns a writer to a file from OpenFile.
+// NewWriter returns a writer to a Direct file.
 func NewWriter(to io.Writer) *Writer { return &Writer{to, Buffer(streamBytes)[:0]} }
 
 func (w *Writer) Write(p []byte) (n int, err error) {
@@ -38,7 +38,7 @@ type Reader struct {
 	buf, unread []byte
 }
 
-// NewReader returns a reader of a file from OpenFile.
+// NewReader returns a reader of a Direct file.
 func NewReader(from io.Reader) *Reader { return &Reader{from: from, buf: Buffer(streamBytes)} }
 
 func (r *Reader) Read(p []byte) (int, error) {

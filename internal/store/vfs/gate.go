@@ -1,6 +1,10 @@
-package disk
+package vfs
 
-import "sync"
+import (
+	"sync"
+
+	"fernmoor.example/reweave/internal/loop"
+)
 
 // gateWidth writes at once keep a sound disk busy, and leave little in its queue
 // if it suddenly turns slow.
@@ -10,19 +14,18 @@ const gateWidth = 4
 // queue in order and a sync takes several operations in a row, so on a slow disk
 // each write in flight makes every commit take that much longer again.
 type Gate struct {
-	slow func() bool
-	head chan struct{} // held by the writer whose turn is next
+	slow    func() bool
+	process loop.Process
+	head    loop.Lock // held by the writer whose turn is next
 
 	mu     sync.Mutex
-	left   sync.Cond
+	left   loop.Cond
 	inside int
 }
 
 // NewGate returns a gate that lets in one writer at a time while slow holds.
-func NewGate(slow func() bool) *Gate {
-	g := &Gate{slow: slow, head: make(chan struct{}, 1)}
-	g.left.L = &g.mu
-	return g
+func NewGate(p loop.Process, slow func() bool) *Gate {
+	return &Gate{slow: slow, process: p, head: loop.NewLock(1)}
 }
 
 // Slow says whether the log's syncs are slow. Writers should then make fewer, larger writes.
@@ -30,14 +33,14 @@ func (g *Gate) Slow() bool { return g.slow() }
 
 // Enter waits for a turn, which Leave ends. Turns are given in order.
 func (g *Gate) Enter() {
-	g.head <- struct{}{}
+	loop.Await(g.process, g.head)
 	g.mu.Lock()
 	for g.inside >= gateWidth || g.inside > 0 && g.slow() {
-		g.left.Wait()
+		g.left.Wait(g.process, &g.mu)
 	}
 	g.inside++
 	g.mu.Unlock()
-	<-g.head
+	g.head.Release()
 }
 
 // Leave ends a turn.
@@ -45,5 +48,5 @@ func (g *Gate) Leave() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.inside--
-	g.left.Signal()
+	g.left.Broadcast()
 }

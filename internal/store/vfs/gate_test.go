@@ -1,16 +1,18 @@
-package disk
+package vfs
 
 import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"fernmoor.example/reweave/internal/loop"
 )
 
 func TestGateNarrowsWhileTheDiskIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var slow atomic.Bool
 		var entered atomic.Int32
-		g := NewGate(slow.Load)
+		g := NewGate(loop.System, slow.Load)
 		expect := func(want int32) {
 			t.Helper()
 			if synctest.Wait(); entered.Load() != want {

@@ -1,5 +1,0 @@
-package direct
-
-import "syscall"
-
-const uncached = syscall.O_DIRECT

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package direct
-
-const uncached = 0
