@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/store/fs"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Op is a kind of operation.
@@ -46,12 +46,11 @@ func New(seed uint64) *Disk {
 
 // Mount gives a process the disk until the next Kill, Crash or Restore. From then on the
 // process has a private copy with no limits or faults, on which it can run to its end.
-// When it calls Abort, the disk sees a Kill, and aborted must cut it off from all else.
-// If aborted is nil, Abort panics. Nothing waits unless Delay says so.
-func (d *Disk) Mount(p loop.Process, aborted func(cause error)) fs.FS {
+// Nothing waits unless Delay says so.
+func (d *Disk) Mount(p loop.Process) vfs.FS {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return &mount{disk: d, tree: d.tree, process: p, aborted: aborted}
+	return &mount{disk: d, tree: d.tree, process: p}
 }
 
 // Kill is the end of every process, on a machine that keeps what they wrote.
@@ -98,35 +97,4 @@ func (d *Disk) Used() int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.tree.used
-}
-
-// Rot flips a bit in a written page of some file at or under a path, and
-// returns that file's path, or "" if there is none.
-func (d *Disk) Rot(under string) string {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	top, err := d.tree.find(under)
-	if err != nil {
-		return ""
-	}
-	var (
-		victim      *inode
-		name        string
-		index, seen int
-	)
-	top.walk(under, func(path string, n *inode) {
-		for i, p := range n.now.pages {
-			if p == nil {
-				continue
-			}
-			seen++
-			if d.random.IntN(seen) == 0 {
-				victim, name, index = n, path, i
-			}
-		}
-	})
-	if victim != nil {
-		victim.flip(index, d.random.IntN(8*int(min(pageBytes, victim.now.size-int64(index)*pageBytes))))
-	}
-	return name
 }

@@ -10,15 +10,14 @@ import (
 	"syscall"
 
 	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/store/fs"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// mount is one process's fs.FS.
+// mount is one process's vfs.FS.
 type mount struct {
 	disk    *Disk
 	tree    *tree
 	process loop.Process
-	aborted func(error)
 }
 
 func (m *mount) attached() bool {
@@ -85,11 +84,8 @@ func (m *mount) room() int64 {
 	return max(0, m.disk.Capacity-m.disk.Taken-m.tree.used)
 }
 
-func (m *mount) Open(path string, flag int) (fs.File, error)       { return m.open(path, flag, false) }
-func (m *mount) OpenDirect(path string, flag int) (fs.File, error) { return m.open(path, flag, true) }
-
-func (m *mount) open(path string, flag int, direct bool) (fs.File, error) {
-	f := &file{mount: m, name: path, direct: direct, mode: flag & syscall.O_ACCMODE}
+func (m *mount) Open(path string, flag int) (vfs.File, error) {
+	f := &file{mount: m, name: path, direct: flag&vfs.Direct != 0, mode: flag & syscall.O_ACCMODE}
 	var err error
 	if flag&(os.O_CREATE|os.O_TRUNC) == 0 {
 		err = m.look(path, func(n *inode) error { f.inode = n; return nil })
@@ -124,9 +120,9 @@ func (m *mount) create(dir *inode, name string, flag int) (*inode, error) {
 	return n, nil
 }
 
-func (m *mount) Stat(path string) (info fs.Info, err error) {
+func (m *mount) Stat(path string) (info vfs.Info, err error) {
 	err = m.look(path, func(n *inode) error {
-		info = fs.Info{Size: n.now.size, Modified: n.modified}
+		info = vfs.Info{Size: n.now.size, Modified: n.modified}
 		return nil
 	})
 	return info, err
@@ -186,12 +182,12 @@ func (m *mount) RemoveAll(path string) error {
 	})
 }
 
-func (m *mount) Space(dir string) (space fs.Space, err error) {
+func (m *mount) Space(dir string) (available, total uint64, err error) {
 	err = m.look(dir, func(*inode) error {
-		space = fs.Space{Available: uint64(min(m.room(), m.disk.Capacity)), Total: uint64(m.disk.Capacity)}
+		available, total = uint64(min(m.room(), m.disk.Capacity)), uint64(m.disk.Capacity)
 		return nil
 	})
-	return space, err
+	return available, total, err
 }
 
 func (m *mount) Lock(dir string) (held io.Closer, err error) {
@@ -215,14 +211,4 @@ func (l lock) Close() error {
 	defer l.disk.mu.Unlock()
 	delete(l.tree.locked, l.on)
 	return nil
-}
-
-func (m *mount) Abort(cause error) {
-	if m.aborted == nil {
-		panic(cause)
-	}
-	if m.attached() {
-		m.disk.Kill()
-		m.aborted(cause)
-	}
 }

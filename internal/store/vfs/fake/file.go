@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"unsafe"
 
-	"fernmoor.example/reweave/internal/store/fs"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 type file struct {
@@ -33,7 +33,7 @@ func (f *file) Close() error {
 // check refuses a transfer that the kernel would.
 func (f *file) check(wrongMode int, offset int64, buffers ...[]byte) error {
 	misaligned := func(b []byte) bool {
-		return len(b)%fs.Align != 0 || uintptr(unsafe.Pointer(unsafe.SliceData(b)))%fs.Align != 0
+		return len(b)%vfs.Align != 0 || uintptr(unsafe.Pointer(unsafe.SliceData(b)))%vfs.Align != 0
 	}
 	switch {
 	case f.closed:
@@ -42,7 +42,7 @@ func (f *file) check(wrongMode int, offset int64, buffers ...[]byte) error {
 		return syscall.EISDIR
 	case f.mode == wrongMode:
 		return syscall.EBADF
-	case offset < 0 || f.direct && (offset%fs.Align != 0 || slices.ContainsFunc(buffers, misaligned)):
+	case offset < 0 || f.direct && (offset%vfs.Align != 0 || slices.ContainsFunc(buffers, misaligned)):
 		return syscall.EINVAL
 	}
 	return nil
@@ -64,7 +64,7 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) { return f.write([][]byte{p}, offset) }
 
-func (f *file) WriteBuffersAt(buffers [][]byte, offset int64) error {
+func (f *file) WriteAllAt(buffers [][]byte, offset int64) error {
 	_, err := f.write(buffers, offset)
 	return err
 }

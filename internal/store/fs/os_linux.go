@@ -1,8 +1,0 @@
-package fs
-
-import "golang.org/x/sys/unix"
-
-const uncached = unix.O_DIRECT
-
-func (f osFile) SyncData() error          { return unix.Fdatasync(int(f.Fd())) }
-func (f osFile) Reserve(size int64) error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }
