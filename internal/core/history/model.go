@@ -7,6 +7,7 @@ import "slices"
 type Model struct {
 	period int // the usual gap between counters
 	trees  []*node
+	links  []link
 	// sketches holds one for each of sketchPeriods.
 	sketches [len(sketchPeriods)]sketch
 	// masks are the bits that make fingerprints, the better first. There may be none.
@@ -53,6 +54,7 @@ func fitModel(rows []row) *Model {
 		m.bits += max(g.bits, 0) / float32(len(rows))
 	}
 	m.fitSketches(rows, columns)
+	m.fitLinks(rows)
 	m.gaps = gapShares(rows)
 	return m
 }

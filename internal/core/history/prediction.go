@@ -23,8 +23,8 @@ func (p *Prediction) Surprise(reading []byte) (bits float64) {
 type Byte struct {
 	leaf    *leaf
 	guessed byte
-	rivals  [maxRivals]byte
-	chances [maxRivals]float32
+	rivals  [maxRivals + 1]byte // the last is a link's
+	chances [maxRivals + 1]float32
 	scale   float32 // of the leaf's masses
 	floor   float32 // for each value
 }
@@ -43,6 +43,15 @@ func (l *leaf) predict(v *view) Byte {
 	return b
 }
 
+// favour moves a share of every value's chance to v.
+func (b *Byte) favour(v byte, share float32) {
+	b.scale, b.floor = b.scale*(1-share), b.floor*(1-share)
+	for k := range maxRivals {
+		b.chances[k] *= 1 - share
+	}
+	b.rivals[maxRivals], b.chances[maxRivals] = v, share
+}
+
 func (b *Byte) expected() byte { return displace(b.guessed, b.leaf.mode, b.leaf.main.decimal) }
 
 // P returns the chance that the byte is v.
@@ -59,8 +68,8 @@ func (b *Byte) P(v byte) float32 {
 // Best returns the likeliest value.
 func (b *Byte) Best() byte {
 	best := b.expected()
-	for _, rival := range b.rivals[:len(b.leaf.rivals)] {
-		if b.P(rival) > b.P(best) {
+	for k, rival := range b.rivals {
+		if b.chances[k] > 0 && b.P(rival) > b.P(best) {
 			best = rival
 		}
 	}
@@ -100,9 +109,9 @@ func (b *Byte) Ones() (p [8]float32) {
 	for j := range p {
 		p[j] = 128*b.floor + b.scale*float32(uint16(lanes[j/4]>>(j%4*16)))
 	}
-	for k := range b.leaf.rivals {
-		for j := range p {
-			p[j] += b.chances[k] * float32(b.rivals[k]>>j&1)
+	for k, chance := range b.chances {
+		for j := 0; j < len(p) && chance > 0; j++ {
+			p[j] += chance * float32(b.rivals[k]>>j&1)
 		}
 	}
 	return p

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"testing"
 )
 
@@ -129,6 +130,30 @@ func TestABurstPipeIsNotRuledOut(t *testing.T) {
 	}
 	if more := leaking.surprise() - usual.surprise(); more > 22 {
 		t.Errorf("it costs %.1f bits more", more)
+	}
+}
+
+func TestATotalTellsWhatADamagedLogEntryWas(t *testing.T) {
+	const entry = 37
+	f := newFleet(16, 100, shiftedLog)
+	n := trained(f, 1000)
+	var p Prediction
+	var alone, refined float32
+	readings := f.send(90)
+	for _, s := range readings {
+		trace, heard := n.traces[s.meter], slices.Clone(s.reading)
+		heard[entry] ^= 0x5a
+		m := n.models.For(s.kind(), trace)
+		m.Predict(&p, trace, s.fcnt)
+		alone += p.Bytes[entry].P(s.reading[entry])
+		m.Refine(&p, trace, heard)
+		refined += p.Bytes[entry].P(s.reading[entry])
+		for i := range p.Bytes {
+			checkByte(t, &p.Bytes[i])
+		}
+	}
+	if all := float32(len(readings)); alone > 0.6*all || refined < 0.85*all {
+		t.Errorf("the entry's mean chance is %.2f alone, and %.2f with the total", alone/all, refined/all)
 	}
 }
 

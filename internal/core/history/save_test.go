@@ -109,6 +109,7 @@ func FuzzSavedModels(f *testing.F) {
 				trace := Trace(s.data[:TraceSize(kind.Len)])
 				if m := ms.For(kind, trace); m != nil && k < 3 {
 					m.Predict(&p, trace, uint32(s.gap))
+					m.Refine(&p, trace, trace.Last())
 					m.Likeness(trace, uint32(s.gap), trace.Last())
 					for i := range p.Bytes {
 						checkByte(t, &p.Bytes[i])

@@ -62,6 +62,11 @@ func (d *decoder) hear(copies []repair.Copy, m *Match) {
 		h.costs = resize(h.costs, len(h.reading))
 		for j := range h.reading {
 			h.reading[j] ^= m.stream[j]
+		}
+		if i == 0 {
+			m.Model.Refine(&d.prediction, m.Trace, h.reading)
+		}
+		for j := range h.reading {
 			h.costs[j] = -log2(d.prediction.Bytes[j].P(h.reading[j]))
 		}
 	}
