@@ -25,7 +25,7 @@ type Operator struct {
 // Add puts a node in the topology and writes its credential. The node may then
 // start, on an empty data directory. Replicas move as soon as it does.
 func (o Operator) Add(ctx context.Context, address, zone string) (id uint32, err error) {
-	t, err := o.Admin.Topology(ctx)
+	t, err := o.latestTopology(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -34,6 +34,17 @@ func (o Operator) Add(ctx context.Context, address, zone string) (id uint32, err
 		return 0, fmt.Errorf("node %d at %s is drained: remove it, and then add the address again", n.Id, address)
 	}
 	return n.Id, o.admit(ctx, t, n, &api.TopologyChange{Change: &api.TopologyChange_Add{Add: n}})
+}
+
+// latestTopology asks the metadata group, by a change that changes nothing. One
+// node's copy may lack the last node added, whose id would then be chosen again.
+func (o Operator) latestTopology(ctx context.Context) (*api.Topology, error) {
+	t, err := o.Admin.Topology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	member := topology.Find(t, t.Metadata.Nodes[0])
+	return o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Add{Add: member}})
 }
 
 // Drain starts to move a node's replicas to the others.
