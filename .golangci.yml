@@ -3,12 +3,38 @@ run:
   build-tags: [integration, faults]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, errorlint, intrange, misspell, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, intrange, misspell, nilerr, revive, unconvert, unparam, usestdlibvars, wastedassign]
   settings:
+    # The core has no clock, thread or file. internal/core/purity_test.go checks what these two cannot.
+    depguard:
+      rules:
+        core:
+          files: ["**/internal/core/**", "!$test"]
+          deny:
+            - {pkg: os, desc: the core does no I/O}
+            - {pkg: syscall, desc: the core does no I/O}
+            - {pkg: fernmoor.example/reweave/internal/loop, desc: the core is given the time}
+            - {pkg: fernmoor.example/reweave/internal/server, desc: the shell depends on the core}
+            - {pkg: golang.org/x/sync, desc: the core starts no goroutine}
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$
+          msg: take the time as an argument, or from a loop.Process
+        - pattern: ^(context\.(WithTimeout|WithDeadline|AfterFunc)|sync\.(WaitGroup|Cond))$
+          msg: use package loop, outside the core
+        - pattern: ^rand\.(Int|Uint|Float|N$|Perm|Shuffle|Read)
+          msg: use a seeded source
     misspell:
       ignore-rules: [mosquitto]
   exclusions:
     generated: strict
     presets: [std-error-handling]
+    rules:
+      # forbidigo is for the core and for all that the simulation runs.
+      - linters: [forbidigo]
+        path-except: internal/(core|replica|store/(feed|ledger)|server/(node|mesh|intake|feedserver|historian))/
+      - linters: [forbidigo]
+        path: (_test\.go|intake/(framed|poll_linux)\.go)$
 formatters:
   enable: [gofmt]

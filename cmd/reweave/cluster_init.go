@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/server/node"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -19,7 +20,7 @@ type clusterInitCmd struct {
 
 func (c *clusterInitCmd) Run() error {
 	bootstrap := func(dir string, id uint32, genesis *api.Topology) error {
-		return node.Bootstrap(vfs.System, dir, id, genesis)
+		return node.Bootstrap(loop.System, vfs.System, dir, id, genesis)
 	}
 	plan := provision.Plan{Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
 	for i, text := range c.Nodes {

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/replica"
-	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // patience is far more than anything here needs, even on a starved machine.
@@ -129,7 +128,7 @@ func newClusterIn(t testing.TB, dir string, groups int, diskBytes int64, members
 		genesis[replica.GroupID(g)] = members
 	}
 	for _, id := range members {
-		c.must(replica.Bootstrap(vfs.System, c.path(id), genesis))
+		c.must(replica.Bootstrap(replica.Config{Dir: c.path(id)}, genesis))
 	}
 	t.Cleanup(func() {
 		for id := range c.nodes {

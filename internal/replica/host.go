@@ -95,21 +95,21 @@ type Host struct {
 	checkpoints, snapshotsSent, snapshotsReceived atomic.Uint64
 }
 
-// Bootstrap prepares dir with the first state of each group, whose machine
+// Bootstrap prepares cfg.Dir with the first state of each group, whose machine
 // starts empty. Every member must be given the same list for a group. It is the
 // only way to begin a group: an empty disk waits to be filled by the others.
-func Bootstrap(files vfs.FS, dir string, groups map[GroupID][]NodeID) error {
+func Bootstrap(cfg Config, groups map[GroupID][]NodeID) error {
 	for id, members := range groups {
 		if len(members) == 0 || !validMembers(members) {
 			return fmt.Errorf("group %d needs members that are distinct and not 0, not %v", id, members)
 		}
 	}
-	h, err := open(Config{FS: files, Dir: dir})
+	h, err := open(cfg)
 	if err != nil {
 		return err
 	}
 	if len(h.resting) > 0 {
-		return errors.Join(fmt.Errorf("%s already holds replicated data", dir), h.Close())
+		return errors.Join(fmt.Errorf("%s already holds replicated data", cfg.Dir), h.Close())
 	}
 	for _, id := range slices.Sorted(maps.Keys(groups)) {
 		genesis := consensus.Genesis(groups[id])

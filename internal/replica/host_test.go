@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/internal/replica"
-	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -274,10 +273,10 @@ func TestDirectoryIsGuarded(t *testing.T) {
 		t.Errorf("a second Open: %v", err)
 	}
 	c.stop(1)
-	if err := replica.Bootstrap(vfs.System, c.path(1), map[replica.GroupID][]replica.NodeID{0: {1}}); err == nil || !strings.Contains(err.Error(), "already holds") {
+	if err := replica.Bootstrap(replica.Config{Dir: c.path(1)}, map[replica.GroupID][]replica.NodeID{0: {1}}); err == nil || !strings.Contains(err.Error(), "already holds") {
 		t.Errorf("a second Bootstrap: %v", err)
 	}
-	if err := replica.Bootstrap(vfs.System, c.path(2), map[replica.GroupID][]replica.NodeID{0: {1, 1}}); err == nil {
+	if err := replica.Bootstrap(replica.Config{Dir: c.path(2)}, map[replica.GroupID][]replica.NodeID{0: {1, 1}}); err == nil {
 		t.Error("Bootstrap took a repeated member")
 	}
 }

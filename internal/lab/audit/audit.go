@@ -16,6 +16,7 @@
 package audit
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,8 @@ type Config struct {
 	// given. Others' readings are checked for their offsets only, and verdicts
 	// on reports that it was not told of are passed over.
 	Audited func(devEUI uint64) bool
+	// Start is no later than anything in the history. It defaults to an hour ago.
+	Start time.Time
 }
 
 // Auditor checks one history. Its methods are safe for concurrent use.
@@ -65,9 +68,9 @@ type Auditor struct {
 // stripes is the number of locks over which meters and waits are spread.
 const stripes = 64
 
-// New returns an Auditor for a history that begins no earlier than an hour ago.
+// New returns an Auditor for an empty history.
 func New(config Config) *Auditor {
-	return &Auditor{config: config, start: time.Now().Add(-time.Hour), subscriptions: map[string]*Subscription{}}
+	return &Auditor{config: config, start: cmp.Or(config.Start, time.Now().Add(-time.Hour)), subscriptions: map[string]*Subscription{}}
 }
 
 func (a *Auditor) audits(devEUI uint64) bool {

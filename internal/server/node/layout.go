@@ -46,14 +46,14 @@ func newLayout(files vfs.FS, dir string, node uint32) *layout {
 }
 
 // Bootstrap writes a node's share of a new cluster to an empty directory.
-func Bootstrap(files vfs.FS, dir string, id uint32, genesis *api.Topology) error {
+func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api.Topology) error {
 	groups := map[replica.GroupID][]replica.NodeID{}
 	for group, placement := range topology.Groups(genesis) {
 		if slices.Contains(placement.Nodes, id) {
 			groups[replica.GroupID(group)] = members(placement)
 		}
 	}
-	if err := replica.Bootstrap(files, replicaDir(dir), groups); err != nil {
+	if err := replica.Bootstrap(replica.Config{FS: files, Process: p, Dir: replicaDir(dir)}, groups); err != nil {
 		return err
 	}
 	return newLayout(files, dir, id).save(genesis)

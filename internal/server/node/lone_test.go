@@ -35,7 +35,7 @@ func newLone(t *testing.T) *lone {
 		FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler),
 	}
 	l := &lone{t: t}
-	l.check(replica.Bootstrap(vfs.System, replicaDir(cfg.Dir), map[replica.GroupID][]replica.NodeID{0: {1}}))
+	l.check(replica.Bootstrap(replica.Config{Dir: replicaDir(cfg.Dir)}, map[replica.GroupID][]replica.NodeID{0: {1}}))
 	l.check(newLayout(vfs.System, cfg.Dir, cfg.ID).save(top))
 	n := must(Join(t.Context(), cfg))
 	l.Node = n
