@@ -77,7 +77,7 @@ func TestThreeDaysOfFramesAreDeliveredInAnyOrder(t *testing.T) {
 			rand.New(rand.NewPCG(1, 2)).Shuffle(frames, func(i, j int) { all[i], all[j] = all[j], all[i] })
 		},
 	} {
-		for _, profile := range []frame.Profile{frame.Lean, frame.Strong} {
+		for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread} {
 			r, m := newRig(t), newMeter(1, profile, 0)
 			r.put(m)
 			var order []uint32
@@ -85,6 +85,7 @@ func TestThreeDaysOfFramesAreDeliveredInAnyOrder(t *testing.T) {
 				order = append(order, fcnt)
 			}
 			arrange(order)
+			order = append(order, frames) // which settles a plain meter's jump
 			for i, fcnt := range order {
 				r.admit(r.heard(m, fcnt, 0))
 				r.admit(r.heard(m, fcnt, 0))
@@ -93,7 +94,9 @@ func TestThreeDaysOfFramesAreDeliveredInAnyOrder(t *testing.T) {
 				}
 			}
 			r.wait(holdAtMost)
-			if got := r.state.totals; got.clean != frames || got.unrecoverable != [reasonCount]uint64{} || r.state.gaps.used() > 0 {
+			got := r.state.totals
+			waited := profile == frame.Plain // for that frame
+			if got.clean != frames+1 || !waited && got.unrecoverable != [reasonCount]uint64{} || r.state.gaps.used() > 0 {
 				t.Errorf("%s, %v: %+v, and %d gaps are left", name, profile, got, r.state.gaps.used())
 			}
 		}
