@@ -1401,7 +1401,9 @@ type ReplicaStatus struct {
 	// With the count of readings before each one's first unconfirmed or in-doubt one.
 	Consumers []*ConsumerLag `protobuf:"bytes,12,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	// Part of a feed is corrupt or missing, and the replica waits to be rebuilt.
-	Damaged       bool `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The group waits, though a majority is in reach, and this replica would take a Vouch.
+	Vouchable     bool `protobuf:"varint,14,opt,name=vouchable,proto3" json:"vouchable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,6 +1525,13 @@ func (x *ReplicaStatus) GetConsumers() []*ConsumerLag {
 func (x *ReplicaStatus) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetVouchable() bool {
+	if x != nil {
+		return x.Vouchable
 	}
 	return false
 }
@@ -2110,6 +2119,86 @@ func (x *Replacement) GetNew() *Node {
 	return nil
 }
 
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *VouchRequest) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{25}
+}
+
 type AcceptLossRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
@@ -2119,7 +2208,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2220,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2233,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -2164,7 +2253,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2265,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2278,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -2310,7 +2399,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10history_indexing\x18\x16 \x01(\bR\x0fhistoryIndexing\x125\n" +
 	"\bstations\x18\x12 \x03(\v2\x19.reweave.v1.StationStatusR\bstations\x12;\n" +
 	"\fworst_meters\x18\x13 \x03(\v2\x18.reweave.v1.MeterTroubleR\vworstMeters\x12@\n" +
-	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\"\x8d\x03\n" +
+	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\"\xab\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -2326,7 +2415,8 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\x04R\tlastIndex\x12/\n" +
 	"\x06totals\x18\v \x01(\v2\x17.reweave.v1.ShardTotalsR\x06totals\x125\n" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
-	"\adamaged\x18\r \x01(\bR\adamaged\"\x90\x05\n" +
+	"\adamaged\x18\r \x01(\bR\adamaged\x12\x1c\n" +
+	"\tvouchable\x18\x0e \x01(\bR\tvouchable\"\x90\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -2371,7 +2461,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x06change\"C\n" +
 	"\vReplacement\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\rR\x03old\x12\"\n" +
-	"\x03new\x18\x02 \x01(\v2\x10.reweave.v1.NodeR\x03new\"+\n" +
+	"\x03new\x18\x02 \x01(\v2\x10.reweave.v1.NodeR\x03new\"$\n" +
+	"\fVouchRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x0f\n" +
+	"\rVouchResponse\"+\n" +
 	"\x11AcceptLossRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\",\n" +
 	"\x12AcceptLossResponse\x12\x16\n" +
@@ -2381,7 +2474,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
-	"\x15SESSION_STATE_PENDING\x10\x042\xb7\x04\n" +
+	"\x15SESSION_STATE_PENDING\x10\x042\xf5\x04\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
 	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +
@@ -2391,7 +2484,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x19.reweave.v1.ClusterStatus\x12B\n" +
 	"\x0eChangeTopology\x12\x1a.reweave.v1.TopologyChange\x1a\x14.reweave.v1.Topology\x12K\n" +
 	"\n" +
-	"AcceptLoss\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponseB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
+	"AcceptLoss\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
+	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponseB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -2406,7 +2500,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
@@ -2433,43 +2527,45 @@ var file_admin_proto_goTypes = []any{
 	(*MeterTrouble)(nil),         // 22: reweave.v1.MeterTrouble
 	(*TopologyChange)(nil),       // 23: reweave.v1.TopologyChange
 	(*Replacement)(nil),          // 24: reweave.v1.Replacement
-	(*AcceptLossRequest)(nil),    // 25: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 26: reweave.v1.AcceptLossResponse
-	(Profile)(0),                 // 27: reweave.v1.Profile
-	(*Reading)(nil),              // 28: reweave.v1.Reading
-	(*Verdict)(nil),              // 29: reweave.v1.Verdict
-	(*Topology)(nil),             // 30: reweave.v1.Topology
-	(*Position)(nil),             // 31: reweave.v1.Position
-	(*Node)(nil),                 // 32: reweave.v1.Node
-	(*Revocation)(nil),           // 33: reweave.v1.Revocation
+	(*VouchRequest)(nil),         // 25: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),        // 26: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),    // 27: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 28: reweave.v1.AcceptLossResponse
+	(Profile)(0),                 // 29: reweave.v1.Profile
+	(*Reading)(nil),              // 30: reweave.v1.Reading
+	(*Verdict)(nil),              // 31: reweave.v1.Verdict
+	(*Topology)(nil),             // 32: reweave.v1.Topology
+	(*Position)(nil),             // 33: reweave.v1.Position
+	(*Node)(nil),                 // 34: reweave.v1.Node
+	(*Revocation)(nil),           // 35: reweave.v1.Revocation
 }
 var file_admin_proto_depIdxs = []int32{
-	27, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	29, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	7,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	12, // 4: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	27, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	29, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 6: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 7: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
 	11, // 8: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	28, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	29, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	30, // 11: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	30, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	31, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	32, // 11: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	17, // 12: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
 	18, // 13: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
 	21, // 14: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
 	22, // 15: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	28, // 16: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	30, // 16: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
 	19, // 17: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
 	20, // 18: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
 	7,  // 19: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	31, // 20: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	27, // 21: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	32, // 22: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	33, // 20: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	29, // 21: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	34, // 22: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
 	24, // 23: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	33, // 24: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	32, // 25: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	35, // 24: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	34, // 25: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
 	3,  // 26: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
 	5,  // 27: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
 	8,  // 28: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
@@ -2477,17 +2573,19 @@ var file_admin_proto_depIdxs = []int32{
 	13, // 30: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
 	15, // 31: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
 	23, // 32: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	25, // 33: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	4,  // 34: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 35: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	9,  // 36: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	11, // 37: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	14, // 38: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	16, // 39: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	30, // 40: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	26, // 41: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	34, // [34:42] is the sub-list for method output_type
-	26, // [26:34] is the sub-list for method input_type
+	27, // 33: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	25, // 34: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 35: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 36: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	9,  // 37: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	11, // 38: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	14, // 39: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	16, // 40: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	32, // 41: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	28, // 42: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	26, // 43: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	35, // [35:44] is the sub-list for method output_type
+	26, // [26:35] is the sub-list for method input_type
 	26, // [26:26] is the sub-list for extension type_name
 	26, // [26:26] is the sub-list for extension extendee
 	0,  // [0:26] is the sub-list for field type_name
@@ -2515,7 +2613,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

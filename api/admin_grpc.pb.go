@@ -27,6 +27,7 @@ const (
 	Admin_GetStatus_FullMethodName      = "/reweave.v1.Admin/GetStatus"
 	Admin_ChangeTopology_FullMethodName = "/reweave.v1.Admin/ChangeTopology"
 	Admin_AcceptLoss_FullMethodName     = "/reweave.v1.Admin/AcceptLoss"
+	Admin_Vouch_FullMethodName          = "/reweave.v1.Admin/Vouch"
 )
 
 // AdminClient is the client API for Admin service.
@@ -54,6 +55,10 @@ type AdminClient interface {
 	// AcceptLoss restarts waiting groups from the best log among the nodes that
 	// can be reached. Acknowledged reports may be lost, and readings repeated.
 	AcceptLoss(ctx context.Context, in *AcceptLossRequest, opts ...grpc.CallOption) (*AcceptLossResponse, error)
+	// Vouch says that the disks of some nodes have lost nothing since those were last
+	// ready. Waiting groups with a majority among them then go on, and lose nothing.
+	// It fails with FAILED_PRECONDITION if one of the nodes does not answer.
+	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
 }
 
 type adminClient struct {
@@ -144,6 +149,16 @@ func (c *adminClient) AcceptLoss(ctx context.Context, in *AcceptLossRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VouchResponse)
+	err := c.cc.Invoke(ctx, Admin_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -169,6 +184,10 @@ type AdminServer interface {
 	// AcceptLoss restarts waiting groups from the best log among the nodes that
 	// can be reached. Acknowledged reports may be lost, and readings repeated.
 	AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error)
+	// Vouch says that the disks of some nodes have lost nothing since those were last
+	// ready. Waiting groups with a majority among them then go on, and lose nothing.
+	// It fails with FAILED_PRECONDITION if one of the nodes does not answer.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -202,6 +221,9 @@ func (UnimplementedAdminServer) ChangeTopology(context.Context, *TopologyChange)
 }
 func (UnimplementedAdminServer) AcceptLoss(context.Context, *AcceptLossRequest) (*AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptLoss not implemented")
+}
+func (UnimplementedAdminServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -368,6 +390,24 @@ func _Admin_AcceptLoss_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Vouch(ctx, req.(*VouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -406,6 +446,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcceptLoss",
 			Handler:    _Admin_AcceptLoss_Handler,
+		},
+		{
+			MethodName: "Vouch",
+			Handler:    _Admin_Vouch_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

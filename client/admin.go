@@ -171,6 +171,13 @@ func (c *Client) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	return t, err
 }
 
+// Vouch says that the nodes' disks were not restored, replaced or damaged since
+// those were last ready. Waiting groups with a majority among them then go on.
+func (c *Client) Vouch(ctx context.Context, nodes ...uint32) error {
+	_, err := call[api.VouchResponse](ctx, c, api.Admin_Vouch_FullMethodName, &api.VouchRequest{Nodes: nodes})
+	return err
+}
+
 // AcceptLoss restarts waiting groups from the best log within reach, and
 // returns those it restarted. Acknowledged reports may be lost, and readings repeated.
 func (c *Client) AcceptLoss(ctx context.Context, groups ...uint32) ([]uint32, error) {

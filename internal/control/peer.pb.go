@@ -947,12 +947,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
-	"\x06sender\x18\x04 \x01(\rR\x06sender2\xbd\x04\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender2\xfb\x04\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12F\n" +
-	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12C\n" +
+	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
+	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12C\n" +
 	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
 	"\tGetModels\x12$.reweave.control.v1.GetModelsRequest\x1a\x1a.reweave.control.v1.Models\x12J\n" +
 	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12D\n" +
@@ -990,11 +991,13 @@ var file_peer_proto_goTypes = []any{
 	(*api.GetTopologyRequest)(nil), // 15: reweave.v1.GetTopologyRequest
 	(*api.StatusRequest)(nil),      // 16: reweave.v1.StatusRequest
 	(*api.AcceptLossRequest)(nil),  // 17: reweave.v1.AcceptLossRequest
-	(*api.GetTicketRequest)(nil),   // 18: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),           // 19: reweave.v1.Topology
-	(*api.NodeStatus)(nil),         // 20: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),        // 21: reweave.v1.Explanation
-	(*api.AcceptLossResponse)(nil), // 22: reweave.v1.AcceptLossResponse
+	(*api.VouchRequest)(nil),       // 18: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),   // 19: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),           // 20: reweave.v1.Topology
+	(*api.NodeStatus)(nil),         // 21: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),        // 22: reweave.v1.Explanation
+	(*api.AcceptLossResponse)(nil), // 23: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),      // 24: reweave.v1.VouchResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
@@ -1005,20 +1008,22 @@ var file_peer_proto_depIdxs = []int32{
 	16, // 5: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
 	7,  // 6: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
 	17, // 7: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	18, // 8: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	4,  // 9: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 10: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 11: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	19, // 12: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	20, // 13: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	21, // 14: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	22, // 15: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	6,  // 16: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	5,  // 17: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	2,  // 18: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	3,  // 19: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
+	18, // 8: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	19, // 9: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	4,  // 10: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 11: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 12: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	20, // 13: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	21, // 14: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	22, // 15: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	23, // 16: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	24, // 17: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	6,  // 18: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	5,  // 19: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	2,  // 20: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	3,  // 21: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

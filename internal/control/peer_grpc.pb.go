@@ -24,6 +24,7 @@ const (
 	Peer_GetStatus_FullMethodName   = "/reweave.control.v1.Peer/GetStatus"
 	Peer_Trace_FullMethodName       = "/reweave.control.v1.Peer/Trace"
 	Peer_Force_FullMethodName       = "/reweave.control.v1.Peer/Force"
+	Peer_Vouch_FullMethodName       = "/reweave.control.v1.Peer/Vouch"
 	Peer_GetClock_FullMethodName    = "/reweave.control.v1.Peer/GetClock"
 	Peer_GetModels_FullMethodName   = "/reweave.control.v1.Peer/GetModels"
 	Peer_GetBlocks_FullMethodName   = "/reweave.control.v1.Peer/GetBlocks"
@@ -40,6 +41,8 @@ type PeerClient interface {
 	GetStatus(ctx context.Context, in *api.StatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error)
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
+	// The word is about the node that is called, and names none.
+	Vouch(ctx context.Context, in *api.VouchRequest, opts ...grpc.CallOption) (*api.VouchResponse, error)
 	GetClock(ctx context.Context, in *api.GetTicketRequest, opts ...grpc.CallOption) (*Clock, error)
 	GetModels(ctx context.Context, in *GetModelsRequest, opts ...grpc.CallOption) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
@@ -89,6 +92,16 @@ func (c *peerClient) Force(ctx context.Context, in *api.AcceptLossRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.AcceptLossResponse)
 	err := c.cc.Invoke(ctx, Peer_Force_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) Vouch(ctx context.Context, in *api.VouchRequest, opts ...grpc.CallOption) (*api.VouchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.VouchResponse)
+	err := c.cc.Invoke(ctx, Peer_Vouch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -145,6 +158,8 @@ type PeerServer interface {
 	GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error)
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
+	// The word is about the node that is called, and names none.
+	Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error)
 	GetClock(context.Context, *api.GetTicketRequest) (*Clock, error)
 	GetModels(context.Context, *GetModelsRequest) (*Models, error)
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
@@ -171,6 +186,9 @@ func (UnimplementedPeerServer) Trace(context.Context, *TraceRequest) (*api.Expla
 }
 func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Force not implemented")
+}
+func (UnimplementedPeerServer) Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedPeerServer) GetClock(context.Context, *api.GetTicketRequest) (*Clock, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetClock not implemented")
@@ -277,6 +295,24 @@ func _Peer_Force_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.VouchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Vouch(ctx, req.(*api.VouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_GetClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(api.GetTicketRequest)
 	if err := dec(in); err != nil {
@@ -371,6 +407,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Force",
 			Handler:    _Peer_Force_Handler,
+		},
+		{
+			MethodName: "Vouch",
+			Handler:    _Peer_Vouch_Handler,
 		},
 		{
 			MethodName: "GetClock",

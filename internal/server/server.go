@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/store/marks"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -65,6 +66,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer listener.Close()
 	s.gate, s.peers = newGate(n.Topology), newPeers(cfg.Credential, n.Topology, listener.Addr())
+	if kept, err := marks.Open(marks.Path(marks.Dir, n.Cluster, id)); err != nil {
+		s.Logger.Warn("cannot keep marks in memory: after a restart this node will count as on an old disk", "error", err)
+	} else {
+		defer kept.Close()
+		n.Marks = kept
+	}
 	if err := n.Open(); err != nil {
 		return err
 	}

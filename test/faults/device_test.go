@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"fernmoor.example/reweave/internal/pki"
 )
 
 // device is a node's own block device, with ext4 on it. Unlike a directory, it
@@ -121,7 +123,15 @@ func (r *rig) cutPower(nodes ...*node) {
 	}
 	for _, n := range nodes {
 		n.remount()
+		n.loseMemory()
 	}
+}
+
+// loseMemory takes from a node that is down what a restart of its machine would.
+func (n *node) loseMemory() {
+	credential, err := pki.LoadCredential(n.rig.dir.NodeCredential(n.id))
+	n.rig.must(err)
+	n.rig.must(os.Remove(fmt.Sprintf("/dev/shm/reweave-%x-%d.marks", credential.ClusterID(), n.id)))
 }
 
 var powerLost = outage{"power-lost", func(n *node) { n.rig.cutPower(n) }, (*node).start}

@@ -35,8 +35,8 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	if os.Getenv(binaryVariable) != "" {
-		// Local routes go last, so that a test can send loopback packets on a detour.
-		const network = "ip link set lo up && ip rule add priority 100 table local && ip rule delete priority 0"
+		// Nodes' marks end with the tests. Local routes go last, so that a test can send loopback packets on a detour.
+		const network = "mount -t tmpfs shm /dev/shm && ip link set lo up && ip rule add priority 100 table local && ip rule delete priority 0"
 		if out, err := exec.Command("sh", "-c", network).CombinedOutput(); err != nil {
 			fmt.Fprintf(os.Stderr, "set up the namespace's network: %v: %s\n", err, out)
 			os.Exit(1)

@@ -17,7 +17,7 @@ func TestRandomSingleFaults(t *testing.T) {
 	for name, s := range map[string]setup{"3-nodes": {}, "5-nodes": {nodes: 5}, "checkpointing": checkpointing} {
 		t.Run(name, func(t *testing.T) {
 			run(t, s, func(r *rig) {
-				kinds := append(slices.Clone(outages), rolledBack, rolledBack, outage{"stopped", (*node).stop, (*node).start})
+				kinds := append(slices.Clone(outages), rolledBack, rolledBack, stopped)
 				for range 12 {
 					n, o := r.shuffled()[0], kinds[r.rand.IntN(len(kinds))]
 					if r.rand.IntN(3) == 0 {

@@ -106,6 +106,7 @@ func TestWaitsEndByThemselves(t *testing.T) {
 		r.withoutMajority(func() {
 			c.pause()
 			r.kill(b)
+			b.loseMemory()
 			b.start()
 			r.requireWaitFor(c)
 			c.resume()

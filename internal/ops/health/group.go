@@ -25,7 +25,8 @@ type Group struct {
 	// Furthest is the replica that has applied most, or nil if none answered.
 	Furthest *api.ReplicaStatus `json:"-"`
 
-	elected bool // some node is the leader, though it may not be able to serve yet
+	elected   bool // some node is the leader, though it may not be able to serve yet
+	vouchable int  // replicas that would go on at an operator's word
 }
 
 // Wait is what one node's replica waits for.
@@ -56,6 +57,9 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			}
 			if r.Ready && slices.Contains(g.Placed, node.Id) {
 				g.Ready = append(g.Ready, node.Id)
+			}
+			if r.Vouchable {
+				g.vouchable++
 			}
 			if r.Waiting != "" {
 				g.Waiting = append(g.Waiting, Wait{node.Id, r.Waiting})

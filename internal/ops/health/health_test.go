@@ -55,6 +55,12 @@ func TestAssess(t *testing.T) {
 			}
 		}, Unavailable, 2,
 			[]string{"node 2: needs node 1's log (shards 0-3 and the metadata group (4))", "start node 1", "accept-loss"}},
+		{"survivors wait after a power cut", func(s *api.ClusterStatus) {
+			kill(s, 1)
+			for _, r := range slices.Concat(s.Nodes[1].Replicas, s.Nodes[2].Replicas) {
+				r.Leader, r.Ready, r.Vouchable = 0, false, true
+			}
+		}, Unavailable, 2, []string{"start node 1", "reweave cluster vouch"}},
 		{"a replica catches up", func(s *api.ClusterStatus) { s.Nodes[2].Replicas[1].Ready = false }, Degraded, 1,
 			[]string{"catching up in shard 1.", "stop no other node"}},
 		{"a placed replica is not there yet", func(s *api.ClusterStatus) { s.Nodes[2].Replicas = s.Nodes[2].Replicas[2:] }, Degraded, 1,

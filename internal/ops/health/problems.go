@@ -104,8 +104,12 @@ func noLeader(groups []Group, down []uint32) Problem {
 		p.Do += "check that the nodes can reach each other, and read their logs."
 		return p
 	}
-	p.Do += "start " + nameNumbers("node", needed) + " or mend the network, and wipe no disk; service then resumes by itself. " +
-		"Only if the missing disks are gone for good, `reweave cluster accept-loss` restarts the groups from what is left, " +
+	p.Do += "start " + nameNumbers("node", needed) + " or mend the network, and wipe no disk; service then resumes by itself. "
+	if slices.ContainsFunc(groups, func(g Group) bool { return g.vouchable >= 2 }) {
+		p.Do += "Or, if no disk of the nodes that are up was restored, replaced or damaged, `reweave cluster vouch` lets them go on with nothing lost."
+		return p
+	}
+	p.Do += "Only if the missing disks are gone for good, `reweave cluster accept-loss` restarts the groups from what is left, " +
 		"which may lose acknowledged reports and repeat readings."
 	return p
 }

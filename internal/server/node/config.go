@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -30,6 +31,8 @@ type Config struct {
 	// Cluster tells its data directory from another cluster's.
 	Cluster       []byte
 	SearchWorkers int
+	// Marks may be nil.
+	Marks replica.Marks
 
 	// FeedSegmentBlocks is 0, but in a simulation.
 	FeedSegmentBlocks uint64

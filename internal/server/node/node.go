@@ -113,8 +113,8 @@ func (n *Node) Open() (err error) {
 	n.useLengths(n.layout.get())
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
-		ID: replica.NodeID(n.ID), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes,
-		Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // survey reports a failure
+		ID: replica.NodeID(n.ID), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes, Marks: n.Marks,
+		FS: n.FS, Process: n.Process, Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // survey reports a failure
 	})
 	return err
 }

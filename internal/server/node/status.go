@@ -51,6 +51,7 @@ func (n *Node) status(detail bool) *api.NodeStatus {
 	s.ReportsAcked, s.ReportsRefused = n.intake.Counts()
 	s.FailedTagTrials, s.ExpectedWrong = n.risk.add(0, 0)
 	s.CpuS, s.ResidentBytes = usage()
+	s.HistoryIndexing = n.historian.Indexing()
 	for group := range n.hosted {
 		if h := n.hosted[group].Load(); h != nil {
 			s.Replicas = append(s.Replicas, h.status())
@@ -82,7 +83,7 @@ func (h *hosted) status() *api.ReplicaStatus {
 	g := h.group.Status()
 	s := &api.ReplicaStatus{
 		Group: uint32(h.number), Leader: uint32(g.Leader), Term: g.Term, Applied: g.Applied, Ready: g.Ready, Waiting: g.Waiting,
-		Voters: numbers(g.Voters), Learners: numbers(g.Learners), LastTerm: g.LastTerm, LastIndex: g.LastIndex,
+		Voters: numbers(g.Voters), Learners: numbers(g.Learners), LastTerm: g.LastTerm, LastIndex: g.LastIndex, Vouchable: g.Vouchable,
 	}
 	if h.shard != nil {
 		sum := h.shard.summary.Load()
