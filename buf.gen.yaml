@@ -9,3 +9,4 @@ plugins:
   - local: protoc-gen-go-vtproto
     out: .
     opt: [module=fernmoor.example/reweave, features=marshal+unmarshal+size+pool, pool=fernmoor.example/reweave/internal/control.Candidates, pool=fernmoor.example/reweave/internal/control.Candidate]
+    exclude_types: [reweave.chirpstack]

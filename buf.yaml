@@ -2,3 +2,4 @@ version: v2
 modules:
   - path: api
   - path: internal/control
+  - path: internal/ops/metersync/chirpstack

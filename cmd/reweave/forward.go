@@ -3,10 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -92,36 +89,9 @@ type forwardMQTTCmd struct {
 	subscriptionFlags
 	URL         string `arg:"" help:"mqtt://[user@]host[:port], or mqtts://. A password goes in REWEAVE_MQTT_PASSWORD."`
 	Application string `default:"reweave" help:"Application id in the topics."`
-	CA          string `type:"existingfile" placeholder:"FILE" help:"PEM certificates that vouch for the broker. Default: the system's."`
-	Cert        string `type:"existingfile" placeholder:"FILE" help:"PEM certificate to show the broker."`
-	Key         string `type:"existingfile" placeholder:"FILE" help:"Its private key. Default: in the same file."`
+	tlsFlags
 
 	AllowUnsubscribed bool `help:"Go on when the broker has no subscriber for a reading, and so drops it."`
-}
-
-// tls gives nil if no flag asks for anything.
-func (c *forwardMQTTCmd) tls() (*tls.Config, error) {
-	if c.CA == "" && c.Cert == "" && c.Key == "" {
-		return nil, nil
-	}
-	config := new(tls.Config)
-	if c.CA != "" {
-		pem, err := os.ReadFile(c.CA)
-		if err != nil {
-			return nil, err
-		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", c.CA)
-		}
-	}
-	if c.Cert != "" || c.Key != "" {
-		pair, err := tls.LoadX509KeyPair(cmp.Or(c.Cert, c.Key), cmp.Or(c.Key, c.Cert))
-		if err != nil {
-			return nil, fmt.Errorf("--cert and --key: %w", err)
-		}
-		config.Certificates = []tls.Certificate{pair}
-	}
-	return config, nil
 }
 
 func (c *forwardMQTTCmd) Run(ctx context.Context) error {

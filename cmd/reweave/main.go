@@ -22,6 +22,7 @@ type cli struct {
 	Cluster    clusterCmd    `cmd:"" help:"Make a cluster, and change its nodes."`
 	Credential credentialCmd `cmd:"" help:"Issue, renew and revoke credentials."`
 	Meters     metersCmd     `cmd:"" help:"Keep the registry of meters."`
+	Sync       syncCmd       `cmd:"" help:"Load the meters of a network server, and follow their joins."`
 	Tail       tailCmd       `cmd:"" help:"Print readings, or reports with their verdicts, as JSON Lines."`
 	Consumers  consumersCmd  `cmd:"" help:"Manage registered consumers and named subscriptions."`
 	Status     statusCmd     `cmd:"" help:"Say how the cluster is, and what to do about it."`

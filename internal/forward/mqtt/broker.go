@@ -105,14 +105,17 @@ func (b *Broker) Connect(ctx context.Context) (forward.Conn, error) {
 	return c, nil
 }
 
-func (b *Broker) open(ctx context.Context) (*session, error) {
+func (b *Broker) dial(ctx context.Context) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	dial := new(net.Dialer).DialContext
 	if b.url.Scheme == "mqtts" {
-		dial = (&tls.Dialer{Config: b.config.TLS}).DialContext
+		return (&tls.Dialer{Config: b.config.TLS}).DialContext(ctx, "tcp", b.address)
 	}
-	socket, err := dial(ctx, "tcp", b.address)
+	return new(net.Dialer).DialContext(ctx, "tcp", b.address)
+}
+
+func (b *Broker) open(ctx context.Context) (*session, error) {
+	socket, err := b.dial(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/google/uuid"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/forward/mqtt"
+	"fernmoor.example/reweave/internal/ops/metersync"
+	"fernmoor.example/reweave/internal/ops/metersync/chirpstack"
+	"fernmoor.example/reweave/internal/ops/metersync/thingsstack"
+)
+
+type syncCmd struct {
+	Chirpstack  syncChirpStackCmd  `cmd:"" help:"Follow ChirpStack 4, with the API key in REWEAVE_API_KEY."`
+	ThingsStack syncThingsStackCmd `cmd:"" help:"Follow The Things Stack, with the API key in REWEAVE_API_KEY."`
+}
+
+type syncFlags struct {
+	connection
+	URL          string   `arg:"" help:"https://host[:port] of the server's API, or http:// without TLS."`
+	Applications []string `arg:"" name:"application" help:"Ids of the applications that hold the meters."`
+	ruleFlags
+	Once  bool          `help:"Go round the devices once, and exit."`
+	Rate  int           `default:"1000" help:"Devices a second to ask about in a round."`
+	Every time.Duration `default:"1h" help:"Time from the start of one round to the next."`
+	State string        `default:"reweave-sync.json" type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Each sync needs its own."`
+	HTTP  string        `name:"http" placeholder:"ADDR" help:"Where to serve /metrics, /healthz and /readyz, with no authentication."`
+	tlsFlags
+}
+
+// prepare returns all of a configuration but its server and registry.
+func (f *syncFlags) prepare() (config metersync.Config, apiKey string, err error) {
+	// The key has no flag, since every user of a machine can read a command line.
+	apiKey = strings.TrimSpace(os.Getenv("REWEAVE_API_KEY"))
+	switch {
+	case apiKey == "" || strings.ContainsFunc(apiKey, func(r rune) bool { return r <= ' ' || r > '~' }):
+		return config, "", errors.New("put the server's API key, and nothing else, in REWEAVE_API_KEY")
+	case f.Rate < 1 || f.Every <= 0:
+		return config, "", errors.New("--rate and --every must be above 0")
+	}
+	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, Log: slog.Default()}
+	config.Defaults, err = f.ruled()
+	if err == nil {
+		config.Bookmark, err = metersync.OpenBookmark(f.State)
+	}
+	return config, apiKey, err
+}
+
+func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
+	return f.with(func(admin *client.Client) error {
+		config.Registry = admin
+		syncer := metersync.New(config)
+		if f.HTTP != "" {
+			listener, err := net.Listen("tcp", f.HTTP)
+			if err != nil {
+				return err
+			}
+			server := &http.Server{Handler: syncer.Handler(), ReadHeaderTimeout: 10 * time.Second}
+			defer server.Close()
+			go func() { _ = server.Serve(listener) }()
+		}
+		if f.Once {
+			return syncer.Once(ctx)
+		}
+		if err := syncer.Run(ctx); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+type syncChirpStackCmd struct {
+	syncFlags
+	MQTT string `name:"mqtt" placeholder:"URL" help:"The broker of ChirpStack's MQTT integration: mqtt://[user@]host[:port], or mqtts://. A password goes in REWEAVE_MQTT_PASSWORD."`
+}
+
+func (c *syncChirpStackCmd) Run(ctx context.Context) error {
+	for i, application := range c.Applications {
+		id, err := uuid.Parse(application)
+		if err != nil {
+			return fmt.Errorf("application %d is not a UUID: give its id, not its name", i+1)
+		}
+		c.Applications[i] = id.String() // as topics spell it
+	}
+	if c.MQTT == "" && !c.Once {
+		return errors.New("joins come by MQTT: give the broker with --mqtt, or add --once")
+	}
+	secure, err := c.tls()
+	if err != nil {
+		return err
+	}
+	config, apiKey, err := c.prepare()
+	if err != nil {
+		return err
+	}
+	access := chirpstack.Config{URL: c.URL, APIKey: apiKey, TLS: secure, ClientID: config.Bookmark.ID}
+	if !c.Once {
+		broker := mqtt.Config{URL: c.MQTT, Password: os.Getenv("REWEAVE_MQTT_PASSWORD"), Application: c.Applications[0]}
+		if strings.HasPrefix(c.MQTT, "mqtts:") {
+			broker.TLS = secure
+		}
+		access.Broker, err = mqtt.New(broker)
+	}
+	if err != nil {
+		return err
+	}
+	server, err := chirpstack.New(access)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	config.Server = server
+	return c.run(ctx, config)
+}
+
+type syncThingsStackCmd struct {
+	syncFlags
+	IdentityServer string `placeholder:"URL" help:"The Identity Server, if it is in another cluster."`
+}
+
+func (c *syncThingsStackCmd) Run(ctx context.Context) error {
+	secure, err := c.tls()
+	if err != nil {
+		return err
+	}
+	config, apiKey, err := c.prepare()
+	if err != nil {
+		return err
+	}
+	config.Server, err = thingsstack.New(thingsstack.Config{URL: c.URL, IdentityURL: c.IdentityServer, APIKey: apiKey, TLS: secure})
+	if err != nil {
+		return err
+	}
+	return c.run(ctx, config)
+}

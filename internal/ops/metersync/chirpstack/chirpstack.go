@@ -1,0 +1,177 @@
+// Package chirpstack reads devices from ChirpStack 4's gRPC API, and joins from its MQTT integration.
+package chirpstack
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/internal/forward/mqtt"
+	"fernmoor.example/reweave/internal/ops/meterlist"
+	"fernmoor.example/reweave/internal/ops/metersync"
+)
+
+// Config says where and as whom to ask.
+type Config struct {
+	URL, APIKey string
+	TLS         *tls.Config  // for https; nil trusts the system's authorities
+	Broker      *mqtt.Broker // for Watch
+	ClientID    string       // at the broker
+}
+
+// Server is a metersync.Server, whose devices' ids are their EUIs.
+type Server struct {
+	config   Config
+	conn     *grpc.ClientConn
+	profiles sync.Map // of profile, by id
+}
+
+type profile struct {
+	*ProfileResponse_Profile
+	asked time.Time
+}
+
+const (
+	// pageSize is large because the server counts and sorts the whole application for each page.
+	pageSize      = 10_000
+	mostPageBytes = 64 << 20
+	profileLasts  = time.Minute
+	keyDigits     = 32
+	byEUI         = 1
+	lorawan11     = 5
+)
+
+// New checks a configuration, and does not yet connect. The caller closes the Server.
+func New(config Config) (*Server, error) {
+	u, err := metersync.ParseURL(config.URL)
+	if err != nil {
+		return nil, err
+	}
+	security, port := insecure.NewCredentials(), "80"
+	if u.Scheme == "https" {
+		security, port = credentials.NewTLS(config.TLS), "443"
+	}
+	redial := backoff.DefaultConfig
+	redial.MaxDelay = 5 * time.Second
+	conn, err := grpc.NewClient("passthrough:///"+net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)), grpc.WithTransportCredentials(security),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: 20 * time.Second}), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(mostPageBytes)))
+	return &Server{config: config, conn: conn}, err
+}
+
+// Close ends the connection.
+func (s *Server) Close() { s.conn.Close() }
+
+func (s *Server) call(ctx context.Context, method string, request, response proto.Message) error {
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+s.config.APIKey), metersync.CallTimeout)
+	defer cancel()
+	err := s.conn.Invoke(ctx, "/api."+method, request, response)
+	switch status.Code(err) {
+	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled, codes.ResourceExhausted:
+		return fmt.Errorf("%w: %w", metersync.ErrUnavailable, err)
+	case codes.Unauthenticated, codes.PermissionDenied: // also its answer for what does not exist
+		return fmt.Errorf("%w %s: the API key is not valid for that, or it does not exist: %w", metersync.ErrRefused, method, err)
+	case codes.InvalidArgument, codes.NotFound, codes.Unimplemented:
+		return fmt.Errorf("%w %s: %w", metersync.ErrRefused, method, err)
+	}
+	return err
+}
+
+// List implements metersync.Server.
+func (s *Server) List(ctx context.Context, application string, offset int) (devices []metersync.Device, err error) {
+	page := new(ListResponse)
+	if err := s.call(ctx, "DeviceService/List", &ListRequest{Limit: pageSize, Offset: uint32(offset), ApplicationId: application, OrderBy: byEUI}, page); err != nil {
+		return nil, err
+	}
+	for _, item := range page.Result {
+		listed, err := s.describe(ctx, item.DevEui, item.DeviceProfileId, item.Tags)
+		if errors.Is(err, metersync.ErrUnavailable) { // after any other, Get tries again, and only this device fails
+			return nil, err
+		}
+		devices = append(devices, metersync.Device{Application: application, ID: item.DevEui, Listed: listed})
+	}
+	return devices, nil
+}
+
+func (s *Server) describe(ctx context.Context, eui, profileID string, tags map[string]string) (*meterlist.Device, error) {
+	cached, _ := s.profiles.Load(profileID)
+	p, _ := cached.(profile)
+	if time.Since(p.asked) > profileLasts {
+		answer := new(ProfileResponse)
+		if err := s.call(ctx, "DeviceProfileService/Get", &GetRequest{Id: profileID}, answer); err != nil {
+			return nil, err
+		}
+		p = profile{answer.Profile, time.Now()}
+		s.profiles.Store(profileID, p)
+	}
+	device := &meterlist.Device{EUI: eui, Type: tags[metersync.TypeLabel], Model: p.GetName()}
+	if p.GetMacVersion() >= lorawan11 {
+		device.Version = "1.1"
+	}
+	return device, nil
+}
+
+// Get implements metersync.Server.
+func (s *Server) Get(ctx context.Context, d metersync.Device) (meterlist.Device, error) {
+	device, err := s.get(ctx, d)
+	if status.Code(err) == codes.NotFound {
+		return meterlist.Device{}, nil
+	}
+	return device, err
+}
+
+func (s *Server) get(ctx context.Context, d metersync.Device) (device meterlist.Device, err error) {
+	if d.Listed == nil {
+		answer := new(DeviceResponse)
+		if err := s.call(ctx, "DeviceService/Get", &GetRequest{Id: d.ID}, answer); err != nil {
+			return device, err
+		}
+		d.Listed, err = s.describe(ctx, d.ID, answer.Device.GetDeviceProfileId(), answer.Device.GetTags())
+		if err != nil {
+			return device, err
+		}
+	}
+	answer := new(ActivationResponse)
+	if err := s.call(ctx, "DeviceService/GetActivation", &GetRequest{Id: d.ID}, answer); err != nil || answer.Activation == nil {
+		return device, err
+	}
+	session := answer.Activation
+	device = *d.Listed
+	device.Current = meterlist.Session{Addr: session.DevAddr, NwkSKey: session.FNwkSIntKey, AppSKey: session.AppSKey}
+	device.NextFCnt = strconv.FormatUint(uint64(session.FCntUp), 10)
+	if len(session.AppSKey) != keyDigits {
+		device.Current.AppSKey = meterlist.Wrapped
+	}
+	return device, nil
+}
+
+// Watch implements metersync.Server. The server stores a session before it publishes the
+// join, and the topic names the device, so the event's encoding does not matter.
+func (s *Server) Watch(ctx context.Context, applications []string, ready func(), changed func(metersync.Device)) error {
+	var filters []string
+	for _, application := range applications {
+		filters = append(filters, "application/"+application+"/device/+/event/join")
+	}
+	return s.config.Broker.Subscribe(ctx, s.config.ClientID, filters, ready, func(topic string) {
+		// The broker may remember the subscriptions of an earlier run.
+		if levels := strings.Split(topic, "/"); len(levels) == 6 && slices.Contains(applications, levels[1]) {
+			changed(metersync.Device{Application: levels[1], ID: strings.ToLower(levels[3])})
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package metersync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// goRound makes a round whenever one is owed, and at the set interval.
+func (s *Syncer) goRound(ctx context.Context) error {
+	var due <-chan time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.owed:
+		case <-due:
+		}
+		due = time.After(s.Every)
+		if _, err := s.round(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// round asks about every device. It begins where the last one was interrupted, and
+// goes all the way round to there, since any device may have joined in between.
+func (s *Syncer) round(ctx context.Context) (*tally, error) {
+	const toTheEnd = -1
+	from, began, found := s.Bookmark.at, time.Now(), new(tally)
+	first := slices.Index(s.Applications, from.Application)
+	if first < 0 {
+		first, from = 0, position{s.Applications[0], 0}
+	}
+	s.Log.Info("going round the server's devices", "application", from.Application, "offset", from.Offset)
+	err := s.walk(ctx, from, toTheEnd, found)
+	for i := 1; i < len(s.Applications) && err == nil; i++ {
+		err = s.walk(ctx, position{s.Applications[(first+i)%len(s.Applications)], 0}, toTheEnd, found)
+	}
+	if err == nil {
+		err = s.walk(ctx, position{from.Application, 0}, from.Offset, found)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.mark(position{})
+	s.finished(found, time.Since(began))
+	return found, nil
+}
+
+// walk stores an application's devices from a position, up to an offset unless that is negative.
+func (s *Syncer) walk(ctx context.Context, at position, end int, found *tally) error {
+	for end < 0 || at.Offset < end {
+		s.mark(at)
+		page, err := s.list(ctx, at)
+		if errors.Is(err, ErrRefused) { // the other applications go on
+			s.Log.Error("an application was left out of this round", "error", err)
+			found.applicationsLeftOut++
+			return nil
+		}
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		if end >= 0 {
+			page = page[:min(len(page), end-at.Offset)]
+		}
+		for devices := range slices.Chunk(page, s.pace.Burst()) {
+			if err := s.storeListed(ctx, devices, found); err != nil {
+				return err
+			}
+		}
+		at.Offset += len(page)
+	}
+	return nil
+}
+
+func (s *Syncer) mark(at position) {
+	if err := s.Bookmark.move(at); err != nil {
+		s.warn("a restart would lose this round's place", "error", err)
+	}
+}
+
+func (s *Syncer) list(ctx context.Context, at position) (page []Device, err error) {
+	err = s.insist(ctx, serverPart, func(err error, _ int) bool { return !errors.Is(err, ErrRefused) }, func() (err error) {
+		page, err = s.Server.List(ctx, at.Application, at.Offset)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("listing application %q: %w", at.Application, err)
+	}
+	return page, nil
+}
+
+func (s *Syncer) storeListed(ctx context.Context, devices []Device, found *tally) error {
+	if err := s.pace.WaitN(ctx, len(devices)); err != nil {
+		return err
+	}
+	s.putting.Lock()
+	s.joined = map[Device]bool{}
+	s.putting.Unlock()
+
+	answers := s.ask(ctx, devices)
+
+	s.putting.Lock()
+	defer s.putting.Unlock()
+	for i, a := range answers {
+		if s.joined[Device{Application: a.device.Application, ID: a.device.ID}] {
+			answers[i] = answer{device: a.device, outcome: stored}
+		}
+	}
+	s.joined = nil
+	return s.store(ctx, answers, byRound, found)
+}

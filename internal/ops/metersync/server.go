@@ -1,0 +1,52 @@
+package metersync
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"time"
+
+	"fernmoor.example/reweave/internal/ops/meterlist"
+)
+
+// Server is a network server. Its errors never quote a key.
+type Server interface {
+	// List returns some of an application's devices from an offset on, in a steady order, or none at the end.
+	List(ctx context.Context, application string, offset int) ([]Device, error)
+	// Get returns a device as it is now. One that has been deleted has no session.
+	Get(ctx context.Context, device Device) (meterlist.Device, error)
+	// Watch calls changed for each device that may have a new session, until it fails.
+	// It calls ready once it is listening. Neither blocks.
+	Watch(ctx context.Context, applications []string, ready func(), changed func(Device)) error
+}
+
+// Device is a server's name for a device.
+type Device struct {
+	Application, ID string
+	// Listed is what List learned of it, to save Get the asking. It may be nil.
+	Listed *meterlist.Device
+}
+
+// Kinds of error from a Server. Any other may be the fault of one device.
+var (
+	// ErrUnavailable will pass.
+	ErrUnavailable = errors.New("the server is unavailable")
+	// ErrRefused will not.
+	ErrRefused = errors.New("the server refused")
+)
+
+// CallTimeout is how long a Server waits for an answer. A late page of a long list is slow.
+const CallTimeout = 2 * time.Minute
+
+// ParseURL reads a server's address.
+func ParseURL(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" || u.User != nil || u.RawQuery != "" {
+		// The parser's own error would quote any password.
+		return nil, errors.New("a server's URL must have the form https://host[:port] or http://host[:port]")
+	}
+	return u, nil
+}
+
+// TypeLabel is the tag or attribute that gives a device another type than its model.
+const TypeLabel = "reweave-type"

@@ -1,0 +1,208 @@
+// Package metersync keeps the registry in step with a network server.
+//
+// It follows the server's events, and goes round all its devices to mend what
+// those missed. An event only says whom to ask about, so a late or repeated one is
+// harmless. Memory holds a page of devices and a queue of events, whatever the fleet.
+//
+// Of two sessions that the registry has not seen, the one put last becomes current.
+// So an older answer from the server must never be put after a newer one:
+//
+//  1. Joins hold the lock from before they ask until they have put.
+//  2. A round asks without the lock, so that it never holds joins up. It then takes
+//     the lock, and leaves out the devices that joins have put meanwhile.
+package metersync
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/ops/meterlist"
+)
+
+// Registry is the cluster's, as package client has it.
+type Registry interface {
+	PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutMetersResponse, error)
+}
+
+// Config says what to keep in step.
+type Config struct {
+	Server       Server
+	Applications []string
+	Registry     Registry
+	Defaults     meterlist.Defaults
+	Bookmark     *Bookmark
+	// Rate is how many devices a second a round asks about.
+	Rate int
+	// Every is the time from the start of one round to the next, if no event may have been missed.
+	Every time.Duration
+	Log   *slog.Logger
+}
+
+const (
+	mostWaiting = 100_000 // events
+	// mostAtOnce devices, of up to three sessions each, fit one call to the registry.
+	mostAtOnce = 5_000
+	lookups    = 32 // in flight, for joins and for the round
+)
+
+// Syncer runs once.
+type Syncer struct {
+	Config
+	*monitor
+	pace   *rate.Limiter
+	events chan Device
+	owed   chan struct{} // has a value if a round is due now
+
+	putting sync.Mutex
+	joined  map[Device]bool // since the round began to ask; nil if it is not asking
+}
+
+// New returns a Syncer.
+func New(c Config) *Syncer {
+	c.Applications = slices.Compact(slices.Sorted(slices.Values(c.Applications)))
+	if c.Defaults.Rules == nil { // a meter's model is its type even so
+		c.Defaults.Rules = meterlist.Rules{}
+	}
+	s := &Syncer{Config: c, pace: rate.NewLimiter(rate.Limit(c.Rate), min(c.Rate, mostAtOnce)), events: make(chan Device, mostWaiting), owed: make(chan struct{}, 1)}
+	s.monitor = newMonitor(c.Log, func() int { return len(s.events) })
+	return s
+}
+
+// Run follows the server until ctx ends. It waits out any outage, and fails only
+// if the cluster refuses it, or if the server refuses it from the start.
+func (s *Syncer) Run(ctx context.Context) error {
+	if err := s.checkApplications(ctx); err != nil {
+		return err
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	all.Go(func() error { return s.watch(ctx) })
+	all.Go(func() error { return s.followJoins(ctx) })
+	all.Go(func() error { return s.goRound(ctx) })
+	return all.Wait()
+}
+
+// Once makes one round, and fails if it left out a device that it should have stored.
+func (s *Syncer) Once(ctx context.Context) error {
+	if err := s.checkApplications(ctx); err != nil {
+		return err
+	}
+	found, err := s.round(ctx)
+	if err == nil && found.faults() > 0 {
+		return errors.New("some devices were left out: see the log")
+	}
+	return err
+}
+
+func (s *Syncer) checkApplications(ctx context.Context) error {
+	for _, application := range s.Applications {
+		if _, err := s.list(ctx, position{application, 0}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Syncer) oweRound() {
+	select {
+	case s.owed <- struct{}{}:
+	default:
+	}
+}
+
+// watch listens for events. A round follows each gap in them.
+func (s *Syncer) watch(ctx context.Context) error {
+	for tries, failures := 0, 0; ; tries++ {
+		began, listened := time.Now(), false
+		err := s.Server.Watch(ctx, s.Applications, func() {
+			listened = true
+			s.report(eventsPart, nil)
+			s.oweRound()
+		}, func(device Device) {
+			select {
+			case s.events <- device:
+			default:
+				s.oweRound()
+			}
+		})
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		s.report(eventsPart, err)
+		if tries == 0 && !listened { // the fleet need not wait for the events
+			s.oweRound()
+		}
+		if time.Since(began) > time.Minute {
+			failures = 0
+		}
+		backOff(ctx, failures)
+		failures++
+	}
+}
+
+func (s *Syncer) followJoins(ctx context.Context) error {
+	for {
+		devices := map[Device]bool{}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case device := <-s.events:
+			devices[device] = true
+		}
+		for len(s.events) > 0 && len(devices) < mostAtOnce/10 {
+			devices[<-s.events] = true
+		}
+		if err := s.storeJoins(ctx, slices.Collect(maps.Keys(devices))); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Syncer) storeJoins(ctx context.Context, devices []Device) error {
+	s.putting.Lock()
+	defer s.putting.Unlock()
+	answers := s.ask(ctx, devices)
+	for _, a := range answers {
+		switch {
+		case a.outcome == stored && s.joined != nil:
+			s.joined[a.device] = true
+		case a.outcome == failed && !errors.Is(a.err, ErrRefused):
+			s.oweRound()
+		}
+	}
+	return s.store(ctx, answers, byEvent, new(tally))
+}
+
+// backOff waits longer after each failure, up to 5 s.
+func backOff(ctx context.Context, failures int) {
+	wait := min(100*time.Millisecond<<min(failures, 6), 5*time.Second)
+	select {
+	case <-ctx.Done():
+	case <-time.After(wait/2 + rand.N(wait/2)):
+	}
+}
+
+// insist repeats a call to a part of the system for as long as its errors may pass.
+func (s *Syncer) insist(ctx context.Context, of part, mayPass func(err error, failures int) bool, call func() error) error {
+	for failures := 0; ; failures++ {
+		err := call()
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err == nil || !mayPass(err, failures):
+			s.report(of, nil)
+			return err
+		}
+		s.report(of, err)
+		backOff(ctx, failures)
+	}
+}

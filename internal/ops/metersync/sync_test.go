@@ -1,0 +1,215 @@
+package metersync_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/meterlist"
+	"fernmoor.example/reweave/internal/ops/metersync"
+)
+
+// check and must are for the steps that set the scene.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+// direct is a server and a registry with no protocol between. Applications a and b have half the fleet each.
+type direct struct {
+	*fleet
+	pageSize int
+	answered func(metersync.Device) error // after it has read the device
+	events   chan metersync.Device
+	each     func(*api.Meter)
+
+	mu    sync.Mutex
+	addrs map[uint64]uint32 // the last that was put
+}
+
+func newDirect(size int) *direct {
+	d := &direct{fleet: newFleet(size), pageSize: 10, events: make(chan metersync.Device), addrs: map[uint64]uint32{}, answered: func(metersync.Device) error { return nil }}
+	d.each = func(m *api.Meter) { d.addrs[m.DevEui] = m.DevAddr }
+	return d
+}
+
+func (d *direct) List(_ context.Context, application string, offset int) (devices []metersync.Device, _ error) {
+	half := int(d.size.Load()) / 2
+	first, known := map[string]int{"a": 0, "b": half}[application]
+	if !known {
+		return nil, metersync.ErrRefused
+	}
+	for _, m := range d.page(first+offset, min(d.pageSize, half-offset)) {
+		devices = append(devices, metersync.Device{Application: application, ID: strconv.Itoa(m.number), Listed: new(meterlist.Device)})
+	}
+	return devices, nil
+}
+
+func (d *direct) Get(_ context.Context, device metersync.Device) (meterlist.Device, error) {
+	m, _ := d.get(must(strconv.Atoi(device.ID)))
+	addr, nwkSKey, appSKey := m.text(m.current)
+	return meterlist.Device{EUI: fmt.Sprintf("%x", m.eui()), Current: meterlist.Session{Addr: addr, NwkSKey: nwkSKey, AppSKey: appSKey}}, d.answered(device)
+}
+
+// Watch fails at an event with no id.
+func (d *direct) Watch(ctx context.Context, _ []string, ready func(), changed func(metersync.Device)) error {
+	for ready(); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case device := <-d.events:
+			if device.ID == "" {
+				return errors.New("cut")
+			}
+			changed(device)
+		}
+	}
+}
+
+func (d *direct) PutMeters(_ context.Context, meters ...*api.Meter) (*api.PutMetersResponse, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, m := range meters {
+		d.each(m)
+	}
+	return new(api.PutMetersResponse), nil
+}
+
+func (d *direct) has(number, join int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	m := meter{number: number}
+	return d.addrs[m.eui()] == uint32(m.session(join).Addr)
+}
+
+func (d *direct) syncer(dir string, applications ...string) *metersync.Syncer {
+	return metersync.New(metersync.Config{Server: d, Registry: d, Applications: applications, Rate: 1 << 30, Every: time.Hour,
+		Bookmark: must(metersync.OpenBookmark(filepath.Join(dir, "state"))), Log: slog.New(slog.DiscardHandler)})
+}
+
+func (d *direct) run(t *testing.T) {
+	done, s := make(chan error), d.syncer(t.TempDir(), "a", "b")
+	go func() { done <- s.Run(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-done; !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestARoundsOldAnswerDoesNotUndoAJoin(t *testing.T) {
+	d := newDirect(40)
+	read, release := make(chan bool), make(chan bool)
+	d.answered = func(device metersync.Device) error {
+		if device.ID == "3" && device.Listed != nil {
+			read <- true
+			<-release
+		}
+		return nil
+	}
+	d.run(t)
+	<-read
+	d.change(3, func(m *meter) { m.current = 2 })
+	d.events <- metersync.Device{Application: "a", ID: "3"}
+	await.Until(t, "the join, while the round waits", func() bool { return d.has(3, 2) })
+	close(release)
+	await.Until(t, "the round", func() bool { return d.has(39, 1) })
+	if !d.has(3, 2) || !d.has(4, 1) {
+		t.Error("the round put the session from before the join")
+	}
+}
+
+func TestARoundFollowsAGapInTheEvents(t *testing.T) {
+	d := newDirect(40)
+	d.run(t)
+	await.Until(t, "the first round", func() bool { return d.has(39, 1) })
+	d.change(25, func(m *meter) { m.current = 2 })
+	d.events <- metersync.Device{}
+	await.Until(t, "the join that had no event", func() bool { return d.has(25, 2) })
+}
+
+func TestARestartGoesOnFromItsPlaceAndAllTheWayRound(t *testing.T) {
+	d, dir := newDirect(100), t.TempDir()
+	ctx, stop := context.WithCancel(t.Context())
+	d.answered = func(device metersync.Device) error {
+		if device.ID == "75" {
+			stop()
+		}
+		return nil
+	}
+	if err := d.syncer(dir, "b", "a").Once(ctx); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	var order []int
+	d.each = func(m *api.Meter) { order = append(order, int(uint32(m.DevEui))) }
+	if err := d.syncer(dir, "a", "b").Once(t.Context()); err != nil || len(order) != 100 {
+		t.Fatal(err, order)
+	}
+	for i, number := range order {
+		if number != (70+i)%100 {
+			t.Fatal(order)
+		}
+	}
+}
+
+func TestOneDevicesFaultStopsNoOther(t *testing.T) {
+	d, outage := newDirect(20), 4
+	d.answered = func(device metersync.Device) error {
+		switch {
+		case device.ID == "1":
+			return errors.New("corrupt")
+		case device.ID == "2" && outage > 0:
+			outage--
+			return metersync.ErrUnavailable
+		}
+		return nil
+	}
+	if err := d.syncer(t.TempDir(), "a", "b").Once(t.Context()); err == nil || len(d.addrs) != 19 || d.has(1, 1) {
+		t.Error(err, len(d.addrs))
+	}
+	if err := d.syncer(t.TempDir(), "a", "c").Run(t.Context()); !errors.Is(err, metersync.ErrRefused) || !strings.Contains(err.Error(), `"c"`) {
+		t.Error(err)
+	}
+}
+
+func TestAnotherFileIsNotTakenForTheState(t *testing.T) {
+	for _, text := range []string{"type,profile\n", `{"version":2}`, `{"version":1,"offset":-1}`} {
+		path := filepath.Join(t.TempDir(), "state")
+		check(os.WriteFile(path, []byte(text), 0o600))
+		if _, err := metersync.OpenBookmark(path); err == nil || string(must(os.ReadFile(path))) != text {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+// BenchmarkRound goes round a fleet of b.N meters. Try -benchtime 27000000x.
+func BenchmarkRound(b *testing.B) {
+	d := newDirect(b.N + b.N%2)
+	var (
+		put    int
+		memory runtime.MemStats
+	)
+	d.pageSize, d.each = 10_000, func(*api.Meter) { put++ }
+	if err := d.syncer(b.TempDir(), "a", "b").Once(b.Context()); err != nil || put != int(d.size.Load()) {
+		b.Fatal(err, put)
+	}
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.Sys>>20), "MiB")
+}
