@@ -1,0 +1,63 @@
+# Where a meter's history lives
+
+**Problem.** `sim score` recovers 99% of `spread` frames in a storm when it is handed each meter's last reading. A cluster
+must hold those readings for 27M meters in 6.5 GB, keep them through faults, get them to the search without delaying an
+acknowledgement, and find the sender of a copy that lies in the wrong shard.
+
+## Traces
+
+| option | result |
+|---|---|
+| Only on the leader, in memory | A kill would cost a third of the fleet its history for a whole reporting period. Not built |
+| Rebuilt from the reading feed at start | The feed is trimmed once consumers confirm, and a daily log is a day old. Not built |
+| Saved only with whole copies of the tables | Up to 25 minutes stale after a restart, so one or two readings behind. Not built |
+| A table in the shard's state, in every image (chosen) | It moves with the shard, and needs no protocol of its own. It costs 69 bytes of ledger for each reading |
+
+Nothing in the log or the feeds depends on a trace, so a later release may change them freely. What history expected is
+sent in the log entry for that reason, and not worked out again by each replica.
+
+The first version (321312c) had one keyed table for each reading length: 68 bytes a row and 5 to 7 of index. A node then
+peaked at 6.80 GB. The heap profile showed 245 MB of keys and index, and 215 MB in the unused ends of tables that grew by
+doubling. So one table is now indexed by session row, tables grow by a fiftieth, and keyed tables serve only long readings
+and second formats. The price is that a fleet with few updated meters pays 65 bytes for every meter.
+
+## Models and the index are the node's, not the shard's
+
+A shard sees a 48th of a type's readings, and a pilot of 500 meters would never teach 48 models. Fitting takes 0.15 s, and
+entering a reading in the index 2 to 4 µs, so neither may run in `Apply`. Shards queue lessons, and a historian takes them.
+A full queue drops the lesson and schedules a walk over the traces, which is also how a restart refills the index.
+
+A node saves its models each minute, and asks two peers for theirs at start. Sending them in snapshots was the other way,
+but a node takes 48 snapshots and needs one copy.
+
+**A wrong guess.** The first run at 27M gave 97.2% where `score` gave 99.1, and I suspected the search's memory limit. No
+search had been dropped. A second run on the same cluster gave 99.0%. The index had been resized when 16.8M meters had
+history, and was still being refilled when the storm began. It now takes its full size early, the historian may use half
+the cores, and `sim run` waits for `history_indexing` to clear, since no real fleet sends 54M readings in 70 s.
+
+## Finding the sender
+
+A copy comes to the search with the senders at the address that it shows. If none fits, it is looked up in the index, and
+*the copy goes to the meter's shard*. Fetching the meter's trace and key to the copy was the alternative. Sending the copy
+keeps keys where they are, and puts it beside any sibling whose address survived.
+
+On three nodes each index covers the fleet. On more, or while an index is being refilled, a copy that is still unexplained
+after 400 ms is sent to every node. Sending at once would broadcast every damaged copy of an unpredictable meter. The cost
+grows with the square of the cluster; placing index entries by fingerprint would not, but would send four messages for each
+delivered reading.
+
+`TestHistoryOutlastsFaults` sends history once, and then plays storms on meters that have been silent since (`spread`,
+built-in water, about 5,000 lost transmissions each, so ±0.2):
+
+| after | recovered |
+|---|---|
+| No fault | 98.5% |
+| A kill in mid-storm | 98.6% |
+| A rolling restart | 98.3% |
+| Each disk rebuilt in turn | 98.4% |
+| Shards moved to two more nodes | 98.3% |
+
+## What a station can learn
+
+A receipt is sent when the report is stored, before any search, and says only that. It is the same whether or not a
+forged copy matched the prediction. Verdicts do depend on it, and stations cannot read them.
