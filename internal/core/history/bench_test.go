@@ -13,9 +13,9 @@ var indexMeters = flag.Int("meters", 1_000_000, "the fleet in BenchmarkIndex")
 
 // BenchmarkLayouts reports how well each layout is predicted, and what a fit takes.
 func BenchmarkLayouts(b *testing.B) {
-	for _, layout := range []*testLayout{
+	for _, layout := range append([]*testLayout{
 		shiftedLog, decimalTotals, ownInterval, packedLog, slowLog, dailyLog, halfEncrypted, textLine, ringLog, short, long,
-	} {
+	}, heldBack...) {
 		b.Run(layout.name, func(b *testing.B) {
 			f := newFleet(100, 200, layout)
 			n := trained(f, 6000)

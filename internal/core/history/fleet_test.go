@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"time"
 )
@@ -179,6 +180,54 @@ var (
 	}}
 	randomBytes = &testLayout{name: "random", encode: func(h *home) []byte { return h.noise(nil, 40) }}
 )
+
+// heldBack layouts were written after the models, and no choice in them rests on these.
+var heldBack = []*testLayout{
+	{name: "unaligned fields", encode: func(h *home) []byte {
+		b := be.AppendUint64(nil, 5<<61|uint64(h.total)<<34|uint64(h.clock/60%(1<<22))<<12|uint64(h.warmth)<<3|uint64(h.alarm>>5))
+		for k := 0; k < 24; k += 6 {
+			var word uint64
+			for _, used := range h.used[k : k+6] {
+				word = word<<10 | uint64(used%1024)
+			}
+			b = be.AppendUint64(b, word)
+		}
+		return b
+	}},
+	{name: "varints", encode: func(h *home) []byte {
+		b := binary.AppendUvarint(append(binary.AppendUvarint([]byte{0x08}, uint64(h.clock)), 0x10), uint64(h.total))
+		b = append(b, 0x18, h.alarm, 0x22)
+		for _, used := range h.used[:12] {
+			b = binary.AppendUvarint(b, 4*uint64(used))
+		}
+		return pad(b)
+	}},
+	{name: "two pages in turn", encode: func(h *home) []byte {
+		if h.sends%2 == 0 {
+			return pad(be.AppendUint32(be.AppendUint32([]byte{1, h.alarm}, h.clock), h.total))
+		}
+		b := le.AppendUint16([]byte{2, 0xfe, byte(h.warmth)}, 3600-uint16(h.sends/100))
+		for _, used := range h.used[:16] {
+			b = le.AppendUint16(b, uint16(used))
+		}
+		return pad(b)
+	}},
+	{name: "nibble log", encode: func(h *home) []byte {
+		b := appendBCD([]byte{0x0c, 0x13}, h.total, 4, false)
+		for k := 0; k < 28; k += 2 {
+			b = append(b, byte(bits.Len32(h.used[k])|bits.Len32(h.used[k+1])<<4))
+		}
+		return b
+	}},
+	{name: "tagged records", encode: func(h *home) []byte {
+		now := time.Unix(int64(h.clock), 0).UTC()
+		b := []byte{0x04, 0x6d, byte(now.Minute()), byte(now.Hour()), byte(now.Day() | now.Year()%100<<5), byte(int(now.Month()) | now.Year()%100>>3<<4)}
+		for k := range 4 {
+			b = le.AppendUint32(append(b, 0x84, byte(k), 0x13), h.totalAt(2*k))
+		}
+		return le.AppendUint16(append(b, 0x02, 0x3b), uint16(4*h.used[0]))
+	}},
+}
 
 // A fleet sends readings in turn, and one in 20 is never delivered.
 type fleet struct {

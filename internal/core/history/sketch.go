@@ -1,6 +1,7 @@
 package history
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 
@@ -22,7 +23,8 @@ type sketch struct {
 	guesses []guess
 	errors  [][8]float32 // how often each bit of each guess is wrong
 	sure    []byte
-	count   int // of sure bits
+	count   int     // of sure bits
+	moving  []uint8 // the bytes with sure bits that do not just stay as they were
 }
 
 // sketchPeriods is the shortest gap of each sketch, in periods.
@@ -51,7 +53,7 @@ func (m *Model) fitSketches(rows []row, columns []*column) {
 			continue
 		}
 		s := &m.sketches[k]
-		for _, c := range columns {
+		for i, c := range columns {
 			g, errors := c.steadiest(group)
 			var sure byte
 			for j, e := range errors {
@@ -61,6 +63,9 @@ func (m *Model) fitSketches(rows []row, columns []*column) {
 			}
 			s.guesses, s.errors, s.sure = append(s.guesses, g), append(s.errors, errors), append(s.sure, sure)
 			s.count += bits.OnesCount8(sure)
+			if sure != 0 && g != c.candidates[asItWas].guess {
+				s.moving = append(s.moving, uint8(i))
+			}
 		}
 	}
 }
@@ -86,20 +91,24 @@ func (c *column) steadiest(rows []int) (_ guess, errors [8]float32) {
 	return c.candidates[best].guess, errors
 }
 
-// guessAt writes the guess for a gap to dst, and returns the sketch that made it.
+// guessAt writes the sure bits of the guess for a gap to dst, and returns the sketch that made it.
 func (m *Model) guessAt(dst []byte, v *view, gap int) *sketch {
 	v.ask(gap, m.period)
 	s := &m.sketches[sketchFor(v.periods)]
-	for i := range s.guesses {
+	copy(dst, v.last())
+	for _, i := range s.moving {
 		dst[i] = s.guesses[i].of(v)
 	}
 	return s
 }
 
 func (s *sketch) likeness(guessed, got []byte) float64 {
-	wrong := 0
-	for i, sure := range s.sure {
-		wrong += bits.OnesCount8((guessed[i] ^ got[i]) & sure)
+	wrong, i, le := 0, 0, binary.LittleEndian
+	for ; i+8 <= len(s.sure); i += 8 {
+		wrong += bits.OnesCount64((le.Uint64(guessed[i:]) ^ le.Uint64(got[i:])) & le.Uint64(s.sure[i:]))
+	}
+	for ; i < len(s.sure); i++ {
+		wrong += bits.OnesCount8((guessed[i] ^ got[i]) & s.sure[i])
 	}
 	return float64(s.count-2*wrong) / math.Sqrt(float64(max(s.count, 1)))
 }

@@ -112,17 +112,25 @@ func differing(a, b []byte) (set byte) {
 // Clocks and totals lie at one end of a reading or the other, seldom in the middle.
 // With few changes, a byte may be named twice.
 func eachStep(changed []byte, slots int, visit func(slot, i int)) {
-	slot := 0
-	for k := range changed {
-		for set := changed[k]; set != 0 && slot < slots-slots/3; set &= set - 1 {
-			visit(slot, 8*k+bits.TrailingZeros8(set))
+	slot, words := 0, (len(changed)+7)/8
+	for w := range words {
+		for set := wordOf(changed, w); set != 0 && slot < slots-slots/3; set &= set - 1 {
+			visit(slot, 64*w+bits.TrailingZeros64(set))
 			slot++
 		}
 	}
-	for k := len(changed) - 1; k >= 0; k-- {
-		for set := bits.Reverse8(changed[k]); set != 0 && slot < slots; set &= set - 1 {
-			visit(slot, 8*k+7-bits.TrailingZeros8(set))
-			slot++
+	for w := words - 1; w >= 0; w-- {
+		for set := wordOf(changed, w); set != 0 && slot < slots; slot++ {
+			top := bits.Len64(set) - 1
+			visit(slot, 64*w+top)
+			set &^= 1 << top
 		}
 	}
+}
+
+func wordOf(plane []byte, w int) (word uint64) {
+	for k, b := range plane[8*w : min(8*w+8, len(plane))] {
+		word |= uint64(b) << (8 * k)
+	}
+	return word
 }
