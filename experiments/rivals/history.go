@@ -45,6 +45,7 @@ func (o options) history() (table, error) {
 	}{
 		{"`bytes`", traffic{payloads: first, model: "bytes"}},
 		{"`symbols`", traffic{payloads: first, model: "symbols"}},
+		{"`lost-tail`", traffic{payloads: first, model: "lost-tail"}},
 		{"`bytes`, a leak", traffic{payloads: first, model: "bytes", surprise: sim.Leak}},
 		{"`bytes`, an alarm", traffic{payloads: first, model: "bytes", surprise: sim.Alarm}},
 		{"`bytes`, random payloads", traffic{payloads: []string{"random"}, model: "bytes"}},

@@ -15,8 +15,8 @@ type plan struct {
 
 var plans = [...]plan{
 	repair.Quick: {candidates: 8, least: -7, work: 60_000, rarest: 0.07, rounds: 1},
-	repair.Full:  {candidates: 64, least: -14, work: 500_000, rarest: 0.01, rounds: 4},
-	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 700_000, rarest: 0.01, rounds: 5},
+	repair.Full:  {candidates: 64, least: -14, work: 450_000, rarest: 0.01, rounds: 4},
+	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 600_000, rarest: 0.01, rounds: 5},
 }
 
 // A round takes every trail a step further, so that a long shot on a likely one

@@ -120,7 +120,7 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, most float32) {
 	t.around(d.erased, bursts)
 	sys.pose(d.code, v.base, t.grid, d.erased, v.wrong, t.tieBreak())
 	first, ok := sys.eliminate(d.code, min(maxSpares, someSpares+listed/4))
-	d.work += 2*d.bits + d.equations*min(len(sys.moves), 3*d.equations/2)*((d.equations+63)/64)
+	d.work += 2*d.bits + 4*t.cells() + d.equations*min(len(sys.moves), 3*d.equations/2)*((d.equations+63)/64)
 
 	d.cover(v, t)
 	if !ok {

@@ -156,7 +156,7 @@ func (d *decoder) sweepAll(v *view, h *heard) {
 			d.trails++
 			v.room[i].begin(d.trails, c, share, v.ratios)
 			v.trails, v.swept = append(v.trails, &v.room[i]), v.swept|1<<i
-			d.work += d.bits + 5*c.cells()
+			d.work += d.bits + 12*c.cells()
 		}
 	}
 	slices.SortStableFunc(v.trails, func(a, b *trail) int { return cmp.Compare(b.fit, a.fit) })
