@@ -256,6 +256,9 @@ func (g *Group) publish() {
 	if now.Lineage != was.Lineage && was.Term != 0 {
 		g.logger.Warn("the group was forced to go on without some members", "lineage", now.Lineage)
 	}
+	if now.Leader != was.Leader {
+		g.host.pace.unsettled.Store(true)
+	}
 	if now.Leader != was.Leader || !slices.Equal(now.Voters, was.Voters) {
 		g.logger.Debug("leader or voters changed", "leader", now.Leader, "term", now.Term, "voters", now.Voters)
 	}

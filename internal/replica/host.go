@@ -72,6 +72,7 @@ type Host struct {
 	ticks int64 // the ticker's own
 
 	contacts contacts
+	pace     pace
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -373,6 +374,7 @@ func (h *Host) fail(err error) {
 // Close stops every group. No method of their machines is called afterwards.
 func (h *Host) Close() error {
 	h.stop()
+	defer h.gate.Hold(false)
 	_ = h.tasks.Wait() // none of them fails
 	for _, g := range h.inOrder() {
 		loop.Await(h.cfg.Process, g.done)
@@ -398,6 +400,7 @@ func (h *Host) tick() {
 	h.ticks++
 	h.slow.Store(h.log.Slow())
 	h.contacts.tick()
+	h.tickPace()
 	for _, g := range h.inOrder() {
 		if h.ticks%consensus.HeartbeatEvery == 0 {
 			g.beatDue.Store(true)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 const (
@@ -95,8 +96,12 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	// On a full disk the log may have stopped, and a checkpoint is what lets it and the side files be trimmed.
 	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < t.fullSince.Load()
 	// On a slow disk, its several syncs would hold up the log's.
-	pressing := oldest.needs.Load()+2*target <= head
-	putOff := func() bool { return !pressing && t.log.Slow() }
+	bearable := 2 * target
+	if t.pace.outpaced.Load() {
+		bearable = uint64(t.cfg.DiskBytes / 4)
+	}
+	pressing := oldest.needs.Load()+bearable <= head
+	putOff := func() bool { return !pressing && t.log.Slow() || t.pace.hushed.Load() }
 	if !overdue && head-t.turn < target/uint64(len(groups)) || putOff() || !loop.Try(oldest.busy) {
 		return false
 	}
@@ -106,7 +111,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 		t.turn, t.failing = head, false
 		return true
 	}
-	if oldest.ctx.Err() == nil && !t.failing && !errors.Is(err, errPutOff) {
+	if oldest.ctx.Err() == nil && !t.failing && !errors.Is(err, errPutOff) && !errors.Is(err, consensus.ErrDeferring) {
 		t.failing = true
 		oldest.logger.Warn("cannot checkpoint; the log grows until it can", "error", err)
 	}

@@ -28,12 +28,13 @@ const (
 // distance judges whether this node's network is so much slower than its peers'
 // that they should take its leaderships and stations. It is told of each tick.
 type distance struct {
-	worst, held time.Duration // recent peaks, which fade
-	window      uint16        // a bit for each recent tick that looked far
-	slowFor     time.Duration // since the window was empty
-	probation   int           // the length of the last one
-	left        int           // of the probation
-	calm        int           // ticks since it ended
+	worst, held time.Duration              // recent peaks, which fade
+	window      uint16                     // a bit for each recent tick that looked far
+	slowFor     time.Duration              // since the window was empty
+	probation   int                        // the length of the last one
+	left        int                        // of the probation
+	calm        int                        // ticks since it ended
+	recent      [windowTicks]time.Duration // the last round trips, newest first
 }
 
 func (d *distance) far() bool { return d.left > 0 }
@@ -46,6 +47,8 @@ func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, ali
 	}
 	// The nearer half, so that one slow or dead peer does not count against this node.
 	trip := slices.Sorted(maps.Values(trips))[(len(trips)-1)/2]
+	copy(d.recent[1:], d.recent[:])
+	d.recent[0] = trip
 	d.worst, d.held = max(min(trip, time.Second), d.worst*9/10), max(min(held, time.Second), d.held*9/10)
 	// A node that is short of CPU answers slowly too, and its work would only overload its peers.
 	network, slower, proven := trip-farFactor*d.held, false, false

@@ -4,6 +4,7 @@
 package fitness
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -50,7 +51,9 @@ type Assessment struct {
 	Far bool
 	// Fsync and RoundTrip are for its beacon.
 	Fsync, RoundTrip time.Duration
-	Peers            map[uint32]Peer
+	// LeastRoundTrip is the network's own share of that, with no wait in any queue.
+	LeastRoundTrip time.Duration
+	Peers          map[uint32]Peer
 }
 
 // Judge remembers what an Assessment needs of the past. Its zero value is a node that has just started.
@@ -75,7 +78,7 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 
 	a := &Assessment{Started: j.started, Peers: j.peers, Fsync: o.Disk.latency()}
 	a.RoundTrip = j.distance.judge(o.RoundTrips, o.Held, o.Alive)
-	a.Far = j.distance.far()
+	a.Far, a.LeastRoundTrip = j.distance.far(), slices.Min(j.distance.recent[:])
 	a.Door = j.door.judge(o, passed)
 	a.Ready = ready && a.Door != Shut && !o.Stopping
 	a.MoveStations = j.excessStations(o, passed)

@@ -89,7 +89,8 @@ type Env interface {
 	Keep(m *Mark)
 	// Silent is the opinion of the node's Contact.
 	Silent(node NodeID) bool
-	// Apply, Lead and Follow are the state machine's.
+	// Backlogged, Apply, Lead and Follow are the state machine's.
+	Backlogged() bool
 	Apply(data []byte)
 	Lead()
 	Follow()
@@ -152,6 +153,7 @@ type Core struct {
 	forcing
 	vouching
 	memory
+	deferral
 }
 
 // New starts a replica whose machine is at p, and applies the committed entries after that.
@@ -190,7 +192,7 @@ func (c *Core) restartRaft() {
 	if err != nil {
 		panic(err) // only for a Config that is invalid
 	}
-	c.raft, c.stirred = node, true
+	c.raft, c.stirred, c.unapplied = node, true, nil
 	c.become(raft.StateFollower, 0)
 }
 
@@ -284,6 +286,7 @@ func (c *Core) Tick(heartbeat bool) {
 	if c.halted {
 		return
 	}
+	c.applyWhatFits()
 	c.Flush()
 	c.now++
 	if c.lagging() || c.slow {

@@ -71,6 +71,9 @@ func (c *Core) maybeCampaign() {
 		return
 	}
 	c.campaignAt = c.now + c.jitter(2)
+	if c.deferring { // Raft reads all that is not applied, to look for changes of membership
+		c.campaignAt += electionAfter
+	}
 	c.grants, c.blanks = map[NodeID]Standing{}, nil
 	_ = c.stir().Campaign() // cannot fail
 }

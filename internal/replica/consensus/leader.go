@@ -134,6 +134,8 @@ func (c *Core) govern() {
 		c.handOver()
 	case c.mustFence():
 		c.beginHandover(c.opts.ID)
+	case c.relief() != 0:
+		c.beginHandover(c.relief())
 	case c.changing || c.applied.Term != c.Term:
 	case c.narrow != nil:
 		c.ratify()
@@ -208,7 +210,7 @@ func (c *Core) commitTakes() (waited ticks) {
 // handOver steps down once all proposals are applied and the successor holds them.
 func (c *Core) handOver() {
 	to, last := c.successor, c.log.lastIndex()
-	done, late := c.applied.Index == last, c.now >= c.handoverEnds
+	done, late := c.applied.Index == last || c.deferring && c.commit == last, c.now >= c.handoverEnds
 	switch {
 	case to == c.opts.ID && (done || late || !c.members.majority(c.answering)):
 		c.restartRaft()

@@ -62,10 +62,10 @@ func (l *entryLog) append(r *Record, at Position) {
 	l.tailBytes += payloadBytes(r.Entries)
 }
 
-// evict shrinks the tail towards budget, but keeps what is unapplied or not durable.
-func (l *entryLog) evict(budget int, applied uint64, durable Position) {
+// evict shrinks the tail towards budget, but keeps what is after upTo or not durable.
+func (l *entryLog) evict(budget int, upTo uint64, durable Position) {
 	for l.tailBytes > budget {
-		if i := l.tail[0].GetIndex(); i > applied || l.slot(i).at >= durable {
+		if i := l.tail[0].GetIndex(); i > upTo || l.slot(i).at >= durable {
 			return
 		}
 		l.popTail()

@@ -64,7 +64,8 @@ func (c *Core) drain() {
 			case pb.MsgStorageAppend:
 				c.store(m, c.Promises != before)
 			case pb.MsgStorageApply:
-				c.apply(m)
+				c.unapplied = append(c.unapplied, m)
+				c.applyWhatFits()
 			default:
 				c.forward(m)
 			}
@@ -219,7 +220,7 @@ func (c *Core) Durable(end Position) {
 		c.drain()
 	}
 	c.held = slices.Delete(c.held, 0, n)
-	c.log.evict(c.opts.TailBytes, c.applied.Index, c.durable)
+	c.log.evict(c.opts.TailBytes, c.evictable(), c.durable)
 	if c.role == raft.StateFollower {
 		c.maybeCampaign()
 	}
@@ -256,6 +257,9 @@ func (c *Core) apply(m *pb.Message) {
 // needs no earlier record. It must not be called while a snapshot is being received.
 func (c *Core) Checkpoint() (Point, Position, error) {
 	c.Flush()
+	if c.deferring {
+		return Point{}, 0, ErrDeferring
+	}
 	rest, err := storage{c}.Entries(c.applied.Index+1, c.log.lastIndex()+1, ^uint64(0))
 	if err != nil {
 		return Point{}, 0, err

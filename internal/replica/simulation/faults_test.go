@@ -88,6 +88,11 @@ func (w *world) faults() []func(n *node) {
 			n.slowDown(100*ms + w.upTo(3*time.Second>>w.IntN(3)))
 			w.after(w.spell(60*time.Second), func() { n.slowDown(0) })
 		},
+		func(n *node) {
+			n.slowDown(ms + w.spell(500*ms))
+			n.backlogged = true
+			w.after(w.spell(60*time.Second), func() { n.backlogged = false })
+		},
 		func(*node) {
 			var members []id
 			for _, i := range w.Perm(len(w.nodes))[:min(len(w.nodes), []int{2, 3, 3, 3, 3, 4}[w.IntN(6)])] {

@@ -46,7 +46,9 @@ type node struct {
 	// crawl, if not 0, replaces fsync. The node's other groups then keep the disk busy too.
 	crawl          time.Duration
 	shedding, full bool
-	life           *life
+	// backlogged says that the disk has no time for the machine's own files.
+	backlogged bool
+	life       *life
 }
 
 // life is one run of a node's process. It does for its core what replica.Group does.
@@ -232,6 +234,8 @@ func (l *life) Send(to id, m consensus.Message) { l.send(l.id, to, m) }
 
 func (l *life) Silent(node id) bool { return l.contacts[node].Silent() }
 
+func (l *life) Backlogged() bool { return l.backlogged }
+
 func (l *life) Keep(m *consensus.Mark) {
 	if l.bug != markNeverRenewed || l.mark == nil {
 		l.mark = m.AppendTo(nil)
@@ -338,7 +342,10 @@ func (l *life) checkpoint(spare bool) {
 	}
 	l.busy = true
 	p, at, err := l.core.Checkpoint()
-	if err != nil {
+	if errors.Is(err, consensus.ErrDeferring) {
+		l.busy = false
+		return
+	} else if err != nil {
 		panic(err)
 	}
 	l.save(p, func() {

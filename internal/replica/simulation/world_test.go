@@ -317,7 +317,7 @@ func (w *world) mend() {
 	w.onMilestone, w.intercept, w.weather = nil, nil, weather{latency: ms}
 	w.heal()
 	for _, n := range w.nodes {
-		n.fsync, n.crawl, n.stalledUntil, n.shedding, n.full = 2*ms, 0, 0, false, false
+		n.fsync, n.crawl, n.stalledUntil, n.shedding, n.full, n.backlogged = 2*ms, 0, 0, false, false, false
 		n.resume()
 		n.start()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // Reports in flight measure overload, whatever its cause: they pile up when the
@@ -14,8 +15,14 @@ import (
 // acknowledged in queueFor, so the wait stays short on a machine of any speed,
 // and no report is stored after its station has given up on it. Below capacity
 // the wait is shorter than queueFor, and the limit grows by itself.
+//
+// An acknowledgement takes two round trips between nodes even with no queue, and
+// backlog is refused at half the limit. So what a round trip takes beyond nearTrip is
+// allowed for tripsAllowed times over, up to the time for which a report is tried.
 const (
 	queueFor     = 500 * time.Millisecond
+	nearTrip     = 50 * time.Millisecond
+	tripsAllowed = 8
 	rateEvery    = 100 * time.Millisecond
 	lowestLimit  = 2_048
 	highestLimit = 65_536
@@ -27,6 +34,7 @@ type gauge struct {
 	// plus those admitted since. A few stuck shards do not count.
 	load  atomic.Int64
 	limit atomic.Int64
+	trip  atomic.Int64 // a time.Duration
 
 	depths []int // by shard
 	rate   float64
@@ -41,9 +49,13 @@ func (g *gauge) update(now time.Duration, acked uint64) {
 		// It rises at once and falls over a second, to ride out a failover.
 		g.rate = max(float64(acked-g.acked)/elapsed.Seconds(), g.rate*0.9)
 		g.acked, g.at = acked, now
-		g.limit.Store(int64(min(max(g.rate*queueFor.Seconds(), lowestLimit), highestLimit)))
+		wait := min(queueFor+tripsAllowed*max(0, time.Duration(g.trip.Load())-nearTrip), timing.Store)
+		g.limit.Store(int64(min(max(g.rate*wait.Seconds(), lowestLimit), highestLimit)))
 	}
 }
+
+// SetRoundTrip gives the time to the other nodes and back, when nothing is queued.
+func (in *Intake) SetRoundTrip(trip time.Duration) { in.gauge.trip.Store(int64(trip)) }
 
 // pressure returns why the node takes nothing from a stream that has `ahead`
 // reports in flight already, if it does not. As load rises, it refuses backlog,

@@ -94,7 +94,7 @@ func (l *link) enqueue(kind Kind, parts ...[]byte) {
 func (l *link) run(ctx context.Context) {
 	p := l.mesh.cfg.Process
 	for ctx.Err() == nil {
-		dialing, cancel := p.WithTimeout(ctx, time.Second)
+		dialing, cancel := p.WithTimeout(ctx, timing.Redial) // two round trips, however long
 		began := p.Now()
 		conn, err := l.mesh.cfg.Dial(dialing, l.peer)
 		cancel()

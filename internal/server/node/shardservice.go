@@ -133,6 +133,11 @@ func (s *shardService) Apply(entry []byte) {
 	}
 }
 
+// Backlogged implements replica.Backlogger.
+func (s *shardService) Backlogged() bool {
+	return s.readings.Backlogged() || s.verdicts.Backlogged() || s.kept.Backlogged()
+}
+
 func (s *shardService) Lead() {
 	n := s.node
 	// The shard's clock runs on from when the last entry arrived. Counted from when

@@ -52,6 +52,7 @@ func (w *watcher) tick(ctx context.Context) {
 	}
 
 	w.intake.SetDoor(a.Door)
+	w.intake.SetRoundTrip(a.LeastRoundTrip)
 	w.intake.Move(a.MoveStations)
 	if a.Door == fitness.Shut {
 		w.router.abandonReports()

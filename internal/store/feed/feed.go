@@ -119,6 +119,13 @@ func (f *Feed) publish() {
 	f.end.Store(f.open.end())
 }
 
+// Backlogged reports whether so much waits for the disk that Append may soon block.
+func (f *Feed) Backlogged() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return 4*(f.sealed-f.written) >= 3*f.SegmentBlocks && !f.closed
+}
+
 func (f *Feed) sealOpen() {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -21,6 +21,7 @@ type Gate struct {
 	mu     sync.Mutex
 	left   loop.Cond
 	inside int
+	held   bool
 }
 
 // NewGate returns a gate that lets in one writer at a time while slow holds.
@@ -31,11 +32,21 @@ func NewGate(p loop.Process, slow func() bool) *Gate {
 // Slow says whether the log's syncs are slow. Writers should then make fewer, larger writes.
 func (g *Gate) Slow() bool { return g.slow() }
 
+// Hold lets nobody in until it is called again with false.
+func (g *Gate) Hold(on bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.held != on {
+		g.held = on
+		g.left.Broadcast()
+	}
+}
+
 // Enter waits for a turn, which Leave ends. Turns are given in order.
 func (g *Gate) Enter() {
 	loop.Await(g.process, g.head)
 	g.mu.Lock()
-	for g.inside >= gateWidth || g.inside > 0 && g.slow() {
+	for g.held || g.inside >= gateWidth || g.inside > 0 && g.slow() {
 		g.left.Wait(g.process, &g.mu)
 	}
 	g.inside++

@@ -1,0 +1,50 @@
+package consensus
+
+import (
+	"errors"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A slow disk may keep up with the log, and not with the machine's own files too.
+// Only the log is needed for a commit. So rather than block in Apply, and fall ever
+// further behind, the replica goes on storing and voting, and applies when it can.
+
+// ErrDeferring is why a replica that is far from having applied its log makes no checkpoint.
+var ErrDeferring = errors.New("the replica has yet to apply its log")
+
+type deferral struct {
+	// unapplied is what Raft has handed over. It sends no more than one message's worth.
+	unapplied []*pb.Message
+	// deferring holds from the first entry that had to wait, until none does.
+	deferring bool
+}
+
+func (c *Core) applyWhatFits() {
+	for len(c.unapplied) > 0 && !c.receiving {
+		if (c.slow || c.deferring) && c.env.Backlogged() {
+			c.deferring = true
+			return
+		}
+		m := c.unapplied[0]
+		c.unapplied = append(c.unapplied[:0], c.unapplied[1:]...)
+		c.apply(m)
+	}
+	c.deferring = c.deferring && c.applied.Index < c.commit
+}
+
+// evictable is the last entry that may leave memory. Deferred ones are read back from the log.
+func (c *Core) evictable() uint64 {
+	if c.deferring {
+		return c.commit
+	}
+	return c.applied.Index
+}
+
+// relief returns the voter that should take over from a leader that cannot apply, if any.
+func (c *Core) relief() NodeID {
+	if !c.deferring || c.now < c.nextHandover {
+		return 0
+	}
+	return first(c.members.voters, c.usable)
+}

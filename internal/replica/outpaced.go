@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A node is outpaced while its disk is slow and it leaves leading to the others. They
+// serve the consumers then, so its feeds and checkpoints can wait. Its log cannot:
+// if another node fails, every verdict that is owed waits until that has caught up.
+
+const (
+	// logFirstAfter is the age of the log's oldest unsynced record at which other writes wait.
+	logFirstAfter = 700 * time.Millisecond
+	// hushFor is how long they wait after a change of leader: an election and the verdicts that it held up.
+	hushFor = 8 * time.Second
+)
+
+// pace decides when the log has the disk to itself.
+type pace struct {
+	// unsettled says that some group's leader has changed since the last tick.
+	unsettled        atomic.Bool
+	outpaced, hushed atomic.Bool
+	hushEnds         time.Duration // the ticker's own
+}
+
+func (h *Host) tickPace() {
+	p, now := &h.pace, h.cfg.Process.Now()
+	if p.unsettled.Swap(false) {
+		p.hushEnds = now + hushFor
+	}
+	outpaced := h.slow.Load() && h.shedding.Load()
+	hushed := outpaced && now < p.hushEnds
+	p.outpaced.Store(outpaced)
+	p.hushed.Store(hushed)
+	h.gate.Hold(hushed || outpaced && h.log.Stats().UnsyncedFor >= logFirstAfter)
+}
+
+// Backlogger is a Machine whose Apply may wait for its own writes.
+type Backlogger interface {
+	// Backlogged says that it soon would. A replica on a slow disk then applies later.
+	Backlogged() bool
+}
+
+func (w world) Backlogged() bool {
+	m, ok := w.machine.(Backlogger)
+	return ok && m.Backlogged()
+}
