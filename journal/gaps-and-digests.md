@@ -34,9 +34,9 @@ One shard's state alone, with generated counters:
 | Then one station's 60% of that backlog, and another's 38% | 76, and none lost | 44, and **14% lost** |
 
 I had guessed that one page a session would do for a whole fleet's outage, because pages empty as they fill. They do not
-while a second station still owes its part. A session may now have four while the shard has under 524,288. At 27M
-meters it stays at one, since three would be 3 GB: a default spool holds 14 hours, so a whole fleet's backlog ends
-inside the window anyway. A region's outage has the whole table to itself.
+while a second station still owes its part. A session may now have four. At first that held only up to 524,288 in a shard, since
+three each at 27M meters is 3 GB and a default spool holds just 14 hours. But spools can be larger, and the memory is taken
+only when the other choice is to lose readings, so the second column now behaves as the first.
 
 Left open: the table's memory stays at its peak. An import of 27M meters with stale or no counters gives each a page, 1 GB in all.
 

@@ -67,11 +67,8 @@ const (
 
 func usualGaps(sessions uint64) int { return 1<<14 + int(sessions/8) }
 
-// mostGaps gives each session one for a jump. While they cost little, it has four,
-// which hold three days of frames that come in any order.
-func mostGaps(sessions uint64) int {
-	return usualGaps(sessions) + int(max(sessions, min(4*sessions, 1<<19)))
-}
+// mostGaps gives each session four, which hold three days of frames that come in any order.
+func mostGaps(sessions uint64) int { return usualGaps(sessions) + 4*int(sessions) }
 
 type gaps struct {
 	*table
