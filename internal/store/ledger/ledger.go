@@ -64,7 +64,7 @@ func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
 	fresh := Mark{Generation: l.mark.Generation + 1}
 	mark, err := l.extend(fresh, os.O_CREATE|os.O_TRUNC, write)
 	if err == nil {
-		err = vfs.Sync(l.fs, l.dir)
+		err = errors.Join(vfs.Sync(l.fs, l.dir), vfs.Sync(l.fs, filepath.Dir(l.dir)))
 	}
 	if err != nil {
 		_ = l.fs.RemoveAll(l.path(fresh.Generation)) // for the room; it may not exist

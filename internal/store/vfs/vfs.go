@@ -64,6 +64,10 @@ func MakeDir(files FS, dir string) error {
 	if err := MakeDir(files, filepath.Dir(dir)); err != nil {
 		return err
 	}
+	// Whoever made the parent may not have come to its sync. One that cannot be synced is not ours.
+	if above, err := files.Open(filepath.Dir(filepath.Dir(dir)), os.O_RDONLY); err == nil {
+		_ = errors.Join(above.Sync(), above.Close())
+	}
 	if err := files.Mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
