@@ -47,7 +47,7 @@ func TestTheSameDamageToEveryFeedErasesNoShard(t *testing.T) {
 	}
 	number := shard.OfAddr(m.Addr.NwkAddr(), 6)
 	for _, n := range s.Nodes() {
-		path := filepath.Join(s.Dir.NodeData(n.ID), "feeds", fmt.Sprint(number), "readings", "0000000000000000")
+		path := filepath.Join(s.Dir.NodeData(n.ID), "feeds", fmt.Sprint(number), "readings", "0000000000000000.packed")
 		await.Until(s, "a feed is written", func() bool {
 			info, err := os.Stat(path)
 			return err == nil && info.Size() >= 256<<10

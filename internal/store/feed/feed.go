@@ -26,13 +26,16 @@ type Options struct {
 	// SegmentBlocks is part of the stored format, and is set only to make a simulation's
 	// feeds small. It is a multiple of 4, and also how many blocks may wait for the disk.
 	SegmentBlocks uint64
+	// Packing, if set, compresses what is written while Packs holds. It is needed to read that back.
+	Packing Packing
+	Packs   func() bool
 }
 
 // Files are written past the page cache, so the feed batches its own writes,
 // and keeps its newest blocks for the readers that are following it. A write
 // costs about as much CPU whatever its size. It ends at a multiple of
 // writeBlocks, so that none straddles two segments.
-func (f *Feed) writeBlocks() uint64 { return f.SegmentBlocks / 4 }
+func (f *Feed) writeBlocks() uint64 { return f.files.packBlocks() }
 func (f *Feed) keptBlocks() int     { return int(f.SegmentBlocks * 5 / 16) }
 
 // ErrClosed reports use of a feed after Close.
@@ -86,7 +89,11 @@ type page struct {
 func New(dir string, o Options) *Feed {
 	o.FS, o.Process, o.SegmentBlocks = cmp.Or(o.FS, vfs.System), cmp.Or(o.Process, loop.System), cmp.Or(o.SegmentBlocks, segmentBlocks)
 	o.Gate = cmp.Or(o.Gate, vfs.NewGate(o.Process, func() bool { return false }))
-	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks}, replacing: loop.NewLock(1), doubted: map[uint64]bool{}}
+	if o.Packs == nil {
+		o.Packs = func() bool { return o.Packing != nil }
+	}
+	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes)}, replacing: loop.NewLock(1), doubted: map[uint64]bool{}}
+	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f
 }
@@ -137,7 +144,7 @@ func (f *Feed) sealOpen() {
 	f.sealed++
 	var buf []byte
 	// Two go for each that comes, until a tail that a slow write lengthened is short again.
-	for range min(2, len(f.tail)-max(f.keptBlocks(), int(f.sealed-f.written))) {
+	for range min(2, len(f.tail)-max(f.keptBlocks(), int(f.sealed-f.packStart(f.written)))) {
 		if f.tail[0].readers == 0 {
 			buf = f.tail[0].block
 		}
@@ -172,24 +179,43 @@ func (f *Feed) write() {
 		f.mu.Unlock()
 		f.Gate.Enter() // the blocks that are sealed meanwhile go in the same write
 		f.mu.Lock()
-		number, queued := f.written, f.tail[len(f.tail)-int(f.sealed-f.written):]
-		blocks := make([]block, min(len(queued), f.files.roomAfter(number)))
-		for i := range blocks {
-			blocks[i] = queued[i].block
-		}
+		pack := f.Packs()
+		number, blocks := f.nextWrite(pack)
 		f.mu.Unlock()
-		err := f.files.write(number, blocks)
+		err := f.files.write(number, blocks, pack)
 		if f.Gate.Leave(); err != nil {
 			loop.Sleep(context.Background(), f.Process, 100*time.Millisecond)
 		}
 		f.mu.Lock()
 		if f.writeErr = err; err == nil {
-			f.written += uint64(len(blocks))
+			f.written = number + uint64(len(blocks))
 		}
 		f.changed.Broadcast()
 	}
 	f.writing = false
 	f.changed.Broadcast()
+}
+
+// packStart returns the first block of a block's pack.
+func (f *Feed) packStart(number uint64) uint64 { return number - number%f.writeBlocks() }
+
+// nextWrite returns the blocks to write, from a number on. It leaves out a pack that is not
+// complete unless an image waits, and takes in what such an image had written early. It needs mu.
+func (f *Feed) nextWrite(pack bool) (number uint64, blocks []block) {
+	number = f.written
+	end, inMemory := min(f.sealed, number+uint64(f.files.roomAfter(number))), f.sealed-uint64(len(f.tail))
+	if whole := f.packStart(end); whole > number {
+		if f.wanted <= whole {
+			end = whole
+		}
+		if pack && f.packStart(number) >= inMemory {
+			number = f.packStart(number)
+		}
+	}
+	for _, p := range f.tail[number-inMemory : end-inMemory] {
+		blocks = append(blocks, p.block)
+	}
+	return number, blocks
 }
 
 // Err returns the error that holds up writing, or nil.
@@ -223,6 +249,7 @@ func (f *Feed) Reset() error {
 	}
 	f.closed, f.checkpointed, f.writeErr, f.lostBefore = closed, 0, nil, 0
 	clear(f.doubted)
+	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f.FS.RemoveAll(f.files.dir)
 }

@@ -1,51 +1,144 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"syscall"
 
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// files is a directory of segments. Segment n holds the blocks from
-// n*segmentBlocks on, and is named by n in 16 hexadecimal digits.
+// files is a directory of segments. Segment n holds the blocks from n*segmentBlocks
+// on. Its plain file is named by n in 16 hexadecimal digits, and has each block at
+// its own place. It may have a file of packs too, or instead.
 type files struct {
 	fs            vfs.FS
 	dir           string
 	segmentBlocks uint64
+	packing       Packing
+	sizes         *sizes
+}
+
+// sizes are those of the segments' files.
+type sizes struct {
+	mu      sync.Mutex
+	byStart map[uint64]uint64
+	total   uint64
+}
+
+func (s *sizes) set(start, size uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.total += size - s.byStart[start]
+	s.byStart[start] = size
+	if size == 0 {
+		delete(s.byStart, start)
+	}
+}
+
+// get returns a segment's size, and that of all.
+func (s *sizes) get(start uint64) (size, total uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byStart[start], s.total
+}
+
+func (s *sizes) reset() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.byStart, s.total = map[uint64]uint64{}, 0
 }
 
 func (d files) path(segment uint64) string {
 	return filepath.Join(d.dir, fmt.Sprintf("%016x", segment))
 }
 
+// eachFile fails with fs.ErrNotExist only if a block's segment has neither of its files.
+func (d files) eachFile(number uint64, do func(path string) error) error {
+	plain, packed := do(d.path(number/d.segmentBlocks)), do(d.packsPath(number/d.segmentBlocks))
+	switch {
+	case errors.Is(plain, fs.ErrNotExist):
+		return packed
+	case errors.Is(packed, fs.ErrNotExist):
+		return plain
+	}
+	return errors.Join(plain, packed)
+}
+
+// stat describes a segment's files together, and notes their size.
+func (d files) stat(start uint64) (all vfs.Info, err error) {
+	err = d.eachFile(start, func(path string) error {
+		info, err := d.fs.Stat(path)
+		all.Size += info.Size
+		if info.Modified.After(all.Modified) {
+			all.Modified = info.Modified
+		}
+		return err
+	})
+	d.sizes.set(start, uint64(all.Size))
+	return all, err
+}
+
 // roomAfter returns how many blocks a segment holds from this one on.
 func (d files) roomAfter(number uint64) int { return int(d.segmentBlocks - number%d.segmentBlocks) }
 
 // write stores aligned blocks of one segment, and syncs the segment if they fill it.
-func (d files) write(number uint64, blocks []block) error {
-	if err := vfs.MakeDir(d.fs, d.dir); err != nil {
-		return err
+// With pack set, it packs the whole quarters among them.
+func (d files) write(number uint64, blocks []block, pack bool) error {
+	start, end := number-number%d.segmentBlocks, number+uint64(len(blocks))
+	from, to := number+(d.packBlocks()-number%d.packBlocks())%d.packBlocks(), end-end%d.packBlocks()
+	err := errNotPacked
+	if pack && from < to {
+		err = d.writePacks(from, blocks[from-number:to-number])
 	}
-	file, err := d.fs.Open(d.path(number/d.segmentBlocks), vfs.Direct|os.O_WRONLY|os.O_CREATE)
-	if err != nil {
-		return err
+	if errors.Is(err, errNotPacked) {
+		err = d.writePlain(number, blocks)
+	} else if err == nil {
+		err = errors.Join(d.writePlain(number, blocks[:from-number]), d.writePlain(to, blocks[to-number:]))
+	}
+	if err == nil && end == start+d.segmentBlocks {
+		err = d.syncSegment(start)
+		if err == nil && pack {
+			err = d.dropPlain(start)
+		}
+	}
+	_, _ = d.stat(start) // a size only guides Trim, which looks again
+	return err
+}
+
+func (d files) writePlain(number uint64, blocks []block) error {
+	if len(blocks) == 0 {
+		return nil
 	}
 	buffers := make([][]byte, len(blocks))
 	for i, b := range blocks {
 		buffers[i] = b
 	}
-	err = file.WriteAllAt(buffers, int64(number%d.segmentBlocks)*blockBytes)
-	if err == nil && len(blocks) == d.roomAfter(number) {
-		vfs.MustSync(file)
+	return d.writeAt(d.path(number/d.segmentBlocks), buffers, int64(number%d.segmentBlocks)*blockBytes)
+}
+
+func (d files) writeAt(path string, buffers [][]byte, offset int64) error {
+	if err := vfs.MakeDir(d.fs, d.dir); err != nil {
+		return err
 	}
-	return errors.Join(err, file.Close())
+	file, err := d.fs.Open(path, vfs.Direct|os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.WriteAllAt(buffers, offset), file.Close())
+}
+
+func (d files) syncSegment(number uint64) error {
+	return d.eachFile(number, func(path string) error { return vfs.Sync(d.fs, path) })
 }
 
 // sync makes the first `blocks` blocks durable, once they are written.
@@ -53,45 +146,89 @@ func (d files) sync(blocks uint64) error {
 	if blocks == 0 {
 		return nil
 	}
-	dir := d.dir
-	return errors.Join(vfs.Sync(d.fs, d.path((blocks-1)/d.segmentBlocks)), vfs.Sync(d.fs, dir), vfs.Sync(d.fs, filepath.Dir(dir)))
+	return errors.Join(d.syncSegment(blocks-1), vfs.Sync(d.fs, d.dir), vfs.Sync(d.fs, filepath.Dir(d.dir)))
 }
 
-// read fills buf, of blockBytes, with a block and checks it.
-func (d files) read(number uint64, buf []byte) (block, error) {
+// window is the consecutive blocks that were read last.
+type window struct {
+	first  uint64
+	blocks []byte
+}
+
+// block returns nil for one that it lacks.
+func (w *window) block(number uint64) block {
+	if number < w.first || number-w.first >= uint64(len(w.blocks)/blockBytes) {
+		return nil
+	}
+	return w.blocks[(number-w.first)*blockBytes:][:blockBytes]
+}
+
+// reserve empties the window, and returns its memory.
+func (w *window) reserve(size int) []byte {
+	w.blocks = slices.Grow(w.blocks[:0], size)
+	return w.blocks[:size]
+}
+
+// read brings a block into a window, checked. It tries the plain file first,
+// since that is deleted only when the packs are there.
+func (d files) read(number uint64, w *window) error {
+	plain := d.readPlain(number, w)
+	if !errors.Is(plain, fs.ErrNotExist) && !errors.Is(plain, ErrCorrupt) {
+		return plain
+	}
+	packed := d.unpack(number, w)
+	if errors.Is(packed, fs.ErrNotExist) {
+		return plain
+	}
+	return packed
+}
+
+func (d files) readPlain(number uint64, w *window) error {
 	file, err := d.fs.Open(d.path(number/d.segmentBlocks), os.O_RDONLY)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	if _, err = file.ReadAt(buf, int64(number%d.segmentBlocks)*blockBytes); errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: cut short", ErrCorrupt)
-	} else if errors.Is(err, syscall.EIO) { // a bad sector, which a write may replace
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	} else if err == nil {
-		err = block(buf).check()
+	buf := w.reserve(blockBytes)
+	_, err = file.ReadAt(buf, int64(number%d.segmentBlocks)*blockBytes)
+	if err := cmp.Or(asDamage(err), block(buf).check()); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file.Name(), err)
-	}
-	return buf, nil
+	w.first, w.blocks = number, buf
+	return nil
 }
 
-// survey returns the first block on disk of a feed of so many, and whether the
-// files from there on are all present and long enough.
+// asDamage marks the errors of a read that mending may cure.
+func asDamage(err error) error {
+	switch {
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: cut short", ErrCorrupt)
+	case errors.Is(err, syscall.EIO): // a bad sector, which a write may replace
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// survey returns the first block on disk of a feed of so many, and whether the files from
+// there on are all present and long enough. To bound its time, it looks into only the newest packs.
 func (d files) survey(blocks uint64) (first uint64, complete bool, err error) {
+	const newest = 16 // segments
 	starts, err := d.starts()
-	first = blocks - blocks%d.segmentBlocks
+	first, complete = blocks-blocks%d.segmentBlocks, true
 	if len(starts) > 0 {
 		first = min(first, starts[0])
 	}
 	for at := first; at < blocks && err == nil; at += d.segmentBlocks {
-		info, missing := d.fs.Stat(d.path(at / d.segmentBlocks))
-		if missing != nil || uint64(info.Size) < min(blocks-at, d.segmentBlocks)*blockBytes {
-			return first, false, nil //nolint:nilerr // a file that cannot be found is damage
+		plain, _ := d.fs.Stat(d.path(at / d.segmentBlocks)) // a file that cannot be found is damage
+		packs, _ := d.fs.Stat(d.packsPath(at / d.segmentBlocks))
+		d.sizes.set(at, uint64(plain.Size+packs.Size))
+		needed := min(blocks-at, d.segmentBlocks)
+		if uint64(plain.Size) < needed*blockBytes && (packs.Size == 0 || blocks-at <= newest*d.segmentBlocks) {
+			_, missing := d.packedEnd(at + needed - 1)
+			complete = complete && missing == nil
 		}
 	}
-	return first, true, err
+	return first, complete, err
 }
 
 // starts returns the first block of each segment that has a file, in order.
@@ -101,11 +238,16 @@ func (d files) starts() (starts []uint64, err error) {
 		return nil, nil
 	}
 	for _, name := range names {
-		if segment, bad := strconv.ParseUint(name, 16, 56); bad == nil {
+		if segment, bad := strconv.ParseUint(strings.TrimSuffix(name, packSuffix), 16, 56); bad == nil {
 			starts = append(starts, segment*d.segmentBlocks)
 		}
 	}
-	return starts, err
+	return slices.Compact(starts), err
+}
+
+func (d files) removeSegment(start uint64) error {
+	d.sizes.set(start, 0)
+	return d.eachFile(start, d.fs.RemoveAll)
 }
 
 // remove deletes the segments whose first block is unwanted.
@@ -113,7 +255,7 @@ func (d files) remove(unwanted func(start uint64) bool) error {
 	starts, err := d.starts()
 	for _, start := range starts {
 		if unwanted(start) {
-			err = errors.Join(err, d.fs.RemoveAll(d.path(start/d.segmentBlocks)))
+			err = errors.Join(err, d.removeSegment(start))
 		}
 	}
 	return err

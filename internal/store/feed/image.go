@@ -103,10 +103,13 @@ func (im Image) Save(w io.Writer) error {
 func (im Image) Saved() error {
 	f := im.feed
 	f.mu.Lock()
-	f.checkpointed = min(im.sealed, f.written)
 	first := f.first
 	f.mu.Unlock()
-	return f.files.remove(func(start uint64) bool { return start < first })
+	err := f.files.remove(func(start uint64) bool { return start < first })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.checkpointed = min(im.sealed, f.written) // last, lest Trim count what has just gone
+	return err
 }
 
 // RemoveLeftovers deletes the segments past the feed's end, which a Receive that
@@ -208,10 +211,9 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 }
 
 func (f *Feed) receiveBlocks(r io.Reader, from, to uint64) error {
-	const most = 32
-	buf := vfs.Buffer(most * blockBytes)
+	buf := vfs.Buffer(int(f.writeBlocks()) * blockBytes)
 	for from < to {
-		blocks := make([]block, min(to-from, most, uint64(f.files.roomAfter(from))))
+		blocks := make([]block, min(to, f.packStart(from)+f.writeBlocks())-from)
 		for i := range blocks {
 			blocks[i] = buf[i*blockBytes:][:blockBytes]
 			if _, err := io.ReadFull(r, blocks[i]); err != nil {
@@ -221,7 +223,7 @@ func (f *Feed) receiveBlocks(r io.Reader, from, to uint64) error {
 				return err
 			}
 		}
-		if err := f.files.write(from, blocks); err != nil {
+		if err := f.files.write(from, blocks, f.Packs()); err != nil {
 			return err
 		}
 		from += uint64(len(blocks))

@@ -123,11 +123,8 @@ func (f *Feed) mendSegment(first, resets uint64, fetch Fetch) (failure error) {
 	f.mu.Lock()
 	end := min(first+f.SegmentBlocks, f.written)
 	f.mu.Unlock()
-	buf := make([]byte, blockBytes)
-	whole := func(number uint64) bool {
-		_, err := f.files.read(number, buf)
-		return err == nil
-	}
+	var w window
+	whole := func(number uint64) bool { return w.block(number) != nil || f.files.read(number, &w) == nil }
 	for number := first; number < end; {
 		bad := 0
 		for bad < maxFetch && number+uint64(bad) < end && !whole(number+uint64(bad)) {
@@ -168,7 +165,7 @@ func (f *Feed) replace(number uint64, data []byte, resets uint64) (count int, er
 	if f.resets.Load() != resets {
 		return 0, ErrClosed
 	}
-	if err := f.files.write(number, blocks); err != nil {
+	if err := f.files.write(number, blocks, false); err != nil {
 		return 0, err
 	}
 	return len(blocks), f.files.sync(number + 1)

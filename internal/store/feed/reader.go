@@ -20,8 +20,9 @@ var ErrStuck = errors.New("the disk does not answer")
 type Reader struct {
 	feed     *Feed
 	patience time.Duration // for the disk; 0 has no end
-	buf      []byte
-	next     uint64 // the block after the last one read
+	window   *window       // nil while it reads from memory
+	resets   uint64        // the feed's, when window was made
+	next     uint64        // the block after the last one read
 
 	page *page // in which the last run lay, if in memory
 	// The record at offset resume starts resumeAt bytes into that page's records.
@@ -41,6 +42,7 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 	f.mu.Lock()
 	if run, ok := r.fromMemory(offset); ok {
 		f.mu.Unlock()
+		r.window = nil
 		return run.from(offset), nil
 	}
 	low, high := f.first, f.written
@@ -118,24 +120,28 @@ func (r *Reader) block(number uint64) (block, error) {
 
 // read leaves a read that outlasts the reader's patience to end by itself.
 func (r *Reader) read(number uint64) (block, error) {
-	if cap(r.buf) < blockBytes {
-		r.buf = make([]byte, blockBytes)
+	if resets := r.feed.resets.Load(); r.window == nil || r.resets != resets {
+		r.window, r.resets = new(window), resets
 	}
-	buf, files := r.buf[:blockBytes], r.feed.files
-	if r.patience == 0 {
-		return files.read(number, buf)
+	w, files := r.window, r.feed.files
+	if b := w.block(number); b != nil {
+		return b, nil
 	}
 	var err error
+	if r.patience == 0 {
+		err = files.read(number, w)
+		return w.block(number), err
+	}
 	done := make(chan struct{})
 	r.feed.Process.Go(func() {
-		_, err = files.read(number, buf)
+		err = files.read(number, w)
 		close(done)
 	})
 	if !r.feed.Process.Wait(context.Background(), done, r.patience) {
-		r.buf = nil
+		r.window = nil
 		return nil, ErrStuck
 	}
-	return buf, err
+	return w.block(number), err
 }
 
 // Oldest returns the first offset that is kept.

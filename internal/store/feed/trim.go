@@ -15,9 +15,8 @@ type Retention struct {
 
 // Bytes returns the feed's size on disk.
 func (f *Feed) Bytes() uint64 {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return (f.written - f.first) * blockBytes
+	_, total := f.files.sizes.get(0)
+	return total
 }
 
 // Unwritten returns the bytes that the feed holds in memory, and has yet to write.
@@ -40,7 +39,7 @@ func (f *Feed) Trim(keep Retention) error {
 		if after >= checkpointed {
 			return nil
 		}
-		if goes, err := reader.outlived(first, keep); err != nil || !goes {
+		if goes, err := reader.outlived(first, f.Bytes(), keep); err != nil || !goes {
 			return err
 		}
 		f.mu.Lock()
@@ -52,27 +51,30 @@ func (f *Feed) Trim(keep Retention) error {
 		if !unmoved {
 			return nil
 		}
-		if err := f.FS.RemoveAll(f.files.path(first / f.SegmentBlocks)); err != nil {
+		if err := f.files.removeSegment(first); err != nil {
 			return err
 		}
 	}
 }
 
-// outlived reports whether keep lets go of the full segment that begins at block first.
+// outlived reports whether keep lets go of the full segment that begins at block first, of a feed of so many bytes.
 // History that is missing, or lies before damage that nobody can mend, counts as old.
-func (r *Reader) outlived(first uint64, keep Retention) (bool, error) {
+func (r *Reader) outlived(first, bytes uint64, keep Retention) (bool, error) {
 	f := r.feed
 	f.mu.Lock()
 	written, lost := f.written, first < f.lostBefore
 	f.mu.Unlock()
-	info, err := f.FS.Stat(f.files.path(first / f.SegmentBlocks))
+	info, err := f.files.stat(first)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	if err == nil && !lost && (written-first)*blockBytes <= keep.MaxBytes && info.Modified.After(keep.Since) {
+	if err == nil && !lost && bytes <= keep.MaxBytes && info.Modified.After(keep.Since) {
 		return false, nil
 	}
 	after := first + f.SegmentBlocks
+	if end, err := f.files.packedEnd(after - 1); err == nil {
+		return end <= keep.Needed, nil
+	}
 	last, err := r.block(after - 1)
 	if err == nil {
 		return last.end() <= keep.Needed, nil
@@ -93,10 +95,13 @@ func (im Image) Start(keep Retention) uint64 {
 	f.mu.Lock()
 	first, end := f.first, min(im.sealed, f.written)
 	f.mu.Unlock()
+	bytes := f.Bytes()
 	for reader := f.NewReader(); first+f.SegmentBlocks < end; first += f.SegmentBlocks {
-		if goes, _ := reader.outlived(first, keep); !goes { // Send meets any error again
+		if goes, _ := reader.outlived(first, bytes, keep); !goes { // Send meets any error again
 			break
 		}
+		size, _ := f.files.sizes.get(first)
+		bytes -= min(bytes, size)
 	}
 	return first
 }

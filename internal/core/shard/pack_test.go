@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+var packings = map[string]*Packing{"readings": ReadingPacking, "verdicts": VerdictPacking}
+
+func wantUnpacked(t rapid.TB, p *Packing, packed []byte, records [][]byte) {
+	var got memoryFeed
+	if err := p.Unpack(packed, len(records), got.Append); err != nil {
+		t.Fatal(err)
+	}
+	for i := range records {
+		if !bytes.Equal(got[i], records[i]) {
+			t.Fatalf("record %d\nwas  %x\nis   %x", i, records[i], got[i])
+		}
+	}
+}
+
+// packedSize checks that the records come back.
+func packedSize(t rapid.TB, p *Packing, records [][]byte) int {
+	packed, ok := p.Pack(nil, slices.Values(records))
+	if !ok {
+		t.Fatal("sound records were refused")
+	}
+	wantUnpacked(t, p, packed, records)
+	return len(packed)
+}
+
+// usualFeeds has transmissions of every profile, some confirmed, each heard three times and some rebuilt.
+func usualFeeds(t rapid.TB, transmissions int) map[string][][]byte {
+	random, feeds := rand.New(rand.NewPCG(1, 2)), map[string][][]byte{}
+	for i := range transmissions {
+		m := newMeter(uint64(i), frame.Profile(i%4), 0)
+		m.session.Usual.Confirmed = i%5 == 0
+		uplink := frame.Uplink{FCnt: random.Uint32N(70000), Header: m.session.Usual, Payload: payload(uint32(i%50), 1)}
+		sent, profile, err := frame.Default().Encode(nil, &m.session, uplink)
+		if err != nil {
+			t.Fatal(err)
+		}
+		phy := frame.Default().Layout(profile).AppendPHYPayload(nil, sent, &m.session, uplink.FCnt)
+		var reports, rebuilt, expected []byte
+		for heard := range 3 {
+			r := &api.Report{Id: uint64(i), Frame: sent, FrequencyHz: 868_100_000, DataRate: 9, RssiDbm: -80 - random.Int32N(40), Tmst: uint32(i * 1000)}
+			f := Finding{EUI: m.DevEui, Session: SessionID(m.Meter), FCnt: uplink.FCnt}
+			if profile != frame.Plain && (i+heard)%7 == 0 {
+				r, f.Frame, r.Radio = damaged(r), sent, []byte{8, byte(heard)}
+			}
+			if m.session.Usual.Confirmed && heard > 0 {
+				f.Repeat = phy
+			}
+			if i%41 == 0 {
+				f = Finding{Reason: api.Reason_REASON_TOO_DAMAGED}
+			}
+			report := AppendReport(nil, r, random.Uint64N(50), int64(i))
+			feeds["verdicts"] = append(feeds["verdicts"], f.Append(slices.Clone(report)))
+			if heard == 0 && f.Frame != nil {
+				rebuilt, expected = sent, payload(uint32(i%50), byte(i%2))
+			}
+			if heard == 0 || rebuilt != nil {
+				reports = append(reports, report...)
+			}
+		}
+		row := make(session, sessionBytes)
+		row.init(m.Meter, SessionID(m.Meter))
+		feeds["readings"] = append(feeds["readings"], appendReading(nil, row, profile, &uplink, phy, rebuilt, expected, reports))
+	}
+	return feeds
+}
+
+func TestPackingKeepsATransmissionsFrameOnce(t *testing.T) {
+	const transmissions = 2000
+	feeds := usualFeeds(t, transmissions)
+	for name, most := range map[string]int{"verdicts": 95, "readings": 85} {
+		if each := packedSize(t, packings[name], feeds[name]) / transmissions; each > most {
+			t.Errorf("a transmission's %s take %d bytes", name, each)
+		}
+	}
+}
+
+// The files hold what this format's first release packed, and the records, each after its length (4).
+func TestStoredPacksStillRead(t *testing.T) {
+	for name, p := range packings {
+		packed, err := os.ReadFile("testdata/packs/" + name + ".packed")
+		plain, plainErr := os.ReadFile("testdata/packs/" + name)
+		if err != nil || plainErr != nil || len(plain) == 0 {
+			t.Fatal(err, plainErr)
+		}
+		var records [][]byte
+		for c := (cursor{data: plain}); len(c.data) > 0; {
+			records = append(records, c.large())
+		}
+		wantUnpacked(t, p, packed, records)
+	}
+}
+
+func TestAnyRecordsComeBackFromAPack(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		frames := append(rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 255), 1, 3).Draw(t, "frames"), nil)
+		some := func(label string) []byte {
+			data := slices.Clone(rapid.SampledFrom(frames).Draw(t, label))
+			if len(data) > 0 && rapid.Bool().Draw(t, "damaged") {
+				data[rapid.IntRange(0, len(data)-1).Draw(t, "at")]++
+			}
+			return data
+		}
+		report := func() []byte {
+			heard := drawReception(t)
+			heard.Report.Frame = some("heard")
+			return AppendReport(nil, heard.Report, heard.Station%3, rapid.Int64().Draw(t, "time"))
+		}
+		var readings, verdicts [][]byte
+		for range rapid.IntRange(0, 30).Draw(t, "records") {
+			few := rapid.Uint64Range(0, 1)
+			f := Finding{api.Reason(few.Draw(t, "reason")), few.Draw(t, "eui"), few.Draw(t, "session"), uint32(few.Draw(t, "counter")), some("rebuilt"), some("repeat")}
+			verdicts = append(verdicts, f.Append(report()))
+			uplink := frame.Uplink{FCnt: rapid.Uint32().Draw(t, "counter"), Payload: some("payload")}
+			phy, reports := append(some("phy"), zeros[:12]...), report()
+			if f.Frame != nil {
+				reports = append(reports, report()...)
+			}
+			profile := frame.Profile(rapid.IntRange(0, 4).Draw(t, "profile"))
+			readings = append(readings, appendReading(nil, make(session, sessionBytes), profile, &uplink, phy[:min(len(phy), 255)], f.Frame, some("expected"), reports))
+		}
+		packedSize(t, ReadingPacking, readings)
+		packedSize(t, VerdictPacking, verdicts)
+	})
+}
+
+// FuzzPacking takes its bytes for records, which must be refused or come back, and for a pack.
+func FuzzPacking(f *testing.F) {
+	for name, records := range usualFeeds(f, 16) {
+		packed, _ := packings[name].Pack(nil, slices.Values(records))
+		f.Add(packed, packed)
+		for i := range len(records) - 1 {
+			f.Add(records[i], records[i+1])
+		}
+	}
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		for _, p := range packings {
+			records := [][]byte{a, b, a}
+			if packed, ok := p.Pack(nil, slices.Values(records)); ok {
+				wantUnpacked(t, p, packed, records)
+			}
+			_ = p.Unpack(a, 50, func([]byte) {}) // anything but a panic
+		}
+	})
+}

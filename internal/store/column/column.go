@@ -1,0 +1,220 @@
+// Package column compresses many records of one form, by keeping each field's
+// values together. A column is cut into planes, which hold the same byte of
+// every value, and each plane is Huffman-coded by itself.
+//
+// Values are read back in the order in which they were added. Past its end, a
+// column gives zeros, so a reader of damaged data needs a checksum of its own.
+package column
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+// ErrMalformed reports bytes that no Set wrote.
+var ErrMalformed = errors.New("malformed columns")
+
+// Column is one of this package's kinds of column. The zero value of each is empty.
+type Column interface {
+	reset()
+	encode(*coder)
+	decode(*coder)
+}
+
+// Set is the columns of one form of record. It reuses its memory.
+type Set struct {
+	columns []Column
+	coder   coder
+}
+
+// NewSet returns a set that stores the columns in the order given.
+func NewSet(columns ...Column) *Set { return &Set{columns: columns} }
+
+// Reset empties the columns.
+func (s *Set) Reset() {
+	for _, c := range s.columns {
+		c.reset()
+	}
+}
+
+// Append appends the columns' stored form.
+func (s *Set) Append(dst []byte) []byte {
+	s.coder.data = dst
+	for _, c := range s.columns {
+		c.encode(&s.coder)
+	}
+	dst, s.coder.data = s.coder.data, nil
+	return dst
+}
+
+// Parse fills the columns from what Append wrote.
+func (s *Set) Parse(data []byte) error {
+	s.Reset()
+	s.coder.data, s.coder.failed = data, false
+	for _, c := range s.columns {
+		c.decode(&s.coder)
+	}
+	left := len(s.coder.data)
+	s.coder.data = nil
+	if s.coder.failed || left > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Numbers is a column of integers, in which the bytes that never change cost nothing.
+//
+//	| count | first value | a bit set for each that some value has otherwise | a plane for each byte of those |
+type Numbers struct {
+	values []uint64
+	next   int
+}
+
+// Add appends a value.
+func (n *Numbers) Add(v uint64) { n.values = append(n.values, v) }
+
+// AddSigned appends a value that is usually near 0.
+func (n *Numbers) AddSigned(v int64) { n.Add(uint64(v<<1 ^ v>>63)) }
+
+// Len returns the count of values.
+func (n *Numbers) Len() int { return len(n.values) }
+
+// Next reads what Add was given.
+func (n *Numbers) Next() uint64 {
+	if n.next >= len(n.values) {
+		return 0
+	}
+	n.next++
+	return n.values[n.next-1]
+}
+
+// NextSigned reads what AddSigned was given.
+func (n *Numbers) NextSigned() int64 {
+	v := n.Next()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+func (n *Numbers) reset() { n.values, n.next = n.values[:0], 0 }
+
+func (n *Numbers) encode(c *coder) {
+	var first, varying uint64
+	if len(n.values) > 0 {
+		first = n.values[0]
+	}
+	for _, v := range n.values {
+		varying |= v ^ first
+	}
+	c.putNumbers(uint64(len(n.values)), first, varying)
+	plane := c.scratchPlane(len(n.values))
+	for shift := uint(0); shift < 64; shift += 8 {
+		if byte(varying>>shift) == 0 {
+			continue
+		}
+		for i, v := range n.values {
+			plane[i] = byte(v >> shift)
+		}
+		c.putPlane(plane)
+	}
+}
+
+func (n *Numbers) decode(c *coder) {
+	count, first, varying := c.count(), c.number(), c.number()
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(varying>>shift) != 0 {
+			first &^= 0xff << shift
+		}
+	}
+	values := slices.Grow(n.values, count)[:count]
+	for i := range values {
+		values[i] = first
+	}
+	plane := c.scratchPlane(count)[:len(values)]
+	for shift := uint(0); shift < 64; shift += 8 {
+		if byte(varying>>shift) == 0 {
+			continue
+		}
+		c.plane(plane)
+		for i, b := range plane {
+			values[i] |= uint64(b) << shift
+		}
+	}
+	n.values = values
+}
+
+// Raw is a column of bytes that will not compress, such as encrypted ones. Their lengths are not kept.
+//
+//	| size | bytes |
+type Raw struct {
+	data []byte
+	next int
+}
+
+// Add appends bytes.
+func (r *Raw) Add(data []byte) { r.data = append(r.data, data...) }
+
+// AddByte appends one.
+func (r *Raw) AddByte(b byte) { r.data = append(r.data, b) }
+
+// Next returns n bytes, which are valid until the column is reset.
+func (r *Raw) Next(n int) []byte {
+	if n > len(r.data)-r.next {
+		return make([]byte, n)
+	}
+	r.next += n
+	return r.data[r.next-n : r.next]
+}
+
+func (r *Raw) reset() { r.data, r.next = r.data[:0], 0 }
+
+func (r *Raw) encode(c *coder) {
+	c.putNumbers(uint64(len(r.data)))
+	c.data = append(c.data, r.data...)
+}
+
+func (r *Raw) decode(c *coder) { r.Add(c.take(c.number())) }
+
+// Rows is a column of up to 255 bytes at a time, which are alike place by place. Their lengths are not kept.
+type Rows struct {
+	words [32]Numbers
+}
+
+// Add appends a row.
+func (r *Rows) Add(row []byte) {
+	i := 0
+	for ; len(row) >= 8; i, row = i+1, row[8:] {
+		r.words[i].Add(binary.LittleEndian.Uint64(row))
+	}
+	if len(row) > 0 {
+		var last [8]byte
+		copy(last[:], row)
+		r.words[i].Add(binary.LittleEndian.Uint64(last[:]))
+	}
+}
+
+// AppendNext appends the next row, which has n bytes.
+func (r *Rows) AppendNext(dst []byte, n byte) []byte {
+	end := len(dst) + int(n)
+	for i := 0; len(dst) < end; i++ {
+		dst = binary.LittleEndian.AppendUint64(dst, r.words[i].Next())
+	}
+	return dst[:end]
+}
+
+func (r *Rows) reset() {
+	for i := range r.words {
+		r.words[i].reset()
+	}
+}
+
+func (r *Rows) encode(c *coder) {
+	for i := range r.words {
+		r.words[i].encode(c)
+	}
+}
+
+func (r *Rows) decode(c *coder) {
+	for i := range r.words {
+		r.words[i].decode(c)
+	}
+}
