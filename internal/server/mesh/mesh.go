@@ -55,9 +55,10 @@ type Config struct {
 
 // Mesh is one node's links to the others. It is safe for concurrent use.
 type Mesh struct {
-	cfg   Config
-	mu    sync.Mutex                       // for writers of links
-	links atomic.Pointer[map[uint32]*link] // never changed in place
+	cfg     Config
+	mu      sync.Mutex                       // for writers of links
+	links   atomic.Pointer[map[uint32]*link] // never changed in place
+	inbound sync.Map                         // of *inbound, by peer
 }
 
 // New returns a mesh with no peers.
@@ -150,12 +151,14 @@ func (m *Mesh) Epoch(peer uint32) uint32 {
 	return 0
 }
 
-// Serve delivers what a peer sends on a connection, until it breaks or is silent.
+// Serve delivers what a peer sends on a connection, until it breaks, is silent or is replaced.
 func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 	l := m.link(from)
 	if l == nil {
 		return fmt.Errorf("node %d is not a peer", from)
 	}
+	order := m.inboundFrom(from)
+	serial := order.open()
 	l.epoch.Add(1)
 	l.hurry()
 	in := bufio.NewReaderSize(conn, 64<<10)
@@ -181,8 +184,8 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 		}
 		if kind := Kind(head[4]); kind == 0 {
 			l.hear(body)
-		} else {
-			m.cfg.Deliver(from, kind, body)
+		} else if !order.ifNewest(serial, func() { m.cfg.Deliver(from, kind, body) }) {
+			return fmt.Errorf("node %d has opened a newer connection", from)
 		}
 	}
 }

@@ -108,3 +108,34 @@ func TestAnOverflowChangesTheEpochAtBothEnds(t *testing.T) {
 		return b.Epoch(1) != receiver && len(b.got) > 0
 	})
 }
+
+func TestNothingIsDeliveredFromAConnectionThatWasReplaced(t *testing.T) {
+	got := make(chan string, 3)
+	m := New(Config{
+		Dial:    func(context.Context, uint32) (net.Conn, error) { return nil, net.ErrClosed },
+		Deliver: func(_ uint32, _ Kind, body []byte) { got <- string(body) },
+	})
+	m.SetPeers([]uint32{2})
+	defer m.SetPeers(nil)
+	ended := make(chan error, 2)
+	connect := func() net.Conn {
+		near, far := net.Pipe()
+		t.Cleanup(func() { near.Close() })
+		go func() { ended <- m.Serve(2, far) }()
+		return near
+	}
+	send := func(conn net.Conn, letter byte) {
+		if _, err := conn.Write([]byte{2, 0, 0, 0, 1, letter}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	old := connect()
+	send(old, 'a')
+	first := <-got
+	send(connect(), 'c')
+	second := <-got
+	send(old, 'b')
+	if <-ended; first+second != "ac" || len(got) > 0 {
+		t.Errorf("got %s%s, and %d more", first, second, len(got))
+	}
+}
