@@ -11,15 +11,23 @@ import (
 // learnConfirmed lets a replica that is behind trim the readings that consumers have
 // confirmed since. The entries that say so may lie behind more readings than its disk can hold.
 func (s *shardService) learnConfirmed(ctx context.Context) {
-	was := s.summary.Load()
+	generation := s.generation.Load()
 	self, others := s.siblings()
 	for _, id := range others {
-		theirs, err := askPeer(ctx, s.node, id, control.PeerClient.GetNeeded, self)
+		if theirs, err := askPeer(ctx, s.node, id, control.PeerClient.GetNeeded, self); err == nil {
+			s.raiseNeeded(theirs.Position, generation)
+		}
+	}
+}
+
+// raiseNeeded does nothing if the replica has been emptied since generation.
+func (s *shardService) raiseNeeded(to, generation uint64) {
+	for {
+		was := s.summary.Load()
+		raised := *was
 		// Past its own end, a loss that is accepted later may put other readings.
-		if needed := min(theirs.GetPosition(), s.readings.End()); err == nil && needed > was.needed {
-			raised := *was
-			raised.needed = needed
-			s.summary.CompareAndSwap(was, &raised) // or else it has been reset, or the next call will do
+		raised.needed = min(to, s.readings.End())
+		if raised.needed <= was.needed || s.generation.Load() != generation || s.summary.CompareAndSwap(was, &raised) {
 			return
 		}
 	}

@@ -32,12 +32,13 @@ type diskState struct {
 	exhausted bool
 }
 
-// measureDisk counts what waits to be written as used.
+// measureDisk counts as used what waits to be written, and the copy of a shard's tables that a checkpoint may need.
 func (n *Node) measureDisk() error {
 	n.measuring.Lock()
 	defer n.measuring.Unlock()
-	owed := n.host.Health().UnsyncedBytes
+	owed, tables := n.host.Health().UnsyncedBytes, uint64(0)
 	for _, s := range n.hostedShards() {
+		tables = max(tables, uint64(s.tables.Bytes()))
 		owed += s.readings.Unwritten() + s.verdicts.Unwritten()
 	}
 	available, total, err := n.FS.Space(n.Dir)
@@ -45,7 +46,7 @@ func (n *Node) measureDisk() error {
 		return err
 	}
 	was := n.disk.Load()
-	d := was.next(available-min(available, owed), total)
+	d := was.next(available-min(available, owed+tables), total)
 	n.disk.Store(d)
 	n.host.Full(d.exhausted)
 	if d.full != was.full {

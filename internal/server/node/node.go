@@ -147,13 +147,13 @@ func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 		n.handOver(life)
 	}
 	end()
-	n.mesh.SetPeers(nil)
 	for group := range n.hosted {
 		if h := n.hosted[group].Load(); h != nil {
 			h.close()
 		}
 	}
-	_ = running.Wait() // none of them fails
+	_ = running.Wait()   // none of them fails
+	n.mesh.SetPeers(nil) // after the placer, which would set them again
 	n.Logger.Info("stopped")
 	return errors.Join(failure, n.host.Close())
 }
