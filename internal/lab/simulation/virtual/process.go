@@ -43,6 +43,14 @@ type task struct {
 	received bool
 }
 
+// Panic is what Run panics with when a task does.
+type Panic struct {
+	Cause any
+	Stack []byte
+}
+
+func (p Panic) Error() string { return fmt.Sprintf("%v\n%s", p.Cause, p.Stack) }
+
 // Now implements loop.Process.
 func (p *Process) Now() time.Duration { return p.world.now - p.began + 1 }
 
@@ -82,8 +90,8 @@ func (p *Process) Go(f func()) {
 	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			p.world.tasks--
-			if cause := recover(); cause != nil { // the stack is lost on its way to Run
-				panic(fmt.Errorf("%v\n%s", cause, debug.Stack()))
+			if cause := recover(); cause != nil {
+				panic(Panic{cause, debug.Stack()})
 			}
 		}()
 		t.yield = yield
@@ -100,7 +108,7 @@ func (p *Process) Wait(ctx context.Context, c <-chan struct{}, timeout time.Dura
 		panic("virtual: a wait outside any task")
 	}
 	t.c, t.done, t.timeout, t.expired = c, ctx.Done(), nil, false
-	if timeout > 0 && t.woken() {
+	if timeout > 0 && (t.rung() || t.ended()) {
 		return t.received
 	}
 	if timeout != loop.Forever {
@@ -111,10 +119,12 @@ func (p *Process) Wait(ctx context.Context, c <-chan struct{}, timeout time.Dura
 	return t.received
 }
 
-func (t *task) woken() bool {
-	t.received = loop.Try(t.c)
-	return t.received || t.expired || loop.Try(t.done)
+func (t *task) rung() bool {
+	t.received = t.c != nil && loop.Try(t.c)
+	return t.received || t.expired
 }
+
+func (t *task) ended() bool { return t.done != nil && loop.Try(t.done) }
 
 // WithTimeout implements loop.Process. The context's error is Canceled, and its cause DeadlineExceeded.
 func (p *Process) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -139,7 +149,8 @@ func (p *Process) handle(e *event) {
 	} else {
 		e.run()
 	}
-	for p.wake(); len(p.runnable) > 0; p.wake() {
+	// Contexts seldom end, so they are looked at only when nothing else is left to do.
+	for p.wake(false) || p.wake(true) {
 		for len(p.runnable) > 0 {
 			i, last := w.IntN(len(p.runnable)), len(p.runnable)-1
 			w.current = p.runnable[i]
@@ -152,10 +163,10 @@ func (p *Process) handle(e *event) {
 }
 
 // wake looks at the oldest waiter first, so that a loop.Lock is fair.
-func (p *Process) wake() {
+func (p *Process) wake(contexts bool) (runnable bool) {
 	still := p.waiting[:0]
 	for _, t := range p.waiting {
-		if t.woken() {
+		if contexts && t.ended() || !contexts && t.rung() {
 			p.world.cancel(t.timeout)
 			p.runnable = append(p.runnable, t)
 		} else {
@@ -163,4 +174,5 @@ func (p *Process) wake() {
 		}
 	}
 	p.waiting = still
+	return len(p.runnable) > 0
 }

@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// consumer is a registered reader of every shard, which confirms what it has read.
+type consumer struct {
+	name    string
+	cursors []uint64
+	stalled bool
+}
+
+func (c *cluster) newConsumer(name string) *consumer {
+	k := &consumer{name: name, cursors: make([]uint64, c.shards)}
+	c.insist("Register", func(ctx context.Context, ch channel) error {
+		_, err := api.NewFeedClient(ch).Register(ctx, &api.ConsumerRequest{Name: name})
+		return err
+	})
+	reader := c.history.Reader(name)
+	for shard := range uint32(c.shards) {
+		reader.Resume(shard, 0)
+		c.clients.Go(func() {
+			c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, func(stream *call) error {
+				var batch api.ReadingBatch
+				err := stream.RecvMsg(&batch)
+				if err == nil {
+					reader.Readings(c.clients.Wall(), &batch)
+					k.cursors[shard] = batch.NextOffset
+				}
+				return err
+			})
+		})
+	}
+	c.clients.Go(func() { loop.Every(c.ctx, c.clients, time.Second, func() { c.confirm(k) }) })
+	return k
+}
+
+// confirm makes one attempt. The next says as much.
+func (c *cluster) confirm(k *consumer) {
+	request := &api.ConfirmRequest{Name: k.name}
+	for shard, offset := range k.cursors {
+		request.Cursors = append(request.Cursors, &api.Cursor{Shard: uint32(shard), Offset: offset})
+	}
+	ctx, cancel := c.clients.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	_, err := api.NewFeedClient(c.anyChannel()).Confirm(ctx, request)
+	if code := status.Code(err); code != codes.OK && code != codes.Unavailable {
+		c.fail("%s cannot confirm: %v", k.name, err)
+	}
+}
+
+func (c *cluster) readVerdicts() {
+	reader := c.history.VerdictReader("verdicts")
+	for shard := range uint32(c.shards) {
+		reader.Resume(shard, 0)
+		cursor := new(uint64)
+		c.clients.Go(func() {
+			c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), func(stream *call) error {
+				var batch api.VerdictBatch
+				err := stream.RecvMsg(&batch)
+				if err == nil {
+					reader.Verdicts(c.clients.Wall(), &batch)
+					*cursor = batch.NextOffset
+				}
+				return err
+			})
+		})
+	}
+}
+
+// follow reads one feed from whichever of its holders serves it. take must move the cursor.
+func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, take func(*call) error) {
+	for turn, expired := c.IntN(3), 0; loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
+		if *stalled {
+			continue
+		}
+		holders := c.topology().Shards[shard].Nodes
+		err := c.readFrom(holders[turn%len(holders)], method, &api.Cursor{Shard: shard, Offset: *cursor}, func(stream *call) (bool, error) {
+			return !*stalled, take(stream)
+		})
+		switch status.Code(err) {
+		case codes.OK, codes.Unavailable:
+			expired = 0
+		case codes.OutOfRange:
+			expired++
+			if expired == len(holders) {
+				c.fail("lost: %s: %v", method, err)
+			}
+		default:
+			c.fail("%s: %v", method, err)
+		}
+	}
+}
+
+// readFrom takes batches from one node until it has enough, or the node fails or falls silent.
+func (c *cluster) readFrom(node uint32, method string, from *api.Cursor, take func(*call) (more bool, err error)) error {
+	stream, err := channel{c.clients, node, operator}.open(c.ctx, method)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	err = stream.SendMsg(&api.ReadRequest{Cursors: []*api.Cursor{from}})
+	for more := true; more && err == nil; more, err = take(stream) {
+		if !stream.pending(timing.ClientSilence) {
+			return status.Error(codes.Unavailable, "silent")
+		}
+	}
+	return err
+}
+
+// readAfresh requires a node to give all of a shard's readings from one offset up to another.
+func (c *cluster) readAfresh(node, shard uint32, from, to uint64) {
+	reader := c.history.Reader("afresh")
+	reader.Resume(shard, from)
+	for began := c.Now(); from < to; loop.Sleep(c.ctx, c.clients, 200*ms) {
+		err := c.readFrom(node, api.Feed_ReadReadings_FullMethodName, &api.Cursor{Shard: shard, Offset: from}, func(stream *call) (bool, error) {
+			var batch api.ReadingBatch
+			err := stream.RecvMsg(&batch)
+			if err == nil {
+				reader.Readings(c.clients.Wall(), &batch)
+				from = batch.NextOffset
+			}
+			return from < to, err
+		})
+		if err != nil && (status.Code(err) != codes.Unavailable || c.Now()-began > patience) {
+			c.fail("lost: node %d does not give the unconfirmed readings of shard %d from %d: %v", node, shard, from, err)
+		}
+	}
+}

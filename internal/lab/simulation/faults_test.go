@@ -1,0 +1,137 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+// fault is something that befalls one node, until the cluster is healed.
+type fault struct {
+	name  string
+	begin func(c *cluster, m *machine)
+	// spoils says that its disk loses something, of which a group bears one at a time.
+	spoils bool
+}
+
+var faults = []fault{
+	{name: "killed", begin: func(_ *cluster, m *machine) { m.kill() }},
+	{name: "restarted", begin: func(c *cluster, m *machine) { m.kill(); c.wait(c.spell(time.Second)); m.start() }},
+	{name: "stopped", begin: func(_ *cluster, m *machine) { m.shutDown() }},
+	{name: "without power", begin: func(_ *cluster, m *machine) { m.unplug() }},
+	{name: "paused", begin: func(c *cluster, m *machine) {
+		if m.life != nil {
+			m.life.Pause(c.spell(16 * time.Second))
+		}
+	}},
+	{name: "cut off", begin: func(c *cluster, m *machine) { c.isolate(m, true, true) }},
+	{name: "deaf", begin: func(c *cluster, m *machine) { c.isolate(m, true, false) }},
+	{name: "mute", begin: func(c *cluster, m *machine) { c.isolate(m, false, true) }},
+	{name: "cut from one peer", begin: func(c *cluster, m *machine) { c.sever(m, c.other(m)) }},
+	{name: "far", begin: func(c *cluster, m *machine) { c.delay[m.id] = c.upTo(200 * ms) }},
+	{name: "short of CPU", begin: func(c *cluster, m *machine) {
+		if m.life != nil {
+			m.life.StepCost = c.spell(2 * ms)
+		}
+	}},
+	{name: "on a slow disk", begin: func(c *cluster, m *machine) { m.syncTime = 50*ms + c.upTo(time.Second) }},
+	{name: "on a disk that hangs", begin: func(c *cluster, m *machine) { m.hungUntil = c.Now() + c.spell(30*time.Second) }},
+	{name: "on a disk that something else fills", begin: func(c *cluster, m *machine) {
+		m.disk.Taken = max(0, m.disk.Capacity-m.disk.Used()-c.Int64N(m.disk.Capacity/8)*c.Int64N(2))
+	}},
+	{name: "unable to write its feeds", begin: func(_ *cluster, m *machine) { m.readOnly = dataDir + "/feeds" }},
+	{name: "wiped", spoils: true, begin: func(c *cluster, m *machine) { c.takeDown(m); m.disk.Restore(fake.Image{}) }},
+	{name: "restored from a backup", spoils: true, begin: func(c *cluster, m *machine) {
+		backup := m.disk.Copy()
+		c.wait(c.spell(6 * time.Second))
+		c.takeDown(m)
+		m.disk.Restore(backup)
+	}},
+	{name: "rotten", spoils: true, begin: func(c *cluster, m *machine) {
+		for range 1 + c.IntN(4) {
+			c.note("rot in %s", m.disk.Rot(dataDir))
+		}
+		c.takeDown(m)
+	}},
+	{name: "rotten in its feeds", begin: func(c *cluster, m *machine) { c.note("rot in %s", m.disk.Rot(dataDir+"/feeds")) }},
+}
+
+func (c *cluster) strike(f fault, m *machine) {
+	c.note("node %d is %s", m.id, f.name)
+	f.begin(c, m)
+}
+
+// takeDown may leave the machine its memory.
+func (c *cluster) takeDown(m *machine) { []func(){m.kill, m.unplug}[c.IntN(2)]() }
+
+func (c *cluster) other(than *machine) *machine {
+	others := slices.DeleteFunc(c.active(), func(m *machine) bool { return m == than })
+	return others[c.IntN(len(others))]
+}
+
+// isolate leaves a node's stations and consumers with it.
+func (c *cluster) isolate(m *machine, in, out bool) {
+	for _, peer := range c.machines {
+		c.cut[[2]uint32{peer.id, m.id}] = c.cut[[2]uint32{peer.id, m.id}] || in
+		c.cut[[2]uint32{m.id, peer.id}] = c.cut[[2]uint32{m.id, peer.id}] || out
+	}
+}
+
+func (c *cluster) sever(a, b *machine) {
+	c.note("cut the link between nodes %d and %d", a.id, b.id)
+	c.cut[[2]uint32{a.id, b.id}], c.cut[[2]uint32{b.id, a.id}] = true, true
+}
+
+// heal ends every fault, and waits out those that end by themselves.
+func (c *cluster) heal() {
+	c.note("heal")
+	clear(c.cut)
+	clear(c.delay)
+	for _, m := range c.active() {
+		m.syncTime, m.readOnly, m.disk.Taken = c.usualSync, "", 0
+		m.start()
+		m.life.StepCost = 0
+	}
+	for _, m := range c.active() {
+		c.await("the end of a pause", patience, func() bool { return !m.life.Paused() && c.Now() >= m.hungUntil })
+	}
+}
+
+// withoutMajority plays faults that suspend promise 4, and heals them. The deadline runs again from then.
+func (c *cluster) withoutMajority(play func()) {
+	from := c.wall()
+	play()
+	c.heal()
+	c.history.Excuse(from, c.wall())
+	c.settle()
+}
+
+func (c *cluster) changeTopology(change *api.TopologyChange) {
+	c.note("change the topology: %v", change.Change)
+	c.do("a change of topology", func() {
+		c.insist("ChangeTopology", func(ctx context.Context, ch channel) error {
+			_, err := api.NewAdminClient(ch).ChangeTopology(ctx, change)
+			return err
+		})
+	})
+}
+
+func (c *cluster) addNode() {
+	m := c.newMachine()
+	c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Add{Add: &api.Node{Id: m.id, Address: address(m.id)}}})
+	m.start()
+}
+
+func (c *cluster) drainNode(m *machine) {
+	c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Drain{Drain: m.id}})
+}
+
+// rejoinSome has a few meters take new keys, which reach the cluster up to a while later.
+func (c *cluster) rejoinSome(within time.Duration) {
+	for range 1 + c.IntN(8) {
+		c.rejoin(c.meters[c.IntN(len(c.meters))], c.spell(within))
+	}
+}

@@ -1,0 +1,232 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+const (
+	dataDir = "/data"
+	// feedSegmentBlocks makes feeds turn over in seconds.
+	feedSegmentBlocks = 4
+)
+
+// machine outlives its processes.
+type machine struct {
+	c     *cluster
+	id    uint32
+	disk  *fake.Disk
+	life  *life             // nil while nothing runs
+	marks map[uint32][]byte // in its memory
+	off   bool              // it has no power
+
+	// A sync takes syncTime, and nothing happens on the disk before hungUntil.
+	syncTime, hungUntil time.Duration
+	// readOnly is a folder that takes no writes, if any.
+	readOnly string
+}
+
+// life is one run of a node, and its node.Network.
+type life struct {
+	*host
+	stop      context.CancelFunc
+	listening bool
+	opened    chan struct{}
+	node      *node.Node // nil until it is opened
+	handlers  map[string]func(*call) error
+}
+
+func address(id uint32) string { return fmt.Sprintf("node%d.invalid:7400", id) }
+
+func (c *cluster) newMachine() *machine {
+	m := &machine{c: c, id: uint32(len(c.machines) + 1), disk: fake.New(c.Uint64()), syncTime: c.usualSync, marks: map[uint32][]byte{}}
+	m.disk.Capacity, m.disk.Delay, m.disk.Fault = c.diskBytes, m.delay, m.fault
+	c.machines = append(c.machines, m)
+	return m
+}
+
+func (c *cluster) machine(id uint32) *machine { return c.machines[id-1] }
+
+func (m *machine) delay(op fake.Op, _ int) time.Duration {
+	hung := max(0, m.hungUntil-m.c.Now())
+	switch op {
+	case fake.Sync:
+		return hung + m.syncTime/2 + m.c.upTo(m.syncTime/2)
+	case fake.Read, fake.Write:
+		return hung
+	}
+	return 0
+}
+
+func (m *machine) fault(op fake.Op, path string) error {
+	if op == fake.Write && m.readOnly != "" && strings.HasPrefix(path, m.readOnly) {
+		return &fs.PathError{Op: "write", Path: path, Err: syscall.EDQUOT}
+	}
+	return nil
+}
+
+func (m *machine) ready() bool { return m.life != nil && m.life.node != nil && m.life.node.Ready() }
+
+func (m *machine) start() {
+	if m.life != nil {
+		return
+	}
+	c := m.c
+	c.note("start node %d", m.id)
+	ctx, stop := context.WithCancel(context.Background())
+	l := &life{host: &host{Process: c.NewProcess(), c: c, id: m.id}, stop: stop, opened: make(chan struct{}), handlers: map[string]func(*call) error{}}
+	l.Skew = c.spell(time.Hour) * time.Duration(c.IntN(3)-1)
+	m.life, m.off = l, false
+	cfg := node.Config{
+		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: time.Hour, DeadAfter: c.deadAfter, Pulse: c.pulse},
+		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks,
+		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: l.logger(),
+	}
+	l.Go(func() {
+		err := l.run(ctx, cfg)
+		if l.gone {
+			return
+		}
+		if ctx.Err() == nil {
+			c.fail("node %d ended by itself: %v", m.id, err)
+		}
+		l.gone, m.life = true, nil
+		m.disk.Kill()
+	})
+}
+
+func (l *life) run(ctx context.Context, cfg node.Config) error {
+	n, err := node.Join(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	l.listening = true
+	if err := n.Open(); err != nil {
+		l.hangUp()
+		close(l.opened)
+		return err
+	}
+	n.Register(l)
+	l.node = n
+	close(l.opened)
+	return n.Run(ctx, func(serving context.Context) {
+		loop.Sleep(serving, l, loop.Forever)
+		l.hangUp()
+	})
+}
+
+func (l *life) hangUp() {
+	l.listening = false
+	l.closeAll()
+}
+
+// kill ends the process. It runs on to its end, cut off from its disk and the network.
+func (m *machine) kill() {
+	if l := m.life; l != nil {
+		m.c.note("kill node %d", m.id)
+		m.c.counts.crashes++
+		l.hangUp()
+		l.gone, m.life = true, nil
+		m.disk.Kill()
+		l.After(0, l.stop)
+	}
+}
+
+// unplug is a loss of power, of which the others hear nothing.
+func (m *machine) unplug() {
+	m.c.note("cut the power of node %d", m.id)
+	if m.life != nil {
+		m.life.unplugged = true
+	}
+	m.kill()
+	m.off = true
+	clear(m.marks)
+	m.disk.Crash()
+}
+
+// shutDown stops the node in good order, and waits for that.
+func (m *machine) shutDown() {
+	if l := m.life; l != nil {
+		m.c.note("stop node %d", m.id)
+		l.After(0, l.stop)
+		m.c.await("a node's stop", 30*time.Second, func() bool { return m.life == nil })
+	}
+}
+
+func (l *life) logger() *slog.Logger {
+	if !*trace {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(lifeLog{l}, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return a
+	}}))
+}
+
+type lifeLog struct{ *life }
+
+func (l lifeLog) Write(line []byte) (int, error) {
+	if !l.gone {
+		fmt.Fprintf(os.Stdout, "%9.3f   node %d: %s", l.c.Now().Seconds(), l.id, line)
+	}
+	return len(line), nil
+}
+
+func (l *life) Dial(ctx context.Context, to uint32, protocol string) (net.Conn, error) {
+	e, err := l.connect(ctx, to, func(far *life, e *end) {
+		if topology.Find(far.node.Topology(), l.id).GetState() != api.NodeState_NODE_STATE_REMOVED {
+			e.send(packet{}) // the end of the handshake
+			_ = far.node.ServePeer(l.id, protocol, e)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := e.receive(ctx); err != nil {
+		_ = e.Close()
+		return nil, err
+	}
+	return e, nil
+}
+
+func (l *life) Peer(id, _ uint32) (control.PeerClient, error) {
+	return control.NewPeerClient(channel{l.host, id, operator}), nil
+}
+
+func (l *life) AskTopology(ctx context.Context) *api.Topology {
+	ctx, cancel := l.WithTimeout(ctx, time.Second)
+	defer cancel()
+	top, err := control.NewPeerClient(channel{l.host, l.c.anyMachine().id, operator}).GetTopology(ctx, &api.GetTopologyRequest{})
+	if err != nil {
+		return &api.Topology{}
+	}
+	return top
+}
+
+func (*life) TopologyChanged()         {}
+func (*life) Describe(*api.NodeStatus) {}
+
+func (l *life) Load(group uint32) []byte { return l.c.machine(l.id).marks[group] }
+
+func (l *life) Store(group uint32, mark []byte) {
+	if !l.gone {
+		l.c.machine(l.id).marks[group] = slices.Clone(mark)
+	}
+}

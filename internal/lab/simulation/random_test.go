@@ -1,0 +1,132 @@
+package simulation
+
+import (
+	"flag"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds     = flag.Int("seeds", 100, "runs of each random test; the scenarios scale with it")
+	firstSeed = flag.Uint64("first", 1, "the first seed")
+)
+
+// forSeeds runs n seeds on all cores, and reports the first few that fail.
+func forSeeds(t *testing.T, n int, play func(c *cluster) error) (total counts) {
+	const enough = 3
+	var (
+		next, failures atomic.Int64
+		mu             sync.Mutex
+		runs           int
+		workers        sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1); i <= int64(max(n, 1)) && failures.Load() < enough; i = next.Add(1) {
+				seed := *firstSeed + uint64(i) - 1
+				c := newCluster(seed)
+				if err := play(c); err != nil {
+					failures.Add(1)
+					t.Errorf("seed %d: %v", seed, err)
+				}
+				mu.Lock()
+				runs++
+				total.add(c.counts)
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d runs: %+v", runs, total)
+	return total
+}
+
+// singleFaults keeps the conditions of promise 4 throughout, so no verdict may be late.
+func singleFaults(c *cluster) error {
+	return c.run(func() {
+		for range 2 {
+			c.rejoinSome(8 * time.Second)
+			c.archive.stalled = c.chance(0.3)
+			switch c.IntN(8) {
+			case 0:
+				c.addNode()
+			case 1:
+				if len(c.active()) > 3 {
+					c.drainNode(c.anyMachine())
+				}
+			}
+			c.wait(c.spell(2 * time.Second))
+			c.strike(faults[c.IntN(len(faults))], c.anyMachine())
+			c.wait(c.spell(24 * time.Second))
+			c.heal()
+			c.settle()
+		}
+	})
+}
+
+// overlappingFaults may take any majority away. Nothing may be lost, and all must heal unaided.
+func overlappingFaults(c *cluster) error {
+	return c.run(func() {
+		c.archive.stalled = c.chance(0.3)
+		c.withoutMajority(func() {
+			spoilable := c.anyMachine()
+			for range 2 + c.IntN(5) {
+				c.rejoinSome(4 * time.Second)
+				f, m := faults[c.IntN(len(faults))], c.anyMachine()
+				if f.spoils {
+					m = spoilable
+				}
+				c.strike(f, m)
+				c.wait(c.spell(8 * time.Second))
+				if c.chance(0.3) {
+					c.anyMachine().start()
+				}
+			}
+			if c.chance(0.3) {
+				for _, m := range c.active() {
+					m.unplug()
+				}
+			}
+		})
+	})
+}
+
+func TestSingleFaults(t *testing.T) {
+	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}
+
+func TestOverlappingFaults(t *testing.T) { forSeeds(t, *seeds, overlappingFaults) }
+
+func TestLargeClusters(t *testing.T) {
+	forSeeds(t, *seeds/50, func(c *cluster) error {
+		c.nodes = []int{24, 12, 8}[c.IntN(3)]
+		c.shards = c.nodes / 2
+		return singleFaults(c)
+	})
+}
+
+func TestSameSeedGivesSameRun(t *testing.T) {
+	forSeeds(t, *seeds/25, func(c *cluster) error {
+		seed := c.Uint64()
+		for _, play := range []func(*cluster) error{singleFaults, overlappingFaults} {
+			a, b := newCluster(seed), newCluster(seed)
+			_, _ = play(a), play(b) // whether they pass is for the other tests
+			if a.Events() != b.Events() || a.counts != b.counts || a.Uint64() != b.Uint64() {
+				t.Errorf("seed %d gave %d events and %+v, and then %d and %+v", seed, a.Events(), a.counts, b.Events(), b.counts)
+			}
+		}
+		return nil
+	})
+}
+
+// TestMain spends memory to save time: a run makes much garbage and keeps little.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(300)
+	m.Run()
+}

@@ -1,0 +1,264 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+// Each test here stages what random faults reach too seldom, or checks more than the promises.
+
+// scenario runs a script for one seed in every so many.
+func scenario(t *testing.T, every int, reshape func(*shape), script func(*cluster)) {
+	t.Helper()
+	forSeeds(t, *seeds/every, func(c *cluster) error {
+		reshape(&c.shape)
+		return c.run(func() { script(c) })
+	})
+}
+
+func threeNodes(s *shape) { s.nodes, s.shards = 3, 1 }
+
+// statusOf returns nil if the node does not answer.
+func (c *cluster) statusOf(m *machine) (s *api.NodeStatus) {
+	c.do("a status", func() {
+		ctx, cancel := c.clients.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		s, _ = control.NewPeerClient(channel{c.clients, m.id, operator}).GetStatus(ctx, &api.StatusRequest{})
+	})
+	return s
+}
+
+// leader returns the node that usually leads the first shard, once it does.
+func (c *cluster) leader() *machine {
+	m := c.machine(c.topology().Shards[0].Nodes[0])
+	c.await("the usual leader", patience, func() bool {
+		replicas := c.statusOf(m).GetReplicas()
+		return len(replicas) > 0 && replicas[0].Leader == m.id && replicas[0].Ready
+	})
+	return m
+}
+
+// watchAnswers forgets how long reports have waited for their answers so far.
+func (c *cluster) watchAnswers() { c.slowestAnswer, c.watchedFrom = 0, c.clients.Now() }
+
+func TestPowerCutAndOneNewDisk(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 6, 4 }, func(c *cluster) {
+		all := c.active()
+		late := all[slices.IndexFunc(all, func(m *machine) bool { return !slices.Contains(c.topology().Metadata.Nodes, m.id) })]
+		c.withoutMajority(func() {
+			for _, m := range all {
+				m.unplug()
+			}
+			late.disk.Restore(fake.Image{})
+			for _, m := range all {
+				if m != late {
+					m.start()
+				}
+			}
+			c.await("the node's being marked dead", patience, func() bool {
+				return topology.Find(c.topology(), late.id).State == api.NodeState_NODE_STATE_DEAD
+			})
+		})
+	})
+}
+
+// Its log goes on, so only the expiry of its status moves its consumers.
+func TestReplicaBlocksInItsFeed(t *testing.T) {
+	scenario(t, 25, func(s *shape) { s.nodes, s.shards, s.rate = 3, 2, 300 }, func(c *cluster) {
+		c.anyMachine().readOnly = dataDir + "/feeds"
+		c.wait(25 * time.Second)
+	})
+}
+
+func (c *cluster) exhausted(m *machine) bool {
+	return slices.ContainsFunc(c.statusOf(m).GetAlerts(), func(alert string) bool { return strings.Contains(alert, "stop copying") })
+}
+
+func (c *cluster) fillWithUnconfirmedReadings(until string, done func() bool) {
+	c.archive.stalled = true
+	for began := c.Now(); !done(); c.wait(time.Second) {
+		if c.Now()-began > 5*patience {
+			c.fail("stuck: %s did not come", until)
+		}
+	}
+	c.wait(12 * time.Second)
+	c.archive.stalled = false
+}
+
+func TestStalledConsumerFillsOneDisk(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 1000, 64<<20 }, func(c *cluster) {
+		small := c.anyMachine()
+		small.shutDown()
+		small.disk.Capacity = 12 << 20
+		small.start()
+		c.settle()
+		c.fillWithUnconfirmedReadings("a full disk", func() bool { return c.exhausted(small) })
+	})
+}
+
+func TestStalledConsumerFillsAllDisks(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 300, 6<<20 }, func(c *cluster) {
+		c.fillWithUnconfirmedReadings("a refusal", func() bool {
+			return c.counts.refusals[api.RefusalReason_REFUSAL_REASON_DISK_FULL] > 0 || c.exhausted(c.anyMachine())
+		})
+	})
+}
+
+func TestLeaderDiesAsLateKeysArrive(t *testing.T) {
+	scenario(t, 25, threeNodes, func(c *cluster) {
+		for range 3 {
+			leader, m := c.leader(), c.meters[c.IntN(len(c.meters))]
+			c.rejoin(m, c.upTo(6*time.Second))
+			c.Run(patience, func() bool { return !m.unknown })
+			leader.kill()
+			c.wait(time.Second)
+			c.heal()
+			c.settle()
+		}
+	})
+}
+
+func TestNoStationMovesForOneCutLink(t *testing.T) {
+	scenario(t, 25, threeNodes, func(c *cluster) {
+		leader := c.leader()
+		c.sever(leader, c.machine(c.stationAwayFrom(leader).node))
+		if c.wait(5 * time.Second); c.counts.moves > 0 {
+			c.fail("%d stations were asked to move", c.counts.moves)
+		}
+	})
+}
+
+// stationAwayFrom returns one that uses another node.
+func (c *cluster) stationAwayFrom(m *machine) *station {
+	s := c.stations[0]
+	for s.node == m.id { // as if its link broke
+		c.clients.After(0, func() { _ = s.stream.Close() })
+		c.wait(time.Second)
+	}
+	return s
+}
+
+func TestNodeThatIsCutOffAnswersBeforeReportsTimeOut(t *testing.T) {
+	scenario(t, 25, threeNodes, func(c *cluster) {
+		m := c.machine(c.stationAwayFrom(c.leader()).node)
+		c.watchAnswers()
+		c.isolate(m, true, true)
+		if c.wait(4 * time.Second); c.slowestAnswer > timing.Store*3/4 {
+			c.fail("a report waited %v for its answer", c.slowestAnswer)
+		}
+	})
+}
+
+// hangFollowers leaves the first shard a leader that commits nothing.
+func (c *cluster) hangFollowers(d time.Duration) (leader *machine) {
+	leader = c.leader()
+	for _, m := range c.active() {
+		if m != leader {
+			m.hungUntil = c.Now() + d
+		}
+	}
+	return leader
+}
+
+func TestLeaderWhoseCommitsAreLateRefusesAtOnce(t *testing.T) {
+	scenario(t, 25, threeNodes, func(c *cluster) {
+		c.withoutMajority(func() {
+			c.hangFollowers(10 * time.Second)
+			c.wait(5 * time.Second)
+			c.watchAnswers()
+			if c.wait(4 * time.Second); c.slowestAnswer > timing.CommitWait {
+				c.fail("a report waited %v for its refusal", c.slowestAnswer)
+			}
+		})
+	})
+}
+
+// Commands are not refused for late commits, so they are what could fill a leader's memory.
+func TestLeaderThatCannotCommitTakesFewCommands(t *testing.T) {
+	const calls, mostTaken = 600, 400
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.diskBytes = 3, 1, 1<<30 }, func(c *cluster) {
+		request := &api.SettleRequest{Name: c.archive.name}
+		for i := range uint64(4096) {
+			request.Spans = append(request.Spans, &api.Span{From: math.MaxUint64 - i, To: math.MaxUint64 - i})
+		}
+		leader := c.leader()
+		before := c.statusOf(leader).Replicas[0].LastIndex
+		c.withoutMajority(func() {
+			c.hangFollowers(15 * time.Second)
+			for range calls {
+				c.chores.Go(func() { _, _ = api.NewFeedClient(channel{c.clients, leader.id, operator}).Settle(c.ctx, request) }) // each times out
+				c.wait(10 * ms)
+			}
+		})
+		c.wait(2 * time.Second)
+		if entries := c.statusOf(leader).Replicas[0].LastIndex - before; entries > mostTaken {
+			c.fail("%d entries followed %d commands", entries, calls)
+		}
+	})
+}
+
+// A command is held up on its way to a leader, and sent again to the next. The
+// first copy arrives after a later command, when that node leads once more.
+func TestLateCopyOfACommandUndoesNothing(t *testing.T) {
+	scenario(t, 10, threeNodes, func(c *cluster) {
+		leader := c.leader()
+		via := c.other(leader)
+		feed, request := api.NewFeedClient(channel{c.clients, via.id, operator}), &api.ConsumerRequest{Name: fmt.Sprint("brief", c.Uint32())}
+		release := c.holdUp(via, leader)
+		var registered error
+		c.chores.Go(func() { _, registered = feed.Register(c.ctx, request) })
+		c.wait(100 * ms)
+		if c.chance(0.5) {
+			leader.life.Pause(time.Second)
+		}
+		c.do("both commands", func() {
+			c.check(c.chores.Wait())
+			c.check(registered)
+			_, err := feed.Unregister(c.ctx, request)
+			c.check(err)
+		})
+		c.leader()
+		release()
+		c.do("the check", func() {
+			loop.Sleep(c.ctx, c.clients, time.Second)
+			c.insist("GetConsumer", func(ctx context.Context, ch channel) error {
+				_, err := api.NewFeedClient(ch).GetConsumer(ctx, request)
+				if err == nil {
+					c.fail("a consumer that was removed is back")
+				} else if status.Code(err) == codes.NotFound {
+					return nil
+				}
+				return err
+			})
+		})
+	})
+}
+
+// A flood on nodes that are short of CPU must be refused, and what is acknowledged resolved in time.
+func TestOverload(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.diskBytes = 256 << 20 }, func(c *cluster) {
+		for _, m := range c.active() {
+			m.life.StepCost = 200*time.Microsecond + c.upTo(ms)
+		}
+		usual := c.rate
+		c.rate = 6000
+		c.wait(3 * time.Second)
+		c.rate = usual
+		c.wait(5 * time.Second)
+	})
+}

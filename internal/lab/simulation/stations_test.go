@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+const (
+	sendEvery   = 50 * ms
+	maxInFlight = 4096
+)
+
+// station follows docs/api.md: it offers each report until it is acknowledged,
+// and leaves a node that is silent or asks it to.
+type station struct {
+	*host
+	eui     uint64
+	lastID  uint64
+	node    uint32
+	stream  *call
+	waiting []*offer // oldest first
+}
+
+type offer struct {
+	*api.Report
+	heardAt, notBefore, sentAt time.Duration // sentAt is 0 unless an answer is owed
+	acked                      bool
+}
+
+func (s *station) hear(report *api.Report, origin audit.Origin) {
+	s.lastID++
+	report.Id = s.lastID
+	s.c.history.Offered(s.Wall(), s.eui, report, origin)
+	s.waiting = append(s.waiting, &offer{Report: report, heardAt: s.Now()})
+}
+
+func (s *station) run(ctx context.Context) {
+	for loop.Sleep(ctx, s, 10*ms) {
+		servers := slices.DeleteFunc(s.c.activeNodes(), func(id uint32) bool { return id == s.node })
+		s.node = servers[s.c.IntN(len(servers))]
+		if stream, err := (channel{s.host, s.node, pki.StationIdentity(s.eui)}).open(ctx, api.Station_Offer_FullMethodName); err == nil {
+			s.stream = stream
+			s.use(stream)
+			_ = stream.Close()
+		}
+		for _, o := range s.waiting {
+			o.sentAt = 0
+		}
+	}
+}
+
+func (s *station) use(stream *call) {
+	var greeting api.Receipt
+	if !stream.pending(connectWithin) || stream.RecvMsg(&greeting) != nil || greeting.Move {
+		return
+	}
+	leaving, inFlight := false, 0
+	for heard, sent := s.Now(), time.Duration(0); stream.ctx.Err() == nil && (inFlight > 0 || !leaving); {
+		if stream.closed {
+			return
+		}
+		if inFlight == 0 {
+			heard = s.Now()
+		}
+		if !leaving && s.Now()-sent >= sendEvery {
+			sent = s.Now()
+			inFlight += s.sendDue(stream, maxInFlight-inFlight)
+		}
+		if !stream.pending(sendEvery) {
+			if s.Now()-heard > timing.ClientSilence {
+				return
+			}
+			continue
+		}
+		var receipt api.Receipt
+		if stream.RecvMsg(&receipt) != nil {
+			return
+		}
+		if receipt.Move {
+			s.c.counts.moves++
+		}
+		heard, leaving = s.Now(), leaving || receipt.Move
+		inFlight -= s.settle(&receipt)
+	}
+}
+
+func (s *station) sendDue(stream *call, room int) (sent int) {
+	now := s.Now()
+	s.waiting = slices.DeleteFunc(s.waiting, func(o *offer) bool { return o.acked })
+	var live, backlog api.ReportBatch
+	for _, o := range s.waiting {
+		waitedMs, batch := uint32((now - o.heardAt).Milliseconds()), &live
+		if waitedMs > api.BacklogAfterMs {
+			batch = &backlog
+		}
+		if o.sentAt == 0 && o.notBefore <= now && sent < room && len(batch.Reports) < api.MaxBatchReports {
+			batch.Reports, batch.WaitedMs = append(batch.Reports, o.Report), max(batch.WaitedMs, waitedMs)
+			o.sentAt = now
+			sent++
+		}
+	}
+	for _, batch := range []*api.ReportBatch{&live, &backlog} {
+		if len(batch.Reports) > 0 {
+			s.c.check(stream.SendMsg(batch))
+		}
+	}
+	return sent
+}
+
+// settle returns how many reports the receipt answers.
+func (s *station) settle(receipt *api.Receipt) (answers int) {
+	answer := func(id uint64) *offer {
+		i, found := slices.BinarySearchFunc(s.waiting, id, func(o *offer, id uint64) int { return int(int64(o.Id - id)) })
+		if !found || s.waiting[i].sentAt == 0 {
+			s.c.fail("station %d got an answer that it was not owed, for report %d", s.eui, id)
+		}
+		o := s.waiting[i]
+		s.c.slowestAnswer, o.sentAt = max(s.c.slowestAnswer, s.Now()-max(o.sentAt, s.c.watchedFrom)), 0
+		answers++
+		return o
+	}
+	for _, id := range receipt.Acked {
+		answer(id).acked = true
+		s.c.history.Acked(s.Wall(), s.eui, id)
+	}
+	for _, refusal := range receipt.Refused {
+		if refusal.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED {
+			s.c.fail("a sound report was called malformed: %s", refusal.Detail)
+		}
+		s.c.counts.refusals[refusal.Reason] += len(refusal.Ids)
+		for _, id := range refusal.Ids {
+			answer(id).notBefore = s.Now() + time.Duration(refusal.RetryAfterMs)*ms
+			s.c.history.Refused(s.eui, id)
+		}
+	}
+	return answers
+}
