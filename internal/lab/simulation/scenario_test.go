@@ -165,14 +165,13 @@ func TestNodeThatIsCutOffAnswersBeforeReportsTimeOut(t *testing.T) {
 }
 
 // hangFollowers leaves the first shard a leader that commits nothing.
-func (c *cluster) hangFollowers(d time.Duration) (leader *machine) {
-	leader = c.leader()
+func (c *cluster) hangFollowers(d time.Duration) {
+	leader := c.leader()
 	for _, m := range c.active() {
 		if m != leader {
 			m.hungUntil = c.Now() + d
 		}
 	}
-	return leader
 }
 
 func TestLeaderWhoseCommitsAreLateRefusesAtOnce(t *testing.T) {

@@ -135,7 +135,7 @@ func TestNothingIsDeliveredFromAConnectionThatWasReplaced(t *testing.T) {
 	send(connect(), 'c')
 	second := <-got
 	send(old, 'b')
-	if <-ended; first+second != "ac" || len(got) > 0 {
+	if err := <-ended; err == nil || first+second != "ac" || len(got) > 0 {
 		t.Errorf("got %s%s, and %d more", first, second, len(got))
 	}
 }
