@@ -1,0 +1,77 @@
+package historian
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+var kind = history.Kind{Type: "counter", Len: 40, Port: 1}
+
+// lesson is a meter's second reading, in which only a count has changed.
+func lesson(meter uint64) *shard.Lesson {
+	reading, trace := make([]byte, kind.Len), make(history.Trace, history.TraceSize(kind.Len))
+	binary.BigEndian.PutUint64(reading, meter*1000)
+	trace.Push(1, reading)
+	before := slices.Clone(trace)
+	reading[7]++
+	trace.Push(2, reading)
+	return &shard.Lesson{Kind: kind, Meter: meter, FCnt: 2, Before: before, After: trace}
+}
+
+func noPeer(context.Context) ([]byte, error) { return nil, errors.New("no peer") }
+
+// live runs a historian for a few seconds, and reports whether it can then predict.
+func live(t *testing.T, cfg Config, lessons int) (h *Historian, predicts bool) {
+	cfg.Busy, cfg.Logger = func() bool { return false }, slog.New(slog.DiscardHandler)
+	h = New(cfg)
+	q := NewQueue(func(func(*shard.State)) bool { return false })
+	h.Attach(q)
+	for meter := range lessons {
+		q.Learn(lesson(uint64(meter)))
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 5*time.Second)
+	defer stop()
+	h.Run(ctx)
+	return h, h.Models.For(kind, lesson(1).After) != nil
+}
+
+func TestModelsOutlastARestartAndAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "models")
+	if _, predicts := live(t, Config{Path: path, Borrow: noPeer}, 0); predicts {
+		t.Fatal("a new node predicts")
+	}
+	taught, predicts := live(t, Config{Path: path, Borrow: noPeer}, 300)
+	if !predicts {
+		t.Fatal("300 readings gave no model")
+	}
+	if _, predicts := live(t, Config{Path: path, Borrow: noPeer}, 0); !predicts {
+		t.Error("a restart lost the models")
+	}
+	peer := func(context.Context) ([]byte, error) { return taught.Models.MarshalBinary() }
+	if _, predicts := live(t, Config{Path: path + "-of-a-new-disk", Borrow: peer}, 0); !predicts {
+		t.Error("a peer's models were not taken")
+	}
+}
+
+func TestAFullQueueNeverWaitsAndAsksForARefill(t *testing.T) {
+	q := NewQueue(nil)
+	for meter := range uint64(maxLessons + 1) {
+		if q.refilling.Load() {
+			t.Fatalf("a refill after %d lessons", meter)
+		}
+		q.Learn(lesson(meter))
+	}
+	if len(q.waiting.items) != maxLessons || !q.refilling.Load() {
+		t.Errorf("%d lessons wait, and refilling is %v", len(q.waiting.items), q.refilling.Load())
+	}
+}
