@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	seeds     = flag.Int("seeds", 100, "runs of each random test; the scenarios scale with it")
+	seeds     = flag.Int("seeds", usualSeeds, "runs of each random test; the scenarios scale with it")
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 )
 

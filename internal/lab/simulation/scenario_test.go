@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -92,7 +91,9 @@ func (c *cluster) exhausted(m *machine) bool {
 func (c *cluster) fillWithUnconfirmedReadings(until string, done func() bool) {
 	c.archive.stalled = true
 	for began := c.Now(); !done(); c.wait(time.Second) {
-		if c.Now()-began > 5*patience {
+		if c.Now()-began > 2*patience {
+			c.archive.stalled = false
+			c.wait(time.Second) // for it to find whether its readings are gone
 			c.fail("stuck: %s did not come", until)
 		}
 	}
@@ -189,7 +190,7 @@ func TestLeaderWhoseCommitsAreLateRefusesAtOnce(t *testing.T) {
 
 // Commands are not refused for late commits, so they are what could fill a leader's memory.
 func TestLeaderThatCannotCommitTakesFewCommands(t *testing.T) {
-	const calls, mostTaken = 600, 400
+	const calls, mostTaken = 600, 240
 	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.diskBytes = 3, 1, 1<<30 }, func(c *cluster) {
 		request := &api.SettleRequest{Name: c.archive.name}
 		for i := range uint64(4096) {
@@ -211,39 +212,51 @@ func TestLeaderThatCannotCommitTakesFewCommands(t *testing.T) {
 	})
 }
 
-// A command is held up on its way to a leader, and sent again to the next. The
-// first copy arrives after a later command, when that node leads once more.
 func TestLateCopyOfACommandUndoesNothing(t *testing.T) {
-	scenario(t, 10, threeNodes, func(c *cluster) {
-		leader := c.leader()
-		via := c.other(leader)
-		feed, request := api.NewFeedClient(channel{c.clients, via.id, operator}), &api.ConsumerRequest{Name: fmt.Sprint("brief", c.Uint32())}
-		release := c.holdUp(via, leader)
-		var registered error
-		c.chores.Go(func() { _, registered = feed.Register(c.ctx, request) })
-		c.wait(100 * ms)
-		if c.chance(0.5) {
-			leader.life.Pause(time.Second)
+	scenario(t, 10, threeNodes, func(c *cluster) { c.overtakeCommand(func(*machine) {}) })
+}
+
+// The leader loses its place for a moment, too briefly for any connection to be replaced.
+func TestCommandOfAnEarlierTermUndoesNothing(t *testing.T) {
+	scenario(t, 10, func(s *shape) { s.nodes, s.shards, s.usualSync = 4, 1, ms }, func(c *cluster) {
+		c.overtakeCommand(func(leader *machine) { leader.life.Pause(timing.Abdicate) })
+	})
+}
+
+// overtakeCommand holds a command up on its way to the leader, until it has been sent
+// again and a later one has undone it. The first copy then arrives, and must do nothing.
+func (c *cluster) overtakeCommand(meanwhile func(leader *machine)) {
+	leader := c.leader()
+	via := c.other(leader)
+	for _, m := range c.active() {
+		if !slices.Contains(c.topology().Shards[0].Nodes, m.id) {
+			via = m // so that the group's own messages are not held up
 		}
-		c.do("both commands", func() {
-			c.check(c.chores.Wait())
-			c.check(registered)
-			_, err := feed.Unregister(c.ctx, request)
-			c.check(err)
-		})
-		c.leader()
-		release()
-		c.do("the check", func() {
-			loop.Sleep(c.ctx, c.clients, time.Second)
-			c.insist("GetConsumer", func(ctx context.Context, ch channel) error {
-				_, err := api.NewFeedClient(ch).GetConsumer(ctx, request)
-				if err == nil {
-					c.fail("a consumer that was removed is back")
-				} else if status.Code(err) == codes.NotFound {
-					return nil
-				}
-				return err
-			})
+	}
+	feed, request := api.NewFeedClient(channel{c.clients, via.id, operator}), &api.ConsumerRequest{Name: "brief"}
+	release := c.holdUp(via, leader)
+	var registered error
+	c.chores.Go(func() { _, registered = feed.Register(c.ctx, request) })
+	c.wait(10 * ms)
+	meanwhile(leader)
+	c.do("both commands", func() {
+		c.check(c.chores.Wait())
+		c.check(registered)
+		_, err := feed.Unregister(c.ctx, request)
+		c.check(err)
+	})
+	c.leader()
+	release()
+	c.do("the check", func() {
+		loop.Sleep(c.ctx, c.clients, time.Second)
+		c.insist("GetConsumer", func(ctx context.Context, ch channel) error {
+			_, err := api.NewFeedClient(ch).GetConsumer(ctx, request)
+			if err == nil {
+				c.fail("a consumer that was removed is back")
+			} else if status.Code(err) == codes.NotFound {
+				return nil
+			}
+			return err
 		})
 	})
 }

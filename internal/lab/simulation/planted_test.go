@@ -1,0 +1,69 @@
+//go:build planted
+
+package simulation
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// edit replaces text in a file under internal.
+type edit struct{ file, sound, faulty string }
+
+// TestPlantedBugsAreCaught builds the simulation again with each of these bugs, and requires it to fail.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, bug := range []struct {
+		name, caughtBy string
+		edits          []edit
+	}{
+		{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/node/place.go", "!belongs && !wanted", "!belongs && (wanted || true)"}}},
+		{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
+		{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/node/disk.go", "s.learnConfirmed(ctx)", "_ = s"}}},
+		{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{
+			{"core/shard/keeper.go", "taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue", "taken: k.dueEnd(), ownFrom: k.dueEnd(), retried: k.dueEnd()"},
+		}},
+		{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/node/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
+		{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/disk.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
+		{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/node/hosted.go", " && r.term == h.claimed.GetTerm()", ""}}},
+		{"a full disk takes reports", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/shardservice.go", "requestStore && s.diskFull", "requestStore && false"}}},
+		{"a leader that is behind takes reports", "TestLeaderWhoseCommitsAreLateRefusesAtOnce", []edit{{"server/node/shardservice.go", "requestStore && behind", "requestStore && behind && false"}}},
+		{"a leader queues without limit", "TestLeaderThatCannotCommitTakesFewCommands", []edit{{"server/node/shardservice.go", "> maxUnsent", "> maxUnsent<<20"}}},
+		{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/node/watch.go", "w.router.abandonReports()", "_ = w.router"}}},
+		{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
+		{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay(t, bug.edits), "-run", "^"+bug.caughtBy+"$", ".").CombinedOutput()
+			symptom := regexp.MustCompile(`(seed \d+): at .*?}: (.*\n?.{0,100})`).FindSubmatch(out)
+			if err == nil || symptom == nil {
+				t.Fatalf("it went unnoticed:\n%s", out)
+			}
+			t.Logf("%s: %s", symptom[1], symptom[2])
+		})
+	}
+}
+
+func overlay(t *testing.T, edits []edit) (path string) {
+	dir, replace := t.TempDir(), map[string]string{}
+	write := func(name string, content []byte) string {
+		path := filepath.Join(dir, name)
+		if err := os.WriteFile(path, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for _, e := range edits {
+		original := must(filepath.Abs(filepath.Join("../..", e.file)))
+		text := string(must(os.ReadFile(original)))
+		if strings.Count(text, e.sound) != 1 {
+			t.Fatalf("%s does not have %q just once", e.file, e.sound)
+		}
+		replace[original] = write(filepath.Base(e.file), []byte(strings.Replace(text, e.sound, e.faulty, 1)))
+	}
+	return write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace})))
+}
