@@ -56,6 +56,15 @@ bench_explosion() {
 	play explosion-noise '' candidate-explosion 30s --noise 0.25
 }
 
+bench_lateimport() {
+	go build -o bin/lateimport ./benchmarks/lateimport
+	local counters
+	for counters in false true; do
+		record "lateimport-no-counters-$counters" 'frames, import_s, deliver_s, resident_kept_mb, resident_delivered_mb' \
+			bin/lateimport bin/reweave --profile "$PROFILE" --seed "$SEED" --cores-per-node "$CORES" --no-counters="$counters"
+	done
+}
+
 bench_rejoin() {
 	go build -o bin/rejoin ./benchmarks/rejoin
 	record rejoin "register_s, restart_s, rebuild_s, $usual" \
