@@ -24,17 +24,34 @@ import took 86 s against a target of 180 s, so a parallel parser was not worth i
 
 `1.12233E+15` and a lost leading zero are easy to see. The hard case is an EUI of 16 decimal digits
 in a column formatted as a number: it comes back rounded to 15 digits, and still looks valid. One
-such EUI in ten truly ends in 0. It is refused unless another all-decimal EUI in the file kept its
-last digit or a leading zero. A long list of random EUIs always has one; a short list gets a message
-with a way out. A short address could be padded with zeros, but it might as well be a decimal one,
+such EUI in ten truly ends in 0. At first it was believed if any other all-decimal EUI had kept its last digit or a
+leading zero. That was wrong twice: a cell's format puts leading zeros back on a number, and lists are pasted together
+from several sheets. It is now believed if the next EUI is there too, or if such EUIs are no more than chance gives, with
+no run of over ten and no exponent in the column. A few rounded EUIs scattered among many intact ones still pass: nothing
+tells them apart. A short address could be padded with zeros, but it might as well be a decimal one,
 so it is refused.
+
+## Servers' exports
+
+JSON is read as a stream of tokens into the same cells as a CSV row, so each check is written once, and `sync` uses it too.
+A device is named by its number, since a whole array may be one line. Names count only in known objects: The Things Stack has
+a `dev_addr` in `ids` that is not the session's, an `adr` in its MAC settings, and attributes of any name.
+
+Kerlink's `fcntUp` is the last counter (The Things Stack's migration tool reads it so), and ChirpStack's `fCntUp` the next.
+The names differ only in case, which spreadsheets and people change, so the other columns tell the two apart.
+
+A 1.1 row used to fail the file if its keys differed, and to pass if only one was listed. Neither is the list's fault, so
+both are counted. A key of one repeated digit is left alone, except 0 and F: test devices really have such keys.
+
+The limit on a row is in the reader under both parsers: a 1 GiB line now takes 0.06 s and 34 MB, where it took 24 s and 5.7 GB.
+All this left 3M CSV rows at 3.4 and 3.5 s, against 2.9 and 3.4 s before, on a busy machine.
 
 ## Variants
 
 127 variants of two sample files (separators, encodings, titles, number formats, damaged cells)
 gave no silent misread and no crash. Two ordinary forms are refused with a message: lines that end
-in a bare carriage return, and counters with an exponent, which may have lost digits. An emptied
-counter cell reads as "from 0", as it must for a meter that has just joined.
+in a bare carriage return, and counters with an exponent, which may have lost digits. 306 more, of each server's export and of
+rules, showed no silent misread either.
 
 Strict quoting was the first choice, but it refuses `="0012"`, which is how exporters protect
 digits. Lax quoting lets an unclosed quote in a last column swallow the following rows in silence,

@@ -14,7 +14,7 @@ import (
 // Every command and flag that an operator is told to use must exist.
 func TestOperatorsCommandsExist(t *testing.T) {
 	files, _ := filepath.Glob("../../deploy/systemd/*.service")
-	files = append(files, "../../docs/operations.md", "../../docs/getting-started.md", "../../docs/dashboard.md", "../../internal/ops/health/problems.go")
+	files = append(files, "../../docs/operations.md", "../../docs/getting-started.md", "../../docs/dashboard.md", "../../docs/sync.md", "../../internal/ops/health/problems.go")
 	root := kong.Must(&cli{}).Model.Node
 	usage := regexp.MustCompile("(?m)(?:^ *|`|/bin/|&& |until )reweave ([a-z][^`&;|\n]*)")
 	for _, file := range files {
@@ -22,7 +22,7 @@ func TestOperatorsCommandsExist(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		uses := usage.FindAllStringSubmatch(strings.ReplaceAll(string(text), "%i", "mqtt"), -1)
+		uses := usage.FindAllStringSubmatch(strings.NewReplacer("forward %i", "forward mqtt", "sync %i", "sync chirpstack").Replace(string(text)), -1)
 		if len(uses) == 0 {
 			t.Errorf("%s names no command", file)
 		}

@@ -143,7 +143,7 @@ func TestRoundedEUIsAreFoundBesideOthers(t *testing.T) {
 	} {
 		text := head
 		for i, eui := range c.euis {
-			text += fmt.Sprintf("%s,%08X,%s,1\n", eui, 0xA0000000+i, keys)
+			text += fmt.Sprintf("%s,%08X,%s,1\n", eui, 0x2A000000+i, keys)
 		}
 		if _, _, list := read(text, Defaults{}); list.Bad != c.bad || list.Good != len(c.euis)-c.bad {
 			t.Errorf("%s: %d good, %v", name, list.Good, list.Problems)

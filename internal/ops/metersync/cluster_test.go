@@ -6,6 +6,7 @@ package metersync_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -152,7 +153,11 @@ func (s *site) collectReadings() {
 			return nil
 		})
 	}()
-	s.t.Cleanup(func() { <-done })
+	s.t.Cleanup(func() {
+		if err := <-done; !errors.Is(err, context.Canceled) {
+			s.t.Error(err)
+		}
+	})
 }
 
 func TestAMixedFleetFollowsJoinsThroughRestarts(t *testing.T) {
@@ -282,9 +287,16 @@ func BenchmarkLoad(b *testing.B) {
 				time.Sleep(100 * time.Millisecond)
 			}
 			b.StopTimer()
-			if !strings.Contains(logOf(p), fmt.Sprintf("new_sessions=%d ", b.N)) {
-				b.Fatal("not all were added")
-			}
+			// The log's count may be short, since a call that is repeated counts what it added as known.
+			await.Until(b, "a session for each meter on all three nodes", func() bool {
+				var sessions uint64
+				for _, node := range must(s.admin.GetStatus(b.Context(), &api.StatusRequest{})).Nodes {
+					for _, replica := range node.Replicas {
+						sessions += replica.Totals.GetSessions()
+					}
+				}
+				return sessions == 3*uint64(b.N)
+			})
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "meters/s")
 			b.ReportMetric(float64(p.Usage().PeakResident>>20), "MiB")
 		})
