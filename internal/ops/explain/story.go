@@ -164,7 +164,7 @@ func whyNone(fcnt uint32, session *api.SessionInfo) string {
 	switch {
 	case session == nil:
 		return "The meter has no current session."
-	case session.State != api.SessionState_SESSION_STATE_CURRENT:
+	case session.State != api.SessionState_SESSION_STATE_CURRENT && session.State != api.SessionState_SESSION_STATE_PENDING:
 		return fmt.Sprintf("The session is no longer current, and its next counter is %d.", next)
 	}
 	if fcnt >= next {
