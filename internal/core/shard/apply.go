@@ -25,6 +25,8 @@ import (
 //	opCleanHeld  proof | held copy's number (8)
 //	opInferred   the reading that history expected, after its length (1) | as opRecovered
 //	opKept       a step of the kept frames, after its length (4): see keptAdd
+//
+// At the second level they are stored in the form that compact.go gives.
 const (
 	entryVersion = 1
 	entryHeader  = 9
@@ -64,7 +66,8 @@ func (c *cursor) proof() proof { return proof{row(c.u32()), c.u32(), usual(c.tak
 // read, after which the replica must not go on.
 func (s *State) Apply(entry []byte, l *Leader) error {
 	c := cursor{data: entry}
-	switch version := c.u8(); version {
+	version := c.u8()
+	switch version {
 	case entryVersion:
 	case forkEntryVersion:
 		return s.applyFork(&c, l)
@@ -76,17 +79,33 @@ func (s *State) Apply(entry []byte, l *Leader) error {
 	s.clock = max(s.clock, time.Duration(c.u64()))
 	s.endExpired()
 	s.kept.expire(s.clock)
-	for len(c.data) > 0 {
-		for ops := (cursor{data: s.warmOps(&c, l)}); len(ops.data) > 0; {
-			if !s.applyOp(&ops, l) {
-				return fmt.Errorf("log entry: %w", ErrMalformed)
-			}
+	ok := true
+	if version == entryVersion {
+		ok = s.applyOps(c.data, l)
+	} else {
+		for e := s.vocabulary.expand(&c); len(c.data) > 0 && ok; {
+			ok = s.applyOps(e.next(), l)
 		}
+	}
+	if !ok || c.short {
+		return fmt.Errorf("log entry: %w", ErrMalformed)
 	}
 	if l != nil {
 		l.entryApplied()
 	}
-	return c.err()
+	return nil
+}
+
+func (s *State) applyOps(all []byte, l *Leader) (ok bool) {
+	c := cursor{data: all}
+	for len(c.data) > 0 {
+		for ops := (cursor{data: s.warmOps(&c, l)}); len(ops.data) > 0; {
+			if !s.applyOp(&ops, l) {
+				return false
+			}
+		}
+	}
+	return !c.short
 }
 
 func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {

@@ -35,7 +35,7 @@ type Settings struct {
 }
 
 // Leader turns requests into log entries for one term of leadership. The
-// caller proposes each entry that Flush returns, passes each to State.Apply
+// caller proposes each entry that Flush returns, in order, passes each to State.Apply
 // once it commits, and calls Resign when the term ends. Times are readings of
 // the node's monotonic clock.
 type Leader struct {
@@ -45,6 +45,9 @@ type Leader struct {
 	since time.Duration // when the term began, on the shard's clock
 	// raising is set once every node knows the second level.
 	raising bool
+	// From then on, entries go through compactor, into spareCompact if there is one.
+	compactor    *compactor
+	spareCompact []byte
 
 	full     [][]byte // entries that come before entry
 	entry    []byte
@@ -221,15 +224,19 @@ func (l *Leader) Flush(now time.Duration) []byte {
 	default:
 		return nil
 	}
-	entry[0] = l.entryVersion()
+	entry[0] = entryVersion
 	le.PutUint64(entry[1:], uint64(clock))
 	l.inFlight = append(l.inFlight, waiting)
-	return entry
+	return l.stored(entry)
 }
 
 // Recycle takes back an entry that the caller no longer needs.
 func (l *Leader) Recycle(entry []byte) {
-	if cap(entry) <= entryTarget {
+	switch {
+	case cap(entry) > entryTarget:
+	case l.compactor != nil:
+		l.spareCompact = entry
+	default:
 		l.spare = entry
 	}
 }

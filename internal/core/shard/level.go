@@ -25,11 +25,12 @@ func (s *State) raise() {
 }
 
 // appendModernHead ends the head of a raised shard's image. After the forks it has
-// the kinds, the kept frames, the digests' head, the gaps' hand (8), and the lengths that have traces.
+// the kinds, the kept frames, the digests' head, the gaps' hand (8), the lengths that have traces,
+// and the rings of phrases.
 func (s *State) appendModernHead(head []byte) []byte {
 	head = s.kept.append(s.kinds.append(head))
 	head = appendWords(s.digests.append(head), uint64(s.gaps.hand))
-	return s.traces.append(head)
+	return s.vocabulary.stations.appendImage(s.vocabulary.frames.appendImage(s.traces.append(head)))
 }
 
 func (s *State) readModernHead(c *cursor) error {
@@ -37,6 +38,8 @@ func (s *State) readModernHead(c *cursor) error {
 	s.kept.read(c)
 	s.digests, s.gaps.hand = readDigests(c), row(c.u64())
 	s.traces.read(c)
+	s.vocabulary.frames.readImage(c)
+	s.vocabulary.stations.readImage(c)
 	return c.err()
 }
 
@@ -47,9 +50,18 @@ func (l *Leader) Raise() { l.raising = true }
 // modern reports whether what the leader writes now is applied at the second level.
 func (l *Leader) modern() bool { return l.raising || l.state.modern() }
 
-func (l *Leader) entryVersion() byte {
-	if l.modern() {
-		return modernEntryVersion
+// stored returns an entry as the log takes it.
+func (l *Leader) stored(entry []byte) []byte {
+	if !l.modern() {
+		return entry
 	}
-	return entryVersion
+	if l.compactor == nil {
+		l.compactor = l.state.vocabulary.newCompactor()
+	}
+	compact := l.compactor.compact(l.spareCompact[:0], entry)
+	l.spareCompact = nil
+	if cap(entry) <= entryTarget {
+		l.spare = entry
+	}
+	return compact
 }

@@ -270,6 +270,10 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		r := seeded(t)
+		if v := &r.state.vocabulary; len(entry) >= entryHeader+8 && entry[0] == modernEntryVersion { // make it the next
+			entry = slices.Clone(entry)
+			le.AppendUint32(le.AppendUint32(entry[:entryHeader], uint32(v.frames.end)), uint32(v.stations.end))
+		}
 		if r.state.Apply(entry, nil) == nil && r.state.totals.verdicts != uint64(len(r.verdicts)) {
 			t.Fatal("the count of verdicts is not the feed's")
 		}

@@ -47,6 +47,8 @@ type State struct {
 	tickets   uint64 // how many holder numbers have been given out
 	totals    totals
 
+	vocabulary vocabulary
+
 	traces   traces
 	learner  Learner // may be nil
 	lesson   Lesson  // scratch
@@ -86,6 +88,7 @@ func New(format *frame.Format, readings, verdicts Feed) *State {
 		format: format, readings: readings, verdicts: verdicts,
 		sessions: newTable(sessionBytes, sessionKey), directory: newTable(listingBytes, listingKey), kinds: newKinds(),
 		gaps: newGaps(), digests: newDigests(windowBits), tombstones: newTable(tombstoneBytes, sessionKey), twins: map[row]bool{},
+		vocabulary: newVocabulary(),
 	}
 	s.sessions.stored = firstSessionShape
 	return s
