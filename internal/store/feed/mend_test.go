@@ -164,3 +164,28 @@ func TestAConsumerIsNotHeldByADiskThatHangs(t *testing.T) {
 	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
 	must(t, errors.Join(err, pipe.Close()))
 }
+
+func TestAFeedThatWasTrimmedPastItsCheckpointRestarts(t *testing.T) {
+	dir := t.TempDir()
+	f := New(dir, Options{})
+	fill(f, 100)
+	saved := checkpoint(t, f)
+	fill(f, someSegments-100)
+	must(t, f.awaitWritten(f.Have()))
+	must(t, f.Trim(Retention{Needed: 2000, PastCheckpoint: true}))
+	if oldest, err := f.Oldest(); err != nil || oldest < 100 || oldest > 2000 {
+		t.Fatalf("the oldest is %d, %v", oldest, err)
+	}
+	f.Close()
+
+	f = New(dir, Options{})
+	defer f.Close()
+	must(t, f.Load(bytes.NewReader(saved)))
+	must(t, f.RemoveLeftovers())
+	fill(f, someSegments-100)
+	checkpoint(t, f)
+	must(t, f.Trim(Retention{Needed: 2000}))
+	if expect(t, f, 2000, someSegments); f.Damaged() {
+		t.Error("it is still damaged")
+	}
+}

@@ -11,6 +11,9 @@ type Retention struct {
 	Needed   uint64    // records from this offset on stay, whatever the rest says
 	Since    time.Time // older segments go
 	MaxBytes uint64    // the oldest segments go while the feed is larger
+	// PastCheckpoint lets newer segments go too, for a disk that has no room to make the
+	// next checkpoint. A restart from the last one then finds the feed Damaged, for a while.
+	PastCheckpoint bool
 }
 
 // Bytes returns the feed's size on disk.
@@ -33,17 +36,17 @@ func (f *Feed) Trim(keep Retention) error {
 	reader := f.NewReader()
 	for {
 		f.mu.Lock()
-		first, checkpointed := f.first, f.checkpointed
+		first, spared := f.first, f.spared(keep)
 		f.mu.Unlock()
 		after := first + f.SegmentBlocks
-		if after >= checkpointed {
+		if after >= spared {
 			return nil
 		}
 		if goes, err := reader.outlived(first, f.Bytes(), keep); err != nil || !goes {
 			return err
 		}
 		f.mu.Lock()
-		unmoved := f.first == first && f.checkpointed >= checkpointed && f.sending == 0
+		unmoved := f.first == first && f.spared(keep) >= spared && f.sending == 0
 		if unmoved {
 			f.first = after
 		}
@@ -55,6 +58,14 @@ func (f *Feed) Trim(keep Retention) error {
 			return err
 		}
 	}
+}
+
+// spared returns the block whose segment, and all later ones, Trim leaves. It needs f.mu.
+func (f *Feed) spared(keep Retention) uint64 {
+	if keep.PastCheckpoint {
+		return f.written
+	}
+	return f.checkpointed
 }
 
 // outlived reports whether keep lets go of the full segment that begins at block first, of a feed of so many bytes.
