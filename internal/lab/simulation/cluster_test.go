@@ -34,6 +34,8 @@ const (
 type shape struct {
 	nodes, shards int
 	diskBytes     int64
+	// logSizedFor, if set, makes the log as short as on a disk of that size.
+	logSizedFor int64
 	// rate is transmissions a second, and damaged the share of their copies that are.
 	rate, damaged               float64
 	usualSync, pulse, deadAfter time.Duration
@@ -65,6 +67,7 @@ type cluster struct {
 // counts shows that runs reach the states that they are meant to.
 type counts struct {
 	readings, recovered, crashes, rekeys, moves int
+	snapshots, mends, drops                     int
 	refusals                                    [8]int // by reason
 	simulated                                   time.Duration
 }
@@ -72,6 +75,7 @@ type counts struct {
 func (c *counts) add(o counts) {
 	c.readings, c.recovered, c.crashes = c.readings+o.readings, c.recovered+o.recovered, c.crashes+o.crashes
 	c.rekeys, c.moves, c.simulated = c.rekeys+o.rekeys, c.moves+o.moves, c.simulated+o.simulated
+	c.snapshots, c.mends, c.drops = c.snapshots+o.snapshots, c.mends+o.mends, c.drops+o.drops
 	for reason, n := range o.refusals {
 		c.refusals[reason] += n
 	}

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -94,8 +93,8 @@ func (m *machine) start() {
 	m.life, m.off = l, false
 	cfg := node.Config{
 		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: time.Hour, DeadAfter: c.deadAfter, Pulse: c.pulse},
-		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks,
-		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: l.logger(),
+		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: 4 << 20, LogSizedFor: c.logSizedFor,
+		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
 	l.Go(func() {
 		err := l.run(ctx, cfg)
@@ -168,25 +167,33 @@ func (m *machine) shutDown() {
 	}
 }
 
-func (l *life) logger() *slog.Logger {
-	if !*trace {
-		return slog.New(slog.DiscardHandler)
-	}
-	return slog.New(slog.NewTextHandler(lifeLog{l}, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
-		if a.Key == slog.TimeKey {
-			return slog.Attr{}
-		}
-		return a
-	}}))
+// lifeLog counts a node's messages, and prints them if asked to.
+type lifeLog struct {
+	*life
+	attrs []slog.Attr
 }
 
-type lifeLog struct{ *life }
+func (l lifeLog) Enabled(_ context.Context, level slog.Level) bool {
+	return !l.gone && level >= slog.LevelInfo
+}
+func (l lifeLog) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return lifeLog{l.life, slices.Concat(l.attrs, attrs)}
+}
+func (l lifeLog) WithGroup(string) slog.Handler { return l }
 
-func (l lifeLog) Write(line []byte) (int, error) {
-	if !l.gone {
-		fmt.Fprintf(os.Stdout, "%9.3f   node %d: %s", l.c.Now().Seconds(), l.id, line)
+func (l lifeLog) Handle(_ context.Context, r slog.Record) error {
+	switch {
+	case strings.Contains(r.Message, "installed a snapshot"):
+		l.c.counts.snapshots++
+	case strings.Contains(r.Message, "has been mended"):
+		l.c.counts.mends++
+	case strings.Contains(r.Message, "dropped a replica"):
+		l.c.counts.drops++
 	}
-	return len(line), nil
+	attrs := slices.Clone(l.attrs)
+	r.Attrs(func(a slog.Attr) bool { attrs = append(attrs, a); return true })
+	l.c.note("  node %d: %s %v", l.id, r.Message, attrs)
+	return nil
 }
 
 func (l *life) Dial(ctx context.Context, to uint32, protocol string) (net.Conn, error) {

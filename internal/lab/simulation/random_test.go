@@ -45,12 +45,26 @@ func forSeeds(t *testing.T, n int, play func(c *cluster) error) (total counts) {
 	return total
 }
 
+// vary gives most runs a log so short that checkpoints come every few seconds, and a replica
+// that has been away needs a snapshot. Some have the traffic to trim their feeds as often.
+func (c *cluster) vary() (warmUp time.Duration) {
+	if c.chance(0.7) {
+		c.logSizedFor = 256 << 10 << c.IntN(3)
+	}
+	if c.nodes <= 4 && c.chance(0.1) {
+		c.rate, c.diskBytes = 250*float64(c.shards), int64(c.shards)*12<<20
+	}
+	return c.upTo(8 * time.Second)
+}
+
 // singleFaults keeps the conditions of promise 4 throughout, so no verdict may be late.
 func singleFaults(c *cluster) error {
+	warmUp := c.vary()
 	return c.run(func() {
+		c.archive.stalled = c.chance(0.6) // so that old readings are read again in the end
+		c.wait(warmUp)
 		for range 2 {
 			c.rejoinSome(8 * time.Second)
-			c.archive.stalled = c.chance(0.3)
 			switch c.IntN(8) {
 			case 0:
 				c.addNode()
@@ -70,8 +84,10 @@ func singleFaults(c *cluster) error {
 
 // overlappingFaults may take any majority away. Nothing may be lost, and all must heal unaided.
 func overlappingFaults(c *cluster) error {
+	warmUp := c.vary()
 	return c.run(func() {
-		c.archive.stalled = c.chance(0.3)
+		c.archive.stalled = c.chance(0.6) // so that old readings are read again in the end
+		c.wait(warmUp)
 		c.withoutMajority(func() {
 			spoilable := c.anyMachine()
 			for range 2 + c.IntN(5) {
@@ -96,7 +112,7 @@ func overlappingFaults(c *cluster) error {
 }
 
 func TestSingleFaults(t *testing.T) {
-	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves) == 0 {
+	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves, total.drops) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

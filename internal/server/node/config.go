@@ -34,8 +34,10 @@ type Config struct {
 	// Marks may be nil.
 	Marks replica.Marks
 
-	// FeedSegmentBlocks is 0, but in a simulation.
+	// These are 0, but in a simulation, which makes them small.
 	FeedSegmentBlocks uint64
+	RecentBytes       int
+	LogSizedFor       int64 // a disk of so many bytes
 
 	FS      vfs.FS
 	Process loop.Process

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
@@ -146,7 +147,7 @@ func (s *shardService) Lead() {
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
-		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format), RecentBytes: recentBytes / n.shards,
+		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format), RecentBytes: cmp.Or(n.RecentBytes, recentBytes) / n.shards,
 		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
 		Models:       n.historian.Models,
 		KeepSettings: s.keepSettings(),
