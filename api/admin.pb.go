@@ -1062,6 +1062,314 @@ func (x *Explanation) GetComplete() bool {
 	return false
 }
 
+type MeterHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	SinceUnixMs   int64                  `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterHistoryRequest) Reset() {
+	*x = MeterHistoryRequest{}
+	mi := &file_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterHistoryRequest) ProtoMessage() {}
+
+func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterHistoryRequest.ProtoReflect.Descriptor instead.
+func (*MeterHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MeterHistoryRequest) GetDevEui() uint64 {
+	if x != nil {
+		return x.DevEui
+	}
+	return 0
+}
+
+func (x *MeterHistoryRequest) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+type MeterHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Meter *MeterInfo             `protobuf:"bytes,1,opt,name=meter,proto3" json:"meter,omitempty"`
+	// In no order. Some earlier ones are included, to show where a gap begins.
+	Readings []*Reading `protobuf:"bytes,2,rep,name=readings,proto3" json:"readings,omitempty"`
+	// Unrecoverable reports of this meter, and those of no known meter that bear its address.
+	Failures []*Verdict `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
+	// Up to these times, the meter's shards have deleted some readings, or verdicts. 0 if none.
+	ReadingsFromUnixMs int64 `protobuf:"varint,4,opt,name=readings_from_unix_ms,json=readingsFromUnixMs,proto3" json:"readings_from_unix_ms,omitempty"`
+	FailuresFromUnixMs int64 `protobuf:"varint,5,opt,name=failures_from_unix_ms,json=failuresFromUnixMs,proto3" json:"failures_from_unix_ms,omitempty"`
+	// False if the search, newest first, found too much or ran out of time.
+	Complete      bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterHistory) Reset() {
+	*x = MeterHistory{}
+	mi := &file_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterHistory) ProtoMessage() {}
+
+func (x *MeterHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterHistory.ProtoReflect.Descriptor instead.
+func (*MeterHistory) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MeterHistory) GetMeter() *MeterInfo {
+	if x != nil {
+		return x.Meter
+	}
+	return nil
+}
+
+func (x *MeterHistory) GetReadings() []*Reading {
+	if x != nil {
+		return x.Readings
+	}
+	return nil
+}
+
+func (x *MeterHistory) GetFailures() []*Verdict {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+func (x *MeterHistory) GetReadingsFromUnixMs() int64 {
+	if x != nil {
+		return x.ReadingsFromUnixMs
+	}
+	return 0
+}
+
+func (x *MeterHistory) GetFailuresFromUnixMs() int64 {
+	if x != nil {
+		return x.FailuresFromUnixMs
+	}
+	return 0
+}
+
+func (x *MeterHistory) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+type ListMetersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// 0, or the last page's next.
+	From uint32 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	// If set, only the sessions that are worse served than this.
+	WorseThan     *MeterTrouble `protobuf:"bytes,3,opt,name=worse_than,json=worseThan,proto3" json:"worse_than,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMetersRequest) Reset() {
+	*x = ListMetersRequest{}
+	mi := &file_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMetersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMetersRequest) ProtoMessage() {}
+
+func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMetersRequest.ProtoReflect.Descriptor instead.
+func (*ListMetersRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListMetersRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListMetersRequest) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListMetersRequest) GetWorseThan() *MeterTrouble {
+	if x != nil {
+		return x.WorseThan
+	}
+	return nil
+}
+
+type MeterPage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*ListedSession       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// 0 after the last page.
+	Next          uint32 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeterPage) Reset() {
+	*x = MeterPage{}
+	mi := &file_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeterPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeterPage) ProtoMessage() {}
+
+func (x *MeterPage) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeterPage.ProtoReflect.Descriptor instead.
+func (*MeterPage) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MeterPage) GetSessions() []*ListedSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *MeterPage) GetNext() uint32 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+type ListedSession struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its state is current or superseded. Only GetMeter tells a pending one from the current.
+	Info          *SessionInfo  `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Trouble       *MeterTrouble `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedSession) Reset() {
+	*x = ListedSession{}
+	mi := &file_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedSession) ProtoMessage() {}
+
+func (x *ListedSession) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedSession.ProtoReflect.Descriptor instead.
+func (*ListedSession) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListedSession) GetInfo() *SessionInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *ListedSession) GetTrouble() *MeterTrouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also list stations, worst-served meters and recent recoveries.
@@ -1072,7 +1380,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1392,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1405,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1118,7 +1426,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1438,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1451,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -1199,7 +1507,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1519,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1532,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1410,7 +1718,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1730,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1743,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1548,7 +1856,7 @@ type ShardTotals struct {
 	Verdicts uint64 `protobuf:"varint,5,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// Reports, indexed by Reason.
 	Unrecoverable []uint64 `protobuf:"varint,6,rep,packed,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
-	// Air time of the recovered transmissions: the retries that may be saved.
+	// Air time of the recovered transmissions.
 	AirtimeRecoveredUs uint64 `protobuf:"varint,7,opt,name=airtime_recovered_us,json=airtimeRecoveredUs,proto3" json:"airtime_recovered_us,omitempty"`
 	// Air time of all delivered transmissions, and of the same as plain frames.
 	AirtimeUs        uint64 `protobuf:"varint,8,opt,name=airtime_us,json=airtimeUs,proto3" json:"airtime_us,omitempty"`
@@ -1564,15 +1872,23 @@ type ShardTotals struct {
 	KeptDropped   uint64 `protobuf:"varint,33,opt,name=kept_dropped,json=keptDropped,proto3" json:"kept_dropped,omitempty"`
 	// The longest wait so far, and the share of its room that the shard's heaviest
 	// station has used. At 1, that station's frames are dropped.
-	KeptOldestS   float64 `protobuf:"fixed64,34,opt,name=kept_oldest_s,json=keptOldestS,proto3" json:"kept_oldest_s,omitempty"`
-	KeptRoomUsed  float64 `protobuf:"fixed64,35,opt,name=kept_room_used,json=keptRoomUsed,proto3" json:"kept_room_used,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeptOldestS  float64 `protobuf:"fixed64,34,opt,name=kept_oldest_s,json=keptOldestS,proto3" json:"kept_oldest_s,omitempty"`
+	KeptRoomUsed float64 `protobuf:"fixed64,35,opt,name=kept_room_used,json=keptRoomUsed,proto3" json:"kept_room_used,omitempty"`
+	// Readings that were counted as rescued, and those of them whose clean copy came after all.
+	Rescues          uint64 `protobuf:"varint,40,opt,name=rescues,proto3" json:"rescues,omitempty"`
+	RescuesTakenBack uint64 `protobuf:"varint,41,opt,name=rescues_taken_back,json=rescuesTakenBack,proto3" json:"rescues_taken_back,omitempty"`
+	// Readings that were counted as lost, and those of them that were delivered after all.
+	Losses          uint64 `protobuf:"varint,42,opt,name=losses,proto3" json:"losses,omitempty"`
+	LossesTakenBack uint64 `protobuf:"varint,43,opt,name=losses_taken_back,json=lossesTakenBack,proto3" json:"losses_taken_back,omitempty"`
+	// Air time of the rescued readings as plain frames: the retries that were not needed.
+	AirtimeRetriesUs uint64 `protobuf:"varint,44,opt,name=airtime_retries_us,json=airtimeRetriesUs,proto3" json:"airtime_retries_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1900,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1913,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -1719,6 +2035,41 @@ func (x *ShardTotals) GetKeptRoomUsed() float64 {
 	return 0
 }
 
+func (x *ShardTotals) GetRescues() uint64 {
+	if x != nil {
+		return x.Rescues
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetRescuesTakenBack() uint64 {
+	if x != nil {
+		return x.RescuesTakenBack
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetLosses() uint64 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetLossesTakenBack() uint64 {
+	if x != nil {
+		return x.LossesTakenBack
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetAirtimeRetriesUs() uint64 {
+	if x != nil {
+		return x.AirtimeRetriesUs
+	}
+	return 0
+}
+
 type ConsumerLag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1729,7 +2080,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +2092,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +2105,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -1779,15 +2130,17 @@ type StationStatus struct {
 	Connected bool                   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
 	Reports   uint64                 `protobuf:"varint,4,opt,name=reports,proto3" json:"reports,omitempty"`
 	// With a suspect mark or a bad radio CRC.
-	Damaged       uint64 `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	Refused       uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Damaged uint64 `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Refused uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	// When it last offered a report here; 0 if never.
+	LastReportUnixMs int64 `protobuf:"varint,20,opt,name=last_report_unix_ms,json=lastReportUnixMs,proto3" json:"last_report_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2152,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2165,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -1857,6 +2210,13 @@ func (x *StationStatus) GetRefused() uint64 {
 	return 0
 }
 
+func (x *StationStatus) GetLastReportUnixMs() int64 {
+	if x != nil {
+		return x.LastReportUnixMs
+	}
+	return 0
+}
+
 // MeterTrouble counts, roughly, a meter's recent transmissions that no station
 // heard cleanly.
 type MeterTrouble struct {
@@ -1872,7 +2232,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2244,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2257,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -1951,7 +2311,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2323,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2336,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -2077,7 +2437,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2449,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2462,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -2128,7 +2488,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2500,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2513,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -2171,7 +2531,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2543,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2556,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type AcceptLossRequest struct {
@@ -2208,7 +2568,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2580,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2593,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -2253,7 +2613,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2625,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2638,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -2294,7 +2654,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
-	"feed.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xce\x03\n" +
+	"feed.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xce\x03\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -2369,7 +2729,28 @@ const file_admin_proto_rawDesc = "" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"'\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"R\n" +
+	"\x13MeterHistoryRequest\x12\x17\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\"\n" +
+	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\"\x9f\x02\n" +
+	"\fMeterHistory\x12+\n" +
+	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
+	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
+	"\bfailures\x18\x03 \x03(\v2\x13.reweave.v1.VerdictR\bfailures\x121\n" +
+	"\x15readings_from_unix_ms\x18\x04 \x01(\x03R\x12readingsFromUnixMs\x121\n" +
+	"\x15failures_from_unix_ms\x18\x05 \x01(\x03R\x12failuresFromUnixMs\x12\x1a\n" +
+	"\bcomplete\x18\x06 \x01(\bR\bcomplete\"v\n" +
+	"\x11ListMetersRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
+	"\n" +
+	"worse_than\x18\x03 \x01(\v2\x18.reweave.v1.MeterTroubleR\tworseThan\"V\n" +
+	"\tMeterPage\x125\n" +
+	"\bsessions\x18\x01 \x03(\v2\x19.reweave.v1.ListedSessionR\bsessions\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"p\n" +
+	"\rListedSession\x12+\n" +
+	"\x04info\x18\x01 \x01(\v2\x17.reweave.v1.SessionInfoR\x04info\x122\n" +
+	"\atrouble\x18\x02 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\"o\n" +
 	"\rClusterStatus\x120\n" +
@@ -2416,7 +2797,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06totals\x18\v \x01(\v2\x17.reweave.v1.ShardTotalsR\x06totals\x125\n" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
 	"\adamaged\x18\r \x01(\bR\adamaged\x12\x1c\n" +
-	"\tvouchable\x18\x0e \x01(\bR\tvouchable\"\x90\x05\n" +
+	"\tvouchable\x18\x0e \x01(\bR\tvouchable\"\xca\x06\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -2435,17 +2816,23 @@ const file_admin_proto_rawDesc = "" +
 	"\fkept_expired\x18  \x01(\x04R\vkeptExpired\x12!\n" +
 	"\fkept_dropped\x18! \x01(\x04R\vkeptDropped\x12\"\n" +
 	"\rkept_oldest_s\x18\" \x01(\x01R\vkeptOldestS\x12$\n" +
-	"\x0ekept_room_used\x18# \x01(\x01R\fkeptRoomUsed\"F\n" +
+	"\x0ekept_room_used\x18# \x01(\x01R\fkeptRoomUsed\x12\x18\n" +
+	"\arescues\x18( \x01(\x04R\arescues\x12,\n" +
+	"\x12rescues_taken_back\x18) \x01(\x04R\x10rescuesTakenBack\x12\x16\n" +
+	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +
+	"\x11losses_taken_back\x18+ \x01(\x04R\x0flossesTakenBack\x12,\n" +
+	"\x12airtime_retries_us\x18, \x01(\x04R\x10airtimeRetriesUs\"F\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\"\xc7\x01\n" +
+	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\"\xf6\x01\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12\x18\n" +
 	"\areports\x18\x04 \x01(\x04R\areports\x12\x18\n" +
 	"\adamaged\x18\x05 \x01(\x04R\adamaged\x12\x18\n" +
-	"\arefused\x18\x06 \x01(\x04R\arefused\"\xa3\x01\n" +
+	"\arefused\x18\x06 \x01(\x04R\arefused\x12-\n" +
+	"\x13last_report_unix_ms\x18\x14 \x01(\x03R\x10lastReportUnixMs\"\xa3\x01\n" +
 	"\fMeterTrouble\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
@@ -2474,13 +2861,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
-	"\x15SESSION_STATE_PENDING\x10\x042\xf5\x04\n" +
+	"\x15SESSION_STATE_PENDING\x10\x042\xc9\x06\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
 	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +
 	"\fRemoveMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12>\n" +
 	"\bGetMeter\x12\x1b.reweave.v1.GetMeterRequest\x1a\x15.reweave.v1.MeterInfo\x12>\n" +
-	"\aExplain\x12\x1a.reweave.v1.ExplainRequest\x1a\x17.reweave.v1.Explanation\x12A\n" +
+	"\aExplain\x12\x1a.reweave.v1.ExplainRequest\x1a\x17.reweave.v1.Explanation\x12L\n" +
+	"\x0fGetMeterHistory\x12\x1f.reweave.v1.MeterHistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12B\n" +
+	"\n" +
+	"ListMeters\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12@\n" +
+	"\vGetAccounts\x12\x1b.reweave.v1.AccountsRequest\x1a\x14.reweave.v1.Accounts\x12A\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x19.reweave.v1.ClusterStatus\x12B\n" +
 	"\x0eChangeTopology\x12\x1a.reweave.v1.TopologyChange\x1a\x14.reweave.v1.Topology\x12K\n" +
 	"\n" +
@@ -2500,7 +2891,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
@@ -2517,78 +2908,98 @@ var file_admin_proto_goTypes = []any{
 	(*SessionInfo)(nil),          // 12: reweave.v1.SessionInfo
 	(*ExplainRequest)(nil),       // 13: reweave.v1.ExplainRequest
 	(*Explanation)(nil),          // 14: reweave.v1.Explanation
-	(*StatusRequest)(nil),        // 15: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),        // 16: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),           // 17: reweave.v1.NodeStatus
-	(*ReplicaStatus)(nil),        // 18: reweave.v1.ReplicaStatus
-	(*ShardTotals)(nil),          // 19: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 20: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 21: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 22: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 23: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 24: reweave.v1.Replacement
-	(*VouchRequest)(nil),         // 25: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),        // 26: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),    // 27: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 28: reweave.v1.AcceptLossResponse
-	(Profile)(0),                 // 29: reweave.v1.Profile
-	(*Reading)(nil),              // 30: reweave.v1.Reading
-	(*Verdict)(nil),              // 31: reweave.v1.Verdict
-	(*Topology)(nil),             // 32: reweave.v1.Topology
-	(*Position)(nil),             // 33: reweave.v1.Position
-	(*Node)(nil),                 // 34: reweave.v1.Node
-	(*Revocation)(nil),           // 35: reweave.v1.Revocation
+	(*MeterHistoryRequest)(nil),  // 15: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),         // 16: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),    // 17: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),            // 18: reweave.v1.MeterPage
+	(*ListedSession)(nil),        // 19: reweave.v1.ListedSession
+	(*StatusRequest)(nil),        // 20: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),        // 21: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),           // 22: reweave.v1.NodeStatus
+	(*ReplicaStatus)(nil),        // 23: reweave.v1.ReplicaStatus
+	(*ShardTotals)(nil),          // 24: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),          // 25: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),        // 26: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),         // 27: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),       // 28: reweave.v1.TopologyChange
+	(*Replacement)(nil),          // 29: reweave.v1.Replacement
+	(*VouchRequest)(nil),         // 30: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),        // 31: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),    // 32: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 33: reweave.v1.AcceptLossResponse
+	(Profile)(0),                 // 34: reweave.v1.Profile
+	(*Reading)(nil),              // 35: reweave.v1.Reading
+	(*Verdict)(nil),              // 36: reweave.v1.Verdict
+	(*Topology)(nil),             // 37: reweave.v1.Topology
+	(*Position)(nil),             // 38: reweave.v1.Position
+	(*Node)(nil),                 // 39: reweave.v1.Node
+	(*Revocation)(nil),           // 40: reweave.v1.Revocation
+	(*AccountsRequest)(nil),      // 41: reweave.v1.AccountsRequest
+	(*Accounts)(nil),             // 42: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	29, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	34, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	7,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	12, // 4: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	29, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	34, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 6: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 7: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
 	11, // 8: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	30, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	31, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	32, // 11: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	17, // 12: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	18, // 13: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	21, // 14: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	22, // 15: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	30, // 16: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	19, // 17: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	20, // 18: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	7,  // 19: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	33, // 20: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	29, // 21: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	34, // 22: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	24, // 23: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	35, // 24: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	34, // 25: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 26: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 27: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	8,  // 28: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	10, // 29: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	13, // 30: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	15, // 31: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	23, // 32: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	27, // 33: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	25, // 34: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 35: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 36: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	9,  // 37: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	11, // 38: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	14, // 39: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	16, // 40: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	32, // 41: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	28, // 42: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	26, // 43: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	35, // [35:44] is the sub-list for method output_type
-	26, // [26:35] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	35, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	36, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	11, // 11: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	35, // 12: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	36, // 13: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	27, // 14: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	19, // 15: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	12, // 16: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	27, // 17: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	37, // 18: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	22, // 19: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	23, // 20: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	26, // 21: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	27, // 22: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	35, // 23: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	24, // 24: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	25, // 25: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	7,  // 26: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	38, // 27: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	34, // 28: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	39, // 29: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	29, // 30: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	40, // 31: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	39, // 32: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 33: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 34: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	8,  // 35: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	10, // 36: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	13, // 37: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	15, // 38: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	17, // 39: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	41, // 40: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	20, // 41: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	28, // 42: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	32, // 43: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	30, // 44: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 45: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 46: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	9,  // 47: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	11, // 48: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	14, // 49: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	16, // 50: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	18, // 51: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	42, // 52: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	21, // 53: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	37, // 54: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	33, // 55: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	31, // 56: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	45, // [45:57] is the sub-list for method output_type
+	33, // [33:45] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2597,10 +3008,11 @@ func file_admin_proto_init() {
 		return
 	}
 	file_feed_proto_init()
+	file_report_proto_init()
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[22].OneofWrappers = []any{
+	file_admin_proto_msgTypes[27].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -2613,7 +3025,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

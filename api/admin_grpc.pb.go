@@ -19,15 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetTicket_FullMethodName      = "/reweave.v1.Admin/GetTicket"
-	Admin_PutMeters_FullMethodName      = "/reweave.v1.Admin/PutMeters"
-	Admin_RemoveMeters_FullMethodName   = "/reweave.v1.Admin/RemoveMeters"
-	Admin_GetMeter_FullMethodName       = "/reweave.v1.Admin/GetMeter"
-	Admin_Explain_FullMethodName        = "/reweave.v1.Admin/Explain"
-	Admin_GetStatus_FullMethodName      = "/reweave.v1.Admin/GetStatus"
-	Admin_ChangeTopology_FullMethodName = "/reweave.v1.Admin/ChangeTopology"
-	Admin_AcceptLoss_FullMethodName     = "/reweave.v1.Admin/AcceptLoss"
-	Admin_Vouch_FullMethodName          = "/reweave.v1.Admin/Vouch"
+	Admin_GetTicket_FullMethodName       = "/reweave.v1.Admin/GetTicket"
+	Admin_PutMeters_FullMethodName       = "/reweave.v1.Admin/PutMeters"
+	Admin_RemoveMeters_FullMethodName    = "/reweave.v1.Admin/RemoveMeters"
+	Admin_GetMeter_FullMethodName        = "/reweave.v1.Admin/GetMeter"
+	Admin_Explain_FullMethodName         = "/reweave.v1.Admin/Explain"
+	Admin_GetMeterHistory_FullMethodName = "/reweave.v1.Admin/GetMeterHistory"
+	Admin_ListMeters_FullMethodName      = "/reweave.v1.Admin/ListMeters"
+	Admin_GetAccounts_FullMethodName     = "/reweave.v1.Admin/GetAccounts"
+	Admin_GetStatus_FullMethodName       = "/reweave.v1.Admin/GetStatus"
+	Admin_ChangeTopology_FullMethodName  = "/reweave.v1.Admin/ChangeTopology"
+	Admin_AcceptLoss_FullMethodName      = "/reweave.v1.Admin/AcceptLoss"
+	Admin_Vouch_FullMethodName           = "/reweave.v1.Admin/Vouch"
 )
 
 // AdminClient is the client API for Admin service.
@@ -50,6 +53,11 @@ type AdminClient interface {
 	RemoveMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
 	GetMeter(ctx context.Context, in *GetMeterRequest, opts ...grpc.CallOption) (*MeterInfo, error)
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*Explanation, error)
+	GetMeterHistory(ctx context.Context, in *MeterHistoryRequest, opts ...grpc.CallOption) (*MeterHistory, error)
+	// ListMeters returns a page of one shard's live sessions, without their keys.
+	ListMeters(ctx context.Context, in *ListMetersRequest, opts ...grpc.CallOption) (*MeterPage, error)
+	// GetAccounts fails with UNAVAILABLE unless every shard answers.
+	GetAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*Accounts, error)
 	GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	ChangeTopology(ctx context.Context, in *TopologyChange, opts ...grpc.CallOption) (*Topology, error)
 	// AcceptLoss restarts waiting groups from the best log among the nodes that
@@ -119,6 +127,36 @@ func (c *adminClient) Explain(ctx context.Context, in *ExplainRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) GetMeterHistory(ctx context.Context, in *MeterHistoryRequest, opts ...grpc.CallOption) (*MeterHistory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MeterHistory)
+	err := c.cc.Invoke(ctx, Admin_GetMeterHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListMeters(ctx context.Context, in *ListMetersRequest, opts ...grpc.CallOption) (*MeterPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MeterPage)
+	err := c.cc.Invoke(ctx, Admin_ListMeters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) GetAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*Accounts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Accounts)
+	err := c.cc.Invoke(ctx, Admin_GetAccounts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) GetStatus(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterStatus)
@@ -179,6 +217,11 @@ type AdminServer interface {
 	RemoveMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)
 	GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error)
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
+	GetMeterHistory(context.Context, *MeterHistoryRequest) (*MeterHistory, error)
+	// ListMeters returns a page of one shard's live sessions, without their keys.
+	ListMeters(context.Context, *ListMetersRequest) (*MeterPage, error)
+	// GetAccounts fails with UNAVAILABLE unless every shard answers.
+	GetAccounts(context.Context, *AccountsRequest) (*Accounts, error)
 	GetStatus(context.Context, *StatusRequest) (*ClusterStatus, error)
 	ChangeTopology(context.Context, *TopologyChange) (*Topology, error)
 	// AcceptLoss restarts waiting groups from the best log among the nodes that
@@ -212,6 +255,15 @@ func (UnimplementedAdminServer) GetMeter(context.Context, *GetMeterRequest) (*Me
 }
 func (UnimplementedAdminServer) Explain(context.Context, *ExplainRequest) (*Explanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method Explain not implemented")
+}
+func (UnimplementedAdminServer) GetMeterHistory(context.Context, *MeterHistoryRequest) (*MeterHistory, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMeterHistory not implemented")
+}
+func (UnimplementedAdminServer) ListMeters(context.Context, *ListMetersRequest) (*MeterPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListMeters not implemented")
+}
+func (UnimplementedAdminServer) GetAccounts(context.Context, *AccountsRequest) (*Accounts, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAccounts not implemented")
 }
 func (UnimplementedAdminServer) GetStatus(context.Context, *StatusRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -336,6 +388,60 @@ func _Admin_Explain_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetMeterHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MeterHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetMeterHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetMeterHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetMeterHistory(ctx, req.(*MeterHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListMeters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListMetersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListMeters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListMeters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListMeters(ctx, req.(*ListMetersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_GetAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetAccounts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetAccounts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetAccounts(ctx, req.(*AccountsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(StatusRequest)
 	if err := dec(in); err != nil {
@@ -434,6 +540,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Explain",
 			Handler:    _Admin_Explain_Handler,
+		},
+		{
+			MethodName: "GetMeterHistory",
+			Handler:    _Admin_GetMeterHistory_Handler,
+		},
+		{
+			MethodName: "ListMeters",
+			Handler:    _Admin_ListMeters_Handler,
+		},
+		{
+			MethodName: "GetAccounts",
+			Handler:    _Admin_GetAccounts_Handler,
 		},
 		{
 			MethodName: "GetStatus",

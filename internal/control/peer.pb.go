@@ -430,6 +430,120 @@ func (x *TraceRequest) GetFcnt() uint32 {
 	return 0
 }
 
+// HistoryRequest asks a replica for what its feeds hold of one meter.
+type HistoryRequest struct {
+	state protoimpl.MessageState   `protogen:"open.v1"`
+	Shard uint32                   `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Of    *api.MeterHistoryRequest `protobuf:"bytes,2,opt,name=of,proto3" json:"of,omitempty"`
+	// Those of the meter's addresses that belong to the shard.
+	DevAddrs      []uint32 `protobuf:"fixed32,3,rep,packed,name=dev_addrs,json=devAddrs,proto3" json:"dev_addrs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HistoryRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetOf() *api.MeterHistoryRequest {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetDevAddrs() []uint32 {
+	if x != nil {
+		return x.DevAddrs
+	}
+	return nil
+}
+
+type ShardAccountsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	SinceDay      uint32                 `protobuf:"varint,2,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardAccountsRequest) Reset() {
+	*x = ShardAccountsRequest{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardAccountsRequest) ProtoMessage() {}
+
+func (x *ShardAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ShardAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ShardAccountsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardAccountsRequest) GetSinceDay() uint32 {
+	if x != nil {
+		return x.SinceDay
+	}
+	return 0
+}
+
 // Beacon is what each node tells every other, ten times a second and whenever
 // it gains or loses a group.
 type Beacon struct {
@@ -459,7 +573,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +585,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +598,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Beacon) GetTopologyVersion() uint64 {
@@ -584,7 +698,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +710,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +723,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lead) GetGroup() uint32 {
@@ -648,7 +762,7 @@ type Candidates struct {
 
 func (x *Candidates) Reset() {
 	*x = Candidates{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +774,7 @@ func (x *Candidates) String() string {
 func (*Candidates) ProtoMessage() {}
 
 func (x *Candidates) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +787,7 @@ func (x *Candidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
 func (*Candidates) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Candidates) GetCandidates() []*Candidate {
@@ -714,7 +828,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +840,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +853,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -767,7 +881,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +893,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +906,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -824,7 +938,7 @@ type Stray struct {
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +950,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +963,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -886,7 +1000,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"9\n" +
+	"feed.proto\x1a\freport.proto\x1a\x0etopology.proto\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x04R\alineage\"\xa0\x01\n" +
@@ -908,7 +1022,14 @@ const file_peer_proto_rawDesc = "" +
 	"\fTraceRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x121\n" +
 	"\asession\x18\x02 \x01(\v2\x17.reweave.v1.SessionInfoR\asession\x12\x12\n" +
-	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"\xf6\x02\n" +
+	"\x04fcnt\x18\x03 \x01(\rR\x04fcnt\"t\n" +
+	"\x0eHistoryRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
+	"\x02of\x18\x02 \x01(\v2\x1f.reweave.v1.MeterHistoryRequestR\x02of\x12\x1b\n" +
+	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"I\n" +
+	"\x14ShardAccountsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tsince_day\x18\x02 \x01(\rR\bsinceDay\"\xf6\x02\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -947,11 +1068,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
-	"\x06sender\x18\x04 \x01(\rR\x06sender2\xfb\x04\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender2\xe4\x06\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
-	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12F\n" +
+	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12M\n" +
+	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12D\n" +
+	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12R\n" +
+	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12F\n" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
 	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12C\n" +
 	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
@@ -971,62 +1095,76 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_peer_proto_goTypes = []any{
-	(*Replica)(nil),                // 0: reweave.control.v1.Replica
-	(*BlocksRequest)(nil),          // 1: reweave.control.v1.BlocksRequest
-	(*Blocks)(nil),                 // 2: reweave.control.v1.Blocks
-	(*Needed)(nil),                 // 3: reweave.control.v1.Needed
-	(*GetModelsRequest)(nil),       // 4: reweave.control.v1.GetModelsRequest
-	(*Models)(nil),                 // 5: reweave.control.v1.Models
-	(*Clock)(nil),                  // 6: reweave.control.v1.Clock
-	(*TraceRequest)(nil),           // 7: reweave.control.v1.TraceRequest
-	(*Beacon)(nil),                 // 8: reweave.control.v1.Beacon
-	(*Lead)(nil),                   // 9: reweave.control.v1.Lead
-	(*Candidates)(nil),             // 10: reweave.control.v1.Candidates
-	(*Candidate)(nil),              // 11: reweave.control.v1.Candidate
-	(*Resolution)(nil),             // 12: reweave.control.v1.Resolution
-	(*Stray)(nil),                  // 13: reweave.control.v1.Stray
-	(*api.SessionInfo)(nil),        // 14: reweave.v1.SessionInfo
-	(*api.GetTopologyRequest)(nil), // 15: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),      // 16: reweave.v1.StatusRequest
-	(*api.AcceptLossRequest)(nil),  // 17: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),       // 18: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),   // 19: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),           // 20: reweave.v1.Topology
-	(*api.NodeStatus)(nil),         // 21: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),        // 22: reweave.v1.Explanation
-	(*api.AcceptLossResponse)(nil), // 23: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),      // 24: reweave.v1.VouchResponse
+	(*Replica)(nil),                 // 0: reweave.control.v1.Replica
+	(*BlocksRequest)(nil),           // 1: reweave.control.v1.BlocksRequest
+	(*Blocks)(nil),                  // 2: reweave.control.v1.Blocks
+	(*Needed)(nil),                  // 3: reweave.control.v1.Needed
+	(*GetModelsRequest)(nil),        // 4: reweave.control.v1.GetModelsRequest
+	(*Models)(nil),                  // 5: reweave.control.v1.Models
+	(*Clock)(nil),                   // 6: reweave.control.v1.Clock
+	(*TraceRequest)(nil),            // 7: reweave.control.v1.TraceRequest
+	(*HistoryRequest)(nil),          // 8: reweave.control.v1.HistoryRequest
+	(*ShardAccountsRequest)(nil),    // 9: reweave.control.v1.ShardAccountsRequest
+	(*Beacon)(nil),                  // 10: reweave.control.v1.Beacon
+	(*Lead)(nil),                    // 11: reweave.control.v1.Lead
+	(*Candidates)(nil),              // 12: reweave.control.v1.Candidates
+	(*Candidate)(nil),               // 13: reweave.control.v1.Candidate
+	(*Resolution)(nil),              // 14: reweave.control.v1.Resolution
+	(*Stray)(nil),                   // 15: reweave.control.v1.Stray
+	(*api.SessionInfo)(nil),         // 16: reweave.v1.SessionInfo
+	(*api.MeterHistoryRequest)(nil), // 17: reweave.v1.MeterHistoryRequest
+	(*api.GetTopologyRequest)(nil),  // 18: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),       // 19: reweave.v1.StatusRequest
+	(*api.ListMetersRequest)(nil),   // 20: reweave.v1.ListMetersRequest
+	(*api.AcceptLossRequest)(nil),   // 21: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),        // 22: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),    // 23: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),            // 24: reweave.v1.Topology
+	(*api.NodeStatus)(nil),          // 25: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),         // 26: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),        // 27: reweave.v1.MeterHistory
+	(*api.MeterPage)(nil),           // 28: reweave.v1.MeterPage
+	(*api.Accounts)(nil),            // 29: reweave.v1.Accounts
+	(*api.AcceptLossResponse)(nil),  // 30: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),       // 31: reweave.v1.VouchResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
-	14, // 1: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	9,  // 2: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	11, // 3: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	15, // 4: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	16, // 5: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	7,  // 6: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	17, // 7: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	18, // 8: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	19, // 9: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	4,  // 10: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 11: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 12: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	20, // 13: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	21, // 14: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	22, // 15: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	23, // 16: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	24, // 17: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	6,  // 18: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	5,  // 19: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	2,  // 20: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	3,  // 21: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	16, // 1: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	17, // 2: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	11, // 3: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	13, // 4: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	18, // 5: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	19, // 6: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	7,  // 7: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	8,  // 8: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	20, // 9: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	9,  // 10: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	21, // 11: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	22, // 12: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	23, // 13: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	4,  // 14: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 15: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 16: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	24, // 17: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	25, // 18: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	26, // 19: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	27, // 20: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	28, // 21: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	29, // 22: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	30, // 23: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	31, // 24: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	6,  // 25: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	5,  // 26: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	2,  // 27: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	3,  // 28: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	17, // [17:29] is the sub-list for method output_type
+	5,  // [5:17] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1040,7 +1178,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

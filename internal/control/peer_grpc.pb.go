@@ -20,15 +20,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_GetTopology_FullMethodName = "/reweave.control.v1.Peer/GetTopology"
-	Peer_GetStatus_FullMethodName   = "/reweave.control.v1.Peer/GetStatus"
-	Peer_Trace_FullMethodName       = "/reweave.control.v1.Peer/Trace"
-	Peer_Force_FullMethodName       = "/reweave.control.v1.Peer/Force"
-	Peer_Vouch_FullMethodName       = "/reweave.control.v1.Peer/Vouch"
-	Peer_GetClock_FullMethodName    = "/reweave.control.v1.Peer/GetClock"
-	Peer_GetModels_FullMethodName   = "/reweave.control.v1.Peer/GetModels"
-	Peer_GetBlocks_FullMethodName   = "/reweave.control.v1.Peer/GetBlocks"
-	Peer_GetNeeded_FullMethodName   = "/reweave.control.v1.Peer/GetNeeded"
+	Peer_GetTopology_FullMethodName      = "/reweave.control.v1.Peer/GetTopology"
+	Peer_GetStatus_FullMethodName        = "/reweave.control.v1.Peer/GetStatus"
+	Peer_Trace_FullMethodName            = "/reweave.control.v1.Peer/Trace"
+	Peer_SearchHistory_FullMethodName    = "/reweave.control.v1.Peer/SearchHistory"
+	Peer_ListSessions_FullMethodName     = "/reweave.control.v1.Peer/ListSessions"
+	Peer_GetShardAccounts_FullMethodName = "/reweave.control.v1.Peer/GetShardAccounts"
+	Peer_Force_FullMethodName            = "/reweave.control.v1.Peer/Force"
+	Peer_Vouch_FullMethodName            = "/reweave.control.v1.Peer/Vouch"
+	Peer_GetClock_FullMethodName         = "/reweave.control.v1.Peer/GetClock"
+	Peer_GetModels_FullMethodName        = "/reweave.control.v1.Peer/GetModels"
+	Peer_GetBlocks_FullMethodName        = "/reweave.control.v1.Peer/GetBlocks"
+	Peer_GetNeeded_FullMethodName        = "/reweave.control.v1.Peer/GetNeeded"
 )
 
 // PeerClient is the client API for Peer service.
@@ -40,6 +43,9 @@ type PeerClient interface {
 	GetTopology(ctx context.Context, in *api.GetTopologyRequest, opts ...grpc.CallOption) (*api.Topology, error)
 	GetStatus(ctx context.Context, in *api.StatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error)
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
+	SearchHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*api.MeterHistory, error)
+	ListSessions(ctx context.Context, in *api.ListMetersRequest, opts ...grpc.CallOption) (*api.MeterPage, error)
+	GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(ctx context.Context, in *api.VouchRequest, opts ...grpc.CallOption) (*api.VouchResponse, error)
@@ -82,6 +88,36 @@ func (c *peerClient) Trace(ctx context.Context, in *TraceRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.Explanation)
 	err := c.cc.Invoke(ctx, Peer_Trace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) SearchHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*api.MeterHistory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.MeterHistory)
+	err := c.cc.Invoke(ctx, Peer_SearchHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) ListSessions(ctx context.Context, in *api.ListMetersRequest, opts ...grpc.CallOption) (*api.MeterPage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.MeterPage)
+	err := c.cc.Invoke(ctx, Peer_ListSessions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.Accounts)
+	err := c.cc.Invoke(ctx, Peer_GetShardAccounts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +193,9 @@ type PeerServer interface {
 	GetTopology(context.Context, *api.GetTopologyRequest) (*api.Topology, error)
 	GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error)
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
+	SearchHistory(context.Context, *HistoryRequest) (*api.MeterHistory, error)
+	ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
+	GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error)
@@ -183,6 +222,15 @@ func (UnimplementedPeerServer) GetStatus(context.Context, *api.StatusRequest) (*
 }
 func (UnimplementedPeerServer) Trace(context.Context, *TraceRequest) (*api.Explanation, error) {
 	return nil, status.Error(codes.Unimplemented, "method Trace not implemented")
+}
+func (UnimplementedPeerServer) SearchHistory(context.Context, *HistoryRequest) (*api.MeterHistory, error) {
+	return nil, status.Error(codes.Unimplemented, "method SearchHistory not implemented")
+}
+func (UnimplementedPeerServer) ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSessions not implemented")
+}
+func (UnimplementedPeerServer) GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetShardAccounts not implemented")
 }
 func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Force not implemented")
@@ -273,6 +321,60 @@ func _Peer_Trace_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).Trace(ctx, req.(*TraceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_SearchHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).SearchHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_SearchHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).SearchHistory(ctx, req.(*HistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_ListSessions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.ListMetersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ListSessions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ListSessions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ListSessions(ctx, req.(*api.ListMetersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_GetShardAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShardAccountsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetShardAccounts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetShardAccounts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetShardAccounts(ctx, req.(*ShardAccountsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -403,6 +505,18 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Trace",
 			Handler:    _Peer_Trace_Handler,
+		},
+		{
+			MethodName: "SearchHistory",
+			Handler:    _Peer_SearchHistory_Handler,
+		},
+		{
+			MethodName: "ListSessions",
+			Handler:    _Peer_ListSessions_Handler,
+		},
+		{
+			MethodName: "GetShardAccounts",
+			Handler:    _Peer_GetShardAccounts_Handler,
 		},
 		{
 			MethodName: "Force",
