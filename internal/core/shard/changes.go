@@ -106,28 +106,46 @@ func (im *tableImage) unsavedPart() (p part, bytes int64) {
 	return p, bytes + int64(im.rows-p.firstRow)*int64(im.stored.width)
 }
 
-func (im *tableImage) writePart(w io.Writer, p part) error {
+// appendChanged appends the bytes that are stored for a change. It needs im.mu.
+func (im *tableImage) appendChanged(dst []byte, c change) []byte {
+	data := im.from(int(c.row()))
+	for _, s := range im.stored.stretchesOf(c) {
+		dst = append(dst, data[s.from:s.to]...)
+	}
+	return dst
+}
+
+// restore puts back what appendChanged gave.
+func (t *table) restore(c change, stored []byte) {
+	data := t.at(c.row())
+	for _, s := range t.stored.stretchesOf(c) {
+		stored = stored[copy(data[s.from:s.to], stored):]
+	}
+}
+
+func (im *tableImage) writePart(w io.Writer, p part, packed bool) error {
 	if err := im.writeRows(w, p.firstRow); err != nil {
 		return err
 	}
+	if packed {
+		return im.writePackedChanges(w, p.changes)
+	}
 	return im.writeCounted(w, len(p.changes), func(dst []byte, done int) ([]byte, int) {
 		c := p.changes[done]
-		dst = le.AppendUint32(dst, uint32(c))
-		data := im.from(int(c.row()))
-		for _, s := range im.stored.stretchesOf(c) {
-			dst = append(dst, data[s.from:s.to]...)
-		}
-		return dst, done + 1
+		return im.appendChanged(le.AppendUint32(dst, uint32(c)), c), done + 1
 	})
 }
 
-func (t *table) readPart(r io.Reader) error {
+func (t *table) readPart(r io.Reader, packed bool) error {
 	if err := t.readRows(r); err != nil {
 		return err
 	}
 	count, err := readCount(r, t.rows)
 	if err != nil {
 		return err
+	}
+	if packed {
+		return t.readPackedChanges(r, count)
 	}
 	buf, least := make([]byte, t.stored.storedBytes(0)), t.stored.storedBytes(1)
 	for range count {
@@ -143,10 +161,7 @@ func (t *table) readPart(r io.Reader) error {
 				return err
 			}
 		}
-		data, stored := t.at(c.row()), buf[4:]
-		for _, s := range t.stored.stretchesOf(c) {
-			stored = stored[copy(data[s.from:s.to], stored):]
-		}
+		t.restore(c, buf[4:])
 	}
 	return nil
 }

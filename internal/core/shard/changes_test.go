@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -154,12 +155,37 @@ func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
 	})
 }
 
+func TestChangesToWideRowsComeBackInManyBatches(t *testing.T) {
+	const rows, width = 3 * changesInBatch, 355
+	saved, loaded, random := newTable(width, nil), newTable(width, nil), rand.New(rand.NewPCG(1, 2))
+	for range rows {
+		saved.grow()
+		loaded.grow()
+	}
+	saved.loaded()
+	for range 2 * rows {
+		r := row(random.IntN(rows))
+		[]func(row) []byte{saved.edit, saved.editVolatile}[random.IntN(2)](r)[random.IntN(width)]++
+	}
+	var stored bytes.Buffer
+	image := saved.capture()
+	part, plain := image.unsavedPart()
+	if err := image.writePart(&stored, part, true); err != nil || int64(stored.Len()) > plain/4 {
+		t.Fatalf("%d bytes of changes took %d: %v", plain, stored.Len(), err)
+	}
+	if err := loaded.readPart(&stored, true); err != nil || !bytes.Equal(loaded.chunks[0], saved.chunks[0]) {
+		t.Errorf("the rows differ: %v", err)
+	}
+}
+
 func FuzzPart(f *testing.F) {
 	f.Add(append(le.AppendUint32(append(le.AppendUint32(nil, 1), make([]byte, sessionBytes)...), 1), make([]byte, 4+sessionBytes)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		sessions := New(frame.Default(), nil, nil).sessions
-		if sessions.readPart(bytes.NewReader(data)) == nil && sessions.rows*sessions.stored.width > len(data) {
-			t.Fatal("it has more rows than were stored")
+		for _, packed := range []bool{false, true} {
+			sessions := New(frame.Default(), nil, nil).sessions
+			if sessions.readPart(bytes.NewReader(data), packed) == nil && sessions.rows*sessions.stored.width > len(data) {
+				t.Fatal("it has more rows than were stored")
+			}
 		}
 	})
 }

@@ -129,14 +129,14 @@ func (im *Image) Save(w io.Writer, to Ledger) error {
 		extends = extends && t.unsaved.width == t.stored.width
 	}
 	store := to.Append
-	// A ledger may be half as large again as the tables, which bounds the disk and the time to load.
-	if !extends || grown > whole*3/2 {
+	// A ledger may be three quarters larger than the tables, which bounds the disk and the time to load.
+	if !extends || grown > whole*7/4 {
 		store = to.Begin
 		clear(parts)
 	}
 	mark, err := store(func(file io.Writer) error {
 		for i, t := range im.tables {
-			if err := t.writePart(beside{file, w}, parts[i]); err != nil {
+			if err := t.writePart(beside{file, w}, parts[i], im.variant == modernImage); err != nil {
 				return err
 			}
 		}
@@ -232,7 +232,7 @@ func (s *State) readLedger(r io.Reader, from Ledger) error {
 		return err
 	}
 	if err := from.Read(mark, func(file io.Reader) error {
-		return s.eachTable(func(t *table) error { return t.readPart(file) })
+		return s.eachTable(func(t *table) error { return t.readPart(file, s.modern()) })
 	}); err != nil {
 		return err
 	}

@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"io"
+	"slices"
+
+	"fernmoor.example/reweave/internal/store/column"
+)
+
+// At the second level a part's changes are compressed. After their count (4) come batches
+// of up to changesInBatch, each a column.Set after its size (4).
+const changesInBatch = 1 << 13
+
+// changeColumns hold a batch of changes.
+type changeColumns struct {
+	steps column.Numbers // from each change to the next
+	// The bytes are kept by whether only the volatile ones changed, and cut at pieceBytes.
+	bytes [2][2]column.Rows
+	set   *column.Set
+	data  []byte
+}
+
+// Two pieces hold the widest row, which is a trace.
+const pieceBytes = 248
+
+func newChangeColumns() *changeColumns {
+	p := new(changeColumns)
+	p.set = column.NewSet(&p.steps, &p.bytes[0][0], &p.bytes[0][1], &p.bytes[1][0], &p.bytes[1][1])
+	return p
+}
+
+func (im *tableImage) writePackedChanges(w io.Writer, changes []change) error {
+	const gathered = 256 // the table waits for these
+	if _, err := w.Write(le.AppendUint32(nil, uint32(len(changes)))); err != nil {
+		return err
+	}
+	p, last := newChangeColumns(), change(0)
+	for batch := range slices.Chunk(changes, changesInBatch) {
+		p.set.Reset()
+		for some := range slices.Chunk(batch, gathered) {
+			im.mu.Lock()
+			for _, c := range some {
+				p.data = im.appendChanged(p.data[:0], c)
+				cut := min(len(p.data), pieceBytes)
+				p.bytes[c&1][0].Add(p.data[:cut])
+				p.bytes[c&1][1].Add(p.data[cut:])
+				p.steps.Add(uint64(c - last))
+				last = c
+			}
+			im.mu.Unlock()
+		}
+		p.data = p.set.Append(append(p.data[:0], 0, 0, 0, 0))
+		le.PutUint32(p.data, uint32(len(p.data)-4))
+		if _, err := w.Write(p.data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *table) readPackedChanges(r io.Reader, count int) error {
+	p, c := newChangeColumns(), change(0)
+	for count > 0 {
+		size, err := readCount(r, 2*changesInBatch*(t.stored.width+8))
+		if err != nil {
+			return err
+		}
+		p.data = slices.Grow(p.data[:0], size)[:size]
+		if _, err := io.ReadFull(r, p.data); err != nil {
+			return err
+		}
+		if p.set.Parse(p.data) != nil || p.steps.Len() != min(count, changesInBatch) {
+			return ErrMalformed
+		}
+		for range p.steps.Len() {
+			c += change(p.steps.Next())
+			if int(c.row()) >= t.rows {
+				return ErrMalformed
+			}
+			bytes := t.stored.storedBytes(c) - 4
+			cut := min(bytes, pieceBytes)
+			p.data = p.bytes[c&1][1].AppendNext(p.bytes[c&1][0].AppendNext(p.data[:0], byte(cut)), byte(bytes-cut))
+			t.restore(c, p.data)
+		}
+		count -= p.steps.Len()
+	}
+	return nil
+}
