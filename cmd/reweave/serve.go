@@ -22,8 +22,8 @@ type serveCmd struct {
 	Pprof        string        `placeholder:"ADDR" help:"Where to serve Go profiles, with no authentication."`
 	StationRate  int           `default:"5000" help:"Reports a second that one station may offer live, and again as backlog."`
 	History      time.Duration `default:"24h" help:"How long to keep verdicts, and readings that every consumer has confirmed."`
-	HistoryBytes uint64        `help:"The most disk that this history may take (default: a quarter of the disk, at most 16 GiB)."`
-	KeptBytes    uint64        `help:"The most disk that frames may take while they wait for their meters' keys (default: an eighth of the disk, at most 64 GiB)."`
+	HistoryBytes size          `placeholder:"SIZE" help:"The most disk that this history may take, such as 2TB (default: what leaves a quarter of the disk free)."`
+	KeptBytes    size          `placeholder:"SIZE" help:"The most disk that frames may take while they wait for their meters' keys (default: an eighth of the disk, at most 64 GiB)."`
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
 	Pulse        time.Duration `default:"20ms" help:"How long reports gather before they are written. Longer saves CPU."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
@@ -48,7 +48,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	return server.Run(ctx, server.Config{
 		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger,
 		Settings: node.Settings{
-			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: c.HistoryBytes, KeptBytes: c.KeptBytes,
+			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: uint64(c.HistoryBytes), KeptBytes: uint64(c.KeptBytes),
 			DeadAfter: c.DeadAfter, Pulse: c.Pulse,
 		},
 	})

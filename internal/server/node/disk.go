@@ -3,17 +3,14 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
-	"fernmoor.example/reweave/internal/store/feed"
 )
 
 const (
@@ -30,6 +27,8 @@ type diskState struct {
 	filling, full bool
 	// From when nothing is free until it is no longer full, its replicas take only what their groups need them to.
 	exhausted bool
+	// history is how much of that the disk has room for.
+	history uint64
 }
 
 // measureDisk counts as used what waits to be written, and the copy of a shard's tables that a checkpoint may need.
@@ -47,6 +46,7 @@ func (n *Node) measureDisk() error {
 	}
 	was := n.disk.Load()
 	d := was.next(available-min(available, owed+tables), total)
+	d.history = n.measureHistory(d.free+reserveOf(total), total)
 	n.disk.Store(d)
 	n.host.Full(d.exhausted)
 	if d.full != was.full {
@@ -55,8 +55,10 @@ func (n *Node) measureDisk() error {
 	return nil
 }
 
+func reserveOf(total uint64) uint64 { return min(total/16, 1<<30) }
+
 func (was *diskState) next(available, total uint64) *diskState {
-	reserve := min(total/16, 1<<30)
+	reserve := reserveOf(total)
 	d := &diskState{free: available - min(available, reserve), total: total, filling: available < 4*reserve, full: available < 2*reserve}
 	d.exhausted = d.free == 0 || was.exhausted && d.full
 	return d
@@ -100,19 +102,6 @@ func (n *Node) followConfirmations(ctx context.Context) {
 	})
 }
 
-// trimFeeds deletes what need not be kept.
-func (n *Node) trimFeeds(ctx context.Context) {
-	loop.Every(ctx, n.Process, time.Second, func() {
-		shards := n.hostedShards()
-		for _, s := range shards {
-			generation := s.generation.Load()
-			if err := s.trim(len(shards)); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
-				n.Logger.Warn("cannot trim a feed", "shard", s.number, "error", err)
-			}
-		}
-	})
-}
-
 func (n *Node) hostedShards() (shards []*shardService) {
 	for number := range n.shards {
 		if h := n.hosted[number].Load(); h != nil {
@@ -120,34 +109,6 @@ func (n *Node) hostedShards() (shards []*shardService) {
 		}
 	}
 	return shards
-}
-
-// historyRoom returns the bytes of history that the node keeps, and the readings' part of them.
-func (n *Node) historyRoom() (room, readingsRoom uint64) {
-	d := n.disk.Load()
-	if d.total == 0 { // not measured yet
-		return math.MaxUint64, math.MaxUint64 / 3
-	}
-	room = cmp.Or(n.HistoryBytes, min(d.total/4, 16<<30))
-	if d.filling {
-		return min(room, d.total/16, 1<<30), 0
-	}
-	return room, room / 3
-}
-
-// trim gives this shard an equal part of the node's history. Readings that a
-// consumer has not confirmed are never history.
-func (s *shardService) trim(shards int) error {
-	n := s.node
-	room, readingsRoom := n.historyRoom()
-	if room == math.MaxUint64 {
-		return nil
-	}
-	since := n.Process.Wall().Add(-n.History)
-	return errors.Join(
-		s.readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Since: since, MaxBytes: readingsRoom / uint64(shards)}),
-		s.kept.Trim(feed.Retention{Needed: s.summary.Load().kept.First}),
-		s.verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Since: since, MaxBytes: (room - readingsRoom) / uint64(shards)}))
 }
 
 // diskAlerts says what is wrong with the disk, and who is the cause.

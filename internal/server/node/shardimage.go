@@ -84,7 +84,7 @@ type holding struct {
 }
 
 func (s *shardService) Have() []byte {
-	room, readingsRoom := s.node.historyRoom()
+	room, readingsRoom := s.node.historyRoom(min(s.node.disk.Load().total/4, copiedHistory))
 	shards := uint64(max(1, len(s.node.hostedShards())))
 	have, _ := binary.Append(nil, binary.LittleEndian, holding{s.readings.Have(), s.verdicts.Have(), readingsRoom / shards, (room - readingsRoom) / shards, s.kept.Have()}) // its size is fixed
 	return have
