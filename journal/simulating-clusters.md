@@ -1,0 +1,50 @@
+# Simulating whole clusters
+
+## Problem
+
+The simulation ran the consensus and the shard, and none of the node around them: routing, admission, feeds,
+placement, the mesh, the real files. Nearly every fault that a review found lay there. Seven guards could be
+switched off with every test still passing.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| Rewrite the node as one machine: events in, sends and writes out | The purest. But snapshots, checkpoints, feed streams and admin calls are sequences of blocking steps, and each would become a hand-written state machine. What stayed outside would again be where the faults are |
+| Real goroutines under `testing/synctest` | No rewrite, and it would cover TLS and gRPC too. But `select`, maps and the scheduler are random, so a failing seed does not repeat. A process cannot be paused |
+| The same on a patched runtime | Repeats, but only with one Go release |
+| **Decisions pure; the rest on an interface with `Go`, `Wait` and a clock** | Chosen. Blocking code stays as it reads, and a seeded scheduler runs it as coroutines |
+
+`Wait` takes an ordinary channel and context. The scheduler does not know when they fire, so after each of a process's
+events it polls that process's waiters. That is 13% of a run's CPU, and it made the conversion mechanical.
+
+A process is never killed by unwinding its stacks: a deferred `Unlock` of a mutex that was released around a wait is
+fatal in Go. A killed node keeps a private copy of its disk, loses its network, and is asked to stop. Every run thus
+also checks that a node's tasks all end.
+
+## What it found
+
+| fault | how |
+|---|---|
+| A full replica never learned what was confirmed. The answer was stored only if the shard's summary had not been renewed meanwhile, and both ran on the same beat. Real clocks drift enough to hide that | The first run with a full disk |
+| A command that came late on a replaced connection was served again, after the command that undid it | A scenario that was written for another guard |
+| A full replica had no room for the copy of its tables that a checkpoint needs, and nothing after its last checkpoint could be trimmed | Disks of 4 and 6 MB |
+| A stopping node could open its links again | 3 of the first 79 runs with overlapping faults |
+
+## Wrong guesses
+
+The first 2,400 random runs passed, and proved less than I thought. At 60 transmissions a second no log was ever cut. A busier
+mix gave 20 snapshots in 1,000 runs, and sizing the log for a tiny disk 574 in 800. The runs now count snapshots, mends
+and moves.
+
+I expected the promises alone to catch every planted bug. They catch those that lose or delay something. Five guards
+only make trouble shorter or rarer, and need a scenario that checks what the guard is for: that no station moves, that an
+answer comes before its timeout, that few commands queue.
+
+## Not merged
+
+`fitness.Judge` is one function of observations and time, but still holds the earlier rules and their thresholds, side by
+side. The limiters of admission are as they were. `State.Apply` still calls the leader in mid-step, and `sim score` has
+its own model of a leader, because it must also run rival methods.
