@@ -28,7 +28,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			{"core/shard/keeper.go", "taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue", "taken: k.dueEnd(), ownFrom: k.dueEnd(), retried: k.dueEnd()"},
 		}},
 		{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/node/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
-		{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/disk.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
+		{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/retention.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
 		{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/node/hosted.go", " && r.term == h.claimed.GetTerm()", ""}}},
 		{"a full disk takes reports", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/shardservice.go", "requestStore && s.diskFull", "requestStore && false"}}},
 		{"a leader that is behind takes reports", "TestLeaderWhoseCommitsAreLateRefusesAtOnce", []edit{{"server/node/shardservice.go", "requestStore && behind", "requestStore && behind && false"}}},
