@@ -7,8 +7,16 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"fernmoor.example/reweave/internal/loop"
 )
+
+// memory returns the bytes that this process's container or machine has, or 0.
+func memory() uint64 {
+	bytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	return bytes
+}
 
 // heapHeadroom is how much garbage may gather between collections.
 const heapHeadroom = 256 << 20

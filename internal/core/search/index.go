@@ -3,24 +3,25 @@ package search
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/hugepage"
 )
 
 const (
 	bandBytes = 4
-	ringBits  = 18
-	ringSize  = 1 << ringBits
-	cellCount = 1 << 21
-
-	indexBytes = 8*ringSize + 4*cellCount
+	// A cell has room for a place in a ring of up to 1<<ringBits.
+	ringBits = 20
+	// A band's cell lasts for over half of the ring's turn, or for some 300,000 copies.
+	cellsEach, mostCells = 8, 1 << 22
 )
 
 // A sweep drops some kind of copy once it is old enough.
 type sweep struct {
-	// The age is `crowded` instead while the index is full.
+	// The age is `crowded` instead while the index is crowded, or for the last sweep full.
 	age, crowded time.Duration
 	drops        func(*Copy) bool
 }
@@ -53,28 +54,38 @@ type index struct {
 	// Copies before `old` are forgotten. Each sweep has seen those before its mark.
 	old, next    ticket
 	marks        [len(sweeps)]ticket
-	count, limit int
+	count        int
+	crowd, limit int
 	// A cell holds some bits of a band's hash above its copy's place in the ring.
 	cells   []uint32
+	warmed  uint32 // keeps reads that only fill the cache
 	found   []*Copy
 	dropped func() // a search, with the copy that stood for it
 }
 
-func newIndex(limit int, dropped func()) index {
-	return index{ring: make([]*Copy, ringSize), cells: hugepage.Make[uint32](cellCount), limit: limit, dropped: dropped}
+// newIndex returns one with places for about twice so many copies, since most leave early.
+func newIndex(copies int, dropped func()) index {
+	size := 1 << min(bits.Len(uint(copies))+1, ringBits)
+	return index{ring: make([]*Copy, size), cells: hugepage.Make[uint32](min(cellsEach*size, mostCells)), dropped: dropped}
 }
+
+func (x *index) bytes() int { return 8*len(x.ring) + 4*len(x.cells) }
+
+func (x *index) size() ticket { return ticket(len(x.ring)) }
+
+func (x *index) place(t ticket) ticket { return t & (x.size() - 1) }
 
 // at returns a copy, or nil if it is forgotten.
 func (x *index) at(t ticket) *Copy {
 	if t-x.old >= x.next-x.old {
 		return nil
 	}
-	return x.ring[t%ringSize]
+	return x.ring[x.place(t)]
 }
 
 func (x *index) remove(c *Copy) {
 	c.group.drop(c)
-	x.ring[c.ticket%ringSize] = nil
+	x.ring[x.place(c.ticket)] = nil
 	x.count--
 }
 
@@ -86,11 +97,14 @@ func (x *index) forget(now time.Duration) {
 			*mark = x.old
 		}
 		for ; *mark != x.next; *mark++ {
-			c := x.ring[*mark%ringSize]
+			c := x.ring[x.place(*mark)]
 			if c == nil {
 				continue
 			}
-			full := x.count >= x.limit || x.next-*mark == ringSize && i == len(sweeps)-1
+			full := x.count >= x.crowd
+			if i == len(sweeps)-1 {
+				full = x.count >= x.limit || x.next-*mark == x.size()
+			}
 			if age := now - c.arrived; age < s.crowded || age < s.age && !full {
 				break
 			}
@@ -108,14 +122,14 @@ func (x *index) forget(now time.Duration) {
 // add stores c, and returns the copies that it may be a sibling of. They are
 // valid until the next call.
 func (x *index) add(c *Copy) []*Copy {
-	if x.count >= x.limit || x.next-x.old == ringSize {
+	if x.count >= x.limit || x.next-x.old == x.size() {
 		x.forget(c.arrived)
 	}
 	clear(x.found)
 	c.ticket, x.found = x.next, x.found[:0]
 	x.next, x.count = x.next+1, x.count+1
 	x.point(c, func(last *Copy) { x.found = append(x.found, last) })
-	x.ring[c.ticket%ringSize] = c
+	x.ring[x.place(c.ticket)] = c
 	return x.found
 }
 
@@ -123,13 +137,19 @@ func (x *index) add(c *Copy) []*Copy {
 // they led to before.
 func (x *index) point(c *Copy, visit func(last *Copy)) {
 	const tags = 1 << (32 - ringBits)
+	// The cells are all read before any is used, so that their misses overlap.
+	var space [frame.MaxSize / bandBytes]int64
+	hashes := space[:0]
 	for at, data := 0, c.Report.Frame(); at+bandBytes <= len(data); at += bandBytes {
-		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), int64(cellCount*tags))
+		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), int64(len(x.cells))*tags)
+		hashes, x.warmed = append(hashes, hash), x.warmed+x.cells[hash/tags]
+	}
+	for _, hash := range hashes {
 		cell, tag := &x.cells[hash/tags], uint32(hash%tags)
 		last := *cell
-		*cell = tag<<ringBits | uint32(c.ticket%ringSize)
-		if last>>ringBits == tag && x.ring[last%ringSize] != nil {
-			visit(x.ring[last%ringSize])
+		*cell = tag<<ringBits | uint32(x.place(c.ticket))
+		if last>>ringBits == tag && x.ring[x.place(ticket(last))] != nil {
+			visit(x.ring[x.place(ticket(last))])
 		}
 	}
 }

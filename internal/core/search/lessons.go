@@ -14,7 +14,8 @@ const (
 	lessonsPerSecond = 400
 	// turnEvery is how many lessons pass before a station may give another, so
 	// that no one station decides what is searched for.
-	turnEvery = 8
+	turnEvery    = 8
+	lessonPlaces = 1 << 10
 )
 
 // lessons samples this node's copies, to learn from those that get explained.

@@ -70,7 +70,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 		}
 	}
 	used := liveHeap() - before
-	if bound := pool.Bytes(); used > bound || bound > search.MaxBytes || bound < search.MaxBytes*3/4 {
+	if bound := pool.Bytes(); used > bound || bound > maxBytes || bound < maxBytes*3/4 {
 		t.Errorf("%d-byte readings, %d transmissions: %d bytes are used, and the pool says %d", readingLen, transmissions, used, bound)
 	}
 	runtime.KeepAlive(solver)

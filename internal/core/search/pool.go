@@ -18,14 +18,12 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
-// patience is how long dear work waits for a sibling to make it needless. Nine
-// in ten of those that will come have come by then.
-const patience = 400 * time.Millisecond
+// patience is how long dear work waits for a sibling to make it needless.
+const patience = shard.SiblingsCome
 
-// MaxBytes bounds a pool's memory, with everything that its copies keep alive.
-const MaxBytes = 80_000_000
-
-const fixedBytes = indexBytes + (int(laneCount)+2)*queueBytes
+// usualBytes is as much as a pool takes for copies that are merely worth keeping.
+// Only those that still wait for a search or a sibling take it up to Config.MaxBytes.
+const usualBytes = 80_000_000
 
 // copyBytes is the most that a copy keeps alive: itself, a group, the shard's
 // records of it, a finding, and a sender with its trace and match.
@@ -63,6 +61,8 @@ type Config struct {
 	Shards  int
 	Node    uint32
 	Workers int
+	// MaxBytes bounds the pool's memory, with everything that its copies keep alive.
+	MaxBytes int
 	// Now is a monotonic clock. Wake has one of the workers Step until it returns false.
 	Now  func() time.Duration
 	Wake func()
@@ -93,6 +93,8 @@ type Pool struct {
 	habits    atomic.Pointer[repair.Habits]
 	// copies is how many there are, arrivals included, and each the most bytes that one takes.
 	copies, each atomic.Int64
+	fixedBytes   int
+	load         load
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.
@@ -117,9 +119,12 @@ type finding struct {
 // New returns an empty pool. Its owner runs its workers.
 func New(cfg Config) *Pool {
 	p := &Pool{cfg: cfg}
-	p.index = newIndex(0, cfg.Dropped)
+	p.index = newIndex(cfg.MaxBytes/copyBytes(cfg.Format), cfg.Dropped)
+	places := len(p.index.ring) / 4
+	p.schedule.init(cfg, &p.index, &p.load, places)
+	p.strays, p.lessons.queue = newQueue(places), newQueue(lessonPlaces)
+	p.fixedBytes = p.index.bytes() + ((int(laneCount)+1)*places+lessonPlaces)*placeBytes
 	p.SetLongest(cfg.Format)
-	p.schedule.init(cfg, &p.index)
 	p.addresses.Store(&repair.Hints{})
 	p.habits.Store(&repair.Habits{})
 	return p
@@ -131,16 +136,17 @@ func (p *Pool) SetLongest(f *frame.Format) {
 	defer p.mu.Unlock()
 	p.each.Store(int64(copyBytes(f)))
 	p.index.limit = p.room() - p.room()/inboxShare
+	p.index.crowd = min(p.index.limit, usualBytes*3/4/copyBytes(f))
 }
 
 // room returns how many copies fit in MaxBytes.
-func (p *Pool) room() int { return (MaxBytes - fixedBytes) / int(p.each.Load()) }
+func (p *Pool) room() int { return (p.cfg.MaxBytes - p.fixedBytes) / int(p.each.Load()) }
 
 // inboxShare is the part of the room that is kept for arrivals.
 const inboxShare = 8
 
 // Bytes returns a bound on the pool's memory now, which is at most MaxBytes.
-func (p *Pool) Bytes() int { return fixedBytes + int(p.copies.Load()*p.each.Load()) }
+func (p *Pool) Bytes() int { return p.fixedBytes + int(p.copies.Load()*p.each.Load()) }
 
 func (p *Pool) now() time.Duration { return p.cfg.Now() }
 
@@ -192,7 +198,7 @@ func (p *Pool) Add(c *Copy) {
 	}
 	p.copies.Add(1)
 	p.arrivals = append(p.arrivals, c)
-	if c.Suspect == nil && !p.roused || len(p.arrivals)%256 == 0 {
+	if c.Suspect == nil && !p.roused && !p.Pressed() || len(p.arrivals)%256 == 0 {
 		p.roused = true
 		p.cfg.Wake()
 	}

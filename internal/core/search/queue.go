@@ -2,24 +2,28 @@ package search
 
 import "time"
 
-const (
-	queueSize  = 1 << 16
-	queueBytes = 8 * queueSize
-)
+const placeBytes = 8
+
+// An item's due time is in milliseconds, and may wrap.
+type item struct{ due, ticket uint32 }
 
 // queue holds tickets in the order of their due times.
 type queue struct {
-	// Due times are milliseconds, and may wrap.
-	items      [queueSize]struct{ due, ticket uint32 }
+	items      []item
 	head, tail uint32
 }
 
+// newQueue takes a power of two.
+func newQueue(places int) queue { return queue{items: make([]item, places)} }
+
+func (q *queue) at(n uint32) *item { return &q.items[n&uint32(len(q.items)-1)] }
+
 // push reports false if the queue is full.
 func (q *queue) push(due time.Duration, c *Copy) bool {
-	if q.tail-q.head == queueSize {
+	if q.tail-q.head == uint32(len(q.items)) {
 		return false
 	}
-	item := &q.items[q.tail%queueSize]
+	item := q.at(q.tail)
 	item.due, item.ticket = uint32(due.Milliseconds()), uint32(c.ticket)
 	q.tail++
 	return true
@@ -27,7 +31,7 @@ func (q *queue) push(due time.Duration, c *Copy) bool {
 
 // peek returns the first ticket if it is due, and by how much it is late.
 func (q *queue) peek(now time.Duration) (t ticket, late time.Duration, ok bool) {
-	item := &q.items[q.head%queueSize]
+	item := q.at(q.head)
 	late = time.Duration(int32(uint32(now.Milliseconds())-item.due)) * time.Millisecond
 	return ticket(item.ticket), late, q.head != q.tail && late >= 0
 }

@@ -30,7 +30,8 @@ func (w *Worker) noteSenders(g *group) {
 				w.senders = append(w.senders, s)
 			}
 		}
-		if c.unmatched && c.Suspect != nil {
+		// A foreign frame is a meter's only if its end was hit, and then its address seldom is too.
+		if c.unmatched && c.Suspect != nil && (!c.Suspect.Foreign || !w.Pressed()) {
 			w.unsought = append(w.unsought, c)
 		}
 		c.unmatched = false

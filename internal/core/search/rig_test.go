@@ -19,7 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 )
 
-const shards, nodes = 12, 3
+const shards, nodes, maxBytes = 12, 3, 80_000_000
 
 var (
 	format = frame.Default()
@@ -80,6 +80,7 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 func newPool(cfg search.Config) (*search.Pool, func(context.Context)) {
 	began, due := time.Now(), loop.NewBell()
 	cfg.Now, cfg.Wake = func() time.Duration { return time.Since(began) }, func() { loop.Signal(due) }
+	cfg.MaxBytes = maxBytes
 	pool := search.New(cfg)
 	return pool, func(ctx context.Context) {
 		for worker := pool.NewWorker(); ctx.Err() == nil; {

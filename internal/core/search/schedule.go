@@ -63,12 +63,16 @@ type job struct {
 type schedule struct {
 	cfg    Config
 	index  *index
+	load   *load
 	queues [laneCount]queue
 	eager  *rate.Limiter
 }
 
-func (s *schedule) init(cfg Config, x *index) {
-	s.cfg, s.index, s.eager = cfg, x, rate.NewLimiter(rate.Limit(eagerRate*cfg.Workers), eagerRate)
+func (s *schedule) init(cfg Config, x *index, load *load, places int) {
+	s.cfg, s.index, s.load, s.eager = cfg, x, load, rate.NewLimiter(rate.Limit(eagerRate*cfg.Workers), eagerRate)
+	for l := range s.queues {
+		s.queues[l] = newQueue(places)
+	}
 }
 
 func (s *schedule) add(g *group, l lane, now time.Duration) {
@@ -98,7 +102,7 @@ func (s *schedule) after(j job, now time.Duration) {
 	if !strong {
 		price = leanEagerPrice
 	}
-	if named && !j.likely && g.fulls < maxFulls-1 && !s.cfg.Busy() && s.eager.AllowN(instant(now), price) {
+	if named && !j.likely && g.fulls < maxFulls-1 && !s.load.pressed.Load() && s.eager.AllowN(instant(now), price) {
 		s.add(g, eagerLane, now)
 	}
 }
@@ -129,7 +133,7 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 			} else if wanted {
 				if effort == repair.Full {
 					g.fulls, g.news = g.fulls+1, false
-					if !busy && slices.ContainsFunc(g.copies, (*Copy).spare) {
+					if !s.load.pressed.Load() && slices.ContainsFunc(g.copies, (*Copy).spare) {
 						effort = repair.Deep
 					}
 				}

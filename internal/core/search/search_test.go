@@ -267,7 +267,7 @@ func TestACrowdOfNoiseDoesNotPushOutACopyThatWaits(t *testing.T) {
 		}
 		late := r.hear(3, r.garble(sent, 30, 30+hopeless))
 		r.wait(30 * time.Millisecond)
-		if r.recovered(t, sent, late); r.dropped > 0 || pool.Bytes() < search.MaxBytes*3/4 {
+		if r.recovered(t, sent, late); r.dropped > 0 || pool.Bytes() < maxBytes*3/4 {
 			t.Errorf("%d dropped, and %d bytes", r.dropped, pool.Bytes())
 		}
 	})

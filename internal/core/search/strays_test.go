@@ -32,7 +32,7 @@ func TestChannelsFallEvenlyOnTheNodes(t *testing.T) {
 }
 
 func TestAQueueOutlivesItsClock(t *testing.T) {
-	q, wraps := new(queue), time.Millisecond<<32
+	q, wraps := new(newQueue(4)), time.Millisecond<<32
 	q.push(wraps+time.Second, &Copy{ticket: 7})
 	if _, _, ok := q.peek(wraps - time.Second); ok {
 		t.Error("due early")

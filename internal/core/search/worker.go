@@ -17,10 +17,11 @@ var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair
 // Worker runs a pool's searches, on one goroutine.
 type Worker struct {
 	*Pool
-	done     job // the last
-	solver   *repair.Solver
-	searcher *infer.Searcher
-	picker   infer.Picker
+	done      job // the last
+	steppedAt time.Duration
+	solver    *repair.Solver
+	searcher  *infer.Searcher
+	picker    infer.Picker
 
 	// Scratch for one search.
 	hints      repair.Hints
@@ -70,11 +71,16 @@ func (w *Worker) next(done job) (job, bool) {
 	}
 	if done.copy != nil && done.effort == repair.Quick && done.copy.group.worthSearching() {
 		w.schedule.after(done, w.now())
-		if !done.likely && !w.cfg.Busy() {
+		if !done.likely && !w.Pressed() {
 			w.sendEarly(done.copy.group)
 		}
 	}
 	now := w.now()
+	if done.copy != nil {
+		w.load.worked += now - w.steppedAt
+	}
+	w.steppedAt = now
+	w.load.weigh(now, w.cfg.Workers, w.cfg.Busy())
 	w.readInbox(now)
 	w.sendStrays(now)
 	w.learn(w.solver, now)

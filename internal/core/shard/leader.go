@@ -29,6 +29,8 @@ type Settings struct {
 	Models *history.Models
 	// Search is given each held copy that no recent frame explains.
 	Search func(*Suspect)
+	// Pressed, if it is set, reports whether the search is short of CPU.
+	Pressed func() bool
 	// Released hears how long each held copy waited.
 	Released func(time.Duration)
 	KeepSettings
@@ -60,12 +62,13 @@ type Leader struct {
 	recoveries []func(*Finding)
 	commands   []func(*control.Result)
 
-	givenUp  uint64 // the last opGiveUp's number
-	recent   recent
-	suspects lineup
-	worst    worst
-	sweep    sweep
-	keeper   keeper
+	givenUp   uint64 // the last opGiveUp's number
+	recent    recent
+	suspects  lineup
+	postponed []*Suspect // oldest first
+	worst     worst
+	sweep     sweep
+	keeper    keeper
 
 	// Scratch for one address's meters.
 	proofs []proof // with no counter
@@ -212,6 +215,7 @@ func (l *Leader) executed(result *control.Result) { pop(&l.commands)(result) }
 func (l *Leader) Flush(now time.Duration) []byte {
 	clock := now + l.skew
 	l.tendKept(now)
+	l.resume(clock)
 	l.giveUp(clock)
 	l.buryDue(clock)
 	var entry []byte

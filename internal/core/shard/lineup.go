@@ -7,7 +7,7 @@ import "fernmoor.example/reweave/frame"
 // one read that can be made early. A map takes three, each waiting on the last.
 type lineup []*Suspect
 
-func newLineup(maxHeld int) lineup { return make(lineup, 64+maxHeld/2) }
+func newLineup(maxHeld int) lineup { return make(lineup, 64+min(maxHeld/2, 1<<15)) }
 
 // chain returns the start of the list, oldest first, that an address shares with others.
 func (l lineup) chain(addr frame.NwkAddr) **Suspect { return &l[Spread(uint64(addr)|2<<32, len(l))] }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
@@ -35,8 +34,9 @@ type Suspect struct {
 	Senders []infer.Sender
 	finding atomic.Pointer[[]byte]
 
-	addr frame.NwkAddr
-	next *Suspect // in its lineup
+	addr      frame.NwkAddr
+	postponed bool
+	next      *Suspect // in its lineup
 }
 
 // Finding returns the encoded finding once the leader has found the copy's
@@ -62,12 +62,7 @@ func (l *Leader) watch(h *Held) {
 	s := &Suspect{Held: h, addr: layout.NwkAddr(data)}
 	l.suspects.add(s)
 	if layout.Profile() != frame.Plain && !h.intact() {
-		s.Foreign = h.reason == api.Reason_REASON_NOISE && l.Noise(h.Report, layout)
-		s.Senders, s.Spare = l.sendersAt(s.addr, len(data)), l.Budget.Spare()
-		if !s.Foreign {
-			s.Counters = l.countersAt(layout, s.addr)
-		}
-		l.Search(s)
+		l.want(s)
 	}
 }
 

@@ -56,7 +56,7 @@ func (st *station) cost(r *api.Report, rate float64) float64 {
 func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	now, heardAt := in.now(), in.cfg.Process.Wall().UnixMilli()-int64(batch.WaitedMs)
 	backlog := batch.WaitedMs > api.BacklogAfterMs
-	ahead := s.expect(now, len(batch.Reports))
+	ahead := s.expect(now, len(batch.Reports), time.Duration(batch.WaitedMs)*time.Millisecond)
 	busy := in.pressure(ahead, backlog)
 
 	st, rate := s.station, float64(in.cfg.StationRate)

@@ -264,3 +264,36 @@ func TestABurstForOneShardGoesInMessagesThatTheMeshCarries(t *testing.T) {
 		t.Fatalf("%d of %d were stored, with the answers %v", len(stored), count, answers)
 	}
 }
+
+func TestAcknowledgementsAreFewUnlessAStationWaitsForThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		reports  int
+		waitedMs uint32
+		refused  bool
+		prompt   bool
+	}{
+		"a usual station": {reports: 2},
+		"a busy one":      {reports: plenty, prompt: true},
+		"one that lags":   {reports: 2, waitedMs: 500, prompt: true},
+		"a refusal":       {reports: 2, refused: true, prompt: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1e9)
+			s := r.connect(1)
+			r.admit(s, r.batch(1, 0))
+			if r.Gather(); !s.isDue(r.now()) {
+				t.Error("the first receipt waits")
+			}
+			if c.refused {
+				r.SetDoor(fitness.Shut)
+			}
+			sentAt := r.now() + time.Hour // so that a slow test cannot outlast the pause
+			s.flush(sentAt, &api.Receipt{}, func(*api.Receipt) error { return nil })
+			r.admit(s, r.batch(c.reports, c.waitedMs))
+			r.Gather()
+			if s.isDue(r.now()) != c.prompt || !s.isDue(sentAt+receiptEvery) {
+				t.Errorf("the next receipt is due in %v", time.Duration(s.due.Load())-r.now())
+			}
+		})
+	}
+}

@@ -25,7 +25,7 @@ const (
 	tripsAllowed = 8
 	rateEvery    = 100 * time.Millisecond
 	lowestLimit  = 2_048
-	highestLimit = 65_536
+	highestLimit = 262_144
 )
 
 // gauge holds the load and its limit. Gather updates it.

@@ -21,6 +21,13 @@ const (
 	// A batch's reports go to several shards. Their answers wait this long for
 	// one another, since a receipt costs far more than an id in it.
 	gatherFor = 8 * time.Millisecond
+	// Nobody waits for an acknowledgement, and it costs as much as the reports in it.
+	// So they are receiptEvery apart, unless a station may be holding reports back
+	// for them: it has had plenty answered, or has lately been refused or behind.
+	receiptEvery = 90 * time.Millisecond
+	plenty       = 32
+	behindAfter  = 100 * time.Millisecond
+	promptFor    = 2 * time.Second
 	// A stream is not read while this many of its reports are unanswered, or
 	// their receipts unsent.
 	maxUnanswered = 16 * api.MaxBatchReports
@@ -43,8 +50,10 @@ type stream struct {
 	receipt  api.Receipt // the next one
 	inFlight int
 	unsent   int // answers in receipt
-	moved    bool
-	finished bool // the station will send no more
+	// Acknowledgements wait until quietUntil, except before promptUntil.
+	quietUntil, promptUntil time.Duration
+	moved                   bool
+	finished                bool // the station will send no more
 }
 
 // open greets a station and starts its stream, whose context gives the reason
@@ -124,6 +133,9 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	out.ReadingBytes, r.ReadingBytes = r.ReadingBytes, nil
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
+	if answers > 0 {
+		s.quietUntil = now + receiptEvery
+	}
 	if s.due.Store(0); waiting {
 		s.due.Store(int64(now + timing.KeepAlive))
 	}
@@ -147,9 +159,12 @@ func (s *stream) dueBy(at time.Duration) {
 
 // expect counts reports that will each be answered, and returns how many were
 // in flight before them.
-func (s *stream) expect(now time.Duration, reports int) int {
+func (s *stream) expect(now time.Duration, reports int, waited time.Duration) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if waited > behindAfter {
+		s.promptUntil = now + promptFor
+	}
 	s.inFlight += reports
 	s.dueBy(now + timing.KeepAlive)
 	return s.inFlight - reports
@@ -171,6 +186,7 @@ func (s *stream) answer(now time.Duration, id uint64, reason api.RefusalReason) 
 		s.receipt.Acked = append(s.receipt.Acked, id)
 	} else {
 		s.refuse(id, reason, "")
+		s.promptUntil = now + promptFor
 	}
 	s.answered(now)
 }
@@ -179,6 +195,7 @@ func (s *stream) malformed(now time.Duration, id uint64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.refuse(id, api.RefusalReason_REFUSAL_REASON_MALFORMED, err.Error())
+	s.promptUntil = now + promptFor
 	s.answered(now)
 }
 
@@ -198,11 +215,15 @@ func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
 
 func (s *stream) answered(now time.Duration) {
 	s.inFlight--
-	if s.unsent++; s.inFlight == 0 {
-		s.dueBy(now)
-	} else if s.unsent == 1 {
-		s.dueBy(now + gatherFor)
+	s.unsent++
+	due := now
+	if s.inFlight > 0 {
+		due += gatherFor
 	}
+	if now >= s.promptUntil && s.unsent < plenty && !s.finished {
+		due = max(due, s.quietUntil)
+	}
+	s.dueBy(due)
 }
 
 // askToMove reports false if the station has been asked already.

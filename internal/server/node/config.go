@@ -31,6 +31,8 @@ type Config struct {
 	// Cluster tells its data directory from another cluster's.
 	Cluster       []byte
 	SearchWorkers int
+	// Memory is the bytes that its machine or container has, or 0 if that is unknown.
+	Memory uint64
 	// Marks may be nil.
 	Marks replica.Marks
 

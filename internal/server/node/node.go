@@ -45,7 +45,8 @@ type Node struct {
 	feeds     *feedserver.Server
 	metrics   *metrics.Node
 
-	searchDue chan struct{}
+	searchDue    chan struct{}
+	straysQueued atomic.Bool
 	// ticketBase keeps one start of a node from taking another's clock for its own.
 	ticketBase uint64
 
@@ -105,7 +106,7 @@ func (n *Node) Open() (err error) {
 	})
 	n.historian = n.newHistorian()
 	n.pool = search.New(search.Config{
-		Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers,
+		Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: waitingRoom(n.Memory),
 		Now: n.now, Wake: func() { loop.Signal(n.searchDue) },
 		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray, Seek: n.seek, SeekElsewhere: n.seekElsewhere,
 		Busy: n.intake.Busy, Searched: n.metrics.Searched, Dropped: n.metrics.SearchDropped,
@@ -113,7 +114,7 @@ func (n *Node) Open() (err error) {
 	n.useLengths(n.layout.get())
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
-		ID: replica.NodeID(n.ID), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes, Marks: n.Marks,
+		ID: replica.NodeID(n.ID), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes, Marks: n.Marks, DiskBytes: n.LogSizedFor,
 		FS: n.FS, Process: n.Process, Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // survey reports a failure
 	})
 	return err

@@ -63,7 +63,10 @@ func (n *Node) resolve(number int, resolution *control.Resolution) {
 	n.router.send(number, requestResolve, encode(resolution), shard.HoldFor, func([]byte, bool) {})
 }
 
-func (n *Node) sendStray(to uint32, stray *control.Stray) { n.mesh.Send(to, kindStray, encode(stray)) }
+func (n *Node) sendStray(to uint32, stray *control.Stray) {
+	n.mesh.Queue(to, kindStray, encode(stray))
+	n.straysQueued.Store(true)
+}
 
 // execute runs a command through a group's log. Its errors are gRPC statuses.
 func (n *Node) execute(ctx context.Context, group int, command *control.Command) (*control.Result, error) {

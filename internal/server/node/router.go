@@ -87,7 +87,7 @@ func (r *router) dispatch(s route.Send[call]) {
 	binary.LittleEndian.PutUint32(head[16:], uint32(s.Group))
 	head[20] = byte(c.kind)
 	n.mesh.Queue(s.To.Node, kindRequest, head[:], c.body)
-	if c.kind != requestStore { // reports go with the message that ends their phase
+	if c.kind == requestExecute { // the rest go with the message that ends the first phase, before which no leader serves them
 		n.mesh.Flush()
 	}
 }

@@ -15,6 +15,9 @@ func (n *Node) search(ctx context.Context) {
 	worker := n.pool.NewWorker()
 	for yieldedAt := n.now(); ctx.Err() == nil; {
 		if !worker.Step() {
+			if n.straysQueued.Swap(false) { // or else they go with the next pulse
+				n.mesh.Flush()
+			}
 			n.Process.Wait(ctx, n.searchDue, loop.Forever)
 			yieldedAt = n.now()
 		} else if n.now()-yieldedAt > yieldEvery {

@@ -110,7 +110,7 @@ func (s *shardService) summarize() {
 	}
 	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
 	if s.leader != nil {
-		now.worst, s.leader.MaxHeld = s.leader.Worst(), maxHeld(n.layout.get(), n.format)
+		now.worst, s.leader.MaxHeld = s.leader.Worst(), maxHeld(n.layout.get(), n.format, waitingRoom(n.Memory))
 		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic/float64(n.shards), delivering/2)
 		s.order.Forget(n.ticketClock())
 		s.diskFull = n.diskFullFor(*s.members.Load())
@@ -147,9 +147,9 @@ func (s *shardService) Lead() {
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
-		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format), RecentBytes: cmp.Or(n.RecentBytes, recentBytes) / n.shards,
+		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format, waitingRoom(n.Memory)), RecentBytes: cmp.Or(n.RecentBytes, recentBytes) / n.shards,
 		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
-		Models:       n.historian.Models,
+		Models: n.historian.Models, Pressed: n.pool.Pressed,
 		KeepSettings: s.keepSettings(),
 		Search: func(suspect *shard.Suspect) {
 			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.ID, Suspect: suspect})
@@ -244,5 +244,5 @@ func (s *shardService) flush() bool {
 		s.leader.Recycle(s.unsent[0])
 		s.unsent[0], s.unsent = nil, s.unsent[1:]
 	}
-	return len(s.sentAt) > 0 || s.leader.Retrying()
+	return len(s.sentAt) > 0 || s.leader.Retrying() || s.leader.Postponing()
 }

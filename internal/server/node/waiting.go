@@ -3,15 +3,11 @@ package node
 import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/search"
 )
 
-// Copies that wait take at most maxWaitingBytes of a node: the search's part,
-// and the rest held in the shards.
-const (
-	maxWaitingBytes = 150_000_000
-	maxHeldBytes    = maxWaitingBytes - search.MaxBytes
-)
+// waitingRoom returns the most that copies which wait may take of a machine's
+// memory: once in the shards, and once more in the search.
+func waitingRoom(memory uint64) int { return int(min(max(memory/16, 75_000_000), 1_000_000_000)) }
 
 // heldBytes is the most that a held copy of a repairable frame takes, at its leader.
 func heldBytes(f *frame.Format) int {
@@ -21,7 +17,7 @@ func heldBytes(f *frame.Format) int {
 
 // maxHeld returns how many copies a shard may hold, so that they fit the node
 // with the most replicas even if it leads them all.
-func maxHeld(top *api.Topology, f *frame.Format) int {
+func maxHeld(top *api.Topology, f *frame.Format, room int) int {
 	if longest := longestFormat(top); longest != nil && longest.ReadingLen() > f.ReadingLen() {
 		f = longest
 	}
@@ -32,7 +28,7 @@ func maxHeld(top *api.Topology, f *frame.Format) int {
 			most = max(most, replicas[node])
 		}
 	}
-	return maxHeldBytes / heldBytes(f) / most
+	return room / heldBytes(f) / most
 }
 
 // waitingBytes returns a bound on the memory of the copies that wait here now.

@@ -16,6 +16,7 @@ type noFeed struct{}
 func (noFeed) Append([]byte) {}
 
 func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
+	maxHeldBytes := waitingRoom(0)
 	liveHeap := func() int {
 		var m runtime.MemStats
 		runtime.GC()
@@ -24,7 +25,7 @@ func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
 	}
 	for _, readingLen := range []int{40, frame.MaxReadingLen} {
 		format, _ := frame.NewFormat(readingLen)
-		limit := maxHeld(&api.Topology{Shards: []*api.Placement{{Nodes: []uint32{1}}}}, format)
+		limit := maxHeld(&api.Topology{Shards: []*api.Placement{{Nodes: []uint32{1}}}}, format, maxHeldBytes)
 		before, state := liveHeap(), shard.New(format, noFeed{}, noFeed{})
 		leader := shard.NewLeader(state, 0, 0, shard.Settings{
 			Budget: verify.NewBudget(0, 0), MaxHeld: limit, Search: func(*shard.Suspect) {},

@@ -1,0 +1,42 @@
+package search_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+)
+
+func TestAPoolIsPressedWhileItsWorkersAreShortOfTime(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.locked(func() { r.cost["quick"] = time.Millisecond })
+		play := func(perSecond int, d time.Duration) (pressed int) {
+			for range d / (100 * time.Millisecond) {
+				for range perSecond / 10 * nodes {
+					r.hear(1, r.garble(r.send(frame.Lean), 10, 12))
+				}
+				r.wait(100 * time.Millisecond)
+			}
+			for _, pool := range r.pools {
+				if pool.Pressed() {
+					pressed++
+				}
+			}
+			return pressed
+		}
+		for _, step := range []struct {
+			perSecond int
+			lasts     time.Duration
+			pressed   int
+		}{
+			{400, 2 * time.Second, 0},
+			{1000, time.Second, nodes},
+			{400, 4 * time.Second, nodes}, // as waiting has made it
+			{100, 4 * time.Second, 0},
+		} {
+			if pressed := play(step.perSecond, step.lasts); pressed != step.pressed {
+				t.Errorf("at %d searches a second, %d pools are pressed, want %d", step.perSecond, pressed, step.pressed)
+			}
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+// SiblingsCome is when nine in ten of a copy's siblings have come, if they will.
+const SiblingsCome = 400 * time.Millisecond
+
+// mostResumed bounds the postponed copies of one Flush, to a few milliseconds.
+const mostResumed = 1024
+
+// While the search is pressed, a held copy waits for its siblings before anything
+// is looked up for it. By then a clean one has explained many, and the rest go to
+// the search together.
+
+func (l *Leader) pressed() bool { return l.Pressed != nil && l.Pressed() }
+
+// want has a suspect searched, now or later.
+func (l *Leader) want(s *Suspect) {
+	if s.postponed = l.pressed(); s.postponed {
+		l.postponed = append(l.postponed, s)
+	} else {
+		l.search(s, nil)
+	}
+}
+
+// Postponing reports whether some copies wait for a later Flush to be searched.
+func (l *Leader) Postponing() bool { return len(l.postponed) > 0 }
+
+// resume passes on the copies that have waited, each with the others at its address.
+func (l *Leader) resume(clock time.Duration) {
+	for left := mostResumed; left > 0 && len(l.postponed) > 0 && clock-l.postponed[0].Since >= SiblingsCome; left-- {
+		first := pop(&l.postponed)
+		if !first.waits() {
+			continue
+		}
+		l.search(first, nil)
+		for s := *l.suspects.chain(first.addr); s != nil; s = s.next {
+			if s.addr == first.addr && s.waits() {
+				l.search(s, first)
+			}
+		}
+	}
+}
+
+func (s *Suspect) waits() bool { return s.postponed && s.Finding() == nil }
+
+// search looks up what the search needs of the meters at a suspect's address,
+// unless that has just been done for a neighbour there.
+func (l *Leader) search(s, neighbour *Suspect) {
+	layout, size := s.Report.Layout(l.state.format), len(s.Report.Frame())
+	s.postponed, s.Spare = false, l.Budget.Spare()
+	s.Foreign = s.reason == api.Reason_REASON_NOISE && l.Noise(s.Report, layout)
+	if s.Foreign && l.pressed() && !l.registered(s.addr) {
+		return // neither of its ends is a meter's
+	}
+	if neighbour != nil && len(neighbour.Report.Frame()) == size {
+		s.Senders = neighbour.Senders
+	} else {
+		s.Senders = l.sendersAt(s.addr, size)
+	}
+	if !s.Foreign {
+		s.Counters = l.countersAt(layout, s.addr)
+	}
+	l.Search(s)
+}
