@@ -85,7 +85,8 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			total.Known += r.Known
 			total.Superseded += r.Superseded
 			total.Pending += r.Pending
-			if stored += count; progress != nil {
+			stored += count
+			if progress != nil {
 				progress(stored)
 			}
 			return nil

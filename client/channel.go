@@ -65,7 +65,8 @@ func (ch *channel) watch(ctx context.Context) {
 	const tick, prodAfter = 100 * time.Millisecond, 300 * time.Millisecond
 	defer ch.Close()
 	for quiet := time.Duration(0); sleep(ctx, tick); {
-		if quiet += tick; ch.heard.Swap(false) || ch.calls.Load() == 0 {
+		quiet += tick
+		if ch.heard.Swap(false) || ch.calls.Load() == 0 {
 			quiet = 0
 		}
 		if node := ch.node.Load(); node != nil && ch.credential.Trusts(node) != nil {

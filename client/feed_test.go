@@ -79,7 +79,8 @@ func (f *fakeFeed) ReadReadings(r *api.ReadRequest, stream api.Feed_ReadReadings
 	}
 	for size := uint64(0); sleep(stream.Context(), time.Millisecond); size = 3 {
 		b := batchOf(at.Shard, at.Offset, at.Offset+size)
-		if at.Offset += size; f.tamper != nil {
+		at.Offset += size
+		if f.tamper != nil {
 			if err := f.tamper(b); err != nil {
 				return err
 			}
@@ -118,7 +119,8 @@ func (f *fakeFeed) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeS
 			return status.Error(codes.Unavailable, "stale")
 		}
 		b := batchOf(shard, at, at+size)
-		if at += size; f.tamper != nil {
+		at += size
+		if f.tamper != nil {
 			if err := f.tamper(b); err != nil {
 				return err
 			}
@@ -189,7 +191,8 @@ func TestReadingOutlivesAPausedAndADeadNode(t *testing.T) {
 	var goal uint64
 	faults := []func(){func() { f.nodes[0].paused.Store(true) }, f.nodes[1].kill}
 	err := c.ReadReadings(deadline(t), ReadOptions{Cursors: seq.next}, func(b *api.ReadingBatch) error {
-		if seq.take(b); seq.reached(goal+30) < fakeShards {
+		seq.take(b)
+		if seq.reached(goal+30) < fakeShards {
 			return nil
 		}
 		if len(faults) == 0 {
@@ -213,7 +216,8 @@ func TestAShardThatNobodyServesStopsNoOther(t *testing.T) {
 	})
 	seq := sequence{t, Cursors{1: 1000, 5: 1000}}
 	err := c.ReadReadings(deadline(t), ReadOptions{Start: Newest, Share: Share{1, 2}}, func(b *api.ReadingBatch) error {
-		if seq.take(b); seq.reached(1300) == 2 {
+		seq.take(b)
+		if seq.reached(1300) == 2 {
 			return errEnough
 		}
 		return nil
@@ -265,10 +269,12 @@ func TestBrokenStreamsLeaveALiveHolderNoGapAndNoDoubt(t *testing.T) {
 				} else if manual {
 					s.Confirm(last[b.Shard]) // always a batch behind
 				}
-				if last[b.Shard] = b; b.Replay {
+				last[b.Shard] = b
+				if b.Replay {
 					replays++
 				}
-				if seq.take(b); seq.reached(300) == fakeShards {
+				seq.take(b)
+				if seq.reached(300) == fakeShards {
 					stop()
 				}
 				return nil

@@ -149,11 +149,13 @@ func (s stream[Batch]) read(ctx context.Context, c *Client, ch *channel, stop *e
 		} else if err != nil {
 			return err
 		}
-		if *stop = s.take(b); *stop != nil {
+		*stop = s.take(b)
+		if *stop != nil {
 			return nil
 		}
 		if s.roams && time.Since(settled) > roamEvery {
-			if settled = time.Now(); c.holders(s.shard)[0] != ch.server {
+			settled = time.Now()
+			if c.holders(s.shard)[0] != ch.server {
 				return errElsewhere
 			}
 		}

@@ -265,7 +265,8 @@ func (s *Station) forget(id uint64) bool {
 		return false
 	}
 	delete(s.reports, id)
-	if p.unlink(); s.spare.size < maxSpare {
+	p.unlink()
+	if s.spare.size < maxSpare {
 		s.spare.push(p)
 	}
 	return true

@@ -46,7 +46,8 @@ func (s *Station) redial(avoid string, after time.Duration) *search {
 	}
 	h := &search{needed: make(chan struct{})}
 	h.ctx, h.callOff = context.WithCancel(s.ctx)
-	if s.search = h; s.ctx.Err() == nil {
+	s.search = h
+	if s.ctx.Err() == nil {
 		s.running.Go(func() { s.seek(h, avoid, after) })
 	}
 	return h

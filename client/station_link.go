@@ -46,7 +46,8 @@ func (l *link) inFlight() int { return l.live.size + l.backlog.size }
 func (l *link) doubtAfter() time.Duration { return l.patience * 5 / 9 }
 
 func (l *link) expectAnswer(now time.Time) {
-	if l.quietSince, l.waitingSince = now, now; !l.watching {
+	l.quietSince, l.waitingSince = now, now
+	if !l.watching {
 		l.lookAt(now.Add(l.doubtAfter()), now)
 	}
 }
@@ -96,7 +97,8 @@ func (s *Station) watch(l *link) {
 	move := later(doubt, l.waitingSince.Add(l.patience))
 	switch {
 	case l.inFlight() == 0 || l.ctx.Err() != nil:
-		if l.watching = false; l != s.link {
+		l.watching = false
+		if l != s.link {
 			l.hangUp(errRetired)
 		}
 	case now.Before(l.due): // it was set again as it fired
@@ -118,7 +120,8 @@ func (s *Station) watch(l *link) {
 			l.stalled = true
 			s.stalls++
 		}
-		if s.redial(l.server, 0).need(); now.Before(end) {
+		s.redial(l.server, 0).need()
+		if now.Before(end) {
 			l.lookAt(end, now)
 		} else {
 			l.hangUp(errSilent)
@@ -173,7 +176,8 @@ func (s *Station) leave(l *link, now time.Time) {
 func (s *Station) heard(l *link, r *api.Receipt, now time.Time) {
 	// A starved node falls silent again and again, and handshakes would starve the others.
 	const trustFor = 30 * time.Second
-	if l.quietSince = now; len(r.Acked) > 0 {
+	l.quietSince = now
+	if len(r.Acked) > 0 {
 		l.waitingSince = now
 	}
 	if r.Move {

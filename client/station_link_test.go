@@ -95,7 +95,8 @@ func TestANodeThatSendsButDoesNotHearIsLeftAsSoonAsASilentOne(t *testing.T) {
 		s.expect(760, "dialling a spare")
 		s.expect(910, "moving")
 		second := s.join("second")
-		if s.at(911); s.inFlight(second) != 1 {
+		s.at(911)
+		if s.inFlight(second) != 1 {
 			s.t.Error("the report still waits for the first node")
 		}
 	})
@@ -126,10 +127,12 @@ func TestALinkThatIsLeftGetsOnlyAShortTimeToAnswer(t *testing.T) {
 		s.first.receipts <- &api.Receipt{Move: true}
 		s.expect(100, "moving")
 		second := s.join("second")
-		if s.at(290); s.inFlight(second) != 0 {
+		s.at(290)
+		if s.inFlight(second) != 0 {
 			s.t.Error("the report was sent again too soon")
 		}
-		if s.at(310); s.inFlight(second) != 1 || !errors.Is(context.Cause(s.first.link.ctx), errRetired) {
+		s.at(310)
+		if s.inFlight(second) != 1 || !errors.Is(context.Cause(s.first.link.ctx), errRetired) {
 			s.t.Error("the report still waits for the first node")
 		}
 	})
@@ -143,7 +146,8 @@ func TestANodeThatSendsAStationAwayDoesNotHoldItBackAtTheNext(t *testing.T) {
 		}}
 		s.at(100)
 		second := s.join("second")
-		if s.at(101); s.inFlight(second) != 1 {
+		s.at(101)
+		if s.inFlight(second) != 1 {
 			s.t.Error("the report waits out the first node's retry time")
 		}
 	})

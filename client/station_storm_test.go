@@ -116,7 +116,8 @@ func TestUnderALastingOverloadWhatGetsThroughIsFresh(t *testing.T) {
 		if taken >= int(since.Seconds()*capacity) {
 			return &api.Refusal{Reason: api.RefusalReason_REFUSAL_REASON_OVERLOADED, RetryAfterMs: 200}
 		}
-		if taken++; since < time.Minute && since-time.Duration(id)*20*time.Millisecond > 1500*time.Millisecond {
+		taken++
+		if since < time.Minute && since-time.Duration(id)*20*time.Millisecond > 1500*time.Millisecond {
 			stale++
 		}
 		return nil

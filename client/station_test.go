@@ -240,7 +240,8 @@ func TestStationsSpreadOverNodes(t *testing.T) {
 	first := map[string]int{}
 	for range 1000 {
 		order := s.candidates("b")
-		if first[order[0]]++; order[2] != "b" {
+		first[order[0]]++
+		if order[2] != "b" {
 			t.Fatalf("the failed node is not last in %v", order)
 		}
 	}

@@ -110,7 +110,8 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 				return err
 			}
 			// The shard was down when the name was new.
-			if _, err, _ = late.Do("", func() (any, error) { return s.client.AwaitRegistration(ctx, s.name) }); err != nil {
+			_, err, _ = late.Do("", func() (any, error) { return s.client.AwaitRegistration(ctx, s.name) })
+			if err != nil {
 				return err
 			}
 			return s.receive(ctx, shard, h, deliver, finish)

@@ -110,7 +110,8 @@ func parseMessage(msg []byte, fcnt uint32) Uplink {
 	if portAt > foptsAt {
 		u.FOpts = msg[foptsAt:portAt]
 	}
-	if u.NoPort = portAt == len(msg); !u.NoPort {
+	u.NoPort = portAt == len(msg)
+	if !u.NoPort {
 		u.Header.Port, u.Payload = msg[portAt], msg[portAt+1:]
 	}
 	return u

@@ -69,7 +69,8 @@ func TestFieldsSayWhereTheCipherTextIs(t *testing.T) {
 			at := l.ReadingBit(i)
 			want[at/8] ^= (other[i/8] ^ reading[i/8]) >> (i % 8) & 1 << (at % 8)
 		}
-		if l.PutCipher(data, other); !bytes.Equal(data, want) {
+		l.PutCipher(data, other)
+		if !bytes.Equal(data, want) {
 			t.Fatalf("PutCipher gave %x, want %x", data, want)
 		}
 		var count [4]int

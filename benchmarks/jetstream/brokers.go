@@ -95,7 +95,8 @@ func (b *brokers) retry(ctx context.Context, try func(context.Context) error) er
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		once, cancel := context.WithTimeout(ctx, 2*time.Second)
 		err := try(once)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return nil
 		}
 		if ctx.Err() != nil || time.Since(began) > time.Minute {

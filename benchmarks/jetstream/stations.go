@@ -76,7 +76,8 @@ func (s *stations) Offer(index uint32, r *api.Report, _ audit.Origin, due time.T
 	st.lastID++
 	r.Id = st.lastID
 	one, _ := (&api.ReportBatch{Reports: []*api.Report{r}}).MarshalVT() // it cannot fail
-	if st.batch, st.due = append(st.batch, one...), append(st.due, due); len(st.due) == 1 {
+	st.batch, st.due = append(st.batch, one...), append(st.due, due)
+	if len(st.due) == 1 {
 		st.timer.Reset(s.linger)
 	}
 }

@@ -101,7 +101,8 @@ func (c *cli) rejoin(ctx context.Context, n *localcluster.Node, wipe bool) (seco
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
-	if n.Kill(); wipe {
+	n.Kill()
+	if wipe {
 		if err := errors.Join(os.RemoveAll(n.Data), os.Mkdir(n.Data, 0o700)); err != nil {
 			return 0, err
 		}

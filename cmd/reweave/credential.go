@@ -123,7 +123,8 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 		if err := c.with(func(admin *client.Client) error {
 			// The status, unlike the topology, is never given without the revocations.
 			status, err := admin.GetStatus(ctx, &api.StatusRequest{})
-			if revoked = status.GetTopology().GetRevoked(); len(c.Server) == 0 {
+			revoked = status.GetTopology().GetRevoked()
+			if len(c.Server) == 0 {
 				issuer.Servers = topology.Addresses(status.GetTopology())
 			}
 			return err

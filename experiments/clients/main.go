@@ -151,7 +151,8 @@ func (b *bench) cost() {
 		done, got := errors.New("done"), uint64(0)
 		before, start := cpu(), time.Now()
 		if err := read(ctx, func(batch *api.ReadingBatch) error {
-			if got += uint64(len(batch.Readings)); got == b.sent {
+			got += uint64(len(batch.Readings))
+			if got == b.sent {
 				return done
 			}
 			return nil

@@ -85,7 +85,8 @@ func (t trial) run() (o outcome) {
 				break
 			}
 		}
-		if o.times = append(o.times, spent); missed {
+		o.times = append(o.times, spent)
+		if missed {
 			o.missed[shapeOf(sent, copies)]++
 		}
 		solver.Learn(&t.hints.Habits, t.profile, copies[0], sent) // as a node does where a clean copy follows
@@ -160,7 +161,8 @@ func (g registry) judge(l *frame.Layout, candidates []repair.Candidate, o *outco
 			reach = verify.Window
 		}
 		result := verify.Try(l, c.Frame, meters, reach, math.MaxInt)
-		if o.failed += result.Failed; result.OK {
+		o.failed += result.Failed
+		if result.OK {
 			return c.Frame, meters[result.Meter] == g.sender
 		}
 	}

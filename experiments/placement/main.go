@@ -56,7 +56,8 @@ func main() {
 			load, partners, copied := make([]int, nodes), map[[2]uint32]bool{}, 0
 			for s, group := range now {
 				for _, n := range group {
-					if load[n-1]++; !slices.Contains(before[s], n) {
+					load[n-1]++
+					if !slices.Contains(before[s], n) {
 						copied++
 					}
 					for _, other := range group {

@@ -72,7 +72,8 @@ func (s study) generate(fleet sim.Fleet, name string, adjust func(*sim.Scenario)
 	}
 	lost := 0
 	for t := range g.All() {
-		if log = append(log, t); !t.Noise && !t.HasCleanCopy() {
+		log = append(log, t)
+		if !t.Noise && !t.HasCleanCopy() {
 			lost++
 		}
 		if lost >= s.Lost {

@@ -100,7 +100,8 @@ func vectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int
 		for _, p := range profiles {
 			for range each {
 				v, output := randomVector(r, p, max(n, 1)), "refused"
-				if v.readingLen = n; err == nil {
+				v.readingLen = n
+				if err == nil {
 					output = v.output(format)
 				}
 				lines = append(lines, v.input()+" = "+output)

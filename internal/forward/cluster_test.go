@@ -75,7 +75,8 @@ func start(t testing.TB, argv ...string) *localcluster.Process {
 	p := &localcluster.Process{Argv: argv, Log: file(t, "log", "")}
 	check(p.Start())
 	t.Cleanup(func() {
-		if p.Kill(); t.Failed() {
+		p.Kill()
+		if t.Failed() {
 			t.Logf("%v:\n%s", argv, p.LogTail())
 		}
 	})
@@ -191,7 +192,8 @@ func (c *cluster) readings(n int) (readings []*api.Reading) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 3*await.Patience)
 	defer cancel()
 	err := c.admin.ReadReadings(ctx, client.ReadOptions{}, func(b *api.ReadingBatch) error {
-		if readings = append(readings, b.Readings...); len(readings) >= n {
+		readings = append(readings, b.Readings...)
+		if len(readings) >= n {
 			cancel()
 		}
 		return nil

@@ -77,7 +77,8 @@ func TestTheServerGetsEachGatewaysBestCopyOfTheLatestFrame(t *testing.T) {
 	}
 	tmsts := func() (got []uint32) {
 		for _, u := range server.Record().Uplinks {
-			if got = append(got, u.Tmst); u.Codr != "4/6" {
+			got = append(got, u.Tmst)
+			if u.Codr != "4/6" {
 				t.Fatalf("got %+v", u)
 			}
 		}

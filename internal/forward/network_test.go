@@ -186,7 +186,8 @@ func TestAgentKeepsReportsThroughAnOutageAndItsOwnDeath(t *testing.T) {
 	order := c.readings(readings + 1)
 	live, seen := 0, map[uint64]bool{}
 	for i, r := range order {
-		if seen[r.DevEui] = true; r.DevEui == uint64(fleet.EUI(readings)) {
+		seen[r.DevEui] = true
+		if r.DevEui == uint64(fleet.EUI(readings)) {
 			live = i
 		}
 	}

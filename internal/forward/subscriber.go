@@ -168,7 +168,8 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 				arriving = nil
 			}
 		case now := <-ticker.C:
-			if book.confirmDelivered(); book.isBlocked(now) {
+			book.confirmDelivered()
+			if book.isBlocked(now) {
 				unsubscribe()
 			}
 		}

@@ -100,7 +100,8 @@ func TestFilesAndRenewal(t *testing.T) {
 	}
 	renewed := issue(a, "node:1")
 	for _, next := range []*Credential{renewed, issue(a, "node:2"), issue(must(NewAuthority()), "node:1")} {
-		if save(path, next); !held.Certificate().Equal(renewed.Certificate()) {
+		save(path, next)
+		if !held.Certificate().Equal(renewed.Certificate()) {
 			t.Errorf("after a file for %v, the holder lacks its renewal", next.Identity())
 		}
 	}

@@ -252,7 +252,8 @@ func (c *cluster) tryWrite(g, count, size int) bool {
 			var numbers []uint64
 			for data := make([]byte, size); len(numbers) < count; numbers = append(numbers, c.next) {
 				c.next++
-				if binary.LittleEndian.PutUint64(data, c.next); !n.groups[g].Propose(data) {
+				binary.LittleEndian.PutUint64(data, c.next)
+				if !n.groups[g].Propose(data) {
 					break
 				}
 			}

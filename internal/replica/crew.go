@@ -59,7 +59,8 @@ func (s *seat) open() {
 
 // back needs the crew's mu.
 func (s *seat) back() {
-	if s.away = false; s.due {
+	s.away = false
+	if s.due {
 		s.crew.waiting = append(s.crew.waiting, s)
 	}
 }
@@ -110,7 +111,8 @@ func (c *crew) round(bell chan struct{}) (listed bool) {
 			c.flush()
 			flushed = c.process.Now()
 		}
-		if c.mu.Lock(); more {
+		c.mu.Lock()
+		if more {
 			s.back()
 		}
 	}
@@ -129,7 +131,8 @@ func (c *crew) take() *seat {
 		return nil
 	}
 	s := c.waiting[c.next]
-	if c.next++; 2*c.next >= len(c.waiting) {
+	c.next++
+	if 2*c.next >= len(c.waiting) {
 		c.waiting, c.next = append(c.waiting[:0], c.waiting[c.next:]...), 0
 	}
 	s.due, s.away = false, true

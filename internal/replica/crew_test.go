@@ -19,7 +19,8 @@ func TestARoundSharesOneFlush(t *testing.T) {
 		s.Wake()
 		s.open()
 	}
-	if w.Run(time.Second, nil); turns != 10 || flushes != 1 {
+	w.Run(time.Second, nil)
+	if turns != 10 || flushes != 1 {
 		t.Errorf("%d turns and %d flushes, want 10 and 1", turns, flushes)
 	}
 }
@@ -39,7 +40,8 @@ func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
 	w.Run(helpAfter, nil)
 	for want := 1; want <= 3; want++ {
 		p.After(0, other.Wake)
-		if w.Run(0, nil); turns != want || flushes != want {
+		w.Run(0, nil)
+		if turns != want || flushes != want {
 			t.Fatalf("%d turns and %d flushes, want %d", turns, flushes, want)
 		}
 	}
@@ -53,7 +55,8 @@ func TestEveryWakeIsFollowedByATurn(*testing.T) {
 	for range 8 {
 		jobs, turns := make(chan chan struct{}, 3), 0
 		s := c.seat(func() bool {
-			if turns++; turns%100 == 0 {
+			turns++
+			if turns%100 == 0 {
 				time.Sleep(2 * helpAfter)
 			}
 			for len(jobs) > 0 {

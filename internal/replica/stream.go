@@ -120,7 +120,8 @@ func (f *frameReader) point() (consensus.Point, error) {
 // Read gives the machine's bytes.
 func (f *frameReader) Read(p []byte) (int, error) {
 	if len(f.unread) == 0 && f.err == nil {
-		if f.unread, f.err = f.frame(); f.err == nil && len(f.unread) == 0 {
+		f.unread, f.err = f.frame()
+		if f.err == nil && len(f.unread) == 0 {
 			f.err = io.EOF
 		}
 	}

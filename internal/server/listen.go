@@ -56,7 +56,8 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 			shaking, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			err := conn.HandshakeContext(shaking)
 			cancel()
-			if <-handshakes; err == nil {
+			<-handshakes
+			if err == nil {
 				err = s.serveConn(ctx, w, conn, calls)
 			} else if id, ok := expired(err); ok {
 				complaint.Do(func() {

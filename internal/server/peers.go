@@ -83,7 +83,8 @@ func (p *peers) Peer(peer, epoch uint32) (control.PeerClient, error) {
 		if err != nil {
 			return nil, err
 		}
-		if p.conns[peer] = (&peerConn{conn, epoch}); old != nil {
+		p.conns[peer] = (&peerConn{conn, epoch})
+		if old != nil {
 			_ = old.Close()
 		}
 	}

@@ -101,7 +101,8 @@ func start(t *testing.T, config Config) rig {
 	done := make(chan error)
 	go func() { done <- Run(ctx, config) }()
 	stop := sync.OnceValue(func() string {
-		if cancel(); <-done != nil {
+		cancel()
+		if <-done != nil {
 			t.Error("the agent failed")
 		}
 		flushLog()

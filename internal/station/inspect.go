@@ -108,7 +108,8 @@ func (t Triage) describe(station string, r *api.Report) inspected {
 		return line
 	}
 	line.Profile = layout.Profile().String()
-	if line.Intact = r.Crc != api.RadioCRC_RADIO_CRC_BAD && layout.Intact(r.Frame); line.Intact {
+	line.Intact = r.Crc != api.RadioCRC_RADIO_CRC_BAD && layout.Intact(r.Frame)
+	if line.Intact {
 		line.DevAddr = layout.Addr(r.Frame).String()
 	}
 	for chunk := range layout.Chunks() {

@@ -109,7 +109,8 @@ func (r *relay) pass(d semtech.Datagram, from netip.AddrPort) {
 	switch {
 	case r == nil:
 	case d.Kind == semtech.PullData:
-		if r.puller.Store(&from); r.unanswered.Add(1) > 3 {
+		r.puller.Store(&from)
+		if r.unanswered.Add(1) > 3 {
 			r.silent()
 		}
 		r.down.Send(d)

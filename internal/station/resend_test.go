@@ -35,7 +35,8 @@ func TestFramesOfAnOutageReachTheNetworkServerLater(t *testing.T) {
 			got := map[uint32]bool{}
 			await.Until(t, "every frame", func() bool {
 				for _, u := range server.Record().Uplinks {
-					if got[u.Tmst] = true; u.Gateway != eui || !bytes.Equal(u.Data, plain) {
+					got[u.Tmst] = true
+					if u.Gateway != eui || !bytes.Equal(u.Data, plain) {
 						t.Fatalf("got %+v", u)
 					}
 				}
@@ -55,7 +56,8 @@ func TestAcknowledgedFramesAreNotKept(t *testing.T) {
 		defer r.mu.Unlock()
 		return len(r.pushes) == 0
 	})
-	if r.close(); len(out.queue) > 0 {
+	r.close()
+	if len(out.queue) > 0 {
 		t.Error("the frame would be sent again")
 	}
 }

@@ -191,7 +191,8 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 			e, said := open(), ""
 			for e.send(body); said == ""; {
 				receipt, err := e.receive()
-				if said = receipt.GetError(); err != nil {
+				said = receipt.GetError()
+				if err != nil {
 					said = status.Code(err).String() + ": " + err.Error()
 				}
 			}
@@ -205,7 +206,8 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 		for acked, malformed := false, 0; !acked || malformed < 2; {
 			receipt := must(e.receive())
 			for _, id := range receipt.Acked {
-				if acked = true; id != good.Id {
+				acked = true
+				if id != good.Id {
 					t.Fatalf("transport %d acknowledged report %d", i, id)
 				}
 			}

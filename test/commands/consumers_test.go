@@ -29,7 +29,8 @@ func TestTailKeepsItsPlace(t *testing.T) {
 			meters := map[string]int{}
 			for _, command := range commands {
 				for _, l := range s.lines(command) {
-					if meters[l.DevEUI]++; l.FCnt != fcnt || meters[l.DevEUI] > 1 {
+					meters[l.DevEUI]++
+					if l.FCnt != fcnt || meters[l.DevEUI] > 1 {
 						t.Fatalf("%s repeated %+v", way, l)
 					}
 				}

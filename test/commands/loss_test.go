@@ -133,7 +133,8 @@ func TestNoConsumerSkipsWhatComesAfterAnAcceptedLoss(t *testing.T) {
 			count += len(b.Readings)
 			return nil
 		}))
-		if rest += count; uint64(count) != span.To-span.From {
+		rest += count
+		if uint64(count) != span.To-span.From {
 			t.Errorf("the span %v has %d readings", span, count)
 		}
 	}

@@ -49,7 +49,8 @@ func TestAMetersLife(t *testing.T) {
 	s.transmit(station, 11, first)
 	want := line{DevEUI: eui, Session: first.session(), FCnt: 11, Payload: hex.EncodeToString(first.payload(11)), Outcome: "clean", Stations: []string{gateway}}
 	got := s.delivered(1)[0]
-	if want.Shard = got.Shard; fmt.Sprint(got) != fmt.Sprint(want) {
+	want.Shard = got.Shard
+	if fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 

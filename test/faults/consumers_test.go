@@ -32,7 +32,8 @@ func (r *rig) underNodeFaults(life func(ctx context.Context) error) {
 			ctx, cancel := context.WithTimeout(faulting, time.Duration(20+lives.IntN(2000))*time.Millisecond)
 			err := life(ctx)
 			expired := ctx.Err() != nil
-			if cancel(); !expired {
+			cancel()
+			if !expired {
 				return fmt.Errorf("ended early: %w", err)
 			}
 		}
@@ -55,7 +56,8 @@ func TestReaderCrashesAndResumes(t *testing.T) {
 		life := func(ctx context.Context) error {
 			return r.consumer.ReadReadings(ctx, client.ReadOptions{Cursors: maps.Clone(cursors)}, func(b *api.ReadingBatch) error {
 				reader.Readings(time.Now(), b)
-				if cursors[b.Shard] = b.NextOffset; maps.Equal(cursors, end) {
+				cursors[b.Shard] = b.NextOffset
+				if maps.Equal(cursors, end) {
 					return errCaughtUp
 				}
 				return nil
@@ -87,7 +89,8 @@ func TestSubscriberCrashes(t *testing.T) {
 			s := r.consumer.NewSubscription(name, client.SubscribeOptions{ManualConfirm: true})
 			crash, _ := ctx.Deadline()
 			return s.Run(ctx, func(b *api.ReadingBatch) error {
-				if record.Readings(time.Now(), b); time.Until(crash) < 200*time.Millisecond {
+				record.Readings(time.Now(), b)
+				if time.Until(crash) < 200*time.Millisecond {
 					return nil
 				}
 				s.Confirm(b)
@@ -173,7 +176,8 @@ func TestFencing(t *testing.T) {
 				r.Fatal("the old holder was not fenced")
 			}
 			r.awaitReady(r.nodes...)
-			if old = current; len(old) > 0 {
+			old = current
+			if len(old) > 0 {
 				r.Fatalf("the new holder ended with %v", <-old)
 			}
 		}

@@ -65,7 +65,8 @@ func (r *rig) delay(least, most time.Duration, links ...link) (undo func()) {
 		time.Sleep(most)
 		r.must(tun.Close())
 		line.Wait()
-		if r.note("no more delay, after %d packets", count); count < 100 {
+		r.note("no more delay, after %d packets", count)
+		if count < 100 {
 			r.Error("the links' packets were not delayed")
 		}
 	}

@@ -94,7 +94,8 @@ func (n *node) checkCap() {
 	n.rig.command(n.device.inCgroup("dd", "if=/dev/zero", "count=1", "conv=fsync", "of="+probe)...)
 	took := time.Since(start)
 	n.rig.must(os.Remove(probe))
-	if n.rig.note("under the cap, a synced write on node %d takes %v", n.id, took.Round(time.Millisecond)); took < 200*time.Millisecond {
+	n.rig.note("under the cap, a synced write on node %d takes %v", n.id, took.Round(time.Millisecond))
+	if took < 200*time.Millisecond {
 		n.rig.Fatal("the disk is not slow")
 	}
 }

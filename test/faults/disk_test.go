@@ -61,7 +61,8 @@ func (n *node) damageFolder(folder string, share float64, damage func(r *rig, co
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		r.must(err)
-		if content = damage(r, content); content == nil {
+		content = damage(r, content)
+		if content == nil {
 			r.must(os.Remove(path))
 			continue
 		}

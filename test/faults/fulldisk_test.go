@@ -48,7 +48,8 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 				r.await("the small disk is full", 3*patience, func() bool { return r.alerted(small, "stop copying") })
 				time.Sleep(audit.Deadline)
 				var disk syscall.Statfs_t
-				if r.must(syscall.Statfs(small.data(), &disk)); disk.Bavail == 0 {
+				r.must(syscall.Statfs(small.data(), &disk))
+				if disk.Bavail == 0 {
 					r.Error("the node has kept no reserve")
 				}
 				if toTheLastByte {

@@ -53,7 +53,8 @@ func TestHistoryOutlastsFaults(t *testing.T) {
 	}
 	compare := func(fault string, after float64) {
 		t.Helper()
-		if t.Logf("%s: %.1f%%, against %.1f%%", fault, after, before); after < before-1 {
+		t.Logf("%s: %.1f%%, against %.1f%%", fault, after, before)
+		if after < before-1 {
 			t.Errorf("%s cost more than a point", fault)
 		}
 	}

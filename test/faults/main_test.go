@@ -28,7 +28,8 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	if flag.Parse(); *runningCluster != "" {
+	flag.Parse()
+	if *runningCluster != "" {
 		if flag.Lookup("test.run").Value.String() == "" {
 			_ = flag.Set("test.run", "^TestRunningCluster$") // the flag exists
 		}

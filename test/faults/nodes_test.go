@@ -213,7 +213,8 @@ func (r *rig) awaitDemotion(gone *node) {
 		replicas := 0
 		for _, n := range r.status().GetNodes() {
 			for _, replica := range n.Replicas {
-				if replicas++; n.Id != gone.id && slices.Contains(replica.Voters, gone.id) {
+				replicas++
+				if n.Id != gone.id && slices.Contains(replica.Voters, gone.id) {
 					return false
 				}
 			}

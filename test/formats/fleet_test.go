@@ -213,7 +213,8 @@ func (s *site) verdicts(shard int, end uint64) (all []*api.Verdict) {
 	defer done()
 	err := s.admin.ReadVerdicts(ctx, client.ReadOptions{Cursors: client.Cursors{uint32(shard): 0}}, func(b *api.VerdictBatch) error {
 		if int(b.Shard) == shard {
-			if all = append(all, b.Verdicts...); b.NextOffset >= end {
+			all = append(all, b.Verdicts...)
+			if b.NextOffset >= end {
 				done()
 			}
 		}

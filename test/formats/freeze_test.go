@@ -168,7 +168,8 @@ func (s *site) leaveInDoubt(name string) {
 			}
 			return nil
 		})
-		if crash(); !errors.Is(err, context.Canceled) {
+		crash()
+		if !errors.Is(err, context.Canceled) {
 			s.Fatal(err)
 		}
 		for _, span := range must(s.admin.GetConsumer(s.ctx, name)).Unconfirmed {

@@ -125,7 +125,8 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 	for _, n := range s.Nodes() {
 		for line := range strings.Lines(string(must(os.ReadFile(n.Log)))) {
 			var entry struct{ Level, Msg string }
-			if s.check(json.Unmarshal([]byte(line), &entry)); entry.Level == "ERROR" || regexp.MustCompile(`corrupt|damage|rebuild`).MatchString(entry.Msg) {
+			s.check(json.Unmarshal([]byte(line), &entry))
+			if entry.Level == "ERROR" || regexp.MustCompile(`corrupt|damage|rebuild`).MatchString(entry.Msg) {
 				t.Errorf("node %d: %s", n.ID, line)
 			}
 		}

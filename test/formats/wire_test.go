@@ -88,7 +88,8 @@ func TestAStationOfVersion1IsServed(t *testing.T) {
 		for len(receipt.Acked)+len(receipt.Refused) == 0 {
 			receipt, wire = receive()
 		}
-		if acked = bytes.HasPrefix(wire, fromHex("0a01 07")); !acked {
+		acked = bytes.HasPrefix(wire, fromHex("0a01 07"))
+		if !acked {
 			if len(receipt.Refused) == 0 || receipt.Refused[0].RetryAfterMs == 0 {
 				t.Fatalf("the receipt is %x: %v", wire, receipt)
 			}
@@ -229,7 +230,8 @@ func TestReplicationMessagesKeepTheirBytes(t *testing.T) {
 		if err != nil || len(got.Entries) != 1 || !proto.Equal(got.Entries[0], entry) {
 			t.Fatalf("%x is read as %+v (%v)", wire, got, err)
 		}
-		if want.Entries = got.Entries; !reflect.DeepEqual(got, want) || !bytes.Equal(want.AppendTo(nil), wire) {
+		want.Entries = got.Entries
+		if !reflect.DeepEqual(got, want) || !bytes.Equal(want.AppendTo(nil), wire) {
 			t.Errorf("%x is read as %+v, and %+v written as %x", wire, got, want, want.AppendTo(nil))
 		}
 	}

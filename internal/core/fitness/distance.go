@@ -62,10 +62,12 @@ func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, ali
 			slower, proven = true, proven || d.slowFor >= trips[id]+newsAfter
 		}
 	}
-	if d.window = d.window << 1 % (1 << windowTicks); slower {
+	d.window = d.window << 1 % (1 << windowTicks)
+	if slower {
 		d.window++
 	}
-	if d.slowFor += timing.Watch; d.window == 0 {
+	d.slowFor += timing.Watch
+	if d.window == 0 {
 		d.slowFor = 0
 	}
 	switch count := bits.OnesCount16(d.window); {
@@ -73,7 +75,8 @@ func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, ali
 		d.probation = min(max(2*d.probation, leastProbation), mostProbation)
 		d.left, d.calm = d.probation, 0
 	case !d.far():
-		if d.calm++; d.calm == calmTicks {
+		d.calm++
+		if d.calm == calmTicks {
 			d.probation = 0
 		}
 	case count >= farTicks/2:

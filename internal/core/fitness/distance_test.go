@@ -62,11 +62,13 @@ func TestOneSlowNodeStepsAsideOnceAndComesBack(t *testing.T) {
 		random, n := rand.New(rand.NewPCG(seed, 0)), &network{}
 		slow := onFirst(func() time.Duration { return lossy(random) })
 		n.run(time.Second, 0, quick)
-		if n.run(1500*time.Millisecond, 0, slow); !n.judges[0].far() {
+		n.run(1500*time.Millisecond, 0, slow)
+		if !n.judges[0].far() {
 			t.Fatalf("seed %d: the slow node has not noticed", seed)
 		}
 		n.run(time.Minute, 0, slow)
-		if n.run(7*time.Second, 0, quick); n.changes != [3]int{2, 0, 0} {
+		n.run(7*time.Second, 0, quick)
+		if n.changes != [3]int{2, 0, 0} {
 			t.Fatalf("seed %d: the nodes changed their minds %v times", seed, n.changes)
 		}
 	}
@@ -90,7 +92,8 @@ func TestNothingMovesUnlessOneNodesNetworkIsAtFault(t *testing.T) {
 	} {
 		n := &network{}
 		n.run(time.Second, 0, quick)
-		if n.run(time.Hour, c.held, c.trip); n.changes != [3]int{} {
+		n.run(time.Hour, c.held, c.trip)
+		if n.changes != [3]int{} {
 			t.Errorf("%s: the nodes changed their minds %v times", name, n.changes)
 		}
 	}
@@ -113,7 +116,8 @@ func TestOldNewsOfAPeerDoesNotMakeANodeFar(t *testing.T) {
 	var d distance
 	stale := map[uint32]*control.Beacon{2: {Open: true, RoundTripUs: 1000}}
 	for stalled := timing.Watch; stalled < 2*time.Second; stalled += timing.Watch {
-		if d.judge(map[uint32]time.Duration{2: stalled, 3: stalled}, 0, stale); d.far() {
+		d.judge(map[uint32]time.Duration{2: stalled, 3: stalled}, 0, stale)
+		if d.far() {
 			t.Fatalf("far, after %v in which nothing came back", stalled)
 		}
 	}

@@ -129,7 +129,8 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, most float32) {
 	ceiling := *v.norm - v.baseCost + v.base.evidence + log2(t.share(&d.shares))
 	var flips bitset
 	sys.apply(&flips, d.words, choice{pivots: first})
-	if d.consider(v, t, &flips, ceiling); d.sure {
+	d.consider(v, t, &flips, ceiling)
+	if d.sure {
 		return
 	}
 	keep := leastKept + int(exp2(min(sys.excess(), max(most, 0)+0.5)))

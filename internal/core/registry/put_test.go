@@ -45,7 +45,8 @@ func TestARefusedTwinLeavesItsMeterAsItWas(t *testing.T) {
 		call := []*api.Meter{twinOf(joined(1, 1), 2), joined(3, 1), joined(4, 2), twinOf(joined(2, 1), 4)}
 		c.left = rapid.IntRange(0, 20).Draw(rt, "commands before the failure")
 		_, _ = put(t, g, call...)
-		if c.left = -1; rapid.Bool().Draw(rt, "an import in between") {
+		c.left = -1
+		if rapid.Bool().Draw(rt, "an import in between") {
 			mustPut(t, g, joined(2, 1))
 		}
 		_, err := put(t, g, call...)
@@ -125,7 +126,8 @@ func TestARejoinLeavesOnlyATombstone(t *testing.T) {
 			fleet = append(fleet, joined(eui+1, join))
 		}
 		mustPut(t, g, fleet...)
-		if c.pass(t, 14*24*time.Hour); join == settled {
+		c.pass(t, 14*24*time.Hour)
+		if join == settled {
 			before = c.storedBytes(t)
 		}
 	}

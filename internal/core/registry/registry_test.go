@@ -67,7 +67,8 @@ func TestRepeatingACallThatFailedHalfwayCompletesIt(t *testing.T) {
 		twice := func(t *rapid.T, call func() error) {
 			c.left = rapid.IntRange(0, 6).Draw(t, "commands before the failure")
 			_ = call()
-			if c.left = -1; call() != nil {
+			c.left = -1
+			if call() != nil {
 				t.Fatal("the repeat failed")
 			}
 		}

@@ -53,7 +53,8 @@ func (s *search) swapsAndBurst(least float32, overlapsOnly bool) {
 				spare += agreeingCost - overlapCost
 			}
 			limit := min(a.size, spare-int(least))
-			if s.work += 10 + len(swaps); limit > 0 && len(swaps) <= maxUnknowns && (inside || !overlapsOnly) {
+			s.work += 10 + len(swaps)
+			if limit > 0 && len(swaps) <= maxUnknowns && (inside || !overlapsOnly) {
 				s.offerSolutions(ln, a, limit, swaps, float32(spare))
 			}
 		}

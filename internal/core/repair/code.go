@@ -53,7 +53,8 @@ func newCode(l *frame.Layout) *code {
 	zeros, flipped := make([]byte, l.Size()), make([]byte, l.Size())
 	for i := range c.bits {
 		flipped[i/8] = 1 << (i % 8)
-		if c.counters = append(c.counters, uint8(l.Counter(flipped)^l.Counter(zeros))); l.NwkAddr(flipped) != 0 {
+		c.counters = append(c.counters, uint8(l.Counter(flipped)^l.Counter(zeros)))
+		if l.NwkAddr(flipped) != 0 {
 			c.addressBits = i + 1
 		}
 		flipped[i/8] = 0

@@ -75,7 +75,8 @@ func (s *Solver) Learn(h *Habits, p frame.Profile, c Copy, sent []byte) {
 
 func (s *search) learn(h *Habits, sent []byte) {
 	var truth pattern
-	if truth.load(sent); s.same(&truth, &s.heard[0]) {
+	truth.load(sent)
+	if s.same(&truth, &s.heard[0]) {
 		return
 	}
 	// A copy counts for each kind by the chance that it is of that kind.

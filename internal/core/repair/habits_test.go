@@ -10,7 +10,8 @@ import (
 // expecting returns c as a shard passes it on whose one meter at the address is
 // `gap` counters behind the frame.
 func (b *bench) expecting(sent []byte, c repair.Copy, gap uint32) repair.Copy {
-	if c.Counters = repair.NoMeters(); b.layout.NwkAddr(c.Frame) == b.layout.NwkAddr(sent) {
+	c.Counters = repair.NoMeters()
+	if b.layout.NwkAddr(c.Frame) == b.layout.NwkAddr(sent) {
 		c.Counters.Add(b.layout.Counter(sent) - gap)
 	}
 	return c

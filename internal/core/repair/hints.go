@@ -38,7 +38,8 @@ func HintsFor(meters *Prefixes) (h Hints) {
 	var prefixes []frame.DevAddr
 	var total, covered uint64
 	for p, n := range meters {
-		if total += n; n > 0 {
+		total += n
+		if n > 0 {
 			prefixes = append(prefixes, frame.DevAddr(p))
 		}
 	}

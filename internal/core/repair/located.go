@@ -60,7 +60,8 @@ func (s *search) locatedBits(least float32) {
 	s.extras, s.extraSlots = append(s.extras[:0], extra{}), [locatedSlots]uint16{}
 	s.meet(extra{bits: [2]uint16{noBit, noBit}}, target, least)
 	for bit, column := range s.columns {
-		if s.blindColumns[bit] = s.blind.of(column); s.blindColumns[bit] != 0 {
+		s.blindColumns[bit] = s.blind.of(column)
+		if s.blindColumns[bit] != 0 {
 			s.meet(extra{s.blindColumns[bit], [2]uint16{uint16(bit), noBit}}, target, least)
 		}
 	}
@@ -80,7 +81,8 @@ func (s *search) locatedBits(least float32) {
 // meet adds an extra to the table, and offers it with each one there that
 // completes it.
 func (s *search) meet(e extra, target uint32, least float32) {
-	if s.work += 10; len(s.extras) >= locatedSlots/2 {
+	s.work += 10
+	if len(s.extras) >= locatedSlots/2 {
 		return
 	}
 	at := e.hash % locatedSlots
@@ -106,7 +108,8 @@ func (s *search) offerExtras(bits [4]uint16, least float32) {
 			r.value = r.value.Xor(s.columns[bit])
 		}
 	}
-	if r = s.basis.reduce(r); r.value.IsZero() {
+	r = s.basis.reduce(r)
+	if r.value.IsZero() {
 		for i := range ones(r.of) {
 			p.flip(s.guessed[i])
 		}

@@ -112,7 +112,8 @@ func (b *burstSearch) run(ln *line, from int) {
 		if a.from < ln.addressEnd && ln.addressEnd < a.next {
 			limit = max(limit, b.limitAt(a, ln.addressEnd-1-a.from))
 		}
-		if b.work += 5; limit <= 0 || a.needs(b.view.marks) > limit {
+		b.work += 5
+		if limit <= 0 || a.needs(b.view.marks) > limit {
 			continue
 		}
 		if flips, steps, ok := b.solve(a, limit); ok {
@@ -156,7 +157,8 @@ func (b *burstSearch) solve(a *anchor, limit int) (flips vec, steps []step, ok b
 	b.work += 10 * len(steps) * len(b.free)
 	for again := true; again; {
 		at := slices.IndexFunc(b.steps, func(s step) bool { return int(s.end) == length(r.value) })
-		if again = at >= 0; again {
+		again = at >= 0
+		if again {
 			r.value = r.value.Xor(b.steps[at].flips)
 		}
 	}
@@ -172,7 +174,8 @@ func (b *burstSearch) list(a *anchor, x step, steps []step) (step, bool) {
 	b.work += 10 + 5*cell
 	for last := false; !last; {
 		first, start := x, lowest(x.flips)
-		if last = len(steps) == 0 || int(steps[0].start) > start; !last && int(steps[0].start) >= cell {
+		last = len(steps) == 0 || int(steps[0].start) > start
+		if !last && int(steps[0].start) >= cell {
 			start = cell
 		} else if !last {
 			if int(steps[0].start) < start {
@@ -219,7 +222,8 @@ func (b *burstSearch) listSums(a *anchor, start, end int, x step, steps []step) 
 	if a.from+start < b.ln.addressEnd {
 		least, gains = b.moving.least, nil
 	}
-	if b.work += 8; odds < least {
+	b.work += 8
+	if odds < least {
 		return
 	}
 	needed := b.least - odds
@@ -235,11 +239,13 @@ func (b *burstSearch) listSums(a *anchor, start, end int, x step, steps []step) 
 				flips = flips.Xor(steps[j].flips)
 			}
 			b.ln.flip(b.draft(), a, flips)
-			if b.offer(odds); b.done() {
+			b.offer(odds)
+			if b.done() {
 				return
 			}
 		}
-		if i++; i == 1<<len(steps) {
+		i++
+		if i == 1<<len(steps) {
 			return
 		}
 	}

@@ -60,11 +60,13 @@ func TestOneBurstListsWhatPlainEliminationDoes(t *testing.T) {
 		s := &solver.search
 		s.follow(Full, math.MaxInt32)
 		s.viewCopy(0)
-		if s.oneBurst(); s.done() {
+		s.oneBurst()
+		if s.done() {
 			return
 		}
 		for _, want := range naiveBursts(s, s.view.lines[rapid.IntRange(0, 1).Draw(t, "line")]) {
-			if compared++; !slices.ContainsFunc(s.offered[:len(s.offers)], func(p pattern) bool { return s.same(&p, &want) }) {
+			compared++
+			if !slices.ContainsFunc(s.offered[:len(s.offers)], func(p pattern) bool { return s.same(&p, &want) }) {
 				t.Fatalf("%x was left out", s.bytesOf(&want))
 			}
 		}

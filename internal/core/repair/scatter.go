@@ -38,7 +38,8 @@ func (s *search) guessBit(syndrome vec, h uint32, n, from int, least float32) {
 	to := s.bits
 	if marks := s.marks(syndrome); marks != 0 {
 		first, end := s.layout.Chunk(bits.TrailingZeros16(uint16(marks)))
-		if to = 8 * end; from < 8*first || from >= to {
+		to = 8 * end
+		if from < 8*first || from >= to {
 			from = 8 * first
 		}
 	}
@@ -70,7 +71,8 @@ func (s *search) lastTwo(h uint32, least float32) {
 	s.work += 80
 	for a, b := range s.pairs.find(h) {
 		p := s.draft()
-		if p.flip(a); b != a {
+		p.flip(a)
+		if b != a {
 			p.flip(b)
 		}
 		for _, bit := range s.guessed {

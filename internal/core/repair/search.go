@@ -100,7 +100,8 @@ func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 func (s *search) splice(limit int) {
 	s.work += s.splicer.run(s.layout, s.copies, limit, func(data []byte, tried int) bool {
 		draft := &s.offered[len(s.offers)]
-		if draft.load(data); s.passes(draft) {
+		draft.load(data)
+		if s.passes(draft) {
 			s.offer(float32(s.global-len(s.unknownPrefix)) - log2(float64(tried)))
 		}
 		return !s.done()

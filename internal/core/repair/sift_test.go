@@ -26,7 +26,8 @@ func TestNoiseIsDismissedAndRecoverableCopiesAreNot(t *testing.T) {
 			for range trials {
 				sent := b.send()
 				if copies := b.hearModel(sent, name, 1); b.Noise(p, copies[0], fleet) {
-					if doubted++; b.recovers(sent, copies...) {
+					doubted++
+					if b.recovers(sent, copies...) {
 						lost++
 					}
 				}

@@ -37,7 +37,8 @@ func (s *splicer) run(l *frame.Layout, copies []Copy, limit int, yield func([]by
 	s.layout, s.copies, s.tried, s.limit = l, copies, 0, limit
 	s.reach[l.Chunks()] = 0
 	for k := l.Chunks() - 1; k >= 0; k-- {
-		if s.collect(k); len(s.versions[k]) == 0 {
+		s.collect(k)
+		if len(s.versions[k]) == 0 {
 			return 100 * len(copies)
 		}
 		s.choice[k] = s.versions[k][0].copy

@@ -71,7 +71,8 @@ func (s *search) twoCells(least float32) {
 
 func (s *search) solveCells(ln *line, i, j int, least float32) {
 	a, b := &ln.anchors[i], &ln.anchors[j]
-	if s.work += 10; s.view.marks&^(a.starts|b.starts) != 0 {
+	s.work += 10
+	if s.view.marks&^(a.starts|b.starts) != 0 {
 		return
 	}
 	s.work += 400

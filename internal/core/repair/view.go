@@ -108,7 +108,8 @@ func (s *search) viewAgreement(radius int) {
 		for j, b := range s.copies[:i] {
 			agreed := radius // bytes in a row, counting those beyond the edges
 			for at := range size + radius {
-				if agreed++; at < size && a.Frame[at] != b.Frame[at] {
+				agreed++
+				if at < size && a.Frame[at] != b.Frame[at] {
 					agreed = 0
 				}
 				if agreed > 2*radius {
@@ -135,7 +136,8 @@ func (s *search) viewAgreement(radius int) {
 	}
 	var p pattern
 	for i := range n {
-		if p.load(s.settled[i][:size]); i == 0 {
+		p.load(s.settled[i][:size])
+		if i == 0 {
 			s.setView(&p, s.copies[0].SF)
 		}
 		s.addOther(&p)

@@ -229,7 +229,8 @@ func (p *Pool) readInbox(now time.Duration) {
 	before := p.index.count
 	p.index.forget(now)
 	for i, c := range arrivals {
-		if c.arrived = now; c.finding() == nil {
+		c.arrived = now
+		if c.finding() == nil {
 			p.place(c, now)
 			p.lessons.consider(c, now)
 			if c.travels() && c.group.finding == nil {

@@ -43,7 +43,8 @@ func (q *queue) drop() { q.head++ }
 func (q *queue) due(now time.Duration, x *index) func(func(*Copy) bool) {
 	return func(yield func(*Copy) bool) {
 		for t, _, ok := q.peek(now); ok; t, _, ok = q.peek(now) {
-			if q.drop(); x.at(t) != nil && !yield(x.at(t)) {
+			q.drop()
+			if x.at(t) != nil && !yield(x.at(t)) {
 				return
 			}
 		}

@@ -128,7 +128,8 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 				break
 			}
 			s.queues[l].drop()
-			if c.queued &^= 1 << l; wanted && late > maxLate {
+			c.queued &^= 1 << l
+			if wanted && late > maxLate {
 				s.cfg.Dropped()
 			} else if wanted {
 				if effort == repair.Full {

@@ -76,7 +76,8 @@ func TestACopyThatLooksForeignStillHelpsItsSibling(t *testing.T) {
 			r.wait(100 * time.Millisecond)
 			b := r.hear(2, heard[1-i%2])
 			r.wait(30 * time.Millisecond)
-			if r.recovered(t, sent, a, b); a.Foreign || b.Foreign {
+			r.recovered(t, sent, a, b)
+			if a.Foreign || b.Foreign {
 				foreign++
 			}
 		}
@@ -212,7 +213,8 @@ func TestABusyNodePutsOffFullSearches(t *testing.T) {
 			t.Errorf("%d full searches while busy", full)
 		}
 		r.busy.Store(false)
-		if r.wait(30 * time.Millisecond); r.searches["full"] != copies || r.dropped > 0 {
+		r.wait(30 * time.Millisecond)
+		if r.searches["full"] != copies || r.dropped > 0 {
 			t.Errorf("searches %v and %d dropped, once no longer busy", r.searches, r.dropped)
 		}
 	})
@@ -233,7 +235,8 @@ func TestCleanSiblingsTeachThePoolWhatDamageToExpect(t *testing.T) {
 			defer r.busy.Store(false)
 			for range 20 {
 				h := r.hear(1, scattered(r.send(frame.Lean)))
-				if r.wait(30 * time.Millisecond); h.verdict != nil {
+				r.wait(30 * time.Millisecond)
+				if h.verdict != nil {
 					n++
 				}
 			}
@@ -267,7 +270,8 @@ func TestACrowdOfNoiseDoesNotPushOutACopyThatWaits(t *testing.T) {
 		}
 		late := r.hear(3, r.garble(sent, 30, 30+hopeless))
 		r.wait(30 * time.Millisecond)
-		if r.recovered(t, sent, late); r.dropped > 0 || pool.Bytes() < maxBytes*3/4 {
+		r.recovered(t, sent, late)
+		if r.dropped > 0 || pool.Bytes() < maxBytes*3/4 {
 			t.Errorf("%d dropped, and %d bytes", r.dropped, pool.Bytes())
 		}
 	})

@@ -18,7 +18,8 @@ func TestACrowdedAddressCostsTheTrialsThatTryingAllWould(t *testing.T) {
 		for i := range rapid.Uint64Range(1, 9).Draw(t, "meters") {
 			m := newMeter(i, frame.Lean, rapid.Uint32Range(0, 300).Draw(t, "next"))
 			m.session.Addr, m.DevAddr = 0x26000000, 0x26000000
-			if r.put(m); i%3 == 1 {
+			r.put(m)
+			if i%3 == 1 {
 				r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
 			} else {
 				live, all = append(live, m), append(all, verify.Meter{Session: &m.session, Next: m.NextFcnt})

@@ -23,7 +23,8 @@ import (
 type failing struct{ left int }
 
 func (f *failing) Write(p []byte) (int, error) {
-	if f.left--; f.left < 0 {
+	f.left--
+	if f.left < 0 {
 		return 0, io.ErrClosedPipe
 	}
 	return len(p), nil
@@ -108,7 +109,8 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 				durable, want = checkpoint.Bytes(), whole.Bytes()
 			}
 			loaded := New(frame.Default(), nil, nil)
-			if r.must(loaded.Load(bytes.NewReader(durable), ledger.New(vfs.System, dir))); !bytes.Equal(imageBytes(rt, loaded), want) {
+			r.must(loaded.Load(bytes.NewReader(durable), ledger.New(vfs.System, dir)))
+			if !bytes.Equal(imageBytes(rt, loaded), want) {
 				rt.Fatal("the checkpoint does not give the state that was saved")
 			}
 		}
@@ -143,7 +145,8 @@ func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
 		if rapid.Bool().Draw(t, "from the end") {
 			at = len(sound) - 1 - at
 		}
-		if data[at] ^= rapid.ByteRange(1, 255).Draw(t, "flips"); rapid.Bool().Draw(t, "cut") {
+		data[at] ^= rapid.ByteRange(1, 255).Draw(t, "flips")
+		if rapid.Bool().Draw(t, "cut") {
 			data = data[:at]
 		}
 		if err := os.WriteFile(file, data, 0o600); err != nil {

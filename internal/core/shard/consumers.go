@@ -210,7 +210,8 @@ func (s *State) settle(settle *control.Settle) *control.Result {
 					rest = append(rest, span{after, doubt.to})
 				}
 			}
-			if left = rest; len(left) > 2*maxInDoubt {
+			left = rest
+			if len(left) > 2*maxInDoubt {
 				return failure(codes.ResourceExhausted, "too many separate spans would be in doubt: settle whole ones")
 			}
 		}

@@ -151,7 +151,8 @@ func TestASubscriptionSendsNothingTwiceAndForgetsNothing(t *testing.T) {
 				sub := pick(t)
 				if !sub.open {
 					r := run(&control.Command{Op: &control.Command_Claim{Claim: sub.claim}})
-					if sub.open, sub.began, sub.next = r.Code == 0, r.Sent, r.Sent; !sub.open {
+					sub.open, sub.began, sub.next = r.Code == 0, r.Sent, r.Sent
+					if !sub.open {
 						return
 					}
 				}

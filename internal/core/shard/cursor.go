@@ -49,7 +49,8 @@ func (c *cursor) large() []byte {
 func (c *cursor) report() Report {
 	whole := c.data
 	header := c.take(reportHeader)
-	if c.take(int(header[0])); header[1]&hasRadio != 0 {
+	c.take(int(header[0]))
+	if header[1]&hasRadio != 0 {
 		c.small()
 	}
 	if c.short {

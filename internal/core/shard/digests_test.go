@@ -78,7 +78,8 @@ func TestAnOldCopyOfAFirstFrameIsNoReset(t *testing.T) {
 	for fcnt := range uint32(4) {
 		report := r.heard(m, fcnt, 0)
 		r.offer(report)
-		if r.wait(holdAtMost); r.verdictOf(report).GetReason() != api.Reason_REASON_COUNTER_TOO_OLD {
+		r.wait(holdAtMost)
+		if r.verdictOf(report).GetReason() != api.Reason_REASON_COUNTER_TOO_OLD {
 			t.Errorf("counter %d: got %v", fcnt, r.verdictOf(report))
 		}
 	}
@@ -98,7 +99,8 @@ func TestOnlyTheLatestConfirmedFrameIsRepeated(t *testing.T) {
 			report := r.heard(m, uint32(fcnt), 0)
 			r.offer(report)
 			_, f, err := ParseVerdict(slices.Clone(r.verdicts[len(r.verdicts)-1]))
-			if r.must(err); !bytes.Equal(f.Repeat, want) {
+			r.must(err)
+			if !bytes.Equal(f.Repeat, want) {
 				t.Errorf("elections %t: counter %d is repeated as %x", elections, fcnt, f.Repeat)
 			}
 		}
@@ -113,7 +115,8 @@ func TestMinutesLaterOnlyAWholeTagShowsACopy(t *testing.T) {
 		report := r.heard(m, 0, 0)
 		clear(report.Frame[40:]) // which hides whatever a new reading would change
 		r.offer(report)
-		if r.wait(time.Minute); r.verdictOf(report).GetOutcome() != want {
+		r.wait(time.Minute)
+		if r.verdictOf(report).GetOutcome() != want {
 			t.Errorf("got %v, want %v", r.verdictOf(report), want)
 		}
 	}

@@ -37,14 +37,16 @@ func TestTheDirectoryOrdersSessionsLikeAList(t *testing.T) {
 					refs = append(refs, &control.SessionRef{DevEui: eui, DevAddr: e.addr, ShortId: e.name})
 					standing := control.Standing_STANDING_KNOWN
 					if at := slices.Index(live[eui], e); at < 0 {
-						if standing = control.Standing_STANDING_REKEYED; len(live[eui]) == 0 {
+						standing = control.Standing_STANDING_REKEYED
+						if len(live[eui]) == 0 {
 							standing = control.Standing_STANDING_ADDED
 						}
 						live[eui], ever[eui] = append(live[eui], e), append(ever[eui], e)
 					} else if at < len(live[eui])-1 {
 						standing = control.Standing_STANDING_SUPERSEDED
 					}
-					if standings = append(standings, standing); standing != control.Standing_STANDING_SUPERSEDED {
+					standings = append(standings, standing)
+					if standing != control.Standing_STANDING_SUPERSEDED {
 						replaced = append(replaced, live[eui][:len(live[eui])-1]...)
 					}
 				}

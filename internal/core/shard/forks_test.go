@@ -26,7 +26,8 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 	}
 	r.must(r.state.Apply(r.leader.Fork(base), r.leader))
 	r.offer(r.heard(m, 1, 0))
-	if r.elect(); r.leader.Fork(base) != nil {
+	r.elect()
+	if r.leader.Fork(base) != nil {
 		t.Error("the next leader forks again")
 	}
 

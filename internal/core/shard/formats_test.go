@@ -81,7 +81,8 @@ func TestAWrongLengthIsNamedOnceTheClusterIsUpgraded(t *testing.T) {
 		if c.firstLevel {
 			r, lengths = newFirstLevelRig(t), nil
 		}
-		if r.put(m); c.sparse {
+		r.put(m)
+		if c.sparse {
 			r.leader.SparseBelow = 100
 		}
 		report := r.heardAt(c.from, 24, 0)

@@ -89,7 +89,8 @@ func TestThreeDaysOfFramesAreDeliveredInAnyOrder(t *testing.T) {
 			for i, fcnt := range order {
 				r.admit(r.heard(m, fcnt, 0))
 				r.admit(r.heard(m, fcnt, 0))
-				if r.wait(time.Second); i%50 == 0 {
+				r.wait(time.Second)
+				if i%50 == 0 {
 					r.elect()
 				}
 			}

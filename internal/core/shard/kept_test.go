@@ -61,7 +61,8 @@ func (r *rig) countersOf(m meter) (counters []uint32) {
 		if reading.DevEui != m.DevEui {
 			continue
 		}
-		if counters = append(counters, reading.Fcnt); !bytes.Equal(reading.Payload, payload(reading.Fcnt, 0)) || reading.Recovered {
+		counters = append(counters, reading.Fcnt)
+		if !bytes.Equal(reading.Payload, payload(reading.Fcnt, 0)) || reading.Recovered {
 			r.t.Fatalf("the reading %v is wrong", reading)
 		}
 	}
@@ -145,7 +146,8 @@ func TestKeptFramesAreDeliveredOnceWhatWasMissingArrives(t *testing.T) {
 		"its key was wrong":         func(r *rig, m meter) { m = m.clone(); m.NwkSKey[5] = 1; r.put(m) },
 		"its header was wrong":      func(r *rig, m meter) { m = m.clone(); m.Fport++; m.NwkSKey[5] = byte(plainness(m)); r.put(m) },
 		"its profile was wrong": func(r *rig, m meter) {
-			if m = m.clone(); m.Profile == api.Profile_PROFILE_SPREAD {
+			m = m.clone()
+			if m.Profile == api.Profile_PROFILE_SPREAD {
 				m.Profile = api.Profile_PROFILE_LEAN
 				r.put(m)
 			}

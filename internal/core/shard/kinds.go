@@ -67,7 +67,8 @@ func (ks *kinds) number(k kind) (uint16, bool) {
 	}
 	n := 1 + slices.Index(ks.byNumber[1:], kind{})
 	if n == 0 {
-		if n = len(ks.byNumber); n == maxKinds {
+		n = len(ks.byNumber)
+		if n == maxKinds {
 			return 0, false
 		}
 		ks.byNumber = append(ks.byNumber, kind{})

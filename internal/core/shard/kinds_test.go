@@ -44,7 +44,8 @@ func TestKindsAreBoundedAndTheirNumbersUsedAgain(t *testing.T) {
 func TestTheFirstLevelTakesNoNewSettings(t *testing.T) {
 	r, m := newFirstLevelRig(t), newMeter(1, frame.Lean, 0)
 	m.ReadingBytes = 24
-	if r.put(m); len(r.log) > 0 {
+	r.put(m)
+	if len(r.log) > 0 {
 		t.Fatal("a put that older replicas would apply in part went into the log")
 	}
 }

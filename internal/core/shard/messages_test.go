@@ -71,7 +71,8 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 		}
 		var reports []byte
 		for _, heard := range r.Receptions {
-			if reports = AppendReport(reports, heard.Report, heard.Station, r.TimeUnixMs); !r.Recovered {
+			reports = AppendReport(reports, heard.Report, heard.Station, r.TimeUnixMs)
+			if !r.Recovered {
 				heard.Report.Frame = nil
 			}
 		}

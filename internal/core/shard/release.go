@@ -22,7 +22,8 @@ func (s *State) takeBack(r *control.Release) *control.Result {
 		}
 		if last := len(c.inDoubt) - 1; last >= 0 && c.inDoubt[last].to == c.confirmed && r.From < c.confirmed {
 			c.confirmed = max(r.From, c.inDoubt[last].from)
-			if c.inDoubt[last].to = c.confirmed; c.inDoubt[last].from == c.confirmed {
+			c.inDoubt[last].to = c.confirmed
+			if c.inDoubt[last].from == c.confirmed {
 				c.inDoubt = c.inDoubt[:last]
 			}
 		}

@@ -56,7 +56,8 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 		r.wait(holdAtMost)
 		got := []uint32{}
 		for _, reading := range r.delivered() {
-			if got = append(got, reading.Fcnt); !bytes.Equal(reading.Payload, payload(reading.Fcnt, 0)) {
+			got = append(got, reading.Fcnt)
+			if !bytes.Equal(reading.Payload, payload(reading.Fcnt, 0)) {
 				t.Fatalf("counter %d has the wrong payload", reading.Fcnt)
 			}
 		}
@@ -133,7 +134,8 @@ func TestOneStationCannotTakeAllTheRoomForHeldCopies(t *testing.T) {
 	if flood, other := refusals(1, 2*r.leader.MaxHeld), refusals(2, 10); flood == 0 || other != 0 {
 		t.Fatalf("the flooder had %d refusals, and another station %d", flood, other)
 	}
-	if r.wait(holdAtMost); len(r.leader.heldFrom) != 0 {
+	r.wait(holdAtMost)
+	if len(r.leader.heldFrom) != 0 {
 		t.Fatalf("counts were left behind: %v", r.leader.heldFrom)
 	}
 }
@@ -155,7 +157,8 @@ func TestAHeldCopyWaitsOutTheLagAndMeetsItsDeadlineThroughElections(t *testing.T
 		if waited := r.now - heldAt; waited < HoldFor || r.verdictOf(report).Reason != api.Reason_REASON_TOO_DAMAGED {
 			t.Fatalf("gave up after %v with %v", waited, r.verdictOf(report))
 		}
-		if r.offer(r.heard(m, 3, 0)); len(r.delivered()) != 1 {
+		r.offer(r.heard(m, 3, 0))
+		if len(r.delivered()) != 1 {
 			t.Fatal("giving up closed the counter")
 		}
 	})
@@ -301,7 +304,8 @@ func TestInASparseRegistryARegisteredAddressIsNotNoise(t *testing.T) {
 		r.put(m)
 		report := damaged(r.heard(m, 0, 0))
 		r.offer(report)
-		if r.wait(HoldFor); r.verdictOf(report).GetReason() != want {
+		r.wait(HoldFor)
+		if r.verdictOf(report).GetReason() != want {
 			t.Errorf("sparse below %d: got %v, want %v", sparseBelow, r.verdictOf(report), want)
 		}
 	}

@@ -162,7 +162,8 @@ func (t *table) probe(key uint64) (cell int, tag uint32) {
 func (t *table) link(r row) {
 	cell, tag := t.probe(t.key(t.at(r)))
 	for t.index[cell] != 0 {
-		if cell++; cell == len(t.index) {
+		cell++
+		if cell == len(t.index) {
 			cell = 0
 		}
 	}
@@ -196,7 +197,8 @@ func (t *table) find(key uint64) iter.Seq[row] {
 			if t.index[cell]&^t.rowMask == tag && t.key(t.at(r)) == key && !yield(r) {
 				return
 			}
-			if cell++; cell == len(t.index) {
+			cell++
+			if cell == len(t.index) {
 				cell = 0
 			}
 		}

@@ -33,7 +33,8 @@ func Leaders(t *api.Topology, alive func(node uint32) bool) []uint32 {
 	e.able = e.able[:len(t.Shards)]
 
 	for g, able := range e.able {
-		if e.usual = append(e.usual, groups[g].Nodes[0]); slices.Contains(able, e.usual[g]) {
+		e.usual = append(e.usual, groups[g].Nodes[0])
+		if slices.Contains(able, e.usual[g]) {
 			e.appoint(g, e.usual[g])
 		}
 	}

@@ -36,7 +36,8 @@ func TestARunIsSettledInAnyOrderAmongStrangers(t *testing.T) {
 		result := settle(verify.NewBudget(0, perSecond), frames)
 		var got []uint32
 		for _, proven := range result.Proven {
-			if got = append(got, proven.FCnt); proven.Meter != 0 || !slices.Equal(frames[proven.Frame].Data, send(meters[0], proven.FCnt)) {
+			got = append(got, proven.FCnt)
+			if proven.Meter != 0 || !slices.Equal(frames[proven.Frame].Data, send(meters[0], proven.FCnt)) {
 				t.Fatalf("%+v is wrong", proven)
 			}
 		}

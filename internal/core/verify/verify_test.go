@@ -89,7 +89,8 @@ func TestHundredsOfMetersOnOneAddressCostFewTrials(t *testing.T) {
 	}
 	for i, m := range meters {
 		got := verify.Try(format.Layout(frame.Lean), send(m, m.Next), meters, verify.Window, unlimited)
-		if failed += got.Failed; !got.OK || got.Meter != i {
+		failed += got.Failed
+		if !got.OK || got.Meter != i {
 			t.Fatalf("meter %d: %+v", i, got)
 		}
 	}
@@ -114,7 +115,8 @@ func TestRiskFormulaWithAShortenedTag(t *testing.T) {
 	for fcnt := range uint32(frames) {
 		data, _, _ := short.Encode(nil, stranger.Session, frame.Uplink{FCnt: fcnt, Payload: make([]byte, short.ReadingLen())})
 		r := verify.Try(short.Layout(frame.Lean), data, meters, verify.Window, unlimited)
-		if trials += r.Failed; r.OK {
+		trials += r.Failed
+		if r.OK {
 			trials, wrong = trials+1, wrong+1
 		}
 	}

@@ -81,7 +81,8 @@ func (b *Broker) Connect(ctx context.Context) (forward.Conn, error) {
 	var cause error
 	for cause == nil && len(c.sessions) < connections {
 		var s *session
-		if s, cause = b.open(ctx); cause == nil {
+		s, cause = b.open(ctx)
+		if cause == nil {
 			c.sessions = slices.DeleteFunc(c.sessions, func(earlier *session) bool {
 				err := earlier.ping()
 				cause = cmp.Or(cause, err)

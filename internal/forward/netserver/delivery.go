@@ -60,7 +60,8 @@ func (f *outbound) Wanted(now time.Time) bool {
 }
 
 func (f *outbound) Sent(now time.Time) {
-	if f.sent = true; f.firstSent.IsZero() {
+	f.sent = true
+	if f.firstSent.IsZero() {
 		f.firstSent = now
 	}
 	if f.parcel.Fate() == forward.Unsent {

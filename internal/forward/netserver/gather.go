@@ -71,7 +71,8 @@ func isStale(unixMs int64, now time.Time) bool { return now.Sub(time.UnixMilli(u
 // addVerdict takes the verdict on a copy of a delivered reading.
 func (t *gatherer) addVerdict(shard uint32, v *api.Verdict, now time.Time) {
 	u := uplink{meter{v.DevEui, v.Session}, v.Fcnt}
-	if t.repeats.noteCounter(u, now); v.Report.Crc != api.RadioCRC_RADIO_CRC_ABSENT || isStale(v.TimeUnixMs, now) {
+	t.repeats.noteCounter(u, now)
+	if v.Report.Crc != api.RadioCRC_RADIO_CRC_ABSENT || isStale(v.TimeUnixMs, now) {
 		return
 	}
 	g := t.gathering(u, shard, now)
@@ -92,7 +93,8 @@ func (t *gatherer) addReading(p *forward.Parcel, now time.Time) {
 	if !p.Replay && !isStale(r.TimeUnixMs, now) { // or else no other copy is waited for
 		g = t.gathering(g.uplink, p.Shard, now)
 	}
-	if g.parcel, g.phyPayload = p, r.PhyPayload; now.Sub(g.opened) >= gatherFor {
+	g.parcel, g.phyPayload = p, r.PhyPayload
+	if now.Sub(g.opened) >= gatherFor {
 		t.closeReading(g, now)
 	}
 }
@@ -142,7 +144,8 @@ func (t *gatherer) closeReading(g *gathering, now time.Time) {
 // closeRepeat passes on copies of a confirmed frame if they are of a new
 // transmission, and the meter has not moved on to another frame.
 func (t *gatherer) closeRepeat(g *gathering, now time.Time) {
-	if t.forget(g); !t.caughtUp[g.shard] || !t.repeats.isLatest(g.uplink) {
+	t.forget(g)
+	if !t.caughtUp[g.shard] || !t.repeats.isLatest(g.uplink) {
 		return
 	}
 	var first *heard

@@ -106,7 +106,8 @@ func TestWhichCopiesGoToTheServer(t *testing.T) {
 		s := &scene{gatherer: newGatherer(), now: at(0)}
 		s.caughtUp[0] = true
 		test.play(s)
-		if s.wait(time.Minute); !reflect.DeepEqual(s.sent, test.want) || len(s.open) > 0 {
+		s.wait(time.Minute)
+		if !reflect.DeepEqual(s.sent, test.want) || len(s.open) > 0 {
 			t.Errorf("%s: sent %v, and %d are still open", name, s.sent, len(s.open))
 		}
 	}

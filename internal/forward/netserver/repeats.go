@@ -103,7 +103,8 @@ func (r *repeats) observe(u uplink, s sighting, now time.Time) bool {
 	r.rotate(now)
 	h := r.young[u]
 	if h == nil {
-		if h = r.old[u]; h == nil {
+		h = r.old[u]
+		if h == nil {
 			r.young[u] = &history{s, []sighting{s}}
 			return true
 		}

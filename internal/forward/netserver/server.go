@@ -102,7 +102,8 @@ func (s *Server) consider(b *api.VerdictBatch) {
 		if v.Outcome == api.Outcome_OUTCOME_UNRECOVERABLE {
 			continue
 		}
-		if s.gatherer.addVerdict(b.Shard, v, now); isStale(v.TimeUnixMs, now) {
+		s.gatherer.addVerdict(b.Shard, v, now)
+		if isStale(v.TimeUnixMs, now) {
 			s.staleNote.Do(func() {
 				s.log.Info("skipping stale copies; if no station is clearing a backlog, compare this machine's clock with the nodes'",
 					"age", now.Sub(time.UnixMilli(v.TimeUnixMs)).Round(time.Second))

@@ -103,7 +103,8 @@ func New(url, table string) (*Table, error) {
 	// A pooler such as PgBouncer may give each transaction another connection, where
 	// a named statement is unknown, or is another client's.
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	if table = strings.ToLower(table); !tableName.MatchString(table) { // folded, as SQL does
+	table = strings.ToLower(table)
+	if !tableName.MatchString(table) { // folded, as SQL does
 		return nil, fmt.Errorf("the table %q must be [schema.]name, with a name of up to 55 letters, digits and underscores", table)
 	}
 	return &Table{config, strings.Split(table, "."), strings.Split(table+"_cursors", ".")}, nil
@@ -193,7 +194,8 @@ func (t *Table) store(ctx context.Context, conn *pgx.Conn, read client.Cursors, 
 				read[batch.Shard] = r.Offset + 1
 			}
 		}
-		if count = len(rows); count == 0 {
+		count = len(rows)
+		if count == 0 {
 			return nil
 		}
 		if _, err := tx.CopyFrom(ctx, t.readings, columns, pgx.CopyFromRows(rows)); err != nil {

@@ -87,7 +87,8 @@ func advance[R record](c *cursors, shard uint32, records []R, batchNext uint64, 
 	defer c.mu.Unlock()
 	next, started := c.next[shard]
 	if !started {
-		if next = batchNext; len(records) > 0 {
+		next = batchNext
+		if len(records) > 0 {
 			next = records[0].GetOffset()
 		}
 	}

@@ -81,7 +81,8 @@ func (f *findings) add(kind Kind, format string, args ...any) {
 	}
 	v := f.byKind[kind]
 	v.Kind = kind
-	if v.Count++; v.Count <= maxExamples {
+	v.Count++
+	if v.Count <= maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
 	f.byKind[kind] = v

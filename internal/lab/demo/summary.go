@@ -23,7 +23,8 @@ func (d *Demo) summarise(r play.Result) {
 	var counted int64
 	promise := func(what, evidence string, kinds ...audit.Kind) {
 		verdict, breaches := "kept  ", r.Count(kinds...)
-		if counted += breaches; breaches > 0 {
+		counted += breaches
+		if breaches > 0 {
 			verdict, evidence = "BROKEN", grouped(breaches)+" times"
 		}
 		d.say("  %s  %-42s %s", verdict, what, evidence)

@@ -63,7 +63,8 @@ func (p *Process) Start() error {
 		// thread ends. So the thread stays ours until then, and is not reused.
 		runtime.LockOSThread()
 		err := launch(r.cmd, p.CPUs)
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			_ = r.cmd.Wait() // the status is in ProcessState
 			close(r.exited)
 		}

@@ -90,7 +90,8 @@ func (c *Cluster) create(ctx context.Context) error {
 			return err
 		}
 		c.record.Nodes = append(c.record.Nodes, m)
-		if args = append(args, m.Address); m.Zone != "" {
+		args = append(args, m.Address)
+		if m.Zone != "" {
 			args[len(args)-1] += "@" + m.Zone
 		}
 	}

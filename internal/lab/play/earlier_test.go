@@ -28,7 +28,8 @@ func counters(t *testing.T, admin *client.Client, readings int64) map[uint64][]u
 		for _, r := range b.Readings {
 			all[r.DevEui] = append(all[r.DevEui], r.Fcnt)
 		}
-		if readings -= int64(len(b.Readings)); readings <= 0 {
+		readings -= int64(len(b.Readings))
+		if readings <= 0 {
 			return enough
 		}
 		return nil

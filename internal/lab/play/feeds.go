@@ -99,7 +99,8 @@ func (f *feeds) run(ctx context.Context) error {
 			if !live || !f.split() {
 				s.options.Stations = f.stations
 			}
-			if s.read = f.readings(s.options); verdicts {
+			s.read = f.readings(s.options)
+			if verdicts {
 				s.read = f.verdicts(s.options)
 			}
 			streams.Go(func() error {

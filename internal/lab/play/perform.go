@@ -186,7 +186,8 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 	const warmUp = 3 * lead
 	wait := warmUp
 	if !r.StartAt.IsZero() {
-		if wait = time.Until(r.StartAt); wait < 0 {
+		wait = time.Until(r.StartAt)
+		if wait < 0 {
 			return time.Time{}, fmt.Errorf("ready only %v after the start time", -wait.Round(time.Millisecond))
 		}
 	}
@@ -255,7 +256,8 @@ func (r *run) drain(ctx context.Context, stations *stations, live liveFeeds) err
 	var last audit.Pending
 	for began, changed := time.Now(), time.Now(); ; {
 		owed := r.Auditor.Pending()
-		if owed.Unacked -= stations.abandoned.Load(); !live.verdicts {
+		owed.Unacked -= stations.abandoned.Load()
+		if !live.verdicts {
 			owed.Unresolved = 0
 		}
 		if !live.readings {

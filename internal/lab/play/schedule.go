@@ -58,7 +58,8 @@ func Schedule(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fle
 	}
 	chunk := make([]sim.Transmission, 0, chunkSize)
 	for t := range log {
-		if chunk = append(chunk, t); len(chunk) == chunkSize {
+		chunk = append(chunk, t)
+		if len(chunk) == chunkSize {
 			if !send(chunk) {
 				break
 			}

@@ -80,7 +80,8 @@ func TestEachCopyIsOfferedAsHeardAndNeverEarly(t *testing.T) {
 				if profile == frame.Plain {
 					want.crc = map[bool]api.RadioCRC{true: api.RadioCRC_RADIO_CRC_GOOD, false: api.RadioCRC_RADIO_CRC_BAD}[c.Clean()]
 				}
-				if r.got[want] -= 1 + c.Repeat; r.got[want] == 0 {
+				r.got[want] -= 1 + c.Repeat
+				if r.got[want] == 0 {
 					delete(r.got, want)
 				}
 				copies++
@@ -97,7 +98,8 @@ func TestAScheduleEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	r := &recorder{start: time.Now(), got: map[offered]int{}}
-	if Schedule(ctx, slices.Values(log), fleet, r.start, r); len(r.got) > len(log)/2 {
+	Schedule(ctx, slices.Values(log), fleet, r.start, r)
+	if len(r.got) > len(log)/2 {
 		t.Errorf("it offered %d copies", len(r.got))
 	}
 }
@@ -123,7 +125,8 @@ func TestTheStreamingTallyAgreesWithTheWholeLog(t *testing.T) {
 			for sent := range traffic.Log {
 				y.add(sent)
 			}
-			if y.finish(); y.idealSplice != want || want == 0 {
+			y.finish()
+			if y.idealSplice != want || want == 0 {
 				t.Fatalf("with a window of %v: got %d, want %d", traffic.repeatsWithin, y.idealSplice, want)
 			}
 		}

@@ -77,7 +77,8 @@ func (s stream) putOff(ctx context.Context, release <-chan struct{}) error {
 		options := s.options
 		options.Cursors = client.Cursors{first.shard: first.next}
 		return s.read(ctx, options, func(b batch) error {
-			if b.audit(&times); b.next >= b.end {
+			b.audit(&times)
+			if b.next >= b.end {
 				s.caughtUp()
 			}
 			return nil

@@ -132,7 +132,8 @@ func (g *Generator) All() iter.Seq[Transmission] {
 		retryBefore := func(now time.Duration) bool {
 			for len(retries) > 0 && retries[0].At < now {
 				e := retries[0]
-				if retries = retries[1:]; !send(e) {
+				retries = retries[1:]
+				if !send(e) {
 					return false
 				}
 			}
@@ -159,7 +160,8 @@ func (g *Generator) emissions() iter.Seq[emission] {
 		var last emission
 		for n := uint64(0); ; n++ {
 			e := emission{seed: streamReception.draw(s.Seed, n)}
-			if e.Noise = r.Float64() < s.Noise; !e.Noise {
+			e.Noise = r.Float64() < s.Noise
+			if !e.Noise {
 				e.Meter = uint32(g.order.at(readings % uint64(s.Meters)))
 				e.round = uint32(readings / uint64(s.Meters))
 				readings++

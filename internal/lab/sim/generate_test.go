@@ -71,7 +71,8 @@ func TestFixedScenariosHaveTheFixedShares(t *testing.T) {
 			heard[len(tr.Copies)]++
 			sf[tr.SF]++
 			for _, c := range tr.Copies {
-				if copies++; c.Clean() {
+				copies++
+				if c.Clean() {
 					cleanSNR += float64(c.SNR)
 				} else {
 					damaged, damagedSNR = damaged+1, damagedSNR+float64(c.SNR)
@@ -104,7 +105,8 @@ func TestRegionalStormStrikes200Stations(t *testing.T) {
 			if g.Stormy(c.Station) {
 				in, stormy[c.Station] = 1, true
 			}
-			if copies[in]++; !c.Clean() {
+			copies[in]++
+			if !c.Clean() {
 				damaged[in]++
 			}
 		}

@@ -111,7 +111,8 @@ func (s shuffle) at(i uint64) uint64 {
 		for r := range shuffleRounds {
 			left, right = right, left^s.round(r, right)
 		}
-		if i = left<<s.half | right; i < s.n {
+		i = left<<s.half | right
+		if i < s.n {
 			return i
 		}
 	}

@@ -57,7 +57,8 @@ func ReadLog(r io.Reader, frameBytes, readingBytes int) iter.Seq2[Transmission, 
 					yield(Transmission{}, fmt.Errorf("line %d: %w", l.number, l.err))
 					return
 				}
-				if last = l.At; !yield(l.Transmission, nil) {
+				last = l.At
+				if !yield(l.Transmission, nil) {
 					return
 				}
 			}
@@ -92,7 +93,8 @@ func (b *batch) fill(in *bufio.Scanner) bool {
 	b.lines, b.text = b.lines[:0], b.text[:0]
 	for !b.ended && len(b.text) < batchBytes {
 		b.read++
-		if b.ended = !in.Scan(); b.ended {
+		b.ended = !in.Scan()
+		if b.ended {
 			if err := in.Err(); err != nil {
 				b.lines = append(b.lines, line{number: b.read, err: err})
 			}

@@ -87,7 +87,8 @@ func (h *host) connect(ctx context.Context, to uint32, serve func(*life, *end)) 
 	near.far, far.far = far, near
 	l.Go(func() {
 		defer far.Close()
-		if loop.Await(l, l.opened); l.listening {
+		loop.Await(l, l.opened)
+		if l.listening {
 			serve(l, far)
 		}
 	})

@@ -138,7 +138,8 @@ func TestNoStationMovesForOneCutLink(t *testing.T) {
 	scenario(t, 25, threeNodes, func(c *cluster) {
 		leader := c.leader()
 		c.sever(leader, c.machine(c.stationAwayFrom(leader).node))
-		if c.wait(5 * time.Second); c.counts.moves > 0 {
+		c.wait(5 * time.Second)
+		if c.counts.moves > 0 {
 			c.fail("%d stations were asked to move", c.counts.moves)
 		}
 	})
@@ -159,7 +160,8 @@ func TestNodeThatIsCutOffAnswersBeforeReportsTimeOut(t *testing.T) {
 		m := c.machine(c.stationAwayFrom(c.leader()).node)
 		c.watchAnswers()
 		c.isolate(m, true, true)
-		if c.wait(4 * time.Second); c.slowestAnswer > timing.Store*3/4 {
+		c.wait(4 * time.Second)
+		if c.slowestAnswer > timing.Store*3/4 {
 			c.fail("a report waited %v for its answer", c.slowestAnswer)
 		}
 	})
@@ -181,7 +183,8 @@ func TestLeaderWhoseCommitsAreLateRefusesAtOnce(t *testing.T) {
 			c.hangFollowers(10 * time.Second)
 			c.wait(5 * time.Second)
 			c.watchAnswers()
-			if c.wait(4 * time.Second); c.slowestAnswer > timing.CommitWait {
+			c.wait(4 * time.Second)
+			if c.slowestAnswer > timing.CommitWait {
 				c.fail("a report waited %v for its refusal", c.slowestAnswer)
 			}
 		})

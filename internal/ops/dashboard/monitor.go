@@ -92,7 +92,8 @@ func (m *monitor) observe(cluster *api.ClusterStatus, now time.Time) {
 		Stations: m.stations.update(cluster, now), WorstMeters: worstMeters(cluster), Recoveries: recoveries(lengths, cluster)}
 	var p point
 	var known bool
-	if p, v.Loads, known = m.rates.update(cluster, report.Groups, now); known {
+	p, v.Loads, known = m.rates.update(cluster, report.Groups, now)
+	if known {
 		v.History = slices.Concat(v.History[max(0, len(v.History)-keptPoints+1):], []point{p})
 	}
 	m.latest.Store(v)

@@ -94,7 +94,8 @@ func fieldsOf(b []byte) (texts map[protowire.Number]string, counts map[protowire
 	texts, counts = map[protowire.Number]string{}, map[protowire.Number]int{}
 	for len(b) > 0 {
 		number, kind, n := protowire.ConsumeTag(b)
-		if b = b[n:]; kind == protowire.BytesType {
+		b = b[n:]
+		if kind == protowire.BytesType {
 			texts[number], n = protowire.ConsumeString(b)
 		} else {
 			var count uint64

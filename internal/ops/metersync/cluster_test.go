@@ -51,7 +51,8 @@ func start(t testing.TB, argv ...string) *localcluster.Process {
 	p := &localcluster.Process{Argv: argv, Log: file(t, "")}
 	check(p.Start())
 	t.Cleanup(func() {
-		if p.Kill(); aSecret.MatchString(logOf(p)) || t.Failed() {
+		p.Kill()
+		if aSecret.MatchString(logOf(p)) || t.Failed() {
 			t.Errorf("%v:\n%s", argv, logOf(p))
 		}
 	})

@@ -45,7 +45,8 @@ func (o Operator) Wait(ctx context.Context) error {
 		if m != last && o.Progress != nil {
 			o.Progress(m)
 		}
-		if last = m; m.Settled == m.Groups {
+		last = m
+		if m.Settled == m.Groups {
 			return nil
 		}
 		select {
@@ -122,7 +123,8 @@ func StuckGroups(ctx context.Context, admin *client.Client) (map[uint32]string, 
 		}
 		waiting := WaitingGroups(status)
 		maps.DeleteFunc(waiting, func(group uint32, _ string) bool { return look > 1 && stuck[group] == "" })
-		if stuck = waiting; len(stuck) == 0 || look == looks {
+		stuck = waiting
+		if len(stuck) == 0 || look == looks {
 			return stuck, nil
 		}
 		time.Sleep(time.Second)

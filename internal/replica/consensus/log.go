@@ -149,7 +149,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 				return nil, err
 			}
 		}
-		if size += uint64(payloadBytes(run[:1])); size > maxSize && len(entries) > 0 {
+		size += uint64(payloadBytes(run[:1]))
+		if size > maxSize && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, run[0])

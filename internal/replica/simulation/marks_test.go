@@ -142,7 +142,8 @@ func TestVouchIsRefusedByAReplicaThatKnowsBetter(t *testing.T) {
 		for _, n := range []*node{b, c} {
 			n.do(func(l *life) { l.core.Vouch() })
 		}
-		if w.requireWait(b, c); b.status().Vouchable {
+		w.requireWait(b, c)
+		if b.status().Vouchable {
 			w.fail("the status names a remedy that is none")
 		}
 	})

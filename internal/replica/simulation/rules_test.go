@@ -187,7 +187,8 @@ func TestFullFollowerStandsAsideOnlyWhileItIsNotNeeded(t *testing.T) {
 		full.full = true
 		w.longestGap(time.Second)
 		stopped := full.status().LastIndex
-		if w.longestGap(time.Second); full.status().LastIndex != stopped || full.status().Current {
+		w.longestGap(time.Second)
+		if full.status().LastIndex != stopped || full.status().Current {
 			w.fail("node %d still takes entries, or says that it is current", full.id)
 		}
 		switch w.IntN(3) {

@@ -70,7 +70,8 @@ func TestFailover(t *testing.T) {
 					defer mu.Unlock()
 					gaps = append(gaps, gap)
 				})
-				if slices.Sort(gaps); len(gaps) > 0 {
+				slices.Sort(gaps)
+				if len(gaps) > 0 {
 					t.Logf("longest wait for an acknowledgement: median %v, worst %v", gaps[len(gaps)/2].Round(ms), gaps[len(gaps)-1].Round(ms))
 				}
 			})
@@ -110,7 +111,8 @@ func TestNoNeedlessElections(t *testing.T) {
 			scenario(t, func(w *world) {
 				terms := w.counts.terms
 				trouble(w)
-				if w.wait(5 * time.Second); w.counts.terms != terms || w.leader() == nil {
+				w.wait(5 * time.Second)
+				if w.counts.terms != terms || w.leader() == nil {
 					w.fail("the leader changed")
 				}
 			})
@@ -175,7 +177,8 @@ func TestBriefAbsenceNeedsNoSnapshot(t *testing.T) {
 			return false
 		}
 		n.start()
-		if w.settle(); w.counts.snapshots > 0 {
+		w.settle()
+		if w.counts.snapshots > 0 {
 			w.fail("node %d was sent a snapshot", n.id)
 		}
 	})
@@ -253,7 +256,8 @@ func TestForceStartsAgainWhenEveryDiskIsEmpty(t *testing.T) {
 				n.spoil("empty", disk{})
 				n.start()
 			}
-			if w.wait(2 * time.Second); w.leader() != nil {
+			w.wait(2 * time.Second)
+			if w.leader() != nil {
 				w.fail("empty disks began a group by themselves")
 			}
 			w.anyNode().do(func(l *life) { l.core.Force() })

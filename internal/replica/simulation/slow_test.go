@@ -98,7 +98,8 @@ func TestIdleGroupDemotesNobodyBesideASlowDisk(t *testing.T) {
 		slow.slowDown(time.Second)
 		w.wait(time.Second)
 		lost.kill()
-		if w.wait(5 * time.Second); w.counts.changes > 0 {
+		w.wait(5 * time.Second)
+		if w.counts.changes > 0 {
 			w.fail("the voters changed")
 		}
 		w.offering = true
@@ -106,7 +107,8 @@ func TestIdleGroupDemotesNobodyBesideASlowDisk(t *testing.T) {
 }
 
 func spread(times []time.Duration) string {
-	if slices.Sort(times); len(times) == 0 {
+	slices.Sort(times)
+	if len(times) == 0 {
 		return "none"
 	}
 	return fmt.Sprintf("median %v, worst %v", times[len(times)/2].Round(ms), times[len(times)-1].Round(ms))

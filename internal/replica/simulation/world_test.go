@@ -177,7 +177,8 @@ func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.Int
 
 func (w *world) after(d time.Duration, run func()) {
 	const tooMany = 500_000 // many times what a run needs
-	if w.seq++; w.seq > tooMany {
+	w.seq++
+	if w.seq > tooMany {
 		w.fail("stuck: the replicas keep each other busy without end")
 	}
 	heap.Push(&w.agenda, event{w.now + d, w.seq, run})

@@ -104,7 +104,8 @@ func (h header) scan(f io.ReaderAt, size int64, visit func(at uint64, payload []
 	for offset := int64(headerSize); ; offset += recordPrefix + int64(len(payload)) {
 		at := h.start + uint64(offset)
 		var unreadable error
-		if payload, unreadable = h.readRecord(r, offset, size-offset, payload); unreadable != nil {
+		payload, unreadable = h.readRecord(r, offset, size-offset, payload)
+		if unreadable != nil {
 			return at, nil //nolint:nilerr // a torn write, damage and the unused rest all end a segment
 		}
 		if err := visit(at, payload); err != nil {

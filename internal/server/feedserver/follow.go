@@ -54,7 +54,8 @@ func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {
 // seek moves to an offset. One past this replica's end may only be early, so
 // the leader is asked: waiting for a wrong one would skip records in silence.
 func (f *follower) seek(ctx context.Context, offset uint64) error {
-	if f.offset = offset; offset <= f.feed.End() {
+	f.offset = offset
+	if offset <= f.feed.End() {
 		return nil
 	}
 	ends, err := f.server.cfg.Shards.Execute(ctx, f.number, &control.Command{Op: &control.Command_Ends{Ends: true}})
@@ -103,7 +104,8 @@ func (f *follower) check() error {
 // They are valid until the next call.
 func (f *follower) take(limit uint64) (feed.Run, error) {
 	atOldest := f.atOldest
-	if f.atOldest = false; f.offset >= min(limit, f.feed.End()) {
+	f.atOldest = false
+	if f.offset >= min(limit, f.feed.End()) {
 		return feed.Run{}, nil
 	}
 	run, err := f.reader.Read(f.offset)

@@ -53,7 +53,8 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 	}
 	oldest, err := records.Oldest()
 	must(err)
-	if must(read(waiting)); last != oldest || oldest == 0 {
+	must(read(waiting))
+	if last != oldest || oldest == 0 {
 		t.Errorf("it began at %d, and the oldest is %d", last, oldest)
 	}
 	begun.Incomplete = func() bool { return true }

@@ -72,7 +72,8 @@ func (s *Server) now() time.Duration { return s.cfg.Process.Now() }
 // for one goroutine.
 func (s *Server) Beat() {
 	s.beat.sound()
-	if s.beats++; s.beats%slowBeats == 0 {
+	s.beats++
+	if s.beats%slowBeats == 0 {
 		s.slowBeat.sound()
 	}
 }

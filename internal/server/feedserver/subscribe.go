@@ -88,7 +88,8 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic
 		if err != nil {
 			return err
 		}
-		if pause = min(2*pause+BeatEvery, stalled); granted.Swap(result.Sent) < result.Sent || result.Sent >= end {
+		pause = min(2*pause+BeatEvery, stalled)
+		if granted.Swap(result.Sent) < result.Sent || result.Sent >= end {
 			pause = 0
 		}
 	}

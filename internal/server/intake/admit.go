@@ -46,7 +46,8 @@ func (st *station) cost(r *api.Report, rate float64) float64 {
 	if hash := maphash.Bytes(frameSeed, r.Frame); hash != st.lastFrame {
 		st.lastFrame, st.repeats = hash, 0
 	}
-	if st.repeats++; st.repeats > tolerated {
+	st.repeats++
+	if st.repeats > tolerated {
 		return max(1, rate/loopsPerSecond)
 	}
 	return 1
@@ -96,7 +97,8 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			}
 			continue
 		}
-		if st.reports++; kind.Damaged {
+		st.reports++
+		if kind.Damaged {
 			st.damaged++
 		}
 	}

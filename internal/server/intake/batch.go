@@ -23,7 +23,8 @@ func (d *decoder) decode(data []byte) (*api.ReportBatch, error) {
 	if len(data) > api.MaxBatchBytes {
 		return nil, tooLarge(uint64(len(data)))
 	}
-	if d.batch.Reset(); d.bloated {
+	d.batch.Reset()
+	if d.bloated {
 		d.reports, d.bloated = nil, false
 	}
 	count := 0

@@ -98,7 +98,8 @@ func (in *Intake) now() time.Duration { return in.cfg.Process.Now() }
 
 // SetDoor opens or closes the node to stations.
 func (in *Intake) SetDoor(door fitness.Door) {
-	if in.door.Swap(uint32(door)); door != fitness.Open {
+	in.door.Swap(uint32(door))
+	if door != fitness.Open {
 		in.Move(in.Streams())
 	}
 }
@@ -171,7 +172,8 @@ func (in *Intake) Answered() <-chan struct{} { return in.answered }
 
 func sizeOfFirst(reports []byte, count int) (size int) {
 	for r := range shard.Reports(reports) {
-		if count--; count < 0 {
+		count--
+		if count < 0 {
 			break
 		}
 		size += len(r)
@@ -206,7 +208,8 @@ func (in *Intake) answer(box *outbox, senders []sender, o Outcome, sent time.Dur
 		}
 		from.stream.answer(now, from.id, reason)
 	}
-	if in.acked.Add(acked); acked > 0 {
+	in.acked.Add(acked)
+	if acked > 0 {
 		in.cfg.Acked(now - sent)
 	}
 }

@@ -68,7 +68,8 @@ func (r *rig) offer(s *stream, batch *api.ReportBatch) map[api.RefusalReason]int
 	s.flush(r.now(), &api.Receipt{}, func(receipt *api.Receipt) error {
 		answers[taken] = len(receipt.Acked)
 		for _, refusal := range receipt.Refused {
-			if answers[refusal.Reason] += len(refusal.Ids); (refusal.RetryAfterMs == 0) != (refusal.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED) {
+			answers[refusal.Reason] += len(refusal.Ids)
+			if (refusal.RetryAfterMs == 0) != (refusal.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED) {
 				r.t.Errorf("%v has a retry time of %d ms", refusal.Reason, refusal.RetryAfterMs)
 			}
 		}
@@ -209,7 +210,8 @@ func TestFramedMessagesMayBeCutAnywhere(t *testing.T) {
 	}
 	for size := 1; len(wire) > 0; size *= 2 {
 		n, err := conn.Write(wire[:min(size, len(wire))])
-		if wire = wire[n:]; err != nil {
+		wire = wire[n:]
+		if err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(2 * time.Millisecond)
@@ -218,7 +220,8 @@ func TestFramedMessagesMayBeCutAnywhere(t *testing.T) {
 	for uint64(len(acked)) < r.ids {
 		acked = append(acked, nextReceipt(t, conn).Acked...)
 	}
-	if slices.Sort(acked); len(slices.Compact(acked)) != int(r.ids) {
+	slices.Sort(acked)
+	if len(slices.Compact(acked)) != int(r.ids) {
 		t.Fatalf("%d distinct acknowledgements of %d reports", len(acked), r.ids)
 	}
 	if _, err := conn.Write([]byte{0xff, 0xff, 0xff, 0xff}); err != nil {
@@ -260,7 +263,8 @@ func TestABurstForOneShardGoesInMessagesThatTheMeshCarries(t *testing.T) {
 	}
 	const count = 3 * testShards * maxStored
 	answers := r.offer(r.connect(1), r.batch(count, 0))
-	if slices.Sort(stored); answers[taken] != count || len(slices.Compact(stored)) != count {
+	slices.Sort(stored)
+	if answers[taken] != count || len(slices.Compact(stored)) != count {
 		t.Fatalf("%d of %d were stored, with the answers %v", len(stored), count, answers)
 	}
 }
@@ -281,7 +285,8 @@ func TestAcknowledgementsAreFewUnlessAStationWaitsForThem(t *testing.T) {
 			r := newRig(t, 1e9)
 			s := r.connect(1)
 			r.admit(s, r.batch(1, 0))
-			if r.Gather(); !s.isDue(r.now()) {
+			r.Gather()
+			if !s.isDue(r.now()) {
 				t.Error("the first receipt waits")
 			}
 			if c.refused {

@@ -58,7 +58,8 @@ func (ps *pollers) pick() (*poller, error) {
 		all := make([]*poller, max(1, min(4, runtime.GOMAXPROCS(0)/2)))
 		for i := range all {
 			all[i] = &poller{sealed: make([]byte, readBytes)}
-			if all[i].epoll, ps.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); ps.err != nil {
+			all[i].epoll, ps.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+			if ps.err != nil {
 				return
 			}
 		}
@@ -166,7 +167,8 @@ func (p *poller) readFrom(c *polled) {
 		n, err = c.conn.Read(data[len(data):cap(data)])
 		data = data[:len(data)+n]
 	}
-	if p.plain = data; !errors.Is(err, errDrained) {
+	p.plain = data
+	if !errors.Is(err, errDrained) {
 		ended = err
 	}
 	for err = nil; err == nil && len(data) >= 4; {
@@ -179,7 +181,8 @@ func (p *poller) readFrom(c *polled) {
 			err, data = c.take(&p.decoder, data[4:4+size]), data[4+size:]
 		}
 	}
-	if c.partial = nil; len(data) > 0 {
+	c.partial = nil
+	if len(data) > 0 {
 		c.partial = slices.Clone(data)
 	}
 	if err != nil {

@@ -15,7 +15,8 @@ func TestRadioDetailsWaitUntilEveryNodeCanReadThem(t *testing.T) {
 		batch := r.batch(1, 0)
 		batch.Reports[0].Radio = radio
 		r.admit(r.connect(1), batch)
-		if r.Gather(); len(stored) == 0 || bytes.Contains(stored, radio) != upgraded {
+		r.Gather()
+		if len(stored) == 0 || bytes.Contains(stored, radio) != upgraded {
 			t.Errorf("upgraded %v: stored %q", upgraded, stored)
 		}
 	}

@@ -86,7 +86,8 @@ func (in *Intake) join(eui uint64, s *stream) {
 		in.stations[eui] = &station{eui: eui}
 	}
 	st := in.stations[eui]
-	if s.station, st.streams = st, append(st.streams, s); len(st.streams) > maxStreams {
+	s.station, st.streams = st, append(st.streams, s)
+	if len(st.streams) > maxStreams {
 		st.streams[len(st.streams)-maxStreams-1].end(status.Error(codes.Unavailable, "this station has opened too many newer streams"))
 	}
 	all := append(slices.Clone(*in.streams.Load()), s)
@@ -136,7 +137,8 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	if answers > 0 {
 		s.quietUntil = now + receiptEvery
 	}
-	if s.due.Store(0); waiting {
+	s.due.Store(0)
+	if waiting {
 		s.due.Store(int64(now + timing.KeepAlive))
 	}
 	s.mu.Unlock()

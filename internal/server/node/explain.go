@@ -121,7 +121,8 @@ func scanBack(ctx context.Context, process loop.Process, f *feed.Feed, visit fun
 		}
 		for at := end - min(stretch, end-oldest); at < end && err == nil; {
 			var run feed.Run
-			if run, err = reader.Read(at); run.End <= at {
+			run, err = reader.Read(at)
+			if run.End <= at {
 				break
 			}
 			run.End = min(run.End, end)

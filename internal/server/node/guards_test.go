@@ -50,7 +50,8 @@ func TestALeaderWithManyUnproposedEntriesDeclines(t *testing.T) {
 		unsent := l.shard.unsent
 		l.shard.unsent = make([][]byte, maxUnsent+1) // empty ones, which the group never takes
 		outcome = l.offer()
-		if l.shard.turn(); !l.resent() {
+		l.shard.turn()
+		if !l.resent() {
 			t.Error("the request was taken")
 		}
 		l.shard.unsent = unsent
@@ -65,7 +66,8 @@ func TestARequestForAnEarlierTermIsDeclined(t *testing.T) {
 	l.inTurn(func() {
 		outcome = l.offer()
 		l.shard.inbox[0].term--
-		if l.shard.turn(); !l.resent() {
+		l.shard.turn()
+		if !l.resent() {
 			t.Error("the request was served")
 		}
 	})
@@ -118,7 +120,8 @@ func TestANodeThatIsCutOffGivesBackItsReportsAtOnce(t *testing.T) {
 	w := &watcher{Node: l.Node}
 	w.tick(t.Context()) // it has never heard a peer
 	time.Sleep(timing.Resend)
-	if l.router.pulse(); !refused {
+	l.router.pulse()
+	if !refused {
 		t.Error("the report still waits")
 	}
 }
@@ -129,7 +132,8 @@ func TestAFullDiskIsSparedUntilItHasRoomAgain(t *testing.T) {
 		availableMB     uint64
 		full, exhausted bool
 	}{{500, false, false}, {100, true, false}, {64, true, true}, {100, true, true}, {130, false, false}, {100, true, false}} {
-		if d = d.next(step.availableMB<<20, 1<<30); d.full != step.full || d.exhausted != step.exhausted {
+		d = d.next(step.availableMB<<20, 1<<30)
+		if d.full != step.full || d.exhausted != step.exhausted {
 			t.Errorf("%+v gave %+v", step, d)
 		}
 	}
@@ -139,12 +143,14 @@ func TestANodeStartsAGroupThatAsksForItsVote(t *testing.T) {
 	l := newLone(t)
 	p := &placer{Node: l.Node, top: l.layout.get(), leaders: []uint32{0, 0}}
 	elsewhere := &api.Placement{Nodes: []uint32{2, 3, 4}}
-	if p.placeGroup(1, elsewhere, nil); l.hosted[1].Load() != nil {
+	p.placeGroup(1, elsewhere, nil)
+	if l.hosted[1].Load() != nil {
 		t.Fatal("it started a group that is placed elsewhere")
 	}
 	request := consensus.Message{Kind: consensus.PreVote, Boot: 1, Term: 5}
 	l.deliver(2, kindReplica, request.AppendTo([]byte{1, 0, 0, 0}))
-	if p.placeGroup(1, elsewhere, nil); l.hosted[1].Load() == nil {
+	p.placeGroup(1, elsewhere, nil)
+	if l.hosted[1].Load() == nil {
 		t.Error("the group cannot have its vote")
 	}
 }

@@ -90,7 +90,8 @@ func (m *metadataService) Apply(entry []byte) {
 		panic(fmt.Sprintf("metadata group: %v", err))
 	}
 	m.state = append([]byte(nil), entry...)
-	if m.node.layout.adopt(top); m.proposed {
+	m.node.layout.adopt(top)
+	if m.proposed {
 		m.answer(&control.Result{Topology: top})
 	}
 }

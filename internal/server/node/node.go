@@ -72,7 +72,8 @@ func Join(ctx context.Context, cfg Config) (n *Node, err error) {
 		return nil, err
 	}
 	readingBytes := n.layout.get().ReadingBytes
-	if n.format = frame.FormatOf(int(readingBytes)); n.format == nil {
+	n.format = frame.FormatOf(int(readingBytes))
+	if n.format == nil {
 		return nil, fmt.Errorf("no frame holds the cluster's readings of %d bytes", readingBytes)
 	}
 	return n, nil

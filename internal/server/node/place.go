@@ -29,7 +29,8 @@ func (n *Node) place(ctx context.Context) {
 	loop.Every(ctx, n.Process, placeEvery, func() {
 		top, alive := n.layout.get(), n.view.alive()
 		changed := top != p.top
-		if p.top = top; changed {
+		p.top = top
+		if changed {
 			p.meetPeers()
 			n.Network.TopologyChanged()
 			n.intake.SetBarred(topology.Barred(top))

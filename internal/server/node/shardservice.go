@@ -132,7 +132,8 @@ func (s *shardService) Apply(entry []byte) {
 	s.readings.Publish()
 	s.verdicts.Publish()
 	s.kept.Publish()
-	if s.appliedAt = s.node.now(); s.leader != nil {
+	s.appliedAt = s.node.now()
+	if s.leader != nil {
 		s.sentAt = s.sentAt[1:]
 	}
 }

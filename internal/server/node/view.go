@@ -88,7 +88,8 @@ func (v *view) forget(peer uint32) {
 func (v *view) claim(lead *control.Lead) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.leads[lead.Group] = lead; lead.Term == 0 {
+	v.leads[lead.Group] = lead
+	if lead.Term == 0 {
 		delete(v.leads, lead.Group)
 	}
 	v.reroute()

@@ -200,7 +200,8 @@ func (p *Pusher) takeInbox() {
 			g = &gateway{eui: f.gateway}
 			p.gateways[f.gateway] = g
 		}
-		if g.queue = append(g.queue, f); g.ignored() {
+		g.queue = append(g.queue, f)
+		if g.ignored() {
 			tellIgnored(g.queue[len(g.queue)-1:])
 		}
 		p.consider(g)
@@ -244,7 +245,8 @@ func (p *Pusher) launch(g *gateway, now time.Time) {
 	d := &flight{gateway: g}
 	for bytes := 0; len(g.queue) > 0; g.queue[0], g.queue = (queued{}), g.queue[1:] {
 		if f := g.queue[0]; f.Wanted(now) {
-			if bytes += len(f.RXPK()); bytes > datagramBytes && len(d.frames) > 0 {
+			bytes += len(f.RXPK())
+			if bytes > datagramBytes && len(d.frames) > 0 {
 				break
 			}
 			d.frames = append(d.frames, f)
@@ -304,11 +306,13 @@ func (p *Pusher) resendOverdue(now time.Time) {
 	unwanted := func(f queued) bool { return !f.Wanted(now) }
 	for _, d := range overdue[:min(len(overdue), window)] {
 		g := d.gateway
-		if p.passed = max(p.passed, d.number); now.Sub(g.sentAt) < gatewaySpacing {
+		p.passed = max(p.passed, d.number)
+		if now.Sub(g.sentAt) < gatewaySpacing {
 			continue
 		}
 		p.judge(g, d, now)
-		if d.frames = slices.DeleteFunc(d.frames, unwanted); g.ignored() {
+		d.frames = slices.DeleteFunc(d.frames, unwanted)
+		if g.ignored() {
 			g.queue = slices.DeleteFunc(g.queue, unwanted)
 			tellIgnored(d.frames)
 			tellIgnored(g.queue)

@@ -45,7 +45,8 @@ func radioOf(rxpk, snr gjson.Result, r *api.Report) []byte {
 	})
 	for _, member := range append(first, rest...) {
 		before := radio.Other
-		if radio.Other = strings.TrimPrefix(before+","+member, ","); radio.SizeVT() > api.MaxRadioBytes {
+		radio.Other = strings.TrimPrefix(before+","+member, ",")
+		if radio.SizeVT() > api.MaxRadioBytes {
 			radio.Other = before
 		}
 	}

@@ -272,7 +272,8 @@ func (s *Spool) Tidy(now time.Time) (toSync []string, err error) {
 		kept = append(kept, g)
 	}
 	clear(s.segments[len(kept):])
-	if s.segments = kept; len(toSync) > 0 {
+	s.segments = kept
+	if len(toSync) > 0 {
 		toSync = append(toSync, s.dir)
 	}
 	return toSync, err

@@ -99,7 +99,8 @@ func TestEveryStoredReportIsSettledOrComesBack(t *testing.T) {
 					t.Fatal(err)
 				}
 				for _, e := range entries {
-					if live = append(live, e); e.Ticket != (Ticket{}) {
+					live = append(live, e)
+					if e.Ticket != (Ticket{}) {
 						owed[e.Report.Tmst] = true
 					}
 				}
@@ -115,7 +116,8 @@ func TestEveryStoredReportIsSettledOrComesBack(t *testing.T) {
 			},
 			"load": func(t *rapid.T) {
 				entries, err := s.Backlog()
-				if backlog = append(backlog, entries...); err != nil {
+				backlog = append(backlog, entries...)
+				if err != nil {
 					t.Fatal(err)
 				}
 			},

@@ -183,11 +183,13 @@ func (f *Feed) write() {
 		number, blocks := f.nextWrite(pack)
 		f.mu.Unlock()
 		err := f.files.write(number, blocks, pack)
-		if f.Gate.Leave(); err != nil {
+		f.Gate.Leave()
+		if err != nil {
 			loop.Sleep(context.Background(), f.Process, 100*time.Millisecond)
 		}
 		f.mu.Lock()
-		if f.writeErr = err; err == nil {
+		f.writeErr = err
+		if err == nil {
 			f.written = number + uint64(len(blocks))
 		}
 		f.changed.Broadcast()

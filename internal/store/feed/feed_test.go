@@ -156,7 +156,8 @@ func TestRunsStayWholeBesideTheAppender(t *testing.T) {
 	must(t, err)
 	go func() {
 		for offset := uint64(2); offset < records; offset++ {
-			if f.Append(record(offset)); offset%3 == 2 {
+			f.Append(record(offset))
+			if offset%3 == 2 {
 				f.Publish()
 			}
 		}

@@ -185,7 +185,8 @@ func TestAFeedThatWasTrimmedPastItsCheckpointRestarts(t *testing.T) {
 	fill(f, someSegments-100)
 	checkpoint(t, f)
 	must(t, f.Trim(Retention{Needed: 2000}))
-	if expect(t, f, 2000, someSegments); f.Damaged() {
+	expect(t, f, 2000, someSegments)
+	if f.Damaged() {
 		t.Error("it is still damaged")
 	}
 }

@@ -198,7 +198,8 @@ func TestDamagedPacksAreMendedFromAReplicaThatDoesNotPack(t *testing.T) {
 		d.Crash()
 		f = packedOn(d, loop.System)
 		must(t, f.Load(bytes.NewReader(again)))
-		if expect(t, f, 0, 600); f.Damaged() {
+		expect(t, f, 0, 600)
+		if f.Damaged() {
 			t.Fatal("it still counts as damaged")
 		}
 	}

@@ -78,7 +78,8 @@ func (r *Reader) fromMemory(offset uint64) (Run, bool) {
 	}
 	p, i := f.open, len(f.tail)
 	for ; offset < p.first(); p = f.tail[i] {
-		if i--; i < 0 {
+		i--
+		if i < 0 {
 			return Run{}, false
 		}
 	}

@@ -15,7 +15,8 @@ func TestGateNarrowsWhileTheDiskIsSlow(t *testing.T) {
 		g := NewGate(loop.System, slow.Load)
 		expect := func(want int32) {
 			t.Helper()
-			if synctest.Wait(); entered.Load() != want {
+			synctest.Wait()
+			if entered.Load() != want {
 				t.Fatalf("%d writers have entered, want %d", entered.Load(), want)
 			}
 		}

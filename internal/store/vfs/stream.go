@@ -18,7 +18,8 @@ func NewWriter(to io.Writer) *Writer { return &Writer{to, Buffer(streamBytes)[:0
 func (w *Writer) Write(p []byte) (n int, err error) {
 	for n < len(p) && err == nil {
 		copied := copy(w.buf[len(w.buf):streamBytes], p[n:])
-		if w.buf, n = w.buf[:len(w.buf)+copied], n+copied; len(w.buf) == streamBytes {
+		w.buf, n = w.buf[:len(w.buf)+copied], n+copied
+		if len(w.buf) == streamBytes {
 			err = w.Flush()
 		}
 	}

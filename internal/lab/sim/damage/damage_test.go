@@ -30,7 +30,8 @@ func TestNoSharedDrawIsHarmless(t *testing.T) {
 		for seed := range uint64(100_000) {
 			air, mask := Air{SF: 7 + r.IntN(6), Seed: seed}, make([]byte, 12+r.IntN(16))
 			for draws := 0; !Flips(mask); draws++ {
-				if models[name](r, air, mask); draws > 1000 {
+				models[name](r, air, mask)
+				if draws > 1000 {
 					t.Fatalf("%s never damages %d bytes with %+v", name, len(mask), air)
 				}
 			}
@@ -88,7 +89,8 @@ func TestGeometricHasItsMean(t *testing.T) {
 	r, sum, ones := rand.New(rand.NewPCG(1, 1)), 0, 0
 	for range 100_000 {
 		n := geometric(r, 4)
-		if sum += n; n == 1 {
+		sum += n
+		if n == 1 {
 			ones++
 		}
 	}
@@ -117,10 +119,12 @@ func TestExplosionHasTwentyPlacesWithOneRightCopyAndNoMajority(t *testing.T) {
 		places := 0
 		for at := range size {
 			values := []byte{masks[0][at], masks[1][at], masks[2][at], masks[3][at]}
-			if slices.Sort(values); values[3] == 0 {
+			slices.Sort(values)
+			if values[3] == 0 {
 				continue
 			}
-			if places++; values[0] != 0 || len(slices.Compact(values)) != 4 {
+			places++
+			if values[0] != 0 || len(slices.Compact(values)) != 4 {
 				t.Fatalf("byte %d: %v", at, values)
 			}
 		}

@@ -134,7 +134,8 @@ func (t *tally) countMarks(l *frame.Layout, marks frame.Marks, flip []byte) {
 	t.markedChunks += marks.Count()
 	for k := range l.Chunks() {
 		if from, to := l.Chunk(k); damage.Flips(flip[from:to]) {
-			if t.damagedChunks++; marks.Has(k) {
+			t.damagedChunks++
+			if marks.Has(k) {
 				t.markedDamaged++
 			}
 		}
@@ -175,7 +176,8 @@ func (t *tally) result(l *frame.Layout) Result {
 		NoiseLines:        t.noiseLines, NoiseMeanMicros: share(micros(t.noiseTime), float64(t.noiseLines)),
 		MarkPrecision: share(t.markedDamaged, t.markedChunks), MarkRecall: share(t.markedDamaged, t.damagedChunks),
 	}
-	if slices.Sort(t.times); len(t.times) > 0 {
+	slices.Sort(t.times)
+	if len(t.times) > 0 {
 		for _, d := range t.times {
 			r.MeanMicros += micros(d) / float64(len(t.times))
 		}

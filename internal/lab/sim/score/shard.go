@@ -138,7 +138,8 @@ func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 			if addr := l.Addr(c.Frame); i == 0 || addr != metersAddr { // most share one
 				meters, metersAddr = s.registry.at(addr), addr
 			}
-			if out = s.open(l, c.Frame, budget.Candidate(s.now, from, l, c.Frame, meters, c.Likely, i)); out.delivered {
+			out = s.open(l, c.Frame, budget.Candidate(s.now, from, l, c.Frame, meters, c.Likely, i))
+			if out.delivered {
 				return true
 			}
 		}
@@ -148,7 +149,8 @@ func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 		l := s.registry.layoutOf(r.Frame)
 		if !r.badCRC && l.Intact(r.Frame) {
 			meters := s.registry.at(l.Addr(r.Frame))
-			if out = s.open(l, r.Frame, budget.Clean(s.now, r.station, l, r.Frame, meters)); out.delivered {
+			out = s.open(l, r.Frame, budget.Clean(s.now, r.station, l, r.Frame, meters))
+			if out.delivered {
 				return out
 			}
 		}
@@ -162,7 +164,8 @@ func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 			} else {
 				ours = true
 			}
-			if held, news = append(held, r.Copy), true; ours && search(r.station, repair.Quick) {
+			held, news = append(held, r.Copy), true
+			if ours && search(r.station, repair.Quick) {
 				return out
 			}
 		}
@@ -171,7 +174,8 @@ func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 			if budget.Spare() {
 				effort = repair.Deep
 			}
-			if news = false; search(r.station, effort) {
+			news = false
+			if search(r.station, effort) {
 				out.late = true
 				return out
 			}
