@@ -26,10 +26,12 @@ type pace struct {
 
 func (h *Host) tickPace() {
 	p, now := &h.pace, h.cfg.Process.Now()
+	outpaced := h.slow.Load() && h.shedding.Load()
+	h.log.Stretch(outpaced)
 	if p.unsettled.Swap(false) {
 		p.hushEnds = now + hushFor
+		h.log.Hurry()
 	}
-	outpaced := h.slow.Load() && h.shedding.Load()
 	hushed := outpaced && now < p.hushEnds
 	p.outpaced.Store(outpaced)
 	p.hushed.Store(hushed)

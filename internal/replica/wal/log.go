@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -39,8 +38,11 @@ type Log struct {
 	spares      []vfs.File
 	writing     time.Duration // when the batch being written was begun, or zero
 	stats       Stats
+	stretch
 
-	written span // of the newest segment; the write loop's own
+	// These describe the newest segment, and are the write loop's own.
+	written  span
+	reserved int64
 }
 
 // batch is records laid out as on disk, but for their CRCs.
@@ -50,12 +52,15 @@ type batch struct {
 	wake  []Waker
 	since time.Duration
 	end   uint64
+	after uint64 // the size of the record before the first
 }
 
 // cut says that a new segment begins at buf[offset].
 type cut struct {
 	offset int
 	start  uint64
+	// fresh asks for a new file, though there may be spares.
+	fresh bool
 }
 
 // Stats describes the log and the disk under it.
@@ -88,15 +93,7 @@ func (l *Log) Append(wake Waker, encode func([]byte) []byte) uint64 {
 	b.buf = encode(append(b.buf, make([]byte, recordPrefix)...))
 	size := uint64(len(b.buf) - offset)
 	le.PutUint32(b.buf[offset:], uint32(size-recordPrefix))
-	room := size
-	if offset == 0 { // a batch that runs into a second segment takes two syncs
-		room = max(size, min(2*l.lastBatch, uint64(l.opts.SegmentSize/4)))
-	}
-	if l.head+room > l.limit {
-		b.cuts = append(b.cuts, cut{offset, l.limit})
-		l.head = l.limit + headerSize
-		l.limit += max(uint64(l.opts.SegmentSize), headerSize+size)
-	}
+	l.makeRoom(offset, size)
 	at := l.head
 	l.head += size
 	b.end = l.head
@@ -104,8 +101,9 @@ func (l *Log) Append(wake Waker, encode func([]byte) []byte) uint64 {
 		b.wake = append(b.wake, wake)
 	}
 	if offset == 0 {
-		b.since = l.now()
+		b.since, b.after = l.now(), l.lastRecord
 	}
+	l.lastRecord = size
 	return at
 }
 
@@ -156,7 +154,7 @@ func (l *Log) Read(at uint64) ([]byte, error) {
 	}
 	s, end := l.segments[i-1], l.head
 	if i < len(l.segments) {
-		end = l.segments[i].start
+		end = l.segments[i].start + headerSize
 	}
 	l.mu.Unlock()
 	// If the file is reused meanwhile, the CRC fails.
@@ -180,13 +178,18 @@ func (l *Log) oldest() uint64 {
 
 // Release gives up the segments that hold only records below before.
 func (l *Log) Release(before uint64) error {
+	var surplus []vfs.File
 	l.mu.Lock()
 	for len(l.segments) > 1 && l.segments[1].start <= min(before, l.Durable()) {
 		l.spares = append(l.spares, l.segments[0].file)
+		if l.segments[1].start-l.segments[0].start > 2*uint64(l.opts.SegmentSize) {
+			// It is too large to keep, and without it the older files would be replayed with a gap.
+			surplus, l.spares = append(surplus, l.spares...), nil
+		}
 		l.segments = l.segments[1:]
 	}
 	n := max(0, len(l.spares)-maxSpares)
-	surplus := slices.Clone(l.spares[:n])
+	surplus = append(surplus, l.spares[:n]...)
 	l.spares = l.spares[n:]
 	l.mu.Unlock()
 	var err error

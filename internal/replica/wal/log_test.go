@@ -53,6 +53,12 @@ func TestKeepsWhatIsNotReleased(t *testing.T) {
 		var all []record
 		kept := 0
 		t.Repeat(map[string]func(*rapid.T){
+			"stretch": func(t *rapid.T) { l.Stretch(rapid.Bool().Draw(t, "on")) },
+			"hurry": func(t *rapid.T) {
+				payload := bytes.Repeat([]byte{byte(len(all))}, rapid.IntRange(1, 700).Draw(t, "queued"))
+				all = append(all, record{l.Append(nil, func(b []byte) []byte { return append(b, payload...) }), payload})
+				l.Hurry()
+			},
 			"append": func(t *rapid.T) {
 				for _, size := range rapid.SliceOfN(rapid.IntRange(1, 700), 1, 4).Draw(t, "sizes") {
 					all = append(all, add(l, bytes.Repeat([]byte{byte(len(all))}, size)))

@@ -97,6 +97,6 @@ func (l *Log) replaySegment(s segment, replay func(at uint64, payload []byte) er
 	l.written = span{s.start, end}
 	// Nothing is ever added to a recovered segment: older bytes may lie beyond its end.
 	l.head = max(l.head, s.start+uint64(info.Size))
-	l.limit = l.head
+	l.start, l.limit = l.head, l.head
 	return err
 }

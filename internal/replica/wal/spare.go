@@ -13,7 +13,7 @@ import (
 const (
 	// Prepare keeps minSpares files ready, and Release keeps at most maxSpares. The gap
 	// holds what one checkpoint frees, so that a steady log deletes and fills no files.
-	minSpares, maxSpares = 2, 6
+	minSpares, maxSpares = 5, 9
 	// fillBytes at a time do not hold up the log's own syncs for long.
 	fillBytes = 1 << 20
 )
@@ -48,9 +48,9 @@ func (l *Log) Prepare(ctx context.Context) error {
 	return nil
 }
 
-func (l *Log) takeFile() (vfs.File, error) {
+func (l *Log) takeFile(fresh bool) (vfs.File, error) {
 	l.mu.Lock()
-	if len(l.spares) > 0 {
+	if len(l.spares) > 0 && !fresh {
 		defer l.mu.Unlock()
 		f := l.spares[0]
 		l.spares = l.spares[1:]

@@ -63,7 +63,7 @@ func Linger(took time.Duration) time.Duration {
 func (l *Log) commit(b *batch) bool {
 	began, from := l.now(), 0
 	for _, c := range b.cuts {
-		if !l.extend(b.buf[from:c.offset]) || !l.retry(func() error { return l.roll(c.start) }) {
+		if !l.extend(b.buf[from:c.offset]) || !l.retry(func() error { return l.roll(c) }) {
 			return false
 		}
 		from = c.offset
@@ -86,9 +86,10 @@ func (l *Log) extend(records []byte) bool {
 		return true
 	}
 	l.mu.Lock()
-	s := l.segments[len(l.segments)-1]
+	s, stretching := l.segments[len(l.segments)-1], l.stretching
 	l.mu.Unlock()
 	offset := int64(l.written.end - s.start)
+	l.reserve(s, offset+int64(len(records)), stretching)
 	for i := 0; i < len(records); {
 		next := i + recordPrefix + int(le.Uint32(records[i:]))
 		le.PutUint32(records[i+4:], s.checksum(offset+int64(i), records[i+recordPrefix:next]))
@@ -107,12 +108,12 @@ func (l *Log) extend(records []byte) bool {
 }
 
 // roll begins a segment, in a released file if there is one.
-func (l *Log) roll(start uint64) error {
-	f, err := l.takeFile()
+func (l *Log) roll(c cut) error {
+	f, err := l.takeFile(c.fresh)
 	if err != nil {
 		return err
 	}
-	h := header{start: start, previous: l.written, salt: uint32(l.opts.Process.Uint64())}
+	h := header{start: c.start, previous: l.written, salt: uint32(l.opts.Process.Uint64())}
 	_, err = f.WriteAt(h.encode(), 0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -121,7 +122,7 @@ func (l *Log) roll(start uint64) error {
 		return err
 	}
 	l.segments = append(l.segments, segment{h, f})
-	l.written = span{start, start + headerSize}
+	l.written, l.reserved = span{c.start, c.start + headerSize}, l.opts.SegmentSize
 	return nil
 }
 
