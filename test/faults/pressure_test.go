@@ -138,6 +138,7 @@ func TestOverload(t *testing.T) {
 			return offered, acked
 		}
 		usual, capacity := measure(2 * time.Second)
+		before := terms(r.status())
 		// One slow step is not the limit: go on until no step has come near the offer.
 		for outrun := false; !outrun; {
 			r.speed.Store(r.speed.Load() * 8 / 5)
@@ -160,6 +161,7 @@ func TestOverload(t *testing.T) {
 		}
 		r.speed.Store(1000)
 		r.awaitService(3 * patience)
+		r.requireSameTerms(before)
 	})
 }
 

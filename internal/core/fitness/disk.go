@@ -4,7 +4,8 @@ import "time"
 
 // A disk is slow once its syncs have taken over slowSync, and slowFactor times a
 // peer's, for slowAfter. A busy node's syncs also wait for a core, and its leaders
-// would only overload its peers, so it must be slower still.
+// would only overload its peers, so it must be slower still,
+// unless it was slow already: then it may well be the cause.
 const (
 	slowSync, busySlowSync = 100 * time.Millisecond, time.Second
 	slowFactor             = 8
@@ -34,7 +35,7 @@ func (s *slowness) judge(o *Observations, passed time.Duration) (slow bool) {
 		slower = slower || mine > slowSync && mine.Microseconds()/slowFactor > int64(peer.FsyncUs)
 	}
 	s.lagging += passed
-	if !slower || o.Busy && mine < busySlowSync {
+	if !slower || o.Busy && mine < busySlowSync && s.left == 0 {
 		s.lagging = 0
 	}
 	s.left = max(0, s.left-passed)

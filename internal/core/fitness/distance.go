@@ -12,7 +12,8 @@ import (
 
 const (
 	// A node is far when its round trips are over farTrip, and farFactor times
-	// those of a peer whose own are under nearTrip. So nothing moves when all are slow.
+	// those of a peer whose own are under nearTrip. So nothing moves when all are slow, unless
+	// one takes so much longer still that its reports would time out, as behind a backlog.
 	farTrip, nearTrip = 80 * time.Millisecond, 50 * time.Millisecond
 	farFactor         = 4
 	// It takes farTicks of the last windowTicks, which one lost packet on each link does not fill.
@@ -57,7 +58,7 @@ func (d *distance) judge(trips map[uint32]time.Duration, held time.Duration, ali
 	}
 	for id, peer := range alive {
 		theirs := time.Duration(peer.RoundTripUs) * time.Microsecond
-		near := peer.Open && !peer.Unfit && theirs > 0 && theirs < nearTrip
+		near := peer.Open && !peer.Unfit && theirs > 0 && (theirs < nearTrip || network > timing.CommitWait)
 		if near && network > max(farTrip, farFactor*theirs) {
 			slower, proven = true, proven || d.slowFor >= trips[id]+newsAfter
 		}

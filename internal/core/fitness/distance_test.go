@@ -122,3 +122,17 @@ func TestOldNewsOfAPeerDoesNotMakeANodeFar(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeBehindABacklogStepsAsideThoughAllAreSlow(t *testing.T) {
+	n, long := &network{}, func(int, int) time.Duration { return 300 * time.Millisecond }
+	n.run(5*time.Second, 0, long)
+	n.run(5*time.Second, 0, func(a, b int) time.Duration {
+		if a == 0 {
+			return 2 * time.Second
+		}
+		return long(a, b)
+	})
+	if n.changes != [3]int{1, 0, 0} {
+		t.Errorf("the nodes changed their minds %v times", n.changes)
+	}
+}

@@ -138,3 +138,13 @@ func TestACrowdedNodeSendsAwayAFewStationsAtATime(t *testing.T) {
 		t.Errorf("it has %d of 900", r.Stations)
 	}
 }
+
+func TestASlowDiskIsNotExcusedByTheLoadThatItCauses(t *testing.T) {
+	r := newRig()
+	r.Disk.Fsync, r.Alive = time.Second/3, map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
+	r.after(3 * time.Second)
+	r.Busy = true
+	if !r.after(time.Minute).Shed {
+		t.Error("it takes its groups back")
+	}
+}

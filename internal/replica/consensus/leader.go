@@ -6,20 +6,25 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const (
-	settleFor       = second / 2 // before a leader hands over merely by preference
-	handoverTimeout = 6
-	handoverPause   = 2 * second // after one that timed out
+	settleFor = second / 2 // before a leader hands over merely by preference
+	// If commits take slowCommit, it waits for the verdicts that its own election held up.
+	slowCommit, settleSlowlyFor = 3, ticks(timing.HoldAtMost / TickInterval)
+	handoverTimeout             = 6
+	handoverPause               = 2 * second // after one that timed out
 )
 
 // reign is the state of one term as leader.
 type reign struct {
-	ledSince ticks
-	briskAt  ticks // when an election could last have been won without a slow disk
-	review   bool  // something has changed that govern should see
-	changing bool  // a membership change is proposed and not yet applied
+	ledSince   ticks
+	briskAt    ticks // when an election could last have been won without a slow disk
+	sluggishAt ticks // when a commit last took slowCommit
+	review     bool  // something has changed that govern should see
+	changing   bool  // a membership change is proposed and not yet applied
 	// commits and ends hold the commit index and the last index at each recent tick.
 	commits, ends [second + 1]uint64
 
@@ -36,6 +41,9 @@ func (c *Core) tickLeader(heartbeat bool) {
 		c.restartRaft()
 		c.helloAll() // followers that can still hear this need not wait
 		return
+	}
+	if c.commitTakes() >= slowCommit {
+		c.sluggishAt = c.now
 	}
 	if c.members.elects(c.brisk) {
 		c.briskAt = c.now
@@ -163,11 +171,16 @@ func (c *Core) usable(id NodeID) bool {
 	return id != c.opts.ID && c.members.votes(id) && c.current(id, 2) && c.peer(id).flags&flagShedding == 0
 }
 
+func (c *Core) settled() bool {
+	led := c.now - c.ledSince
+	return led >= settleSlowlyFor || led >= settleFor && c.now-c.sluggishAt >= settleFor
+}
+
 // betterLeader returns the voter that should lead in place of this one, if any.
 func (c *Core) betterLeader() NodeID {
 	wanted := c.wantedVoters()
 	leave := c.shedding || c.stalled() || !slices.Contains(wanted, c.opts.ID)
-	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || c.now-c.ledSince < settleFor) ||
+	if !leave && (c.preferred == 0 || c.preferred == c.opts.ID || !c.settled()) ||
 		c.now < c.nextHandover || !c.members.elects(c.present) || c.forbearing() {
 		return 0
 	}

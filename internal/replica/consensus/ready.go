@@ -166,8 +166,8 @@ func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 // promising says whether a term or a vote is still on its way to the disk.
 func (c *Core) promising() bool { return len(c.unsynced) > 0 && c.unsynced[0].at <= c.promisedAt }
 
-// hold keeps a reply back until everything written so far is durable. The answer
-// to a pre-vote vouches only for the term, and so does not wait for entries.
+// hold keeps a reply back until everything written so far is durable. The answer to a
+// pre-vote, and a refusal of entries, vouch only for the term, and so wait for no entries.
 func (c *Core) hold(to NodeID, m Message) {
 	m.Standing, m.Echo = c.standing, c.boot
 	if c.blank() {
@@ -176,7 +176,8 @@ func (c *Core) hold(to NodeID, m Message) {
 	if to != c.opts.ID {
 		m.Echo = c.peer(to).boot
 	}
-	if len(c.unsynced) == 0 || m.Kind == PreVoteReply && !c.promising() {
+	termOnly := m.Kind == PreVoteReply || m.Kind == AppendReply && m.has(flagReject)
+	if len(c.unsynced) == 0 || termOnly && !c.promising() {
 		c.release(&reply{to, m, 0})
 	} else {
 		c.held = append(c.held, reply{to, m, c.Newest})

@@ -29,7 +29,8 @@ type link struct {
 	peer uint32
 	stop context.CancelFunc
 
-	heard, hearsUs atomic.Int64 // when a ping last came, and one that said so; on the mesh's clock
+	heard, hearsUs atomic.Int64 // when anything last came, and when it did with hearing set; on the mesh's clock
+	hearing        atomic.Bool  // the last ping said that the peer hears us
 	echoed, trip   atomic.Int64 // when the last probe to come back was sent, and how long it took
 	epoch          atomic.Uint32
 	wake, retry    chan struct{}
@@ -101,6 +102,7 @@ func (l *link) run(ctx context.Context) {
 		if err == nil {
 			l.use(ctx, conn)
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			l.hearing.Store(false)
 			l.hearsUs.Store(0)
 			l.mesh.cfg.Gone(l.peer)
 		}
@@ -154,11 +156,7 @@ func (l *link) ping(ctx context.Context) {
 	p := l.mesh.cfg.Process
 	ticker := loop.NewTicker(p, timing.Ping)
 	for heardAt := p.Awake(); p.Awake()-heardAt < timing.Redial; {
-		hearing := []byte{pingUnheard}
-		if l.since(&l.heard) < timing.Alive {
-			hearing[0] = pingHeard
-		}
-		l.send(0, hearing)
+		l.sendPing()
 		l.send(0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(l.mesh.now())))
 		if !ticker.Wait(ctx, l.overflowed) {
 			return
@@ -169,13 +167,45 @@ func (l *link) ping(ctx context.Context) {
 	}
 }
 
+func (l *link) sendPing() {
+	hearing := []byte{pingUnheard}
+	if l.since(&l.heard) < timing.Alive {
+		hearing[0] = pingHeard
+	}
+	l.send(0, hearing)
+}
+
+// arrivals takes any bytes from the peer as a repeat of its last ping. The next may be
+// seconds behind them, when a backlog goes over a new connection with long round trips.
+type arrivals struct {
+	io.Reader
+	link *link
+}
+
+func (a arrivals) Read(b []byte) (int, error) {
+	n, err := a.Reader.Read(b)
+	if l := a.link; n > 0 {
+		now := l.mesh.now()
+		silence := now - time.Duration(l.heard.Swap(int64(now)))
+		if silence >= timing.Alive {
+			l.sendPing() // ahead of the backlog that these bytes may ask for
+		}
+		if l.hearing.Load() {
+			l.hearsUs.Store(int64(now))
+		}
+	}
+	return n, err
+}
+
 // hear takes one of the mesh's own messages.
 func (l *link) hear(body []byte) {
 	now := int64(l.mesh.now())
-	l.heard.Store(now)
 	switch {
 	case len(body) == 1 && body[0] == pingHeard:
+		l.hearing.Store(true)
 		l.hearsUs.Store(now)
+	case len(body) == 1 && body[0] == pingUnheard:
+		l.hearing.Store(false)
 	case len(body) == 9 && body[0] == probe:
 		l.send(0, []byte{echo}, body[1:])
 	case len(body) == 9 && body[0] == echo:

@@ -161,7 +161,7 @@ func (m *Mesh) Serve(from uint32, conn net.Conn) error {
 	serial := order.open()
 	l.epoch.Add(1)
 	l.hurry()
-	in := bufio.NewReaderSize(conn, 64<<10)
+	in := bufio.NewReaderSize(arrivals{conn, l}, 64<<10)
 	var head [5]byte
 	for renewed := time.Duration(0); ; {
 		now := m.now()

@@ -139,3 +139,21 @@ func TestNothingIsDeliveredFromAConnectionThatWasReplaced(t *testing.T) {
 		t.Errorf("got %s%s, and %d more", first, second, len(got))
 	}
 }
+
+func TestAPeerIsAliveWhileOneLongMessageArrives(t *testing.T) {
+	m := New(Config{Dial: func(context.Context, uint32) (net.Conn, error) { return nil, net.ErrClosed }})
+	m.SetPeers([]uint32{2})
+	defer m.SetPeers(nil)
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() { _ = m.Serve(2, far) }()
+	send := func(b ...byte) {
+		if _, err := near.Write(b); err != nil {
+			t.Fatal(err)
+		}
+	}
+	send(2, 0, 0, 0, 0, pingHeard)
+	send(0, 0, 1, 0, 1)
+	await.Until(t, "silence", func() bool { return !m.Alive(2) })
+	await.Until(t, "a sign of life", func() bool { send(0); return m.Alive(2) })
+}
