@@ -78,6 +78,7 @@ func (s *State) Apply(entry []byte, l *Leader) error {
 	}
 	s.clock = max(s.clock, time.Duration(c.u64()))
 	s.endExpired()
+	s.settleRescues()
 	s.kept.expire(s.clock)
 	ok := true
 	if version == entryVersion {
@@ -214,10 +215,14 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 		if p.fcnt > m.next() { // a kept frame may have a counter that this one passes
 			s.kept.retry(dueAddr(m.addr()))
 		}
+		s.countGap(p.session, p.fcnt, reports)
 		s.useCounter(p.session, p.fcnt, s.phy, rebuilt)
 		s.appendReading(p.session, layout, data, &keys, p.fcnt, reports, rebuilt)
 	} else {
 		f.Reason = s.whyUndelivered(p.session, p.fcnt, s.phy)
+		if !rebuilt && f.Reason == api.Reason_REASON_UNSPECIFIED {
+			s.heardClean(f.Session, f.FCnt) // a kept frame gets no further verdict
+		}
 	}
 	// A meter waits for the acknowledgement of its latest frame alone.
 	outdated := s.modern() && (m.is(flagSuperseded) || p.fcnt < m.next()-1)
@@ -244,19 +249,9 @@ func (s *State) appendReading(r row, layout *frame.Layout, data []byte, keys *fr
 	uplink := layout.Decrypt(s.payload[:0], data, keys, fcnt)
 	s.payload = uplink.Payload
 	s.remember(r, m, &uplink)
-	const radioCRC = 2
-	var airtime, asPlain uint64
-	if sf := int(Report(reports).SF()); sf >= 7 && sf <= 12 {
-		asPlain = uint64(frame.Airtime(len(s.phy)+radioCRC, sf).Microseconds())
-		if airtime = asPlain; layout.Profile() != frame.Plain {
-			airtime = uint64(layout.Airtime(sf).Microseconds())
-		}
-	}
-	s.totals.airtime += airtime
-	s.totals.airtimePlain += asPlain
+	s.countReading(r, fcnt, reports, s.airtimeOf(layout, reports), rebuilt)
 	if rebuilt {
 		s.totals.recovered++
-		s.totals.airtimeRecovered += airtime
 	} else {
 		s.totals.clean++
 		data = nil
@@ -274,7 +269,9 @@ func (s *State) judge(r Report, f *Finding) {
 func (s *State) appendVerdict(record []byte, reason api.Reason) {
 	s.verdicts.Append(record)
 	s.totals.verdicts++
-	if reason != api.Reason_REASON_UNSPECIFIED && int(reason) < reasonCount {
+	if reason == api.Reason_REASON_UNSPECIFIED {
+		s.noteCopy(record)
+	} else if int(reason) < reasonCount {
 		s.totals.unrecoverable[reason]++
 	}
 }

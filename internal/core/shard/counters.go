@@ -53,7 +53,7 @@ func (s session) unusedInWindow() int {
 
 // useCounter marks an open counter as delivered with a standard frame.
 func (s *State) useCounter(r row, fcnt uint32, phy []byte, recovered bool) {
-	s.keepGaps(r, fcnt+1) // which does nothing for the highest counter
+	s.slideWindow(r, fcnt+1) // which does nothing for the highest counter
 	m := session(s.sessions.editVolatile(r))
 	if m.counter(fcnt) == counterClosed {
 		s.gaps.fill(r, fcnt, s.clock)

@@ -218,6 +218,7 @@ func (l *Leader) Flush(now time.Duration) []byte {
 	l.resume(clock)
 	l.giveUp(clock)
 	l.buryDue(clock)
+	l.settleDue(clock)
 	var entry []byte
 	var waiting []func(stored bool)
 	switch {

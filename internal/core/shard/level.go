@@ -22,21 +22,23 @@ func (s *State) raise() {
 	s.raised, s.sessions.stored = true, sessionShape
 	s.digests.follow(s.sessions)
 	s.findTwins()
+	s.openAccounts()
 }
 
 // appendModernHead ends the head of a raised shard's image. After the forks it has
-// the kinds, the kept frames, the digests' head, the gaps' hand (8), the lengths that have traces,
+// the kinds, the kept frames, the digests' head, the gaps' hand (8), the accounts' head, the lengths that have traces,
 // and the rings of phrases.
 func (s *State) appendModernHead(head []byte) []byte {
 	head = s.kept.append(s.kinds.append(head))
 	head = appendWords(s.digests.append(head), uint64(s.gaps.hand))
-	return s.vocabulary.stations.appendImage(s.vocabulary.frames.appendImage(s.traces.append(head)))
+	return s.vocabulary.stations.appendImage(s.vocabulary.frames.appendImage(s.traces.append(s.accounts.append(head))))
 }
 
 func (s *State) readModernHead(c *cursor) error {
 	s.kinds.read(c)
 	s.kept.read(c)
 	s.digests, s.gaps.hand = readDigests(c), row(c.u64())
+	s.accounts.read(c)
 	s.traces.read(c)
 	s.vocabulary.frames.readImage(c)
 	s.vocabulary.stations.readImage(c)

@@ -111,7 +111,8 @@ func (s *State) start(r row, m *api.Meter, kind uint16, keepHeader bool) {
 			s.expiries = slices.DeleteFunc(s.expiries, func(e expiry) bool { return e.session == r })
 		}
 	}
-	s.keepGaps(r, m.NextFcnt)
+	s.countPassed(r, m.NextFcnt)
+	s.slideWindow(r, m.NextFcnt)
 	target.rekey(m)
 	if s.modern() && was != [sessionBytes]byte(target) {
 		s.kept.sessionChanged(target.addr())

@@ -99,22 +99,25 @@ func (s *State) describe(refs []*control.SessionRef) *control.Result {
 			}
 			continue
 		}
-		m := session(s.sessions.at(r))
-		header := m.keys(m.usual()).Usual
-		info := &api.SessionInfo{
-			Session: m.id(), DevAddr: uint32(m.addr()), Profile: apiProfile(m.profile()), NextFcnt: m.next(),
-			State: api.SessionState_SESSION_STATE_CURRENT, CounterReset: m.is(flagReset),
-			Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
-		}
-		s.kindOf(m).describe(info)
-		if m.is(flagEnded) {
-			info.State = api.SessionState_SESSION_STATE_ENDED
-		} else if m.is(flagSuperseded) {
-			info.State = api.SessionState_SESSION_STATE_SUPERSEDED
-		}
-		result.Sessions = append(result.Sessions, info)
+		result.Sessions = append(result.Sessions, s.info(s.sessions.at(r)))
 	}
 	return result
+}
+
+func (s *State) info(m session) *api.SessionInfo {
+	header := m.keys(m.usual()).Usual
+	info := &api.SessionInfo{
+		Session: m.id(), DevAddr: uint32(m.addr()), Profile: apiProfile(m.profile()), NextFcnt: m.next(),
+		State: api.SessionState_SESSION_STATE_CURRENT, CounterReset: m.is(flagReset),
+		Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
+	}
+	s.kindOf(m).describe(info)
+	if m.is(flagEnded) {
+		info.State = api.SessionState_SESSION_STATE_ENDED
+	} else if m.is(flagSuperseded) {
+		info.State = api.SessionState_SESSION_STATE_SUPERSEDED
+	}
+	return info
 }
 
 func apiProfile(p frame.Profile) api.Profile { return api.Profile_PROFILE_PLAIN + api.Profile(p) }
@@ -124,9 +127,10 @@ func (s *State) Prefixes() repair.Prefixes { return s.prefixes }
 
 // survey works out what follows from a session table that has just been loaded.
 func (s *State) survey() {
+	s.accounts.survey()
 	for r := range row(s.sessions.rows) {
 		m := session(s.sessions.at(r))
-		if m.is(flagEnded) || isFree(m) {
+		if !m.live() {
 			continue
 		}
 		s.prefixes[m.addr().Prefix()]++

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"math"
-	"math/bits"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -36,6 +35,8 @@ const (
 	flagLastUsed   = 1 << 3 // the highest counter, which next cannot pass, was delivered
 	// flagCounterUnknown says that next is only a lower bound.
 	flagCounterUnknown = 1 << 4
+	// flagHeardEarlier says that a delivered counter has left the window.
+	flagHeardEarlier = 1 << 5
 	// flagTwin says that another live session has its address and network key.
 	flagTwin = 1 << 7
 
@@ -134,7 +135,7 @@ func (s session) noteCounterUnknown(unknown bool) {
 
 func (s session) end() {
 	clear(s[40:72])
-	s[flagsAt] = s[flagsAt]&flagLastUsed | flagEnded
+	s[flagsAt] = s[flagsAt]&(flagLastUsed|flagHeardEarlier) | flagEnded
 }
 
 // advance raises next, and slides the window after it.
@@ -211,15 +212,4 @@ func (s session) looksReset(fcnt uint32, digest byte) bool {
 		return fcnt < 2 && s[digestsAt+fcnt] != digest || fcnt >= 2 && fcnt < windowBits && s.is(flagReset)
 	}
 	return s.is(flagReset) || fcnt < 2 || fcnt < small && s.next()-fcnt > windowBits
-}
-
-// trouble returns how many recent readings were rebuilt, and how many are
-// missing between the oldest and the newest in the window.
-func (s session) trouble() (recovered, lost int) {
-	lo, hi := le.Uint64(s[24:]), le.Uint64(s[32:])
-	span, newest := bits.Len64(lo), bits.TrailingZeros64(lo)
-	if hi != 0 {
-		span = 64 + bits.Len64(hi)
-	}
-	return int(s[recoveriesAt]), max(0, span-newest-bits.OnesCount64(lo)-bits.OnesCount64(hi))
 }

@@ -8,6 +8,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -46,6 +47,7 @@ type State struct {
 	needed    uint64 // readings before it are confirmed by all, for good
 	tickets   uint64 // how many holder numbers have been given out
 	totals    totals
+	accounts  accounts
 
 	vocabulary vocabulary
 
@@ -88,6 +90,7 @@ func New(format *frame.Format, readings, verdicts Feed) *State {
 		format: format, readings: readings, verdicts: verdicts,
 		sessions: newTable(sessionBytes, sessionKey), directory: newTable(listingBytes, listingKey), kinds: newKinds(),
 		gaps: newGaps(), digests: newDigests(windowBits), tombstones: newTable(tombstoneBytes, sessionKey), twins: map[row]bool{},
+		accounts:   newAccounts(),
 		vocabulary: newVocabulary(),
 	}
 	s.sessions.stored = firstSessionShape
@@ -99,7 +102,7 @@ func (s *State) tables() []*table {
 	if !s.modern() {
 		return []*table{s.sessions, s.directory}
 	}
-	return append([]*table{s.sessions, s.directory, s.gaps.table, s.digests.table, s.tombstones}, s.traces.tables...)
+	return slices.Concat([]*table{s.sessions, s.directory, s.gaps.table, s.digests.table, s.tombstones}, s.accounts.tables(), s.traces.tables)
 }
 
 func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }
@@ -115,6 +118,8 @@ func (s *State) Totals() *api.ShardTotals {
 		Sessions: t.sessions, Held: t.held, ReadingsClean: t.clean, ReadingsRecovered: t.recovered,
 		Verdicts: t.verdicts, Unrecoverable: t.unrecoverable[:reasons],
 		KeyConflicts: uint64(len(s.twins)), KeyConflict: s.exampleOfTwins(),
-		AirtimeUs: t.airtime, AirtimeRecoveredUs: t.airtimeRecovered, AirtimeAsPlainUs: t.airtimePlain,
+		AirtimeUs: t.airtime, AirtimeRecoveredUs: t.airtimeRecovered, AirtimeAsPlainUs: t.airtimePlain, AirtimeRetriesUs: s.accounts.retryAirtime,
+		Rescues: s.accounts.rescued.counted, RescuesTakenBack: s.accounts.rescued.back,
+		Losses: s.accounts.lost.counted, LossesTakenBack: s.accounts.lost.back,
 	}
 }

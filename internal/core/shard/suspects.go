@@ -99,10 +99,10 @@ func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool
 			l.resolve(s.Held, &f)
 		}
 	}
-	if delivered {
-		l.worst.note(m)
-	} else if _, known := l.recent.match(addr, func(verified []byte) bool { return bytes.Equal(verified, f.Frame) }); known {
-		return
+	if !delivered {
+		if _, known := l.recent.match(addr, func(verified []byte) bool { return bytes.Equal(verified, f.Frame) }); known {
+			return
+		}
 	}
 	f.Repeat = confirmed
 	l.recent.add(addr, &f)

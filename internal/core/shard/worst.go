@@ -1,44 +1,88 @@
 package shard
 
 import (
+	"math/bits"
 	"slices"
 
 	"fernmoor.example/reweave/api"
 )
 
-// worst keeps the meters with the most trouble among those heard this term.
-type worst [8]struct {
-	eui             uint64
-	addr            uint32
-	profile         api.Profile
-	recovered, lost int
+const (
+	// WorstListed is how many of the worst-served meters a shard or a node names. Each
+	// cuts by api.WorstFirst, so as many of the cluster's worst are among them.
+	WorstListed = 20
+	// surveyedAtOnce sessions take about 20 µs. At five times a second, a fleet of 27M takes a minute.
+	surveyedAtOnce = 2048
+	// listedAtOnce sessions hold up a shard for a millisecond or two.
+	listedAtOnce = 8192
+)
+
+// worst is a survey of the sessions that goes round and round.
+type worst struct {
+	rows []row
+	hand row
 }
 
-func (w *worst) note(m session) {
-	recovered, lost := m.trouble()
-	least := 0
-	for i := range w {
-		if w[i].eui == m.eui() {
-			least = i
-			break
-		}
-		if w[i].recovered+w[i].lost < w[least].recovered+w[least].lost {
-			least = i
-		}
+// lost returns how many of the counters in the window are lost.
+func (s session) lost() int {
+	delivered := bits.OnesCount64(le.Uint64(s[24:])) + bits.OnesCount64(le.Uint64(s[32:]))
+	if s.is(flagHeardEarlier) {
+		return max(0, int(s[trackedAt])-delivered)
 	}
-	if one := &w[least]; one.eui == m.eui() || recovered+lost > one.recovered+one.lost {
-		one.eui, one.addr, one.profile = m.eui(), uint32(m.addr()), apiProfile(m.profile())
-		one.recovered, one.lost = recovered, lost
-	}
+	lowest, _ := s.lowestDelivered()
+	return int(s.next()-lowest) - delivered
 }
 
-// Worst returns this shard's worst-served meters.
+func (s session) live() bool { return !s.is(flagEnded) && !isFree(s) }
+
+func (s session) describeTrouble(t *api.MeterTrouble) *api.MeterTrouble {
+	t.DevEui, t.DevAddr, t.Profile = s.eui(), uint32(s.addr()), apiProfile(s.profile())
+	t.Recovered, t.Lost = uint32(s[recoveriesAt]), uint32(s.lost())
+	return t
+}
+
+// Worst surveys some more sessions, and returns the worst-served that it knows of, in order.
 func (l *Leader) Worst() []*api.MeterTrouble {
 	var meters []*api.MeterTrouble
-	for _, m := range l.worst {
-		meters = append(meters, &api.MeterTrouble{
-			DevEui: m.eui, DevAddr: m.addr, Profile: m.profile, Recovered: uint32(m.recovered), Lost: uint32(m.lost),
-		})
+	w, sessions, one := &l.worst, l.state.sessions, new(api.MeterTrouble)
+	known := w.rows
+	w.rows = nil
+	consider := func(r row) {
+		m := session(sessions.at(r))
+		if m.describeTrouble(one); one.Lost+one.Recovered == 0 || !m.live() || len(meters) == WorstListed && api.WorstFirst(one, meters[WorstListed-1]) > 0 {
+			return
+		}
+		if i, _ := slices.BinarySearchFunc(meters, one, api.WorstFirst); !slices.Contains(w.rows, r) {
+			kept := min(len(meters)+1, WorstListed)
+			meters, w.rows = slices.Insert(meters, i, m.describeTrouble(new(api.MeterTrouble)))[:kept], slices.Insert(w.rows, i, r)[:kept]
+		}
 	}
-	return slices.DeleteFunc(meters, func(m *api.MeterTrouble) bool { return m.Recovered+m.Lost == 0 })
+	for _, r := range known {
+		consider(r)
+	}
+	for range min(surveyedAtOnce, sessions.rows) {
+		w.hand = (w.hand + 1) % row(sessions.rows)
+		consider(w.hand)
+	}
+	return meters
+}
+
+// ListSessions returns a page of the live sessions. Rows never move, so one
+// that is live throughout is on exactly one page, whichever replicas give them.
+func (s *State) ListSessions(request *api.ListMetersRequest) *api.MeterPage {
+	const scannedAtOnce = 16 * listedAtOnce
+	page, one := &api.MeterPage{}, new(api.MeterTrouble)
+	for r := row(request.From); int64(r) < int64(s.sessions.rows); r++ {
+		if len(page.Sessions) == listedAtOnce || uint32(r)-request.From == scannedAtOnce {
+			page.Next = uint32(r)
+			break
+		}
+		m := session(s.sessions.at(r))
+		if m.describeTrouble(one); m.live() && (request.WorseThan == nil || api.WorstFirst(one, request.WorseThan) < 0) {
+			info := s.info(m)
+			info.Shard = request.Shard
+			page.Sessions = append(page.Sessions, &api.ListedSession{Info: info, Trouble: m.describeTrouble(new(api.MeterTrouble))})
+		}
+	}
+	return page
 }

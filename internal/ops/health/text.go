@@ -8,11 +8,11 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"github.com/dustin/go-humanize"
 
 	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // String is the report as `reweave status` prints it.
@@ -31,9 +31,9 @@ func (r Report) String() string {
 	}
 	fmt.Fprintf(&b, "%s: %d of %d nodes answer, and %d of %d shards take reports\n", r.State, answering, len(r.Nodes), serving, len(r.Groups)-1)
 	for _, p := range r.Problems {
-		fmt.Fprintf(&b, "\n! %s\n", printable(p.What))
+		fmt.Fprintf(&b, "\n! %s\n", report.Printable(p.What))
 		for _, d := range p.Details {
-			fmt.Fprintf(&b, "    %s\n", printable(d))
+			fmt.Fprintf(&b, "    %s\n", report.Printable(d))
 		}
 		if p.Do != "" {
 			fmt.Fprintf(&b, "  To do: %s\n", p.Do)
@@ -43,20 +43,21 @@ func (r Report) String() string {
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "\nNODE\tADDRESS\tZONE\tSTATE\tLEADS\tSTATIONS\tMEMORY\tDISK FREE\tUP\tVERSION")
 	for _, n := range r.Nodes {
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", n.ID, printable(n.Address), printable(cmp.Or(n.Zone, "-")), n.State)
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", n.ID, report.Printable(n.Address), report.Printable(cmp.Or(n.Zone, "-")), n.State)
 		if n.Error != "" {
 			fmt.Fprintln(w, "-\t-\t-\t-\t-\t-")
 			continue
 		}
 		fmt.Fprintf(w, "%d of %d\t%d\t%s\t%s\t%s\t%s\n", n.Leads, n.Replicas, n.Stations, humanize.Bytes(n.ResidentBytes),
-			humanize.Bytes(n.DiskFreeBytes), time.Duration(n.UptimeS)*time.Second, printable(n.Version))
+			humanize.Bytes(n.DiskFreeBytes), time.Duration(n.UptimeS)*time.Second, report.Printable(n.Version))
 	}
 	t := r.Totals
-	fmt.Fprintf(w, "\nMeters' sessions\t%s\n", count(t.Sessions))
+	fmt.Fprintf(w, "\nReadings\t%s\n", t.Figures.Summary())
+	fmt.Fprintf(w, "Meters' sessions\t%s\n", count(t.Sessions))
 	if len(r.ReadingBytes) > 1 {
 		fmt.Fprintf(w, "Reading lengths\t%s bytes\n", explain.Lengths(r.ReadingBytes))
 	}
-	fmt.Fprintf(w, "Readings\t%s clean, %s recovered\n", count(t.Clean), count(t.Recovered))
+	fmt.Fprintf(w, "Delivered as\t%s clean, %s recovered\n", count(t.Clean), count(t.Recovered))
 	var reasons []string
 	for _, reason := range slices.Sorted(maps.Keys(t.Unrecoverable)) {
 		reasons = append(reasons, count(t.Unrecoverable[reason])+" "+strings.ReplaceAll(reason, "_", " "))
@@ -66,20 +67,10 @@ func (r Report) String() string {
 		count(t.Kept.Waiting), count(t.Kept.Delivered), count(t.Kept.Expired), count(t.Kept.Dropped))
 	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year\n", r.WrongPerYear)
 	for _, c := range r.Consumers {
-		fmt.Fprintf(w, "Consumer %s\t%s readings behind\n", printable(c.Name), count(c.Lag))
+		fmt.Fprintf(w, "Consumer %s\t%s readings behind\n", report.Printable(c.Name), count(c.Lag))
 	}
 	w.Flush()
 	return b.String()
 }
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }
-
-// printable keeps a name that someone chose from steering the terminal.
-func printable(s string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsPrint(r) {
-			return r
-		}
-		return '?'
-	}, s)
-}

@@ -1,14 +1,19 @@
 package health
 
 import (
+	"cmp"
 	"strings"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // Totals are the cluster's counts since it was made, with each shard once.
 // A shard none of whose replicas answered is left out.
 type Totals struct {
+	report.Figures
+	tally *api.Tally
+
 	Sessions  uint64 `json:"sessions"`
 	Held      uint64 `json:"held_copies"`
 	Clean     uint64 `json:"readings_clean"`
@@ -28,6 +33,9 @@ type Totals struct {
 }
 
 func (t *Totals) add(shard *api.ShardTotals) {
+	t.tally = cmp.Or(t.tally, new(api.Tally))
+	t.tally.Add(shard.Tally())
+	t.Figures = report.FiguresOf(t.tally)
 	t.Sessions += shard.GetSessions()
 	t.Held += shard.GetHeld()
 	t.Kept.Waiting += shard.GetKeptWaiting()

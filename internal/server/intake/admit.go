@@ -25,6 +25,7 @@ type station struct {
 	position      *api.Position
 
 	reports, damaged, refused uint64
+	lastReportMs              int64
 }
 
 // bucket is a token bucket that holds one second's worth.
@@ -63,6 +64,9 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	st, rate := s.station, float64(in.cfg.StationRate)
 	st.mu.Lock()
 	defer st.mu.Unlock()
+	if len(batch.Reports) > 0 {
+		st.lastReportMs = heardAt + int64(batch.WaitedMs)
+	}
 	if p := batch.Position; p != nil && math.Abs(p.Latitude) <= 90 && math.Abs(p.Longitude) <= 180 {
 		st.position = &api.Position{Latitude: p.Latitude, Longitude: p.Longitude}
 	}
@@ -131,7 +135,7 @@ func (in *Intake) Stations() []*api.StationStatus {
 		st.mu.Lock()
 		all = append(all, &api.StationStatus{
 			Station: st.eui, Position: st.position, Connected: len(st.streams) > 0,
-			Reports: st.reports, Damaged: st.damaged, Refused: st.refused,
+			Reports: st.reports, Damaged: st.damaged, Refused: st.refused, LastReportUnixMs: st.lastReportMs,
 		})
 		st.mu.Unlock()
 	}

@@ -109,6 +109,11 @@ func (e emitter) kept(s *api.NodeStatus, c counts) {
 }
 
 func (e emitter) led(c counts) {
+	const takenBack = "Those of the rescued whose clean copy came after all, and of the lost that were delivered."
+	e.counter("reweave_readings_rescued_total", "Readings of which no clean copy came, rebuilt under this node's lead.", float64(c.rescues))
+	e.counter("reweave_readings_lost_total", "Readings that gaps in meters' counters showed under this node's lead.", float64(c.losses))
+	e.counter("reweave_readings_taken_back_total", takenBack, float64(c.rescuesBack), "was", "rescued")
+	e.counter("reweave_readings_taken_back_total", takenBack, float64(c.lossesBack), "was", "lost")
 	const readings = "Readings delivered under this node's lead."
 	e.counter("reweave_readings_total", readings, float64(c.clean), "outcome", "clean")
 	e.counter("reweave_readings_total", readings, float64(c.recovered), "outcome", "recovered")

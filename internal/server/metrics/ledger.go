@@ -21,11 +21,12 @@ type ledger struct {
 const reasons = int(api.Reason_REASON_UNCONFIRMED) + 1
 
 type counts struct {
-	clean, recovered, verdicts              uint64
-	unrecoverable                           [reasons]uint64
-	airtimeUs, recoveredUs, asPlainUs       uint64
-	keptDelivered, keptExpired, keptDropped uint64
-	elections                               uint64
+	clean, recovered, verdicts               uint64
+	unrecoverable                            [reasons]uint64
+	airtimeUs, recoveredUs, asPlainUs        uint64
+	keptDelivered, keptExpired, keptDropped  uint64
+	rescues, rescuesBack, losses, lossesBack uint64
+	elections                                uint64
 }
 
 // update takes a look. It calls status under the lock, so that looks are in order.
@@ -55,6 +56,10 @@ func (l *ledger) update(status func() *api.NodeStatus) (*api.NodeStatus, counts)
 func (c *counts) add(before, now *api.ShardTotals) {
 	c.clean += growth(before.ReadingsClean, now.ReadingsClean)
 	c.recovered += growth(before.ReadingsRecovered, now.ReadingsRecovered)
+	c.rescues += growth(before.Rescues, now.Rescues)
+	c.rescuesBack += growth(before.RescuesTakenBack, now.RescuesTakenBack)
+	c.losses += growth(before.Losses, now.Losses)
+	c.lossesBack += growth(before.LossesTakenBack, now.LossesTakenBack)
 	c.keptDelivered += growth(before.KeptDelivered, now.KeptDelivered)
 	c.keptExpired += growth(before.KeptExpired, now.KeptExpired)
 	c.keptDropped += growth(before.KeptDropped, now.KeptDropped)

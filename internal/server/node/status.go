@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
@@ -95,15 +96,15 @@ func (h *hosted) status() *api.ReplicaStatus {
 func (n *Node) addDetail(s *api.NodeStatus) {
 	const most = 20
 	s.Stations = n.intake.Stations()
-	for _, shard := range n.hostedShards() {
-		if shard.group.Status().Leading {
-			s.WorstMeters = append(s.WorstMeters, shard.summary.Load().worst...)
-			s.RecentRecoveries = append(s.RecentRecoveries, shard.recentRecoveries()...)
+	for _, led := range n.hostedShards() {
+		if led.group.Status().Leading {
+			s.WorstMeters = append(s.WorstMeters, led.summary.Load().worst...)
+			s.RecentRecoveries = append(s.RecentRecoveries, led.recentRecoveries()...)
 		}
 	}
-	slices.SortFunc(s.WorstMeters, func(a, b *api.MeterTrouble) int { return cmp.Compare(b.Recovered+b.Lost, a.Recovered+a.Lost) })
+	slices.SortFunc(s.WorstMeters, api.WorstFirst)
 	slices.SortFunc(s.RecentRecoveries, func(a, b *api.Reading) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
-	s.WorstMeters = s.WorstMeters[:min(most, len(s.WorstMeters))]
+	s.WorstMeters = s.WorstMeters[:min(shard.WorstListed, len(s.WorstMeters))]
 	s.RecentRecoveries = s.RecentRecoveries[:min(most, len(s.RecentRecoveries))]
 }
 

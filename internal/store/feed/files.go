@@ -74,8 +74,15 @@ func (d files) eachFile(number uint64, do func(path string) error) error {
 	return errors.Join(plain, packed)
 }
 
-// stat describes a segment's files together, and notes their size.
-func (d files) stat(start uint64) (all vfs.Info, err error) {
+// stat is info, and notes the size.
+func (d files) stat(start uint64) (vfs.Info, error) {
+	all, err := d.info(start)
+	d.sizes.set(start, uint64(all.Size))
+	return all, err
+}
+
+// info describes a segment's files together.
+func (d files) info(start uint64) (all vfs.Info, err error) {
 	err = d.eachFile(start, func(path string) error {
 		info, err := d.fs.Stat(path)
 		all.Size += info.Size
@@ -84,7 +91,6 @@ func (d files) stat(start uint64) (all vfs.Info, err error) {
 		}
 		return err
 	})
-	d.sizes.set(start, uint64(all.Size))
 	return all, err
 }
 

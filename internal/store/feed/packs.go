@@ -18,13 +18,15 @@ import (
 // A segment's packs lie in order in one file, each padded to a multiple of vfs.Align:
 //
 //	| crc (4) | version (2) | blocks (2) | first block (8) | first offset (8) | end offset (8) |
-//	| body's size (4) | body's crc (4) | crc of the blocks' crcs (4) | body |
+//	| body's size (4) | body's crc (4) | crc of the blocks' crcs (4) | filter's size (4) | body |
+//
+// The body is a filter, if the packing is Keyed, and then the packed records.
 //
 // Blocks that must be written before their quarter is complete, and mended ones, go to the
 // segment's plain file. That is deleted once the packs are durable and hold all of it.
 const (
 	packVersion     = 2
-	packHeaderBytes = 44
+	packHeaderBytes = 48
 	packSuffix      = ".packed"
 	packsInSegment  = 4
 )
@@ -40,7 +42,10 @@ type packHeader struct {
 	Version, Blocks           uint16
 	Number, First, End        uint64
 	Size, BodyCRC, BlocksCRCs uint32
+	FilterSize                uint32
 }
+
+func (h packHeader) stride() int64 { return padded(packHeaderBytes + int64(h.Size)) }
 
 func padded(size int64) int64 { return size + -size&(vfs.Align-1) }
 
@@ -51,7 +56,7 @@ func (d files) packsPath(segment uint64) string { return d.path(segment) + packS
 // appendPack appends to an aligned buffer, and reports false unless the pack fits its capacity.
 func (d files) appendPack(dst []byte, number uint64, blocks []block) ([]byte, bool) {
 	start, room := len(dst), cap(dst)
-	dst, ok := d.packing.Pack(append(dst, make([]byte, packHeaderBytes)...), func(yield func([]byte) bool) {
+	records := func(yield func([]byte) bool) {
 		for _, b := range blocks {
 			for _, record := range b.records().All() {
 				if !yield(record) {
@@ -59,14 +64,20 @@ func (d files) appendPack(dst []byte, number uint64, blocks []block) ([]byte, bo
 				}
 			}
 		}
-	})
+	}
+	dst = append(dst, make([]byte, packHeaderBytes)...)
+	if keyed, ok := d.packing.(Keyed); ok {
+		dst = appendFilter(dst, keyed, records)
+	}
+	filterSize := len(dst) - start - packHeaderBytes
+	dst, ok := d.packing.Pack(dst, records)
 	if !ok || len(dst) > room-vfs.Align {
 		return nil, false
 	}
 	body := dst[start+packHeaderBytes:]
 	h := packHeader{
 		Version: packVersion, Blocks: uint16(len(blocks)), Number: number, First: blocks[0].first(), End: blocks[len(blocks)-1].end(),
-		Size: uint32(len(body)), BodyCRC: crc32.Checksum(body, castagnoli),
+		Size: uint32(len(body)), BodyCRC: crc32.Checksum(body, castagnoli), FilterSize: uint32(filterSize),
 	}
 	for _, b := range blocks {
 		h.BlocksCRCs = crc32.Update(h.BlocksCRCs, castagnoli, b[:4])
@@ -128,24 +139,34 @@ func (d files) withPacks(number uint64, use func(vfs.File) error) error {
 
 var errNoPack = fmt.Errorf("%w: a pack is missing or damaged", ErrCorrupt)
 
+func readPackHeader(file io.ReaderAt, at int64) (h packHeader, err error) {
+	head := make([]byte, packHeaderBytes)
+	if _, err := file.ReadAt(head, at); errors.Is(err, io.EOF) {
+		return h, errNoPack
+	} else if err != nil {
+		return h, asDamage(err)
+	}
+	_, _ = binary.Decode(head, binary.LittleEndian, &h) // its size is fixed
+	switch {
+	case h.CRC != crc32.Checksum(head[4:], castagnoli):
+		return h, errNoPack
+	case h.Version != packVersion:
+		return h, fmt.Errorf("%w: a feed's pack has format version %d, and this release reads %d", errors.ErrUnsupported, h.Version, packVersion)
+	case uint64(h.Blocks) > segmentBlocks || h.Size > uint32(h.Blocks)*blockBytes || h.FilterSize > h.Size:
+		return h, errNoPack
+	}
+	return h, nil
+}
+
 // seekPack returns the pack that has a block, and its place. With errNoPack, that is where it would go.
 func seekPack(file io.ReaderAt, number uint64) (h packHeader, at int64, err error) {
-	for head := make([]byte, packHeaderBytes); ; at += padded(packHeaderBytes + int64(h.Size)) {
-		if _, err := file.ReadAt(head, at); errors.Is(err, io.EOF) {
-			return h, at, errNoPack
-		} else if err != nil {
-			return h, at, asDamage(err)
+	for ; ; at += h.stride() {
+		h, err = readPackHeader(file, at)
+		if err == nil && h.Number > number {
+			err = errNoPack
 		}
-		_, _ = binary.Decode(head, binary.LittleEndian, &h) // its size is fixed
-		switch {
-		case h.CRC != crc32.Checksum(head[4:], castagnoli):
-			return h, at, errNoPack
-		case h.Version != packVersion:
-			return h, at, fmt.Errorf("%w: a feed's pack has format version %d, and this release reads %d", errors.ErrUnsupported, h.Version, packVersion)
-		case h.Number > number || uint64(h.Blocks) > segmentBlocks || h.Size > uint32(h.Blocks)*blockBytes:
-			return h, at, errNoPack
-		case number < h.Number+uint64(h.Blocks):
-			return h, at, nil
+		if err != nil || number < h.Number+uint64(h.Blocks) {
+			return h, at, err
 		}
 	}
 }
@@ -165,7 +186,7 @@ func (d files) readPack(number uint64, use func(h packHeader, body []byte) error
 		if crc32.Checksum(*body, castagnoli) != h.BodyCRC {
 			return errNoPack
 		}
-		return use(h, *body)
+		return use(h, (*body)[h.FilterSize:])
 	})
 }
 

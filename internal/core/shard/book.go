@@ -1,0 +1,153 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+// day counts days from 1970, in UTC. Day 0 stands for all that have been merged.
+type day uint16
+
+func dayOf(unixMs int64) day {
+	return day(min(max(unixMs/(24*time.Hour).Milliseconds(), 1), math.MaxUint16))
+}
+
+// account is a row of a book: one day's readings of one station or device type.
+//
+//	| owner (8) | day (2) | 1 (2) | last reading, Unix s (4) | the figures (8 each) |
+type account []byte
+
+// figure is a place in an account. They are those of api.Tally.
+type figure int
+
+const (
+	deliveredAt figure = 16 + 8*iota
+	rescuedAt
+	lostAt
+	airtimeAt
+	airtimeWithoutAt
+	accountBytes = iota*8 + 16
+)
+
+func keyOfAccount(owner uint64, d day) uint64 { return owner ^ uint64(d)<<48 }
+
+func accountKey(row []byte) uint64 { return keyOfAccount(account(row).owner(), account(row).day()) }
+
+func (a account) owner() uint64          { return le.Uint64(a) }
+func (a account) day() day               { return day(le.Uint16(a[8:])) }
+func (a account) lastReading() uint32    { return le.Uint32(a[12:]) }
+func (a account) see(unix uint32)        { le.PutUint32(a[12:], max(a.lastReading(), unix)) }
+func (a account) get(f figure) uint64    { return le.Uint64(a[f:]) }
+func (a account) add(f figure, n uint64) { le.PutUint64(a[f:], a.get(f)+n) }
+func (a account) sub(f figure, n uint64) { le.PutUint64(a[f:], a.get(f)-n) }
+
+func (a account) tally() *api.Tally {
+	return &api.Tally{
+		Delivered: a.get(deliveredAt), Rescued: a.get(rescuedAt), Lost: a.get(lostAt),
+		AirtimeUs: a.get(airtimeAt), AirtimeWithoutUs: a.get(airtimeWithoutAt),
+	}
+}
+
+// A book that has more than bookRows merges its oldest day, but keeps leastDays apart.
+const bookRows, leastDays = 8192, 2
+
+// book has an account for each owner and day. Its sums never change by a merge.
+type book struct {
+	*table
+	merged day   // the last day that went into day 0
+	hand   row   // where findLoss looks next
+	days   []day // those after merged that have an account, in order
+}
+
+func newBook() book { return book{table: newTable(accountBytes, accountKey)} }
+
+func (b *book) lookUp(owner uint64, d day) (row, bool) {
+	if d <= b.merged {
+		d = 0
+	}
+	for r := range b.find(keyOfAccount(owner, d)) {
+		if account(b.at(r)).owner() == owner {
+			return r, true
+		}
+	}
+	return 0, false
+}
+
+// open returns an account that may be changed, until the next call.
+func (b *book) open(owner uint64, d day) account {
+	if r, ok := b.lookUp(owner, d); ok {
+		return b.edit(r)
+	}
+	if d > b.merged && b.used() >= bookRows && len(b.days) > leastDays {
+		b.mergeOldest()
+		return b.open(owner, d)
+	}
+	var fresh [accountBytes]byte
+	le.PutUint64(fresh[:], owner)
+	fresh[10] = 1 // so that the row is never free
+	if d > b.merged {
+		le.PutUint16(fresh[8:], uint16(d))
+		b.noteDay(d)
+	}
+	return b.edit(b.add(fresh[:]))
+}
+
+func (b *book) noteDay(d day) {
+	if i, known := slices.BinarySearch(b.days, d); !known {
+		b.days = slices.Insert(b.days, i, d)
+	}
+}
+
+func (b *book) mergeOldest() {
+	b.merged, b.days = b.days[0], b.days[1:]
+	for r := range row(b.rows) {
+		if account(b.at(r)).day() != b.merged {
+			continue
+		}
+		old := account(slices.Clone(b.at(r)))
+		b.remove(r)
+		sum := b.open(old.owner(), 0)
+		sum.see(old.lastReading())
+		for f := deliveredAt; f < accountBytes; f += 8 {
+			sum.add(f, old.get(f))
+		}
+	}
+}
+
+// findLoss returns an account with a lost reading, of which there must be one. It
+// prefers the owner's first from a day on, since a gap shows after the readings in it were sent.
+func (b *book) findLoss(owner uint64, from day) account {
+	const daysAhead = 8
+	for d := from; d-from < daysAhead; d++ {
+		if r, ok := b.lookUp(owner, d); ok && account(b.at(r)).get(lostAt) > 0 {
+			return b.edit(r)
+		}
+	}
+	for account(b.at(b.hand)).get(lostAt) == 0 {
+		b.hand = (b.hand + 1) % row(b.rows)
+	}
+	return b.edit(b.hand)
+}
+
+// since visits the accounts from a day on. Only 0 includes the merged ones.
+func (b *book) since(first uint32, visit func(account)) {
+	for r := range row(b.rows) {
+		if a := account(b.at(r)); uint32(a.day()) >= first && !isFree(a) {
+			visit(a)
+		}
+	}
+}
+
+// from returns the day after the merged ones, or 0 if there are none.
+func (b *book) from() uint32 {
+	if b.merged == 0 {
+		return 0
+	}
+	return uint32(b.merged) + 1
+}
+
+// survey works out what follows from a table that has just been loaded.
+func (b *book) survey() { b.since(1, func(a account) { b.noteDay(a.day()) }) }

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+// The keys by which the feeds are searched, as feed.Keyed describes them. They are part
+// of the packs' format. Most records are copies of a reading, which only explain looks for,
+// so theirs take the least room.
+const readingStrength, copyStrength, failureStrength = 9, 5, 12
+
+func key(of uint64, strength uint64) uint64 { return mix(mix(of)+strength)&^15 | strength }
+
+// ReadingKey is that of a meter's readings.
+func ReadingKey(eui uint64) uint64 { return key(eui, readingStrength) }
+
+// CopyKey is that of the verdicts that name a transmission, and belong to its reading.
+func CopyKey(session uint64, fcnt uint32) uint64 { return key(session+uint64(fcnt), copyStrength) }
+
+// FailureKey is that of the other verdicts that name a meter.
+func FailureKey(eui uint64) uint64 { return key(eui, failureStrength) }
+
+// StrayKey is that of the verdicts that name no meter, by the address in their frames.
+func StrayKey(addr frame.NwkAddr) uint64 { return key(^uint64(addr), failureStrength) }
+
+// KeyedReadings packs the reading feed, and gives its records' keys.
+type KeyedReadings struct{ *Packing }
+
+// Key implements feed.Keyed.
+func (KeyedReadings) Key(record []byte) uint64 { return ReadingKey(ReadingEUI(record)) }
+
+// KeyedVerdicts packs the verdict feed, and gives its records' keys.
+type KeyedVerdicts struct {
+	*Packing
+	Format *frame.Format
+}
+
+// Key implements feed.Keyed.
+func (k KeyedVerdicts) Key(record []byte) uint64 {
+	c := cursor{data: record}
+	report, reason, eui, session, fcnt := c.report(), c.reason(), c.u64(), c.u64(), c.u32()
+	switch {
+	case reason == api.Reason_REASON_UNSPECIFIED:
+		return CopyKey(session, fcnt)
+	case eui != 0 || session != 0:
+		return FailureKey(eui)
+	}
+	if layout := report.Layout(k.Format); layout != nil {
+		return StrayKey(layout.NwkAddr(report.Frame()))
+	}
+	return 0
+}
+
+// ReadingEUI returns the meter in a record of the reading feed.
+func ReadingEUI(record []byte) uint64 {
+	c := cursor{data: record}
+	return c.u64()
+}
+
+// ReadingTime returns when a record of the reading feed was heard, in Unix ms.
+func ReadingTime(record []byte) int64 { return VerdictTime(ReadingReports(record)) }
+
+// VerdictTime is the same for the verdict feed.
+func VerdictTime(record []byte) int64 {
+	c := cursor{data: record}
+	return c.report().unixMs()
+}

@@ -1,0 +1,108 @@
+package shard
+
+import "time"
+
+// note remembers some counters of a session, and the accounts that they went into.
+//
+//	 0 session id (8)     16 station (8)    28 air time as a plain frame, µs (4)
+//	 8 first counter (4)  24 type (2)       32 the shard's clock (8)
+//	12 last counter (4)   26 day (2)        40 session row (4)    44 state (4)
+type note []byte
+
+const (
+	noteBytes = 48
+	// mostNotes of rescues are 80 s of a shard's in a fleet of 27M, and days in a small one.
+	mostNotes = 2048
+
+	noteStateAt                         = 44
+	noteNew, noteCounted, noteTakenBack = 1, 2, 3
+)
+
+// origin names the accounts that a reading goes into.
+type origin struct {
+	station    uint64
+	deviceType uint16
+	day        day
+}
+
+func noteKey(row []byte) uint64 { return le.Uint64(row) }
+
+func (n note) first() uint32 { return le.Uint32(n[8:]) }
+func (n note) last() uint32  { return le.Uint32(n[12:]) }
+func (n note) origin() origin {
+	return origin{le.Uint64(n[16:]), le.Uint16(n[24:]), day(le.Uint16(n[26:]))}
+}
+func (n note) airtime() uint64      { return uint64(le.Uint32(n[28:])) }
+func (n note) clock() time.Duration { return time.Duration(le.Uint64(n[32:])) }
+func (n note) session() row         { return row(le.Uint32(n[40:])) }
+
+func (n note) setLast(fcnt uint32) { le.PutUint32(n[12:], fcnt) }
+
+func (n note) setRescue(session row, airtime uint64, clock time.Duration) {
+	le.PutUint32(n[28:], uint32(airtime))
+	le.PutUint64(n[32:], uint64(clock))
+	le.PutUint32(n[40:], uint32(session))
+}
+
+// notes is a ring: each new note takes the row of the oldest.
+type notes struct {
+	*table
+	added uint64
+}
+
+func newNotes() notes { return notes{table: newTable(noteBytes, noteKey)} }
+
+func rowOfNote(number uint64) row { return row(number % mostNotes) }
+
+// push adds a note, and returns it for editing.
+func (ns *notes) push(session uint64, first, last uint32, o origin) note {
+	var fresh [noteBytes]byte
+	le.PutUint64(fresh[:], session)
+	le.PutUint32(fresh[8:], first)
+	le.PutUint32(fresh[12:], last)
+	le.PutUint64(fresh[16:], o.station)
+	le.PutUint16(fresh[24:], o.deviceType)
+	le.PutUint16(fresh[26:], uint16(o.day))
+	fresh[noteStateAt] = noteNew
+	if ns.added >= mostNotes {
+		ns.remove(rowOfNote(ns.added))
+	}
+	ns.added++
+	return ns.edit(ns.add(fresh[:]))
+}
+
+// about returns the note that has a session's counter, for editing, or nil.
+func (ns *notes) about(session uint64, fcnt uint32) note {
+	found := row(mostNotes)
+	for r := range ns.find(session) {
+		if n := note(ns.at(r)); n.first() <= fcnt && fcnt <= n.last() {
+			found = min(found, r) // the same on every replica
+		}
+	}
+	if found == mostNotes {
+		return nil
+	}
+	return ns.edit(found)
+}
+
+// hints has a bit set for each note's first counter, which spares nearly all clean copies a look-up.
+type hints [16 * mostNotes / 64]uint64
+
+func hintOf(session uint64, fcnt uint32) uint64 { return (session + uint64(fcnt)) % (16 * mostNotes) }
+
+func (h *hints) add(session uint64, fcnt uint32) {
+	at := hintOf(session, fcnt)
+	h[at/64] |= 1 << (at % 64)
+}
+
+func (h *hints) mayHave(session uint64, fcnt uint32) bool {
+	at := hintOf(session, fcnt)
+	return h[at/64]>>(at%64)&1 == 1
+}
+
+func (h *hints) fill(ns *notes) {
+	clear(h[:])
+	for r := range row(ns.rows) {
+		h.add(noteKey(ns.at(r)), note(ns.at(r)).first())
+	}
+}

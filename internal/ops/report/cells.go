@@ -1,0 +1,31 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+)
+
+func count(n uint64) string { return humanize.Comma(int64(n)) }
+
+func percent(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) }
+
+// Printable keeps a name that someone chose from steering the terminal.
+func Printable(s string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, s)
+}
+
+// inert keeps a spreadsheet from running a name that someone chose as a formula.
+func inert(name string) string {
+	if start := strings.TrimLeftFunc(name, unicode.IsSpace); start != "" && strings.ContainsAny(start[:1], "=+-@") {
+		return "'" + name
+	}
+	return name
+}

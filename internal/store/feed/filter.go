@@ -1,0 +1,99 @@
+package feed
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"iter"
+	"math"
+	"sync"
+)
+
+// A pack's filter tells Search which keys it lacks, in one small read. It is a Bloom
+// filter in lines, of which a key's bits lie in one:
+//
+//	| crc (4) | bits (124) |
+const (
+	lineBytes = 128
+	lineBits  = 8 * (lineBytes - 4)
+)
+
+// Keyed is a Packing whose packs have filters.
+type Keyed interface {
+	// Key returns a hash of what a record is looked for by. Its low four bits are a number n:
+	// the key then takes 1.44 n bits of the filter, and is wrongly found in about one pack of 2^n.
+	Key(record []byte) uint64
+}
+
+func strength(key uint64) int { return int(key & 15) }
+
+func lineOf(key uint64, filterBytes uint32) int {
+	return int(key>>32*uint64(filterBytes/lineBytes)>>32) * lineBytes
+}
+
+func bitsOf(key uint64) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for range strength(key) {
+			key = key*0x9e3779b97f4a7c15 + 1
+			if !yield(32 + uint32(key>>32*lineBits>>32)) {
+				return
+			}
+		}
+	}
+}
+
+// filterSpace is the memory for making a filter.
+type filterSpace struct {
+	keys []uint64
+	seen [1 << 12]uint64 // a bit for each key, to count those that come again once
+}
+
+var filterSpaces = sync.Pool{New: func() any { return new(filterSpace) }}
+
+func appendFilter(dst []byte, keyed Keyed, records iter.Seq[[]byte]) []byte {
+	space := filterSpaces.Get().(*filterSpace)
+	defer filterSpaces.Put(space)
+	clear(space.seen[:])
+	space.keys = space.keys[:0]
+	set := 0
+	for record := range records {
+		key := keyed.Key(record)
+		space.keys = append(space.keys, key)
+		word, bit := &space.seen[key>>10%uint64(len(space.seen))], uint64(1)<<(key>>4%64)
+		if *word&bit == 0 {
+			set += strength(key)
+		}
+		*word |= bit
+	}
+	size := (1 + int(float64(set)/math.Ln2)/lineBits) * lineBytes
+	dst = append(dst, make([]byte, size)...)
+	filter := dst[len(dst)-size:]
+	for _, key := range space.keys {
+		line := filter[lineOf(key, uint32(size)):][:lineBytes]
+		for bit := range bitsOf(key) {
+			line[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	for at := 0; at < size; at += lineBytes {
+		binary.LittleEndian.PutUint32(filter[at:], crc32.Checksum(filter[at+4:at+lineBytes], castagnoli))
+	}
+	return dst
+}
+
+// mayHave reports false only if the filter at a place in a file is sound, and lacks the key.
+func mayHave(file io.ReaderAt, at int64, filterBytes uint32, key uint64) bool {
+	if filterBytes < lineBytes {
+		return true
+	}
+	line := make([]byte, lineBytes)
+	_, err := file.ReadAt(line, at+int64(lineOf(key, filterBytes)))
+	if err != nil || binary.LittleEndian.Uint32(line) != crc32.Checksum(line[4:], castagnoli) {
+		return true
+	}
+	for bit := range bitsOf(key) {
+		if line[bit/8]>>(bit%8)&1 == 0 {
+			return false
+		}
+	}
+	return true
+}
