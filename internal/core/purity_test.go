@@ -13,7 +13,10 @@ import (
 
 // The linter keeps clocks and files out, but has no rule for statements.
 func TestNoGoStatementOrBlockingSelect(t *testing.T) {
-	simulated := []string{"replica", "store/feed", "store/ledger", "server/node", "server/mesh", "server/intake", "server/feedserver", "server/historian"}
+	simulated := []string{
+		"replica", "store/feed", "store/ledger", "server/node", "server/routing", "server/pulse",
+		"server/mesh", "server/intake", "server/feedserver", "server/historian",
+	}
 	for _, dir := range append(simulated, "core") {
 		files := token.NewFileSet()
 		err := filepath.WalkDir(filepath.Join("..", dir), func(path string, _ fs.DirEntry, err error) error {

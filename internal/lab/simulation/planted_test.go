@@ -27,13 +27,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{
 			{"core/shard/keeper.go", "taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue", "taken: k.dueEnd(), ownFrom: k.dueEnd(), retried: k.dueEnd()"},
 		}},
-		{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/node/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
+		{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/routing/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
 		{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/retention.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
-		{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/node/hosted.go", " && r.term == h.claimed.GetTerm()", ""}}},
-		{"a full disk takes reports", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/shardservice.go", "requestStore && s.diskFull", "requestStore && false"}}},
-		{"a leader that is behind takes reports", "TestLeaderWhoseCommitsAreLateRefusesAtOnce", []edit{{"server/node/shardservice.go", "requestStore && behind", "requestStore && behind && false"}}},
+		{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/node/hosted.go", " && r.Term == h.claimed.GetTerm()", ""}}},
+		{"a full disk takes reports", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/shardservice.go", "routing.Store && s.diskFull", "routing.Store && false"}}},
+		{"a leader that is behind takes reports", "TestLeaderWhoseCommitsAreLateRefusesAtOnce", []edit{{"server/node/shardservice.go", "routing.Store && behind", "routing.Store && behind && false"}}},
 		{"a leader queues without limit", "TestLeaderThatCannotCommitTakesFewCommands", []edit{{"server/node/shardservice.go", "> maxUnsent", "> maxUnsent<<20"}}},
-		{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/node/watch.go", "w.router.abandonReports()", "_ = w.router"}}},
+		{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/node/watch.go", "w.router.AbandonReports()", "_ = w.router"}}},
 		{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
 		{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},
 	} {

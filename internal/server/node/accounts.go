@@ -24,7 +24,7 @@ func askLeader[Request, Reply any](ctx context.Context, n *Node, number uint32,
 	if uint64(number) >= uint64(n.shards) {
 		return nil, status.Errorf(codes.InvalidArgument, "there is no shard %d", number)
 	}
-	leader := n.view.leader(int(number)).Node
+	leader := n.router.Leader(int(number)).Node
 	if leader == 0 {
 		return nil, status.Errorf(codes.Unavailable, "shard %d has no leader", number)
 	}

@@ -67,7 +67,7 @@ func (was *diskState) next(available, total uint64) *diskState {
 // diskFullFor reports whether a group that this node leads lacks the room for
 // a majority. One full follower only falls behind.
 func (n *Node) diskFullFor(members []replica.NodeID) bool {
-	alive, full, roomy := n.view.alive(), false, false
+	alive, full, roomy := n.router.Alive(), false, false
 	for _, id := range members {
 		if peer := alive[uint32(id)]; peer != nil {
 			full, roomy = full || peer.DiskLow, roomy || !peer.DiskLow

@@ -42,7 +42,7 @@ func (s adminService) Explain(ctx context.Context, r *api.ExplainRequest) (*api.
 	}
 	all := &api.Explanation{Meter: meter, Complete: true}
 	for i, session := range traced {
-		peer, err := s.n.peer(s.n.view.leader(int(session.Shard)).Node)
+		peer, err := s.n.peer(s.n.router.Leader(int(session.Shard)).Node)
 		if err != nil {
 			return nil, err
 		}

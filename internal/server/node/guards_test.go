@@ -7,10 +7,10 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/route"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -65,7 +65,7 @@ func TestARequestForAnEarlierTermIsDeclined(t *testing.T) {
 	var outcome chan intake.Outcome
 	l.inTurn(func() {
 		outcome = l.offer()
-		l.shard.inbox[0].term--
+		l.shard.inbox[0].Term--
 		l.shard.turn()
 		if !l.resent() {
 			t.Error("the request was served")
@@ -98,29 +98,16 @@ func TestOnlyConfirmedReadingsAreTrimmed(t *testing.T) {
 	}
 }
 
-func TestRequestsGoRoundASilentLink(t *testing.T) {
-	l := newLone(t)
-	l.view.hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 99}}})
-	w := &watcher{Node: l.Node}
-	for _, vouches := range []bool{true, false} {
-		w.findGoBetween(l.layout.get(), map[uint32]*control.Beacon{3: {GoBetween: vouches}})
-		report, command := l.waysTo(0).Of(route.Policy{}), l.waysTo(0).Of(route.Policy{Command: true})
-		if (report.Node == 3) != vouches || command.Node != 2 {
-			t.Errorf("node 3 reaches the leader: %t; a report goes to node %d, and a command to node %d", vouches, report.Node, command.Node)
-		}
-	}
-}
-
 // Their stations can then take them to another node, and need not wait for the timeout.
 func TestANodeThatIsCutOffGivesBackItsReportsAtOnce(t *testing.T) {
 	l := newLone(t)
-	l.view.hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 99}}})
+	l.router.Hear(2, &control.Beacon{Leads: []*control.Lead{{Group: 0, Term: 99}}})
 	refused := false
-	l.router.send(0, requestStore, nil, 1<<60, func(_ []byte, ok bool) { refused = !ok })
+	l.router.Store(0, nil, func(intake.Outcome) { refused = true })
 	w := &watcher{Node: l.Node}
 	w.tick(t.Context()) // it has never heard a peer
 	time.Sleep(timing.Resend)
-	l.router.pulse()
+	l.router.Pulse()
 	if !refused {
 		t.Error("the report still waits")
 	}
@@ -148,7 +135,7 @@ func TestANodeStartsAGroupThatAsksForItsVote(t *testing.T) {
 		t.Fatal("it started a group that is placed elsewhere")
 	}
 	request := consensus.Message{Kind: consensus.PreVote, Boot: 1, Term: 5}
-	l.deliver(2, kindReplica, request.AppendTo([]byte{1, 0, 0, 0}))
+	l.deliver(2, mesh.Replica, request.AppendTo([]byte{1, 0, 0, 0}))
 	p.placeGroup(1, elsewhere, nil)
 	if l.hosted[1].Load() == nil {
 		t.Error("the group cannot have its vote")

@@ -24,7 +24,7 @@ func (n *Node) borrowModels(ctx context.Context) (fullest []byte, err error) {
 	ctx, cancel := n.Process.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	answers := 0
-	for _, id := range slices.Sorted(maps.Keys(n.view.alive())) {
+	for _, id := range slices.Sorted(maps.Keys(n.router.Alive())) {
 		peer, err := n.peer(id)
 		if err != nil || answers == ask {
 			continue

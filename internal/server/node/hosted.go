@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/routing"
 )
 
 // maxInbox bounds the requests that wait for one group, in bytes.
@@ -22,7 +23,7 @@ const turnBytes = 256 << 10
 // serve and flush run on the group's goroutine, and only while it leads.
 type service interface {
 	replica.Machine
-	serve(r request)
+	serve(r routing.Request)
 	// flush proposes what is waiting, and reports whether it wants another turn
 	// even if no request comes.
 	flush() (busy bool)
@@ -38,7 +39,7 @@ type hosted struct {
 	shard   *shardService // the service, unless this is the metadata group
 
 	mu         sync.Mutex
-	inbox      []request
+	inbox      []routing.Request
 	inboxBytes int
 
 	wanted, scheduled atomic.Bool // a turn
@@ -112,13 +113,13 @@ func (h *hosted) outSince(top *api.Topology, now time.Duration) bool {
 }
 
 // enqueue reports false if too much is waiting.
-func (h *hosted) enqueue(r request) bool {
+func (h *hosted) enqueue(r routing.Request) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.inboxBytes > maxInbox {
 		return false
 	}
-	h.inbox, h.inboxBytes = append(h.inbox, r), h.inboxBytes+r.size()
+	h.inbox, h.inboxBytes = append(h.inbox, r), h.inboxBytes+sizeOf(r)
 	h.wanted.Store(true)
 	return true
 }
@@ -137,10 +138,10 @@ func (h *hosted) turn() {
 	}
 	for _, r := range requests {
 		// A request from an earlier term may have been overtaken by its resend.
-		if h.leading && r.term == h.claimed.GetTerm() {
+		if h.leading && r.Term == h.claimed.GetTerm() {
 			h.service.serve(r)
 		} else {
-			r.decline()
+			r.Decline()
 		}
 	}
 	if h.leading && (h.service.flush() || h.claimed == nil) {
@@ -152,21 +153,21 @@ func (h *hosted) turn() {
 }
 
 // take removes a turn's worth of requests from the inbox, oldest first.
-func (h *hosted) take() (requests []request, more bool) {
+func (h *hosted) take() (requests []routing.Request, more bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	n := 0
 	for bytes := 0; n < len(h.inbox) && bytes < turnBytes; n++ {
-		bytes += h.inbox[n].size()
-		h.inboxBytes -= h.inbox[n].size()
+		bytes += sizeOf(h.inbox[n])
+		h.inboxBytes -= sizeOf(h.inbox[n])
 	}
-	requests, h.inbox = h.inbox[:n], append([]request(nil), h.inbox[n:]...)
+	requests, h.inbox = h.inbox[:n], append([]routing.Request(nil), h.inbox[n:]...)
 	more = len(h.inbox) > 0
 	h.wanted.Store(more)
 	return requests, more
 }
 
-func (r request) size() int { return len(r.body) + 64 }
+func sizeOf(r routing.Request) int { return len(r.Body) + 64 }
 
 // claim tells the other nodes that this one leads, once the group's status says in which term.
 func (h *hosted) claim() {
@@ -178,7 +179,7 @@ func (h *hosted) claim() {
 		!slices.ContainsFunc(members, func(id replica.NodeID) bool { return !slices.Contains(s.Voters, id) })
 	if h.claimed.GetTerm() != s.Term || h.claimed.GetSettled() != settled {
 		h.claimed = &control.Lead{Group: uint32(h.number), Term: s.Term, Settled: settled}
-		h.node.view.claim(h.claimed)
+		h.node.router.Claim(h.claimed)
 	}
 }
 
@@ -190,5 +191,5 @@ func (h *hosted) lead() {
 
 func (h *hosted) follow() {
 	h.leading, h.claimed = false, nil
-	h.node.view.claim(&control.Lead{Group: uint32(h.number)})
+	h.node.router.Claim(&control.Lead{Group: uint32(h.number)})
 }

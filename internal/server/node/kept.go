@@ -79,7 +79,7 @@ func (n *Node) learnFleet(prefixes *repair.Prefixes) {
 		}
 	}
 	all := own
-	for _, peer := range n.view.alive() {
+	for _, peer := range n.router.Alive() {
 		for i, bits := range peer.Prefixes[:min(len(peer.Prefixes), len(all))] {
 			all[i] |= bits
 		}

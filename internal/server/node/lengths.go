@@ -61,7 +61,7 @@ func (n *Node) addLengths(ctx context.Context, lengths []uint32) error {
 	} else if next == now {
 		return nil
 	}
-	result, err := n.execute(ctx, n.shards, &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{ReadingBytes: lengths}}})
+	result, err := n.router.Execute(ctx, n.shards, &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{ReadingBytes: lengths}}})
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (n *Node) addLengths(ctx context.Context, lengths []uint32) error {
 	const patience = time.Second
 	for began, behind := n.now(), true; behind && n.now()-began < patience; loop.Sleep(ctx, n.Process, 2*lengthsEvery) {
 		behind = false
-		for _, beacon := range n.view.alive() {
+		for _, beacon := range n.router.Alive() {
 			behind = behind || beacon.GetTopologyVersion() < result.Topology.Version
 		}
 	}

@@ -46,7 +46,7 @@ func newLone(t *testing.T) *lone {
 		l.check(n.host.Close())
 		loop.Await(n.Process, n.layout.writing)
 	})
-	l.pulseUntil("the shard has a leader", func() bool { return n.view.leader(0).Node == n.ID })
+	l.pulseUntil("the shard has a leader", func() bool { return n.router.Leader(0).Node == n.ID })
 	return l
 }
 
@@ -60,7 +60,7 @@ func (l *lone) check(err error) {
 func (l *lone) pulseUntil(what string, done func() bool) {
 	l.t.Helper()
 	await.Until(l.t, what, func() bool {
-		l.router.pulse()
+		l.router.Pulse()
 		l.shard.pulse()
 		return done()
 	})
@@ -79,7 +79,7 @@ func (l *lone) run(command *control.Command) {
 	l.t.Helper()
 	done := make(chan error, 1)
 	go func() {
-		_, err := l.execute(context.Background(), 0, command)
+		_, err := l.router.Execute(context.Background(), 0, command)
 		done <- err
 	}()
 	l.pulseUntil("a command's result", func() bool { return len(done) > 0 })
@@ -90,7 +90,7 @@ func (l *lone) run(command *control.Command) {
 func (l *lone) offer() chan intake.Outcome {
 	outcome := make(chan intake.Outcome, 1)
 	report := &api.Report{Id: rand.Uint64(), Frame: make([]byte, 55), DataRate: 9}
-	l.store(0, shard.AppendReport(nil, report, 1, 0), func(o intake.Outcome) { outcome <- o })
+	l.router.Store(0, shard.AppendReport(nil, report, 1, 0), func(o intake.Outcome) { outcome <- o })
 	return outcome
 }
 
@@ -106,7 +106,7 @@ func (l *lone) requireOutcome(outcome chan intake.Outcome, want api.RefusalReaso
 // It must be called in a turn.
 func (l *lone) resent() bool {
 	time.Sleep(timing.Resend)
-	l.router.pulse()
+	l.router.Pulse()
 	return len(l.shard.inbox) > 0
 }
 

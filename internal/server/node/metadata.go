@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/routing"
 )
 
 // metadataService keeps the topology. Each entry, and the whole state, is
@@ -23,7 +24,7 @@ type metadataService struct {
 	*hosted
 	state []byte
 
-	queue    []request
+	queue    []routing.Request
 	proposed bool // for queue[0]
 }
 
@@ -33,9 +34,9 @@ const (
 	maxTopologyBytes = 3 << 20
 )
 
-func (m *metadataService) serve(r request) {
+func (m *metadataService) serve(r routing.Request) {
 	if len(m.queue) >= 1024 {
-		r.decline()
+		r.Decline()
 		return
 	}
 	m.queue = append(m.queue, r)
@@ -45,13 +46,13 @@ func (m *metadataService) serve(r request) {
 func (m *metadataService) flush() bool {
 	for len(m.queue) > 0 && !m.proposed {
 		now := m.node.layout.get()
-		switch next, err := nextTopology(now, m.queue[0].body); {
+		switch next, err := nextTopology(now, m.queue[0].Body); {
 		case err != nil:
 			m.answer(&control.Result{Code: uint32(codes.FailedPrecondition), Error: err.Error()})
 		case next == now:
 			m.answer(&control.Result{Topology: now})
 		default:
-			m.proposed = m.group.Propose(append([]byte{metadataVersion}, encode(next)...))
+			m.proposed = m.group.Propose(append([]byte{metadataVersion}, control.Encode(next)...))
 			return true
 		}
 	}
@@ -80,7 +81,7 @@ func nextTopology(now *api.Topology, body []byte) (*api.Topology, error) {
 }
 
 func (m *metadataService) answer(result *control.Result) {
-	m.queue[0].reply(encode(result))
+	m.queue[0].Reply(control.Encode(result))
 	m.queue, m.proposed = m.queue[1:], false
 }
 
@@ -112,7 +113,7 @@ func (m *metadataService) Lead() { m.lead() }
 func (m *metadataService) Follow() {
 	m.follow()
 	for _, r := range m.queue {
-		r.decline()
+		r.Decline()
 	}
 	m.queue, m.proposed = nil, false
 }

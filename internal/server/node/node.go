@@ -25,6 +25,8 @@ import (
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/metrics"
+	"fernmoor.example/reweave/internal/server/pulse"
+	"fernmoor.example/reweave/internal/server/routing"
 )
 
 // Node is one running server.
@@ -35,9 +37,9 @@ type Node struct {
 
 	layout    *layout
 	mesh      *mesh.Mesh
-	view      *view
-	router    *router
-	roll      *rollCall
+	router    *routing.Router
+	pulse     *pulse.Pulse
+	searcher  *searcher
 	host      *replica.Host
 	intake    *intake.Intake
 	pool      *search.Pool
@@ -45,8 +47,6 @@ type Node struct {
 	feeds     *feedserver.Server
 	metrics   *metrics.Node
 
-	searchDue    chan struct{}
-	straysQueued atomic.Bool
 	// ticketBase keeps one start of a node from taking another's clock for its own.
 	ticketBase uint64
 
@@ -66,7 +66,7 @@ func (n *Node) now() time.Duration { return n.Process.Now() }
 
 // Join returns a node that knows its topology. If its disk has none, it waits for another node's.
 func Join(ctx context.Context, cfg Config) (n *Node, err error) {
-	n = &Node{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1, searchDue: loop.NewBell()}
+	n = &Node{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1}
 	n.assessment.Store(&fitness.Assessment{Unfit: "starting"})
 	if n.layout, err = openLayout(ctx, cfg); err != nil {
 		return nil, err
@@ -85,7 +85,6 @@ func (n *Node) Open() (err error) {
 	n.hosted = make([]atomic.Pointer[hosted], n.shards+1)
 	n.wanted = make([]atomic.Bool, n.shards+1)
 	n.disk.Store(&diskState{})
-	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.allShards(), Topology: n.layout.get, Replica: n.feedsOf})
 	n.metrics = metrics.New(func() *api.NodeStatus { return n.status(false) })
 	n.mesh = mesh.New(mesh.Config{
 		Process: n.Process,
@@ -94,24 +93,20 @@ func (n *Node) Open() (err error) {
 		},
 		Deliver: n.deliver,
 		Gone: func(peer uint32) {
-			n.view.forget(peer)
+			n.router.Forget(peer)
 			n.host.PeerGone(replica.NodeID(peer))
 		},
 	})
-	n.view = newView(n.ID, n.shards+1, n.mesh)
-	n.router = newRouter(n, n.shards+1)
-	n.roll = newRollCall()
+	n.router = routing.New(routing.Config{Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1, Accept: n.accept})
+	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.get, Replica: n.feedsOf})
 	n.intake = intake.New(intake.Config{
-		Process: n.Process, Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.store,
+		Process: n.Process, Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.servers, KeepsRadio: n.raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
 	n.historian = n.newHistorian()
-	n.pool = search.New(search.Config{
-		Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: waitingRoom(n.Memory),
-		Now: n.now, Wake: func() { loop.Signal(n.searchDue) },
-		Try: n.try, Resolve: n.resolve, Gatherer: n.view.gatherer, SendStray: n.sendStray, Seek: n.seek, SeekElsewhere: n.seekElsewhere,
-		Busy: n.intake.Busy, Searched: n.metrics.Searched, Dropped: n.metrics.SearchDropped,
-	})
+	n.searcher = &searcher{process: n.Process, mesh: n.mesh, router: n.router, intake: n.intake, historian: n.historian, metrics: n.metrics}
+	n.pool = n.searcher.open(search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: waitingRoom(n.Memory)})
+	n.pulse = pulse.New(n.phases())
 	n.useLengths(n.layout.get())
 	n.metrics.WatchWaiting(n.waitingBytes)
 	n.host, err = replica.Open(replica.Config{
@@ -119,6 +114,29 @@ func (n *Node) Open() (err error) {
 		FS: n.FS, Process: n.Process, Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // survey reports a failure
 	})
 	return err
+}
+
+func (n *Node) phases() pulse.Config {
+	return pulse.Config{
+		Process: n.Process, Period: n.Pulse, Self: n.ID, Living: n.router.Living,
+		Answered: n.intake.Answered(), Beat: n.feeds.Beat, BeatEvery: feedserver.BeatEvery,
+		Gather: func() {
+			n.intake.Gather()
+			n.mesh.Broadcast(mesh.Gathered, nil)
+		},
+		Propose: func() {
+			n.router.Pulse()
+			for group := range n.hosted {
+				if h := n.hosted[group].Load(); h != nil {
+					h.pulse()
+				}
+			}
+		},
+		Answer: func() {
+			n.intake.Answer()
+			n.pool.Pulse() // after the receipts, being less urgent
+		},
+	}
 }
 
 func replicaDir(dir string) string { return filepath.Join(dir, "replicas") }
@@ -134,10 +152,10 @@ func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 		}
 	}
 	n.removeOrphanFeeds()
-	tasks = append(tasks, n.pulseStations, n.pulseLeaders, n.watch, n.place, n.survey, n.trimFeeds, n.followConfirmations, n.mend,
+	tasks = append(tasks, n.pulse.RunStations, n.pulse.RunLeaders, n.watch, n.place, n.survey, n.trimFeeds, n.followConfirmations, n.mend,
 		n.raiseLevel, n.followLengths, n.remind, n.historian.Run, n.countMetrics)
 	for range n.SearchWorkers {
-		tasks = append(tasks, n.search)
+		tasks = append(tasks, n.searcher.work)
 	}
 	running := loop.NewGroup(n.Process)
 	for _, task := range tasks {
@@ -177,8 +195,8 @@ func (n *Node) awaitFailure(ctx context.Context) error {
 func (n *Node) handOver(ctx context.Context) {
 	n.Logger.Info("handing over")
 	n.stopping.Store(true)
-	for deadline := n.now() + timing.HandOver; n.now() < deadline && fitness.AnyFit(n.view.alive()); {
-		if n.view.leading() == 0 && n.intake.Streams() == 0 {
+	for deadline := n.now() + timing.HandOver; n.now() < deadline && fitness.AnyFit(n.router.Alive()); {
+		if len(n.router.Claims()) == 0 && n.intake.Streams() == 0 {
 			return
 		}
 		loop.Sleep(ctx, n.Process, 20*time.Millisecond)

@@ -38,7 +38,7 @@ func (s adminService) RemoveMeters(ctx context.Context, r *api.RemoveMetersReque
 }
 
 func (s adminService) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.MeterInfo, error) {
-	return registry.Registry{Shards: s.n.allShards()}.GetMeter(ctx, r)
+	return registry.Registry{Shards: s.n.router.Shards()}.GetMeter(ctx, r)
 }
 
 func (s adminService) ChangeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
@@ -46,7 +46,7 @@ func (s adminService) ChangeTopology(ctx context.Context, change *api.TopologyCh
 	if change.GetReplace() != nil && s.n.survivesAlone() {
 		return s.n.changeAlone(command)
 	}
-	result, err := s.n.execute(ctx, s.n.shards, command)
+	result, err := s.n.router.Execute(ctx, s.n.shards, command)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func (n *Node) survivesAlone() bool {
 func (n *Node) changeAlone(command *control.Command) (*api.Topology, error) {
 	loop.Await(n.Process, n.layout.writing)
 	defer n.layout.writing.Release()
-	next, err := nextTopology(n.layout.get(), encode(command))
+	next, err := nextTopology(n.layout.get(), control.Encode(command))
 	if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}

@@ -27,7 +27,7 @@ type placer struct {
 func (n *Node) place(ctx context.Context) {
 	p := &placer{Node: n, marking: loop.NewLock(1)}
 	loop.Every(ctx, n.Process, placeEvery, func() {
-		top, alive := n.layout.get(), n.view.alive()
+		top, alive := n.layout.get(), n.router.Alive()
 		changed := top != p.top
 		p.top = top
 		if changed {
@@ -51,7 +51,7 @@ func (n *Node) place(ctx context.Context) {
 func (p *placer) meetPeers() {
 	for _, node := range p.top.Nodes {
 		if node.State == api.NodeState_NODE_STATE_REMOVED {
-			p.view.forget(node.Id)
+			p.router.Forget(node.Id)
 		}
 	}
 	p.mesh.SetPeers(p.peerIDs(p.top))
@@ -68,7 +68,7 @@ func (p *placer) followFitness(ctx context.Context, alive map[uint32]*control.Be
 			p.mark(ctx, node, api.NodeState_NODE_STATE_ACTIVE, api.NodeState_NODE_STATE_DEAD)
 		}
 		if peer.Lost() && alive[node.Id] == nil {
-			p.view.forget(node.Id)
+			p.router.Forget(node.Id)
 		}
 		if peer.Fit || self && a.Unfit == "" {
 			fit = append(fit, node.Id)
@@ -79,7 +79,7 @@ func (p *placer) followFitness(ctx context.Context, alive map[uint32]*control.Be
 
 // mark changes a node's state, if this node leads the metadata group.
 func (p *placer) mark(ctx context.Context, node *api.Node, from, to api.NodeState) {
-	if node.State != from || p.view.leader(p.shards).Node != p.ID {
+	if node.State != from || p.router.Leader(p.shards).Node != p.ID {
 		return
 	}
 	if !loop.Try(p.marking) {
@@ -87,7 +87,7 @@ func (p *placer) mark(ctx context.Context, node *api.Node, from, to api.NodeStat
 	}
 	p.Process.Go(func() {
 		defer p.marking.Release()
-		_, err := p.execute(ctx, p.shards, &control.Command{Op: &control.Command_Mark{Mark: &api.Node{Id: node.Id, State: to}}})
+		_, err := p.router.Execute(ctx, p.shards, &control.Command{Op: &control.Command_Mark{Mark: &api.Node{Id: node.Id, State: to}}})
 		p.Logger.Warn("marking a node", "peer", node.Id, "state", to.String(), "error", err)
 	})
 }
@@ -103,7 +103,7 @@ func (n *Node) want(group replica.GroupID) {
 func (p *placer) placeGroup(group int, placement *api.Placement, alive map[uint32]*control.Beacon) {
 	h, belongs := p.hosted[group].Load(), slices.Contains(placement.Nodes, p.ID)
 	wanted := p.wanted[group].Swap(false)
-	switch leader := p.view.leader(group); {
+	switch leader := p.router.Leader(group); {
 	case h == nil && !belongs && !wanted:
 		return
 	case h == nil:

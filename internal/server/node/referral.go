@@ -5,43 +5,45 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/server/mesh"
+	"fernmoor.example/reweave/internal/server/routing"
 )
 
 // seek looks a copy up in this node's index of senders, and refers it to the
 // shard of each meter that may have sent it.
-func (n *Node) seek(stray *control.Stray) {
-	lengths := n.intake.Lengths()
+func (s *searcher) seek(stray *control.Stray) {
+	lengths := s.intake.Lengths()
 	for r := range shard.Reports(stray.Report) {
-		for _, addr := range search.Addresses(n.historian.Index, lengths, r.Frame()) {
+		for _, addr := range search.Addresses(s.historian.Index, lengths, r.Frame()) {
 			stray.Sender = uint32(addr)
-			n.router.send(shard.OfAddr(addr, n.shards), requestRefer, encode(stray), shard.HoldFor, func([]byte, bool) {})
+			s.router.Refer(shard.OfAddr(addr, s.cfg.Shards), stray)
 		}
 	}
 }
 
 // seekElsewhere asks the peers to seek, unless this node's index covers every shard.
-func (n *Node) seekElsewhere(stray *control.Stray) {
-	if n.historian.Predicts() && n.historian.Indexed() < n.shards {
-		body := encode(stray)
-		for _, peer := range *n.view.living.Load() {
-			n.mesh.Queue(peer, kindSeek, body) // it goes with the next pulse
+func (s *searcher) seekElsewhere(stray *control.Stray) {
+	if s.historian.Predicts() && s.historian.Indexed() < s.cfg.Shards {
+		body := control.Encode(stray)
+		for _, peer := range s.router.Living() {
+			s.mesh.Queue(peer, mesh.Seek, body) // it goes with the next pulse
 		}
 	}
 }
 
 // consider serves a referral.
-func (s *shardService) consider(r request) {
-	defer r.reply(nil)
+func (s *shardService) consider(r routing.Request) {
+	defer r.Reply(nil)
 	var stray control.Stray
-	if stray.UnmarshalVT(r.body) != nil || int(stray.Shard) >= s.node.shards {
+	if stray.UnmarshalVT(r.Body) != nil || int(stray.Shard) >= s.node.shards {
 		return
 	}
 	for report := range shard.Reports(stray.Report) {
 		finding, senders := s.leader.Consider(frame.NwkAddr(stray.Sender), report)
 		if finding != nil {
-			s.node.resolve(int(stray.Shard), &control.Resolution{Held: []uint64{stray.Held}, Finding: finding.Append(nil)})
+			s.node.router.Resolve(int(stray.Shard), &control.Resolution{Held: []uint64{stray.Held}, Finding: finding.Append(nil)})
 		} else if len(senders) > 0 {
-			s.node.pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: r.from, Referred: senders})
+			s.node.pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: r.From, Referred: senders})
 		}
 	}
 }

@@ -60,7 +60,9 @@ func (s stationService) Offer(stream api.Station_OfferServer) error {
 // transport is the replica layer's way to its peers.
 type transport struct{ n *Node }
 
-func (t transport) Queue(to replica.NodeID, msg []byte) { t.n.mesh.Queue(uint32(to), kindReplica, msg) }
+func (t transport) Queue(to replica.NodeID, msg []byte) {
+	t.n.mesh.Queue(uint32(to), mesh.Replica, msg)
+}
 
 func (t transport) Flush() { t.n.mesh.Flush() }
 

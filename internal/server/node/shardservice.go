@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/routing"
 	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/ledger"
 )
@@ -168,7 +169,7 @@ func (s *shardService) Follow() {
 	s.leader, s.order, s.unsent, s.sentAt = nil, nil, nil, nil
 }
 
-func (s *shardService) serve(r request) {
+func (s *shardService) serve(r routing.Request) {
 	if s.node.raised() {
 		s.leader.Raise()
 	}
@@ -176,64 +177,55 @@ func (s *shardService) serve(r request) {
 	// A report that is taken while commits are late might be resolved too late.
 	behind := len(s.sentAt) > 0 && now-s.sentAt[0] > timing.CommitWait
 	switch {
-	case r.kind == requestStore && s.diskFull:
-		r.reply(encodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
-	case r.kind == requestStore && behind:
-		r.reply(encodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
+	case r.Kind == routing.Store && s.diskFull:
+		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
+	case r.Kind == routing.Store && behind:
+		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
 	case len(s.unsent)+s.leader.Full() > maxUnsent:
-		r.decline()
-	case r.kind == requestStore:
-		s.leader.Admit(now, r.body, func(stored bool, refused []shard.Refused) {
-			r.settle(stored, func() []byte { return encodeOutcome(intake.Outcome{Some: refused}) })
+		r.Decline()
+	case r.Kind == routing.Store:
+		s.leader.Admit(now, r.Body, func(stored bool, refused []shard.Refused) {
+			r.Settle(stored, func() []byte { return routing.EncodeOutcome(intake.Outcome{Some: refused}) })
 		})
-	case r.kind == requestTry:
+	case r.Kind == routing.Try:
 		s.try(now, r)
-	case r.kind == requestResolve:
+	case r.Kind == routing.Resolve:
 		s.resolve(r)
-	case r.kind == requestRefer:
+	case r.Kind == routing.Refer:
 		s.consider(r)
-	case r.kind == requestExecute:
-		if refusal := s.order.Admit(s.node.ticketClock(), r.body); refusal != nil {
-			r.reply(encode(refusal))
+	case r.Kind == routing.Execute:
+		if refusal := s.order.Admit(s.node.ticketClock(), r.Body); refusal != nil {
+			r.Reply(control.Encode(refusal))
 			return
 		}
-		s.leader.Execute(r.body, func(result *control.Result) {
-			r.settle(result != nil, func() []byte { return encodeResult(result) })
+		s.leader.Execute(r.Body, func(result *control.Result) {
+			r.Settle(result != nil, func() []byte { return routing.EncodeResult(result) })
 		})
 	default:
-		r.decline()
+		r.Decline()
 	}
 }
 
-// settle replies if the request's entry was applied, and otherwise declines.
-func (r request) settle(applied bool, reply func() []byte) {
-	if applied {
-		r.reply(reply())
-	} else {
-		r.decline()
-	}
-}
-
-func (s *shardService) try(now time.Duration, r request) {
+func (s *shardService) try(now time.Duration, r routing.Request) {
 	candidates := control.CandidatesFromVTPool()
 	defer candidates.ReturnToVTPool()
-	if candidates.UnmarshalVT(r.body) != nil || !s.leader.Try(now, candidates, func(f *shard.Finding) {
-		r.settle(f != nil, func() []byte { return f.Append(nil) })
+	if candidates.UnmarshalVT(r.Body) != nil || !s.leader.Try(now, candidates, func(f *shard.Finding) {
+		r.Settle(f != nil, func() []byte { return f.Append(nil) })
 	}) {
-		r.reply(nil)
+		r.Reply(nil)
 	}
 }
 
-func (s *shardService) resolve(r request) {
+func (s *shardService) resolve(r routing.Request) {
 	var resolution control.Resolution
-	if resolution.UnmarshalVT(r.body) == nil {
+	if resolution.UnmarshalVT(r.Body) == nil {
 		if finding, err := shard.ParseFinding(resolution.Finding); err == nil {
 			for _, number := range resolution.Held {
 				s.leader.Resolve(number, &finding)
 			}
 		}
 	}
-	r.reply(nil)
+	r.Reply(nil)
 }
 
 func (s *shardService) flush() bool {

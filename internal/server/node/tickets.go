@@ -44,7 +44,7 @@ func (n *Node) newTicket(ctx context.Context) *control.Ticket {
 }
 
 func (s adminService) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
-	return &api.Ticket{Ticket: encode(s.n.newTicket(ctx))}, nil
+	return &api.Ticket{Ticket: control.Encode(s.n.newTicket(ctx))}, nil
 }
 
 // underTicket makes a call on meters under its caller's ticket, or else one taken now.
@@ -56,7 +56,7 @@ func underTicket[Response any](ctx context.Context, n *Node, given []byte, call 
 	} else if len(given) > maxTicket || ticket.UnmarshalVT(given) != nil {
 		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
 	}
-	response, err := call(registry.Registry{Shards: n.allShards().Under(ticket)})
+	response, err := call(registry.Registry{Shards: n.router.Shards().Under(ticket)})
 	if len(given) == 0 && status.Code(err) == codes.Aborted {
 		err = status.Error(codes.Unavailable, "another call or a new leader came between this call's steps: try again")
 	}

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/mesh"
 )
 
 // watcher shows a fitness.Judge what the node sees, acts on its assessment, and tells the others.
@@ -26,9 +27,9 @@ func (n *Node) watch(ctx context.Context) {
 	w := &watcher{Node: n, beacon: control.Beacon{Level: topology.Level}, lastTick: n.now()}
 	ticker := loop.NewTicker(n.Process, timing.Watch)
 	for w.tick(ctx); ctx.Err() == nil; {
-		w.beacon.Leads = n.view.claims()
-		n.mesh.Broadcast(kindBeacon, encode(&w.beacon))
-		if ticker.Wait(ctx, n.view.changed) {
+		w.beacon.Leads = n.router.Claims()
+		n.mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon))
+		if ticker.Wait(ctx, n.router.Changed()) {
 			w.tick(ctx)
 		} else {
 			loop.Sleep(ctx, n.Process, time.Millisecond) // groups change hands in flocks
@@ -55,7 +56,7 @@ func (w *watcher) tick(ctx context.Context) {
 	w.intake.SetRoundTrip(a.LeastRoundTrip)
 	w.intake.Move(a.MoveStations)
 	if a.Door == fitness.Shut {
-		w.router.abandonReports()
+		w.router.AbandonReports()
 	}
 	w.host.Shed(a.Shed)
 	w.metrics.SetFsync(o.Disk.Fsync)
@@ -81,17 +82,17 @@ func (w *watcher) timeTick(ctx context.Context) (held time.Duration) {
 }
 
 func (w *watcher) observe(top *api.Topology, held time.Duration) *fitness.Observations {
-	health, alive := w.host.Health(), w.view.alive()
-	w.findGoBetween(top, alive)
+	health, alive := w.host.Health(), w.router.Alive()
+	w.beacon.GoBetween = w.router.FindGoBetween(w.peerIDs(top), alive)
 	o := &fitness.Observations{
 		State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
 		Busy: w.intake.Busy(), Stations: w.intake.Streams(),
-		Shards: uint32(w.shards), Detour: w.view.goBetween.Load() != 0, ReplicasReady: w.replicasReady(top),
+		Shards: uint32(w.shards), Detour: w.router.HasDetour(), ReplicasReady: w.replicasReady(top),
 		Disk:  fitness.Disk{Full: w.disk.Load().full, Failing: health.Stalled != nil, Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: w.peerIDs(top), Alive: alive, RoundTrips: map[uint32]time.Duration{},
 	}
 	for group := range w.shards {
-		if !w.view.reachable(group) {
+		if !w.router.Reachable(group) {
 			o.Unreachable++
 		}
 	}

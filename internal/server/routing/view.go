@@ -1,4 +1,4 @@
-package node
+package routing
 
 import (
 	"maps"
@@ -14,12 +14,12 @@ import (
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
-// view is what this node knows of the others, from their beacons: above all,
+// View is what this node knows of the others, from their beacons: above all,
 // who leads each group. It guides requests and is never relied on for safety.
-type view struct {
+type View struct {
 	self    uint32
 	mesh    *mesh.Mesh
-	changed chan struct{} // this node gained or lost a group
+	changed chan struct{}
 
 	mu      sync.Mutex
 	beacons map[uint32]*control.Beacon     // of peers
@@ -27,11 +27,11 @@ type view struct {
 	leaders []atomic.Pointer[route.Leader] // by group; never nil
 	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
 	goBetween atomic.Uint32
-	living    atomic.Pointer[[]uint32] // the nodes that answer, this one included, in order
+	living    atomic.Pointer[[]uint32]
 }
 
-func newView(self uint32, groups int, m *mesh.Mesh) *view {
-	v := &view{
+func newView(self uint32, groups int, m *mesh.Mesh) *View {
+	v := &View{
 		self: self, mesh: m, changed: make(chan struct{}, 1), leaders: make([]atomic.Pointer[route.Leader], groups),
 		beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
 	}
@@ -40,16 +40,17 @@ func newView(self uint32, groups int, m *mesh.Mesh) *view {
 	return v
 }
 
-func (v *view) leader(group int) route.Leader { return *v.leaders[group].Load() }
+// Leader returns who is thought to lead a group.
+func (v *View) Leader(group int) route.Leader { return *v.leaders[group].Load() }
 
-// reachable reports whether a group has a leader that answers.
-func (v *view) reachable(group int) bool {
-	to := v.leader(group).Node
+// Reachable reports whether a group has a leader that answers.
+func (v *View) Reachable(group int) bool {
+	to := v.Leader(group).Node
 	return to == v.self || v.mesh.Alive(to)
 }
 
 // reroute follows the claim with the highest term. v.mu must be held.
-func (v *view) reroute() {
+func (v *View) reroute() {
 	claims := map[uint32][]*control.Lead{v.self: slices.Collect(maps.Values(v.leads))}
 	for node, beacon := range v.beacons {
 		claims[node] = beacon.Leads
@@ -60,7 +61,8 @@ func (v *view) reroute() {
 	}
 }
 
-func (v *view) hear(from uint32, beacon *control.Beacon) {
+// Hear takes a peer's beacon.
+func (v *View) Hear(from uint32, beacon *control.Beacon) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	old := v.beacons[from]
@@ -74,8 +76,8 @@ func sameLead(a, b *control.Lead) bool {
 	return a.GetGroup() == b.GetGroup() && a.GetTerm() == b.GetTerm() && a.GetSettled() == b.GetSettled()
 }
 
-// forget drops the claims of a peer that is dead or long silent.
-func (v *view) forget(peer uint32) {
+// Forget drops the claims of a peer that is dead or long silent.
+func (v *View) Forget(peer uint32) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.beacons[peer] != nil {
@@ -84,8 +86,8 @@ func (v *view) forget(peer uint32) {
 	}
 }
 
-// claim says that this node leads a group, or with term 0 that it does not.
-func (v *view) claim(lead *control.Lead) {
+// Claim says that this node leads a group, or with term 0 that it does not.
+func (v *View) Claim(lead *control.Lead) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.leads[lead.Group] = lead
@@ -96,16 +98,21 @@ func (v *view) claim(lead *control.Lead) {
 	loop.Signal(v.changed)
 }
 
-func (v *view) claims() []*control.Lead {
+// Claims returns this node's, by group.
+func (v *View) Claims() []*control.Lead {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return slices.SortedFunc(maps.Values(v.leads), func(a, b *control.Lead) int { return int(a.Group) - int(b.Group) })
 }
 
-func (v *view) leading() int { return len(v.claims()) }
+// Changed signals that this node has gained or lost a group.
+func (v *View) Changed() <-chan struct{} { return v.changed }
 
-// alive returns the last beacon of each peer that answers.
-func (v *view) alive() map[uint32]*control.Beacon {
+// Living returns the nodes that answered at the last call of Alive, this one included, in order.
+func (v *View) Living() []uint32 { return *v.living.Load() }
+
+// Alive returns the last beacon of each peer that answers.
+func (v *View) Alive() map[uint32]*control.Beacon {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	alive := maps.Clone(v.beacons)
@@ -116,9 +123,9 @@ func (v *view) alive() map[uint32]*control.Beacon {
 	return alive
 }
 
-// gatherer picks a living node for a radio channel, taking them in turn. A death
+// Gatherer picks a living node for a radio channel, taking them in turn. A death
 // moves most channels, and the strays that are still held follow.
-func (v *view) gatherer(channel uint64) uint32 {
+func (v *View) Gatherer(channel uint64) uint32 {
 	living := *v.living.Load()
 	return living[channel%uint64(len(living))]
 }

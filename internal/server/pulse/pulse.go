@@ -1,16 +1,4 @@
-package node
-
-import (
-	"context"
-	"slices"
-	"sync"
-	"time"
-
-	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/feedserver"
-)
-
-// The clean path runs once a pulse, in three phases:
+// Package pulse runs the clean path once a period, in three phases:
 //
 //  1. Every node reads its stations and passes their reports to the leaders.
 //  2. When all have done so, leaders propose what has come. So every shard's
@@ -21,33 +9,68 @@ import (
 // Pulses begin on multiples of the period by the wall clock, which puts nodes in
 // step with no messages. Neither later phase waits over half a period for a
 // straggler, so a wrong or stepped clock costs at most one period.
+package pulse
 
-// pulseStations makes the first and third phases.
-func (n *Node) pulseStations(ctx context.Context) {
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// Config is a node's part in each phase. No function may block.
+type Config struct {
+	Process loop.Process
+	Period  time.Duration
+	Self    uint32
+	// Living returns the nodes that answer, this one included.
+	Living func() []uint32
+	// Gather makes the first phase, and tells the other nodes. Answered signals when the leaders have answered all of it.
+	Gather   func()
+	Answered <-chan struct{}
+	// Propose makes the second phase, and Answer the third.
+	Propose, Answer func()
+	// Beat serves the consumers, at most every BeatEvery.
+	Beat      func()
+	BeatEvery time.Duration
+}
+
+// Pulse is one node's.
+type Pulse struct {
+	cfg  Config
+	roll *rollCall
+}
+
+// New returns a pulse that begins with RunStations and RunLeaders.
+func New(cfg Config) *Pulse { return &Pulse{cfg, newRollCall()} }
+
+// RunStations makes the first and third phases.
+func (p *Pulse) RunStations(ctx context.Context) {
 	var next, beatFor time.Time
 	// Consumers are served once a pulse, when its entries have been applied.
 	beat := func() {
-		if next.Sub(beatFor) >= feedserver.BeatEvery {
+		if next.Sub(beatFor) >= p.cfg.BeatEvery {
 			beatFor = next
-			n.feeds.Beat()
+			p.cfg.Beat()
 		}
 	}
 	for ctx.Err() == nil {
-		next = nextPhase(n.Process.Wall(), n.Pulse, 0)
-		n.intake.Gather()
-		n.mesh.Broadcast(kindGathered, nil)
-		n.gathered(n.ID)
+		next = nextPhase(p.cfg.Process.Wall(), p.cfg.Period, 0)
+		p.cfg.Gather()
+		p.Gathered(p.cfg.Self)
 		// With a shard that lags, the others' receipts go out every half period.
 		answered := false
-		for until := next.Add(-n.Pulse / 2); ; until = next {
-			if n.Process.Wait(ctx, n.intake.Answered(), until.Sub(n.Process.Wall())) {
+		for until := next.Add(-p.cfg.Period / 2); ; until = next {
+			if p.cfg.Process.Wait(ctx, p.cfg.Answered, until.Sub(p.cfg.Process.Wall())) {
 				answered = true
-				n.answer()
+				p.cfg.Answer()
 				beat()
 			} else if !answered {
-				n.answer()
+				p.cfg.Answer()
 			}
-			if !n.Process.Wall().Before(next) || ctx.Err() != nil {
+			if !p.cfg.Process.Wall().Before(next) || ctx.Err() != nil {
 				break
 			}
 		}
@@ -57,30 +80,19 @@ func (n *Node) pulseStations(ctx context.Context) {
 	}
 }
 
-// answer makes the third phase. The search comes after it, being less urgent.
-func (n *Node) answer() {
-	n.intake.Answer()
-	n.pool.Pulse()
-}
+// Gathered notes that a node has made its first phase.
+func (p *Pulse) Gathered(node uint32) { p.roll.hear(p.cfg.Process.Wall(), node, p.cfg.Living()) }
 
-// gathered notes that a node has made its first phase.
-func (n *Node) gathered(node uint32) { n.roll.hear(n.Process.Wall(), node, *n.view.living.Load()) }
-
-// pulseLeaders makes the second phase.
-func (n *Node) pulseLeaders(ctx context.Context) {
-	for opens := n.Process.Wall(); ctx.Err() == nil; {
-		closes := nextPhase(opens, n.Pulse, n.Pulse/2)
-		n.Process.Wait(ctx, n.roll.complete, closes.Sub(n.Process.Wall()))
-		now := n.Process.Wall()
+// RunLeaders makes the second phase.
+func (p *Pulse) RunLeaders(ctx context.Context) {
+	for opens := p.cfg.Process.Wall(); ctx.Err() == nil; {
+		closes := nextPhase(opens, p.cfg.Period, p.cfg.Period/2)
+		p.cfg.Process.Wait(ctx, p.roll.complete, closes.Sub(p.cfg.Process.Wall()))
+		now := p.cfg.Process.Wall()
 		opens = now.Add(max(0, closes.Sub(now)))
-		n.roll.reopen(opens)
+		p.roll.reopen(opens)
 
-		n.router.pulse()
-		for group := range n.hosted {
-			if h := n.hosted[group].Load(); h != nil {
-				h.pulse()
-			}
-		}
+		p.cfg.Propose()
 	}
 }
 

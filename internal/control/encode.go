@@ -1,0 +1,16 @@
+package control
+
+import (
+	"fmt"
+
+	"fernmoor.example/reweave/api"
+)
+
+// Encode marshals a message, which the generated code never fails to do.
+func Encode(m api.Message) []byte {
+	buf := make([]byte, m.SizeVT())
+	if _, err := m.MarshalToSizedBufferVT(buf); err != nil {
+		panic(fmt.Sprintf("cannot encode %T: %v", m, err))
+	}
+	return buf
+}

@@ -1,0 +1,14 @@
+package mesh
+
+// What nodes send one another. A node ignores a kind that it does not know,
+// which lets a later release add one.
+const (
+	Replica Kind = iota + 1
+	Request
+	Reply
+	Beacon   // control.Beacon
+	Topology // api.Topology, to a peer whose beacon shows an older one
+	Stray    // control.Stray
+	Gathered // empty: the sender has sent all of this pulse's reports
+	Seek     // control.Stray, to be looked up in the index of senders
+)

@@ -1,0 +1,50 @@
+package routing
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/route"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// When the link to a leader is cut and the leader is well, no election comes.
+// Requests then go by way of a third node, and no station has to move.
+
+// FindGoBetween picks this node's own among its peers, and reports whether it can be one.
+func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (canBeOne bool) {
+	silent := func(node uint32) bool { return node != v.self && v.mesh.Silence(node) > timing.Fresh }
+	var chosen uint32
+	if slices.ContainsFunc(peers, silent) {
+		able := slices.DeleteFunc(slices.Clone(peers), func(peer uint32) bool { return !alive[peer].GetGoBetween() })
+		if len(able) > 0 {
+			chosen = pick(able, uint64(v.self))
+		}
+	}
+	v.goBetween.Store(chosen)
+	for shard := range len(v.leaders) - 1 {
+		if silent(v.Leader(shard).Node) {
+			return false
+		}
+	}
+	return true
+}
+
+// HasDetour reports whether some link is silent, and a go-between stands in for it.
+func (v *View) HasDetour() bool { return v.goBetween.Load() != 0 }
+
+func (v *View) waysTo(group int) route.Ways {
+	to := v.Leader(group)
+	w := route.Ways{Direct: route.Way{Node: to.Node, Epoch: v.mesh.Epoch(to.Node), Term: to.Term}}
+	if via := v.goBetween.Load(); via != 0 && to.Node != v.self && v.mesh.Silence(to.Node) > timing.Detour {
+		w.Detour = route.Way{Node: via, Epoch: v.mesh.Epoch(via)}
+	}
+	return w
+}
+
+// passOn serves as a peer's go-between.
+func (r *Router) passOn(q Request, group int) {
+	r.post(group, call{q.Kind, q.Body, func(reply []byte, ok bool) {
+		q.Settle(ok, func() []byte { return reply })
+	}}, route.Policy{Direct: true}, timing.Store)
+}

@@ -1,0 +1,94 @@
+package routing
+
+import (
+	"context"
+	"encoding/binary"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/mesh"
+)
+
+// Store sends reports to their shard, and calls done exactly once.
+func (r *Router) Store(number int, reports []byte, done func(intake.Outcome)) {
+	r.send(number, Store, reports, timing.Store, func(reply []byte, ok bool) {
+		if !ok || len(reply) == 0 {
+			done(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE})
+			return
+		}
+		outcome := intake.Outcome{All: api.RefusalReason(reply[0])}
+		for reply = reply[1:]; len(reply) >= 5; reply = reply[5:] {
+			outcome.Some = append(outcome.Some, shard.Refused{Index: int(binary.LittleEndian.Uint32(reply)), Reason: api.RefusalReason(reply[4])})
+		}
+		done(outcome)
+	})
+}
+
+// EncodeOutcome writes | reason for all (1) |, then | index (4) | reason (1) | for some.
+func EncodeOutcome(o intake.Outcome) []byte {
+	reply := []byte{byte(o.All)}
+	for _, some := range o.Some {
+		reply = append(binary.LittleEndian.AppendUint32(reply, uint32(some.Index)), byte(some.Reason))
+	}
+	return reply
+}
+
+// Try sends candidates to a shard's leader. The reply is a finding, or empty.
+func (r *Router) Try(number int, candidates *control.Candidates, done func(reply []byte, ok bool)) {
+	r.send(number, Try, control.Encode(candidates), timing.Try, done)
+}
+
+// Resolve tells a shard what some of its copies were.
+func (r *Router) Resolve(number int, resolution *control.Resolution) {
+	r.send(number, Resolve, control.Encode(resolution), timing.Hold, func([]byte, bool) {})
+}
+
+// Refer asks a shard whether one of its meters sent a copy.
+func (r *Router) Refer(number int, stray *control.Stray) {
+	r.send(number, Refer, control.Encode(stray), timing.Hold, func([]byte, bool) {})
+}
+
+// Execute runs a command through a group's log. Its errors are gRPC statuses.
+func (r *Router) Execute(ctx context.Context, group int, command *control.Command) (*control.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	var reply []byte
+	served, done := false, make(chan struct{})
+	id := r.send(group, Execute, control.Encode(command), timing.Execute, func(body []byte, ok bool) {
+		reply, served = body, ok
+		close(done)
+	})
+	if !r.cfg.Process.Wait(ctx, done, loop.Forever) {
+		r.withdraw(id)
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	if !served {
+		return nil, status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
+	}
+	result := &control.Result{}
+	if err := result.UnmarshalVT(reply); err != nil {
+		return nil, status.Error(codes.Internal, err.Error())
+	}
+	return result, status.Error(codes.Code(result.Code), result.Error)
+}
+
+// EncodeResult puts a failure in place of a result that the mesh cannot carry.
+func EncodeResult(result *control.Result) []byte {
+	if result.SizeVT() > mesh.MaxBody-replyHeader {
+		result = &control.Result{Code: uint32(codes.InvalidArgument), Error: "these meters have had too many sessions for one call: repeat it with fewer at a time"}
+	}
+	return control.Encode(result)
+}
+
+// Shards returns the way to every group but the last, which holds the topology.
+func (r *Router) Shards() control.Shards {
+	return control.Shards{Count: r.cfg.Groups - 1, Execute: r.Execute, Process: r.cfg.Process}
+}

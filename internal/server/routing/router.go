@@ -1,0 +1,219 @@
+// Package routing carries a node's requests to their groups' leaders, and knows from
+// beacons who those are. Package route makes its decisions.
+package routing
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/route"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/mesh"
+)
+
+// Kind says what a request asks of a group's leader.
+type Kind byte
+
+// The numbers are part of the wire format.
+const (
+	Store   Kind = iota + 1 // reports; the reply is an encoded intake.Outcome
+	Try                     // control.Candidates; the reply is a finding, or empty
+	Resolve                 // control.Resolution; the reply is empty
+	Execute                 // control.Command; the reply is a control.Result
+	Refer                   // control.Stray; the reply is empty
+)
+
+// On the mesh, little-endian:
+//
+//	request  | id (8) | term (8) | group (4) | kind (1) | body |
+//	reply    | id (8) | 1 if served, 0 if declined (1) | body |
+//
+// Term 0 asks a go-between to pass the request on.
+const requestHeader, replyHeader = 21, 9
+
+// Config connects a Router to its node.
+type Config struct {
+	Process loop.Process
+	Mesh    *mesh.Mesh
+	Self    uint32
+	Groups  int
+	// Accept gives a request to this node's replica of a group, and reports false if it cannot.
+	Accept func(r Request, group int) bool
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	*View
+	cfg  Config
+	ways []route.Ways // by group; scratch for pulse
+
+	mu   sync.Mutex
+	core *route.Router[call]
+}
+
+// call is a request at its sender. done is called once, unless it is withdrawn: with the
+// reply, or with false after the timeout, in which case it may or may not have been served.
+type call struct {
+	kind Kind
+	body []byte
+	done func(reply []byte, ok bool)
+}
+
+// New returns a router that knows of no leader.
+func New(cfg Config) *Router {
+	return &Router{
+		View: newView(cfg.Self, cfg.Groups, cfg.Mesh), cfg: cfg,
+		ways: make([]route.Ways, cfg.Groups), core: route.NewRouter[call](cfg.Process.Uint64() >> 1),
+	}
+}
+
+func (r *Router) send(group int, kind Kind, body []byte, timeout time.Duration, done func(reply []byte, ok bool)) (id uint64) {
+	return r.post(group, call{kind, body, done}, route.Policy{Command: kind == Execute}, timeout)
+}
+
+func (r *Router) post(group int, c call, policy route.Policy, timeout time.Duration) (id uint64) {
+	now, ways := r.cfg.Process.Now(), r.waysTo(group)
+	r.mu.Lock()
+	if r.core.Full() {
+		r.mu.Unlock()
+		c.done(nil, false)
+		return 0
+	}
+	first, due := r.core.Add(now, &route.Request[call]{Policy: policy, Group: group, Deadline: now + timeout, Payload: c}, ways)
+	r.mu.Unlock()
+	if due {
+		r.dispatch(first)
+	}
+	return first.ID
+}
+
+// withdraw stops a request from being sent again, and returns it if it still waited.
+func (r *Router) withdraw(id uint64) *route.Request[call] {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Remove(id)
+}
+
+func (r *Router) dispatch(s route.Send[call]) {
+	c := s.Payload
+	if s.To.Node == r.self {
+		r.receive(Request{router: r, From: r.self, id: s.ID, Term: s.To.Term, Kind: c.kind, Body: c.body}, s.Group)
+		return
+	}
+	var head [requestHeader]byte
+	binary.LittleEndian.PutUint64(head[:], s.ID)
+	binary.LittleEndian.PutUint64(head[8:], s.To.Term)
+	binary.LittleEndian.PutUint32(head[16:], uint32(s.Group))
+	head[20] = byte(c.kind)
+	r.mesh.Queue(s.To.Node, mesh.Request, head[:], c.body)
+	if c.kind == Execute { // the rest go with the message that ends the first phase, before which no leader serves them
+		r.mesh.Flush()
+	}
+}
+
+// HearRequest takes a mesh.Request.
+func (r *Router) HearRequest(from uint32, body []byte) {
+	if len(body) >= requestHeader {
+		le := binary.LittleEndian
+		q := Request{router: r, From: from, id: le.Uint64(body), Term: le.Uint64(body[8:]), Kind: Kind(body[20]), Body: body[requestHeader:]}
+		r.receive(q, int(le.Uint32(body[16:])))
+	}
+}
+
+func (r *Router) receive(q Request, group int) {
+	switch {
+	case group < 0 || group >= r.cfg.Groups:
+		q.Decline()
+	case q.Term == 0:
+		r.passOn(q, group)
+	case !r.cfg.Accept(q, group):
+		q.Decline()
+	}
+}
+
+// HearReply takes a mesh.Reply.
+func (r *Router) HearReply(from uint32, body []byte) {
+	if len(body) >= replyHeader {
+		r.answered(from, binary.LittleEndian.Uint64(body), body[8] == 1, body[replyHeader:])
+	}
+}
+
+func (r *Router) answered(from uint32, id uint64, served bool, reply []byte) {
+	if !served {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.core.Declined(from, id)
+	} else if waiting := r.withdraw(id); waiting != nil {
+		waiting.Payload.done(reply, true)
+	}
+}
+
+// Pulse resends what needs it, and fails what is out of time.
+func (r *Router) Pulse() {
+	now := r.cfg.Process.Now()
+	if !r.core.Due(now) { // only Step changes that, and only this calls it
+		return
+	}
+	for group := range r.ways {
+		r.ways[group] = r.waysTo(group)
+	}
+	r.mu.Lock()
+	sends, expired := r.core.Step(now, r.ways)
+	r.mu.Unlock()
+	for _, s := range sends {
+		r.dispatch(s)
+	}
+	for _, s := range expired {
+		s.Payload.done(nil, false)
+	}
+}
+
+// AbandonReports fails every stored-reports request at the next pulse, so that
+// their stations take them to another node.
+func (r *Router) AbandonReports() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.core.Abandon(func(c call) bool { return c.kind == Store })
+}
+
+// Request is a call at its leader. It gets one Reply or one Decline.
+type Request struct {
+	From uint32
+	Term uint64
+	Kind Kind
+	Body []byte
+
+	router *Router
+	id     uint64
+}
+
+// Reply ends a request that has been served.
+func (q Request) Reply(body []byte) { q.answer(1, body) }
+
+// Decline says that this node does not lead, or stopped before it was done.
+func (q Request) Decline() { q.answer(0, nil) }
+
+// Settle replies if the request's entry was applied, and otherwise declines.
+func (q Request) Settle(applied bool, reply func() []byte) {
+	if applied {
+		q.Reply(reply())
+	} else {
+		q.Decline()
+	}
+}
+
+func (q Request) answer(served byte, body []byte) {
+	r := q.router
+	if q.From == r.self {
+		r.answered(q.From, q.id, served == 1, body)
+		return
+	}
+	var head [replyHeader]byte
+	binary.LittleEndian.PutUint64(head[:], q.id)
+	head[8] = served
+	r.mesh.Queue(q.From, mesh.Reply, head[:], body)
+	if served == 0 { // a reply comes from a group's turn, whose round ends in a flush
+		r.mesh.Flush()
+	}
+}
