@@ -72,7 +72,7 @@ func (c *Core) maybeCampaign() {
 	}
 	c.campaignAt = c.now + c.jitter(2)
 	if c.deferring { // Raft reads all that is not applied, to look for changes of membership
-		c.campaignAt += electionAfter
+		c.campaignAt += ticks(min(c.commit-c.applied.Index, 20_000) / 1000)
 	}
 	c.grants, c.blanks = map[NodeID]Standing{}, nil
 	_ = c.stir().Campaign() // cannot fail

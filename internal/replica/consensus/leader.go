@@ -20,11 +20,12 @@ const (
 
 // reign is the state of one term as leader.
 type reign struct {
-	ledSince   ticks
-	briskAt    ticks // when an election could last have been won without a slow disk
-	sluggishAt ticks // when a commit last took slowCommit
-	review     bool  // something has changed that govern should see
-	changing   bool  // a membership change is proposed and not yet applied
+	ledSince ticks
+	briskAt  ticks // when an election could last have been won without a slow disk
+	// The last tick at which a commit had waited for slowCommit, and the last at which none had.
+	sluggishAt, quickAt ticks
+	review              bool // something has changed that govern should see
+	changing            bool // a membership change is proposed and not yet applied
 	// commits and ends hold the commit index and the last index at each recent tick.
 	commits, ends [second + 1]uint64
 
@@ -44,6 +45,8 @@ func (c *Core) tickLeader(heartbeat bool) {
 	}
 	if c.commitTakes() >= slowCommit {
 		c.sluggishAt = c.now
+	} else {
+		c.quickAt = c.now
 	}
 	if c.members.elects(c.brisk) {
 		c.briskAt = c.now
@@ -89,7 +92,11 @@ func (c *Core) maybeLead() {
 }
 
 func (c *Core) answering(id NodeID) bool {
-	return id == c.opts.ID || !c.missed(id, max(c.peer(id).answered, c.ledSince), abdicateAfter)
+	since, timeout := max(c.peer(id).answered, c.ledSince), abdicateAfter
+	if since-c.quickAt >= second { // commits were slow already: one lost packet takes longer than the timeout, and so would an election
+		timeout = patientFor
+	}
+	return id == c.opts.ID || !c.missed(id, since, timeout)
 }
 
 // working says whether a member follows this leader just now, with a disk that takes writes.

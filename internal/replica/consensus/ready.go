@@ -82,7 +82,7 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	}
 	switch {
 	case role == raft.StateLeader && was != role:
-		c.reign = reign{ledSince: c.now, review: true}
+		c.reign = reign{ledSince: c.now, quickAt: c.now, review: true}
 		c.outsider = false
 		c.fence(c.Term)
 	case role != raft.StateLeader && was == raft.StateLeader:

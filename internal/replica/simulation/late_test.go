@@ -84,3 +84,18 @@ func TestStarvedNodesKeepTheirLeader(t *testing.T) {
 		}
 	})
 }
+
+// The only link that is left stalls, as it does when TCP must send a packet again.
+func TestLeaderOutlastsALostPacketOnLongRoundTrips(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.weather.latency = 300 * ms
+		w.follower().crash()
+		w.wait(3 * time.Second)
+		terms := w.counts.terms
+		w.isolate(w.leader().id, true, true)
+		w.after(1200*ms, w.heal)
+		if w.wait(5 * time.Second); w.counts.terms != terms {
+			w.fail("the leader changed")
+		}
+	})
+}
