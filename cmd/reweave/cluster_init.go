@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/server/node"
@@ -22,20 +23,29 @@ func (c *clusterInitCmd) Run() error {
 	bootstrap := func(dir string, id uint32, genesis *api.Topology) error {
 		return node.Bootstrap(loop.System, vfs.System, dir, id, genesis)
 	}
-	plan := provision.Plan{Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
-	for i, text := range c.Nodes {
-		address, zone, _ := strings.Cut(text, "@")
-		plan.Nodes = append(plan.Nodes, &api.Node{Id: uint32(i + 1), Address: address, Zone: zone})
-	}
+	plan := provision.Plan{Nodes: parseNodes(c.Nodes), Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
 	dir := provision.Dir(c.Dir)
 	genesis, err := dir.Init(plan)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Made a cluster of %d nodes and %d shards. Move each node's directory to its machine, and start it:\n", len(genesis.Nodes), len(genesis.Shards))
-	for _, n := range genesis.Nodes {
+	printNextSteps("Made", dir, genesis)
+	return nil
+}
+
+func parseNodes(places []string) (nodes []*api.Node) {
+	for i, text := range places {
+		address, zone, _ := strings.Cut(text, "@")
+		nodes = append(nodes, &api.Node{Id: uint32(i + 1), Address: address, Zone: zone})
+	}
+	return nodes
+}
+
+func printNextSteps(did string, dir provision.Dir, top *api.Topology) {
+	nodes := topology.Active(top)
+	fmt.Printf("%s a cluster of %d nodes and %d shards. Move each node's directory to its machine, and start it:\n", did, len(nodes), len(top.Shards))
+	for _, n := range nodes {
 		fmt.Printf("  %s   # %s\n", serveLine(dir, n.Id), n.Address)
 	}
-	fmt.Printf("Administer it with:\n  export REWEAVE_CREDENTIAL=%s\nKeep %s secret, backed up and off the nodes: it issues every credential.\n", dir.Admin(), dir.Authority())
-	return nil
+	fmt.Printf("Administer it with:\n  export REWEAVE_CREDENTIAL=%s\nKeep %s secret and off the nodes: it issues every credential.\n", dir.Admin(), dir.Authority())
 }

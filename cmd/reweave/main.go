@@ -21,6 +21,8 @@ type cli struct {
 	Demo       demoCmd       `cmd:"" help:"Play a fleet through a storm on a local cluster, and kill a node."`
 	Cluster    clusterCmd    `cmd:"" help:"Make a cluster, and change its nodes."`
 	Credential credentialCmd `cmd:"" help:"Issue, renew and revoke credentials."`
+	Backup     backupCmd     `cmd:"" help:"Copy a running cluster to a file, encrypted with the passphrase in REWEAVE_PASSPHRASE."`
+	Restore    restoreCmd    `cmd:"" help:"Make a cluster from a backup, in place of one that is lost."`
 	Meters     metersCmd     `cmd:"" help:"Keep the registry of meters."`
 	Sync       syncCmd       `cmd:"" help:"Load the meters of a network server, and follow their joins."`
 	Tail       tailCmd       `cmd:"" help:"Print readings, or reports with their verdicts, as JSON Lines."`

@@ -93,7 +93,7 @@ func LoadAuthority(path string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	a, err := parseAuthority(text)
+	a, err := ParseAuthority(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a cluster's authority: %w", path, err)
 	}
@@ -105,7 +105,8 @@ func LoadAuthority(path string) (*Authority, error) {
 
 const otherHeading = "# A rotation is under way. This root is trusted too."
 
-func parseAuthority(text []byte) (a *Authority, err error) {
+// ParseAuthority reads what MarshalText gave.
+func ParseAuthority(text []byte) (a *Authority, err error) {
 	first, second, rotating := bytes.Cut(text, []byte(otherHeading))
 	a = &Authority{}
 	if a.pair, err = tls.X509KeyPair(first, first); err == nil && rotating {
@@ -126,14 +127,20 @@ func parseOther(text []byte) (*tls.Certificate, error) {
 
 // Save writes the authority, with its key, to a file that only its owner can read.
 func (a *Authority) Save(path string) error {
-	text, err := appendPair([]byte("# The authority of a Reweave cluster. Whoever has this file can issue any credential.\n"), a.pair)
-	if err == nil && a.other != nil {
-		text, err = appendPair(append(text, otherHeading+"\n"...), *a.other)
-	}
+	text, err := a.MarshalText()
 	if err != nil {
 		return err
 	}
 	return saveSecret(path, text)
+}
+
+// MarshalText returns the content of the authority's file.
+func (a *Authority) MarshalText() ([]byte, error) {
+	text, err := appendPair([]byte("# The authority of a Reweave cluster. Whoever has this file can issue any credential.\n"), a.pair)
+	if err == nil && a.other != nil {
+		text, err = appendPair(append(text, otherHeading+"\n"...), *a.other)
+	}
+	return text, err
 }
 
 // Issue makes a credential with a new key. The servers are the addresses that
@@ -165,6 +172,9 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 	}
 	return &Credential{identity: id, authorities: a.roots(), roots: poolOf(a.roots()), pair: &pair, servers: servers}, nil
 }
+
+// Cluster returns the same name as its credentials do.
+func (a *Authority) Cluster() string { return a.pair.Leaf.Subject.CommonName }
 
 // Signed reports whether c belongs to this authority's cluster.
 func (a *Authority) Signed(c *Credential) bool {

@@ -219,7 +219,7 @@ func FuzzParseAuthority(f *testing.F) {
 		f.Add(must(os.ReadFile(path)))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if a, err := parseAuthority(text); err == nil && (a.pair.PrivateKey == nil || slices.Contains(a.roots(), nil)) {
+		if a, err := ParseAuthority(text); err == nil && (a.pair.PrivateKey == nil || slices.Contains(a.roots(), nil)) {
 			t.Errorf("it was read as %+v", a)
 		}
 	})

@@ -22,10 +22,11 @@ import (
 
 // roles says who may use each service.
 var roles = map[string][]pki.Role{
-	api.Station_ServiceDesc.ServiceName:  {pki.Station},
-	api.Feed_ServiceDesc.ServiceName:     {pki.Consumer, pki.Admin},
-	api.Admin_ServiceDesc.ServiceName:    {pki.Admin},
-	control.Peer_ServiceDesc.ServiceName: {pki.Node},
+	api.Station_ServiceDesc.ServiceName:    {pki.Station},
+	api.Feed_ServiceDesc.ServiceName:       {pki.Consumer, pki.Admin},
+	api.Admin_ServiceDesc.ServiceName:      {pki.Admin},
+	control.Peer_ServiceDesc.ServiceName:   {pki.Node},
+	control.Backup_ServiceDesc.ServiceName: {pki.Node},
 }
 
 // gate checks who calls, and cuts off a holder whose credential is revoked

@@ -105,10 +105,11 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 }
 
 func (s *server) newGRPCServer() *grpc.Server {
+	audit := &auditLog{log: s.Logger}
 	services := grpc.NewServer(
 		grpc.Creds(shaken{credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13})}),
 		grpc.ForceServerCodecV2(api.Codec{MaxFields: maxCallFields}),
-		grpc.UnaryInterceptor(s.gate.unary), grpc.StreamInterceptor(s.gate.stream),
+		grpc.ChainUnaryInterceptor(audit.unary, s.gate.unary), grpc.ChainStreamInterceptor(audit.stream, s.gate.stream),
 		grpc.MaxRecvMsgSize(maxCallBytes), grpc.MaxConcurrentStreams(4096),
 		// A fixed window turns off the pings that would estimate one, which
 		// cost as much as a station's own messages.
@@ -117,6 +118,7 @@ func (s *server) newGRPCServer() *grpc.Server {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	s.node.Load().Register(services)
+	control.RegisterBackupServer(services, s.node.Load().Backup())
 	return services
 }
 

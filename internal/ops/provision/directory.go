@@ -5,6 +5,7 @@ package provision
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -55,27 +56,41 @@ func (d Dir) Init(plan Plan) (*api.Topology, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := d.CheckUnused(); err != nil {
 		return nil, err
-	}
-	if present, err := os.ReadDir(string(d)); err != nil || len(present) > 0 {
-		return nil, errors.Join(err, fmt.Errorf("%s is not empty, and a cluster's files are never overwritten", d))
 	}
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		return nil, err
 	}
-	issuer := Issuer{authority, topology.Addresses(genesis), pki.DefaultValidity}
-	if err := errors.Join(authority.Save(d.Authority()), issuer.Issue(pki.Identity{Role: pki.Admin, Name: "admin"}, d.Admin())); err != nil {
+	if err := d.WriteCredentials(authority, genesis); err != nil {
 		return nil, err
 	}
 	for _, n := range genesis.Nodes {
-		if err := issuer.Issue(pki.NodeIdentity(n.Id), d.NodeCredential(n.Id)); err != nil {
-			return nil, err
-		}
 		if err := plan.Bootstrap(d.NodeData(n.Id), n.Id, genesis); err != nil {
 			return nil, fmt.Errorf("node %d: %w", n.Id, err)
 		}
 	}
 	return genesis, nil
+}
+
+// CheckUnused fails unless the directory is new or empty.
+func (d Dir) CheckUnused() error {
+	present, err := os.ReadDir(string(d))
+	if len(present) > 0 {
+		return fmt.Errorf("%s is not empty, and a cluster's files are never overwritten", d)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// WriteCredentials writes the authority, and new credentials for an admin and the active nodes.
+func (d Dir) WriteCredentials(authority *pki.Authority, top *api.Topology) error {
+	issuer := Issuer{authority, topology.Addresses(top), pki.DefaultValidity}
+	err := issuer.Issue(pki.Identity{Role: pki.Admin, Name: "admin"}, d.Admin())
+	for _, n := range topology.Active(top) {
+		err = errors.Join(err, issuer.Issue(pki.NodeIdentity(n.Id), d.NodeCredential(n.Id)))
+	}
+	return errors.Join(err, authority.Save(d.Authority()))
 }

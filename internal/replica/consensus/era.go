@@ -1,5 +1,7 @@
 package consensus
 
+import pb "go.etcd.io/raft/v3/raftpb"
+
 // eraMark is set in the count of every lineage that this release begins. One
 // without it may have been in use for months, with its machines none the wiser.
 // To tell them now would stop the replicas that are not yet upgraded.
@@ -12,4 +14,17 @@ func Era(lineage uint64) (era, salt uint64) {
 		return count &^ eraMark, lineage & (1<<lineageSalt - 1)
 	}
 	return 0, 0
+}
+
+func firstTerm(era, salt uint64) uint64 {
+	return ((era|eraMark)<<lineageSalt|salt%(1<<lineageSalt))<<lineageShift + 1
+}
+
+// Seed is Genesis for a group whose machine does not start empty: the point of its
+// first checkpoint, and its first record. The log begins after that point, so a new
+// member gets a snapshot. The group is in a new lineage, as after a Force.
+func Seed(voters []NodeID, era, salt uint64) (Point, Record) {
+	id := EntryID{firstTerm(era, salt), 1}
+	members := newMembership(id, &pb.ConfState{Voters: convert[uint64](voters)})
+	return Point{id, members}, Record{Promises: Promises{Term: id.Term}, Commit: id.Index, Prev: id}
 }

@@ -66,8 +66,7 @@ func (c *Core) tickForce() {
 	if better != 0 || c.leader != 0 || c.receiving || last.Index == 0 && !slices.Contains(c.placed, c.opts.ID) {
 		return
 	}
-	lineage := ((Lineage(c.Term)>>lineageSalt+1)|eraMark)<<lineageSalt | c.rand.Uint64N(1<<lineageSalt)
-	id := EntryID{lineage<<lineageShift + 1, last.Index + 1}
+	id := EntryID{firstTerm(Lineage(c.Term)>>lineageSalt+1, c.rand.Uint64N(1<<lineageSalt)), last.Index + 1}
 	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
 	c.write(last, []*pb.Entry{decree(id, []NodeID{c.opts.ID}, others)})
 	c.restartRaft()

@@ -113,9 +113,17 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 }
 
 func (s *shardService) Receive(r io.Reader) (func(), error) {
+	install, err := s.receive(r)
+	return func() {
+		install()
+		s.summarize()
+	}, err
+}
+
+func (s *shardService) receive(r io.Reader) (install func(), err error) {
 	var installReadings, installVerdicts func()
 	state, installKept := s.newState(), func() {}
-	err := inOrder(
+	err = inOrder(
 		func() (err error) { installReadings, err = s.readings.Receive(r); return err },
 		func() (err error) { installVerdicts, err = s.verdicts.Receive(r); return err },
 		func() error { return state.Read(r) },
@@ -129,7 +137,6 @@ func (s *shardService) Receive(r io.Reader) (func(), error) {
 		installReadings()
 		installVerdicts()
 		installKept()
-		s.summarize()
 	}, nil
 }
 

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"filippo.io/age"
+	"github.com/dustin/go-humanize"
+	"github.com/google/renameio/v2"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/forward/postgres"
+	"fernmoor.example/reweave/internal/ops/backup"
+	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// passphrase has no flag, since every user of a machine can read a command line.
+func passphrase(leastBytes int) (string, error) {
+	text := os.Getenv("REWEAVE_PASSPHRASE")
+	if text == "" {
+		return "", errors.New("put the backup's passphrase in REWEAVE_PASSPHRASE")
+	} else if len(text) < leastBytes {
+		return "", fmt.Errorf("the passphrase guards every key, and needs at least %d characters", leastBytes)
+	}
+	return text, nil
+}
+
+type backupCmd struct {
+	connection
+	authorityFlag
+	File string `arg:"" type:"path" help:"The file to write. An earlier backup there is replaced once the new one is whole."`
+}
+
+func (c *backupCmd) Run(ctx context.Context) error {
+	secret, err := passphrase(16)
+	if err != nil {
+		return err
+	}
+	key, err := age.NewScryptRecipient(secret)
+	if err != nil {
+		return err
+	}
+	if err := backup.CheckReplaceable(c.File); err != nil {
+		return err
+	}
+	return c.with(func(admin *client.Client) error {
+		authority, _, err := c.loadAuthority(&c.connection)
+		if err != nil {
+			return err
+		}
+		top, err := admin.Topology(ctx)
+		if err != nil {
+			return err
+		}
+		file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)), renameio.WithStaticPermissions(0o600))
+		if err != nil {
+			return err
+		}
+		defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
+		if err := backup.Take(ctx, file, key, authority, top); err != nil {
+			return fmt.Errorf("no backup was made: %w", err)
+		}
+		if err := errors.Join(file.CloseAtomicallyReplace(), vfs.Sync(vfs.System, filepath.Dir(c.File))); err != nil {
+			return err
+		}
+		fmt.Printf("Wrote %s. Keep it, and the passphrase, away from the cluster's site.\n", c.File)
+		return nil
+	})
+}
+
+type restoreCmd struct {
+	File  *os.File `arg:"" help:"A file from 'backup'; - for standard input."`
+	Dir   string   `arg:"" help:"A new directory for the cluster's files."`
+	Nodes []string `arg:"" optional:"" name:"node" help:"Three or more of HOST:PORT or HOST:PORT@ZONE. Default: those of the lost nodes."`
+
+	Postgres      string   `xor:"repeats" placeholder:"URL" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again."`
+	Table         []string `default:"reweave_readings" help:"Its tables of readings."`
+	AcceptRepeats bool     `xor:"repeats" help:"Go without a database. A reading that was delivered after the backup may be delivered again."`
+}
+
+func (c *restoreCmd) Run(ctx context.Context) error {
+	defer c.File.Close()
+	secret, err := passphrase(1)
+	if err != nil {
+		return err
+	}
+	key, err := age.NewScryptIdentity(secret)
+	if err != nil {
+		return err
+	}
+	failed := func(err error) error { return fmt.Errorf("nothing was restored from %s: %w", c.File.Name(), err) }
+	from, err := backup.Open(c.File, key)
+	if err != nil {
+		return failed(err)
+	}
+	if c.Postgres == "" && !c.AcceptRepeats {
+		return failed(errors.New("the backup does not know which readings were delivered after it. " +
+			"Give --postgres URL to learn that from the forwarder's table, or else --accept-repeats"))
+	}
+	var witnesses []backup.Witness
+	for i := 0; c.Postgres != "" && i < len(c.Table); i++ {
+		table, err := postgres.New(c.Postgres, c.Table[i])
+		if err != nil {
+			return failed(err)
+		}
+		stored, err := table.OpenStored(ctx, from.Authority.Cluster())
+		if err != nil {
+			return failed(err)
+		}
+		defer stored.Close(ctx)
+		witnesses = append(witnesses, stored)
+	}
+	made, err := from.Restore(ctx, provision.Dir(c.Dir), parseNodes(c.Nodes), witnesses)
+	if err != nil {
+		return failed(err)
+	}
+	fmt.Printf("The backup is of %s, and has %s sessions.\n", from.Taken.UTC().Format(time.RFC3339), humanize.Comma(int64(made.Sessions)))
+	if len(witnesses) > 0 {
+		fmt.Printf("The database has %s later readings, which will not be delivered again.\n", humanize.Comma(int64(made.Witnessed)))
+	}
+	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
+	fmt.Println("Then repeat every revocation, removal and import that came after the backup.")
+	return nil
+}

@@ -1,0 +1,41 @@
+package topology
+
+import (
+	"fernmoor.example/reweave/api"
+)
+
+// Active returns the nodes that may be given groups.
+func Active(t *api.Topology) (nodes []*api.Node) {
+	for _, n := range t.Nodes {
+		if n.State == active {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Restored returns the first topology of a cluster that takes a lost one's place,
+// on nodes with these addresses and zones.
+//
+// The lost nodes are removed, so that one which turns up again is refused. The new ids
+// start at the next hundred and the version at the time, since the lost cluster may
+// have changed after its backup, and clients remember that.
+func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topology, error) {
+	const idStep = 100
+	var highest uint32
+	var gone, nodes []*api.Node
+	for _, n := range lost.Nodes {
+		highest = max(highest, n.Id)
+		gone = append(gone, &api.Node{Id: n.Id, Address: n.Address, Zone: n.Zone, State: removed})
+	}
+	for i, n := range places {
+		nodes = append(nodes, &api.Node{Id: (highest/idStep+1)*idStep + 1 + uint32(i), Address: n.Address, Zone: n.Zone})
+	}
+	t, err := Genesis(nodes, len(lost.Shards), int(lost.ReadingBytes))
+	if err != nil {
+		return nil, err
+	}
+	t.Version, t.Nodes = max(lost.Version+1, uint64(max(nowUnix, 0))), append(gone, t.Nodes...)
+	t.Revoked, t.OtherReadingBytes = lost.Revoked, lost.OtherReadingBytes
+	return t, nil
+}

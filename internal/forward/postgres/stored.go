@@ -1,0 +1,68 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// Stored reads back which readings a table has, and changes nothing.
+type Stored struct {
+	table   *Table
+	conn    *pgx.Conn
+	cursors map[uint32]uint64
+}
+
+// OpenStored connects to a table that holds a cluster's readings. The caller closes the result.
+func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error) {
+	opening, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(opening, t.config)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stored{t, conn, map[uint32]uint64{}}
+	rows, _ := conn.Query(opening, "SELECT shard, next_offset, cluster FROM "+t.cursors.Sanitize()) // ForEachRow has the error
+	var number uint32
+	var offset uint64
+	var owner string
+	if _, err := pgx.ForEachRow(rows, []any{&number, &offset, &owner}, func() error {
+		if s.cursors[number] = offset; owner != cluster {
+			return errors.New("it holds another cluster's readings")
+		}
+		return nil
+	}); err != nil {
+		s.Close(ctx)
+		return nil, fmt.Errorf("the table %s: %w", t.readings.Sanitize(), err)
+	}
+	return s, nil
+}
+
+// Close ends the connection.
+func (s *Stored) Close(ctx context.Context) { s.conn.Close(ctx) }
+
+// Delivered visits a shard's readings from an offset on, in order, and returns its cursor.
+func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error) {
+	rows, _ := s.conn.Query(ctx, "SELECT dev_eui, session, dev_addr, fcnt FROM "+s.table.readings.Sanitize()+
+		" WHERE shard = $1 AND feed_offset >= $2 ORDER BY feed_offset", number, from) // ForEachRow has the error
+	var eui, session, addr string
+	var fcnt uint32
+	_, err = pgx.ForEachRow(rows, []any{&eui, &session, &addr, &fcnt}, func() (bad error) {
+		parse := func(hex string, bits int) uint64 {
+			n, err := strconv.ParseUint(hex, 16, bits)
+			bad = errors.Join(bad, err)
+			return n
+		}
+		d := shard.Delivery{EUI: parse(eui, 64), Session: parse(session, 64), Addr: uint32(parse(addr, 32)), FCnt: fcnt}
+		if bad == nil {
+			visit(d)
+		}
+		return bad
+	})
+	return s.cursors[number], err
+}

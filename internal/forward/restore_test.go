@@ -1,0 +1,100 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+)
+
+// restore starts a cluster from a backup, at the lost one's addresses.
+func (c *cluster) restore(backup string, db *database) (said string, nodes []*localcluster.Process) {
+	dir := provision.Dir(filepath.Join(c.t.TempDir(), "restored"))
+	said = run(c.t, binary, "restore", backup, string(dir), "--postgres", db.url)
+	for i, lost := range c.nodes {
+		id := uint32(101 + i)
+		nodes = append(nodes, start(c.t, binary, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address))
+	}
+	return said, nodes
+}
+
+// The rehearsal of losing the site. The agent and the forwarder are never touched.
+func TestTheTableGoesOnThroughARestore(t *testing.T) {
+	const early, meters = 150, 200
+	t.Setenv("REWEAVE_PASSPHRASE", "only for this rehearsal")
+	c, db := startCluster(t), startPostgres(t)
+	c.register(early)
+	forwarder := c.forward("postgres", db.url)
+	g := c.startGateway(1, semtechtest.NewNetworkServer(t).Address())
+	awaitLogged(t, g.agent, "connected")
+	hear := func(count uint32, fcnts ...uint32) {
+		for _, fcnt := range fcnts {
+			var frames []string
+			for meter := range count {
+				frames = append(frames, fmt.Sprintf(`{"tmst":%d,"freq":868.1,"rssi":-90,"stat":0,"modu":"LORA","datr":"SF7BW125","codr":"4/5","data":%q}`,
+					meter, base64.StdEncoding.EncodeToString(onAir(meter, fcnt))))
+			}
+			g.PushJSON(`{"rxpk":[` + strings.Join(frames, ",") + `]}`)
+		}
+	}
+	expect := func(want int) {
+		t.Helper()
+		await.Until(t, fmt.Sprint(want, " different readings in the table"), func() bool {
+			return db.count("SELECT count(DISTINCT (dev_eui, fcnt)) FROM reweave_readings") >= want
+		})
+		await.Until(t, "the feed's end", func() bool { return c.unconfirmed("postgres") == 0 })
+		if rows := db.count("SELECT count(*) FROM reweave_readings"); rows != want {
+			t.Fatalf("the table has %d rows, want %d", rows, want)
+		}
+	}
+	hear(early, 1)
+	expect(early)
+
+	// The backup has readings that the table lacks.
+	check(forwarder.Pause())
+	hear(early, 2)
+	c.readings(2 * early)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.reweave("backup", backup)
+	check(forwarder.Resume())
+
+	// The table gets readings that the backup lacks, some of meters that it does not know.
+	c.register(meters)
+	hear(meters, 4, 5)
+	expect(2*early + 2*meters)
+
+	// The spool takes new readings, a late one, and further copies of ones that were delivered.
+	for _, n := range c.nodes {
+		n.Kill()
+		check(os.RemoveAll(n.Data))
+	}
+	hear(meters, 3, 4, 5, 6)
+	said, nodes := c.restore(backup, db)
+	if !strings.Contains(said, "150 sessions") || !strings.Contains(said, "400 later readings") {
+		t.Errorf("restore said:\n%s", said)
+	}
+	expect(2*early + 2*meters + 2*early)
+	c.register(meters)
+	expect(2*early + 4*meters)
+
+	// The new site is lost too, before it has a backup of its own.
+	for _, n := range nodes {
+		n.Kill()
+	}
+	hear(meters, 6, 7)
+	c.restore(backup, db)
+	c.register(meters)
+	expect(2*early + 5*meters)
+	if !forwarder.Running() || !g.agent.Running() {
+		t.Error("the forwarder or the agent has stopped")
+	}
+}

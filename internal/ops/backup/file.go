@@ -1,0 +1,137 @@
+// Package backup copies a running cluster to one encrypted file, and makes a new
+// cluster's directories from that file. Either holds at most two copies of one shard in memory.
+//
+// The file is in the age format (age-encryption.org/v1), under a passphrase. Inside it is
+//
+//	| "reweave-backup" | version (1) | a zstd stream |
+//
+// The stream is protobuf messages, each after its length as a varint: a control.BackupHead,
+// and then for each shard in turn the control.Chunks of its snapshot, and an empty one.
+package backup
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/internal/control"
+)
+
+const (
+	magic   = "reweave-backup"
+	version = 1
+	// maxMessage holds the largest topology.
+	maxMessage = 8 << 20
+)
+
+var (
+	errPassphrase = errors.New("the passphrase is wrong")
+	errNotBackup  = errors.New("it is not a Reweave backup, or its start is damaged")
+	errDamaged    = errors.New("it is cut short or damaged")
+)
+
+type writer struct {
+	encrypted io.WriteCloser
+	packed    *zstd.Encoder
+}
+
+func newWriter(file io.Writer, key age.Recipient) (*writer, error) {
+	encrypted, err := age.Encrypt(file, key)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := encrypted.Write(append([]byte(magic), version)); err != nil {
+		return nil, err
+	}
+	packed, err := zstd.NewWriter(encrypted, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	return &writer{encrypted, packed}, err
+}
+
+func (w *writer) write(m proto.Message) error {
+	_, err := protodelim.MarshalTo(w.packed, m)
+	return err
+}
+
+func (w *writer) close() error { return errors.Join(w.packed.Close(), w.encrypted.Close()) }
+
+type reader struct{ messages *bufio.Reader }
+
+func newReader(file io.Reader, key age.Identity) (*reader, error) {
+	plain, err := age.Decrypt(file, key)
+	if errors.As(err, new(*age.NoIdentityMatchError)) {
+		return nil, errPassphrase
+	} else if err != nil {
+		return nil, errNotBackup // the cause would quote the file, which may be a key
+	}
+	var start [len(magic) + 1]byte
+	switch _, err := io.ReadFull(plain, start[:]); {
+	case err != nil:
+		return nil, fmt.Errorf("%w (%v)", errDamaged, err) //nolint:errorlint // as in read
+	case string(start[:len(magic)]) != magic:
+		return nil, errNotBackup
+	case start[len(magic)] != version:
+		return nil, fmt.Errorf("it has format version %d, and this release reads %d", start[len(magic)], version)
+	}
+	unpacked, err := zstd.NewReader(plain, zstd.WithDecoderConcurrency(1)) // which needs no closing
+	return &reader{bufio.NewReader(unpacked)}, err
+}
+
+func (r *reader) read(m proto.Message) error {
+	if err := (protodelim.UnmarshalOptions{MaxSize: maxMessage}).UnmarshalFrom(r.messages, m); err != nil {
+		return fmt.Errorf("%w (%v)", errDamaged, err) //nolint:errorlint // an EOF here must not pass for a snapshot's end
+	}
+	return nil
+}
+
+// end checks that the file ends here, as it was written.
+func (r *reader) end() error {
+	if _, err := r.messages.ReadByte(); !errors.Is(err, io.EOF) {
+		return errDamaged
+	}
+	return nil
+}
+
+// snapshot reads the next shard's.
+type snapshot struct {
+	*reader
+	chunk control.Chunk
+	ended bool
+}
+
+func (s *snapshot) Read(p []byte) (int, error) {
+	if len(s.chunk.Data) == 0 && !s.ended {
+		if err := s.read(&s.chunk); err != nil {
+			return 0, err
+		}
+		s.ended = len(s.chunk.Data) == 0
+	}
+	if s.ended {
+		return 0, io.EOF
+	}
+	n := copy(p, s.chunk.Data)
+	s.chunk.Data = s.chunk.Data[n:]
+	return n, nil
+}
+
+// CheckReplaceable keeps a slip of the hand from writing a backup over another file, such as the authority.
+func CheckReplaceable(path string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := age.ExtractHeader(file); err != nil {
+		return fmt.Errorf("%s exists and is not a backup, so it stays as it is", path)
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"filippo.io/age"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// Backup is a file whose head has been read.
+type Backup struct {
+	Taken     time.Time
+	Authority *pki.Authority
+	Topology  *api.Topology
+	rest      *reader
+}
+
+// Open begins to read a backup.
+func Open(file io.Reader, key age.Identity) (*Backup, error) {
+	r, err := newReader(file, key)
+	if err != nil {
+		return nil, err
+	}
+	var head control.BackupHead
+	if err := r.read(&head); err != nil {
+		return nil, err
+	}
+	if level := head.Topology.GetLevel(); level > topology.Level {
+		return nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, topology.Level)
+	}
+	authority, err := pki.ParseAuthority(head.Authority)
+	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r}, err
+}
+
+// Witness is a consumer that outlived the cluster, and knows what was delivered after the backup.
+type Witness interface {
+	// Delivered visits its readings of a shard from an offset on, in order, and returns its cursor.
+	Delivered(ctx context.Context, shard uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error)
+}
+
+// Restored describes a new cluster.
+type Restored struct {
+	Topology *api.Topology
+	Sessions uint64
+	// Witnessed counts the readings that were delivered after the backup, and now cannot be again.
+	Witnessed uint64
+}
+
+// Restore fills a new or empty directory with the files of a cluster on nodes at
+// these places, or else at the lost ones'. After an error the directory is as it was.
+func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.Node, witnesses []Witness) (_ Restored, err error) {
+	if len(places) == 0 {
+		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
+	}
+	r := &restorer{witnesses: witnesses, nodes: map[uint32]node.Restorer{}}
+	if r.Topology, err = topology.Restored(b.Topology, places, time.Now().Unix()); err != nil {
+		return Restored{}, err
+	}
+	err = fillAtOnce(dir, func(dir provision.Dir) error {
+		return errors.Join(r.fill(ctx, dir, b), r.close())
+	})
+	return r.Restored, err
+}
+
+// fillAtOnce has fill work in a directory inside, whose entries move up only if it succeeds.
+func fillAtOnce(dir provision.Dir, fill func(provision.Dir) error) (err error) {
+	if err := dir.CheckUnused(); err != nil {
+		return err
+	}
+	target := string(dir)
+	if _, missing := os.Stat(target); missing != nil {
+		defer os.Remove(target) // only if it is still empty
+	}
+	partial := filepath.Join(target, "restoring"+vfs.PartialSuffix)
+	defer os.RemoveAll(partial)
+	if err := vfs.MakeDir(vfs.System, partial); err != nil {
+		return err
+	}
+	if err := fill(provision.Dir(partial)); err != nil {
+		return err
+	}
+	names, err := vfs.System.List(partial)
+	for _, name := range names {
+		err = errors.Join(err, os.Rename(filepath.Join(partial, name), filepath.Join(target, name)))
+	}
+	return errors.Join(err, vfs.Sync(vfs.System, target))
+}
+
+type restorer struct {
+	Restored
+	witnesses []Witness
+	nodes     map[uint32]node.Restorer
+}
+
+func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) error {
+	for _, n := range topology.Active(r.Topology) {
+		config := node.Config{ID: n.Id, FS: vfs.System, Process: loop.System, Logger: slog.Default()}
+		config.Dir = dir.NodeData(n.Id)
+		restorer, err := node.NewRestorer(config, r.Topology)
+		if err != nil {
+			return err
+		}
+		r.nodes[n.Id] = restorer
+	}
+	for number := range r.Topology.Shards {
+		if err := r.restoreShard(ctx, number, &snapshot{reader: from.rest}); err != nil {
+			return fmt.Errorf("shard %d: %w", number, err)
+		}
+	}
+	if err := from.rest.end(); err != nil {
+		return err
+	}
+	return dir.WriteCredentials(from.Authority, r.Topology)
+}
+
+func (r *restorer) close() (err error) {
+	for _, n := range r.nodes {
+		err = errors.Join(err, n.Close())
+	}
+	return err
+}
+
+// restoreShard brings the first replica up to date, and copies the others from it.
+func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader) error {
+	members := r.Topology.Shards[number].Nodes
+	first, err := r.receive(members[0], number, from)
+	defer first.Close()
+	if err != nil {
+		return err
+	}
+	era, err := r.catchUp(ctx, first.State(), uint32(number))
+	if err != nil {
+		return err
+	}
+	salt := rand.Uint64()
+	for _, id := range members[1:] {
+		in, out := io.Pipe()
+		var sending sync.WaitGroup
+		sending.Go(func() { out.CloseWithError(first.Send(out)) })
+		other, err := r.receive(id, number, in)
+		in.Close()
+		if sending.Wait(); err == nil {
+			err = other.Save(ctx, era, salt)
+		}
+		if other.Close(); err != nil {
+			return err
+		}
+	}
+	r.Sessions += first.State().Totals().Sessions
+	return first.Save(ctx, era, salt)
+}
+
+func (r *restorer) receive(id uint32, number int, from io.Reader) (node.RestoredShard, error) {
+	replica, err := r.nodes[id].Receive(number, from)
+	if err != nil {
+		return replica, err
+	}
+	left, err := io.Copy(io.Discard, from)
+	if left > 0 {
+		err = fmt.Errorf("its snapshot ends with %d bytes that this release does not know", left)
+	}
+	return replica, err
+}
+
+// catchUp closes the counters that the witnesses have seen used, and returns an era that none has seen.
+func (r *restorer) catchUp(ctx context.Context, state *shard.State, number uint32) (era uint64, err error) {
+	end := state.Reopen()
+	cursors := []uint64{end}
+	for _, w := range r.witnesses {
+		cursor, err := w.Delivered(ctx, number, end, func(d shard.Delivery) {
+			state.Close(d)
+			r.Witnessed++
+		})
+		if err != nil {
+			return 0, err
+		}
+		cursors = append(cursors, cursor)
+	}
+	for _, cursor := range slices.Sorted(slices.Values(cursors)) {
+		era = state.Rejoin(cursor)
+	}
+	return era + 1, nil
+}

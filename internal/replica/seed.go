@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"context"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica/consensus"
+)
+
+// Copy gives use the present state of the machine. No checkpoint
+// or snapshot is made until use returns.
+func (g *Group) Copy(ctx context.Context, use func(Image) error) error {
+	if !g.process.Wait(ctx, g.busy, loop.Forever) {
+		return ctx.Err()
+	}
+	defer g.busy.Release()
+	_, image, err := g.capture()
+	if err != nil {
+		return err
+	}
+	defer image.Release(false)
+	return use(image)
+}
+
+// Seed is the beginning of a group whose machine is not empty. Every member must be
+// given the same.
+type Seed struct {
+	Voters []NodeID
+	// Era and Salt name its lineage: see consensus.Era.
+	Era, Salt uint64
+}
+
+// OpenIdle returns a Host that runs no groups, and is only for Plant.
+func OpenIdle(cfg Config) (*Host, error) { return open(cfg) }
+
+// Plant gives an idle Host a new group, and releases the image of its machine.
+func (h *Host) Plant(ctx context.Context, id GroupID, seed Seed, image Image) error {
+	point, record := consensus.Seed(seed.Voters, seed.Era, seed.Salt)
+	_, err := writeState(ctx, h.cfg.FS, h.checkpointPath(id), point, image.Save)
+	if image.Release(err == nil); err == nil {
+		h.write(id, &record, nil)
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"path"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// polled are the calls that a dashboard or a reader makes every second.
+var polled = map[string]bool{
+	api.Admin_GetStatus_FullMethodName: true, api.Admin_GetTicket_FullMethodName: true,
+	api.Feed_GetTopology_FullMethodName: true, api.Feed_Confirm_FullMethodName: true,
+}
+
+// auditLog logs every call that an admin makes, and every try at an admin's call or a backup.
+type auditLog struct {
+	log *slog.Logger
+
+	mu     sync.Mutex
+	minute int64
+	seen   map[[2]string]bool // the serial and method of this minute's polls
+}
+
+func (a *auditLog) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	response, err := handle(ctx, request)
+	a.record(ctx, info.FullMethod, request, status.Code(err).String())
+	return response, err
+}
+
+// stream logs both ends of a stream, which may last for days.
+func (a *auditLog) stream(server any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	a.record(s.Context(), info.FullMethod, nil, "Opened")
+	err := handle(server, s)
+	a.record(s.Context(), info.FullMethod, nil, status.Code(err).String())
+	return err
+}
+
+func (a *auditLog) record(ctx context.Context, method string, request any, outcome string) {
+	id, cert, err := pki.Caller(ctx)
+	service := path.Base(path.Dir(method))
+	if err != nil || id.Role != pki.Admin && service != api.Admin_ServiceDesc.ServiceName && service != control.Backup_ServiceDesc.ServiceName {
+		return
+	}
+	if polled[method] && a.repeats(pki.Serial(cert), method) {
+		return
+	}
+	from, _ := peer.FromContext(ctx) // Caller has found it
+	a.log.Info("admin call", append([]any{"call", path.Base(method), "by", id.String(), "serial", pki.Serial(cert),
+		"from", from.Addr.String(), "outcome", outcome}, subjectOf(request)...)...)
+}
+
+func (a *auditLog) repeats(serial, method string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if minute := time.Now().Unix() / 60; minute != a.minute {
+		a.minute, a.seen = minute, map[[2]string]bool{}
+	}
+	poll := [2]string{serial, method}
+	seen := a.seen[poll]
+	a.seen[poll] = true
+	return seen
+}
+
+// subjectOf says what a request is about. It gives only what it names here, so no key can reach the log.
+func subjectOf(request any) []any {
+	const mostNamed, mostBytes = 16, 1024
+	meters := func(count int, eui func(int) uint64) []any {
+		named := make([]string, min(count, mostNamed))
+		for i := range named {
+			named[i] = frame.EUI64(eui(i)).String()
+		}
+		return []any{"meters", count, "dev_euis", named}
+	}
+	cut := func(text string) string { return text[:min(len(text), mostBytes)] }
+	switch r := request.(type) {
+	case *api.PutMetersRequest:
+		return meters(len(r.Meters), func(i int) uint64 { return r.Meters[i].GetDevEui() })
+	case *api.RemoveMetersRequest:
+		return meters(len(r.DevEuis), func(i int) uint64 { return r.DevEuis[i] })
+	case interface{ GetDevEui() uint64 }:
+		return meters(1, func(int) uint64 { return r.GetDevEui() })
+	case interface{ GetName() string }:
+		return []any{"consumer", cut(r.GetName())}
+	case *api.TopologyChange, *api.AcceptLossRequest, *api.VouchRequest:
+		message, _ := r.(proto.Message) // as all three are
+		return []any{"request", cut(protojson.MarshalOptions{}.Format(message))}
+	}
+	return nil
+}
