@@ -52,6 +52,7 @@ type Copy struct {
 	votes, fresh bool
 	unmatched    bool // it has yet to be compared with history
 	soughtAfar   bool
+	claimed      bool  // by a frame that was delivered from another address
 	queued       uint8 // a bit for each lane in which it stands for its group
 }
 
@@ -78,6 +79,9 @@ type Config struct {
 	// Seek looks a copy up in this node's index of senders, and refers it to their
 	// shards. SeekElsewhere has other nodes do so, if they may know more.
 	Seek, SeekElsewhere func(stray *control.Stray)
+	// Arrivals, if set, knows the frames delivered lately. Refer passes a copy to the shard of its Sender.
+	Arrivals *shard.Arrivals
+	Refer    func(stray *control.Stray)
 	// Busy reports whether the node needs its CPU for acknowledging reports.
 	Busy func() bool
 	// Searched and Dropped feed the metrics.
@@ -184,6 +188,9 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 // Add takes a copy of a lean or strong frame. Work on it starts at the next
 // Pulse, or at once if it is a stray, which has waited for one already.
 func (p *Pool) Add(c *Copy) {
+	if c.Suspect != nil && p.claim(c) {
+		return
+	}
 	p.inboxMu.Lock()
 	defer p.inboxMu.Unlock()
 	// A new leader brings all its held copies at once. If they outrun the

@@ -21,6 +21,17 @@ func (c *Copy) senders() []infer.Sender {
 	return c.Referred
 }
 
+// claim refers a copy whose transmission has been delivered to the shard that did so, which
+// will explain it. It reports whether it has, and so whether a search is needless.
+func (p *Pool) claim(c *Copy) bool {
+	if addr, ok := p.cfg.Arrivals.Sender(c.Report.Layout(p.cfg.Format), c.Report.Frame()); ok {
+		stray := c.stray()
+		stray.Sender, c.claimed = uint32(addr), true
+		p.cfg.Refer(stray)
+	}
+	return c.claimed
+}
+
 // noteSenders copies out what identify needs of a group. p.mu must be held.
 func (w *Worker) noteSenders(g *group) {
 	w.senders, w.unsought = w.senders[:0], w.unsought[:0]

@@ -22,7 +22,7 @@ func channelOf(r shard.Report) uint64 {
 }
 
 // travels reports whether this node sends a copy on as a stray.
-func (c *Copy) travels() bool { return c.Suspect != nil && !c.Suspect.Foreign }
+func (c *Copy) travels() bool { return c.Suspect != nil && !c.Suspect.Foreign && !c.claimed }
 
 func (c *Copy) stray() *control.Stray {
 	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}
@@ -48,16 +48,18 @@ func (p *Pool) sendEarly(g *group) {
 }
 
 // sendStrays sends the copies that have stayed unexplained, and again if their
-// gatherer changes while they are held.
+// gatherer changes while they are held. A pool that is pressed looks only once.
 func (p *Pool) sendStrays(now time.Duration) {
 	for c := range p.strays.due(now, &p.index) {
-		if !p.settled(c.group) && now-c.arrived <= shard.HoldFor {
+		if !p.settled(c.group) && now-c.arrived <= shard.HoldFor && !p.claim(c) {
 			if c.fresh && !c.soughtAfar && !c.group.certain() {
 				c.soughtAfar = true
 				p.cfg.SeekElsewhere(c.stray())
 			}
 			p.sendStray(c)
-			p.strays.push(now+patience, c)
+			if !p.Pressed() {
+				p.strays.push(now+patience, c)
+			}
 		}
 	}
 }

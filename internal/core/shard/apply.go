@@ -217,6 +217,7 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 		}
 		s.countGap(p.session, p.fcnt, reports)
 		s.useCounter(p.session, p.fcnt, s.phy, rebuilt)
+		s.arrivals.add(layout, data)
 		s.appendReading(p.session, layout, data, &keys, p.fcnt, reports, rebuilt)
 	} else {
 		f.Reason = s.whyUndelivered(p.session, p.fcnt, s.phy)

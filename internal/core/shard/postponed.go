@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 // SiblingsCome is when nine in ten of a copy's siblings have come, if they will.
@@ -53,9 +54,12 @@ func (s *Suspect) waits() bool { return s.postponed && s.Finding() == nil }
 func (l *Leader) search(s, neighbour *Suspect) {
 	layout, size := s.Report.Layout(l.state.format), len(s.Report.Frame())
 	s.postponed, s.Spare = false, l.Budget.Spare()
-	s.Foreign = s.reason == api.Reason_REASON_NOISE && l.Noise(s.Report, layout)
-	if s.Foreign && l.pressed() && !l.registered(s.addr) {
-		return // neither of its ends is a meter's
+	if s.reason == api.Reason_REASON_NOISE {
+		registered := l.registered(s.addr) // if so, it has failed the test already
+		if !registered && l.pressed() && !l.showsPrefix(layout, s.Report.Frame()) {
+			return // neither of its ends is a meter's
+		}
+		s.Foreign = registered || l.Noise(s.Report, layout)
 	}
 	if neighbour != nil && len(neighbour.Report.Frame()) == size {
 		s.Senders = neighbour.Senders
@@ -66,4 +70,16 @@ func (l *Leader) search(s, neighbour *Suspect) {
 		s.Counters = l.countersAt(layout, s.addr)
 	}
 	l.Search(s)
+}
+
+// showsPrefix reports whether the bits of an address prefix that only damage at a
+// frame's end can change are those of a prefix in use.
+func (l *Leader) showsPrefix(layout *frame.Layout, data []byte) bool {
+	shown := int(layout.Addr(data) >> (32 - frame.PrefixBits))
+	for prefix, sessions := range &l.state.prefixes {
+		if sessions > 0 && (prefix^shown)>>layout.Spec().FoldedAddrBits == 0 {
+			return true
+		}
+	}
+	return false
 }

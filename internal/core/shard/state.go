@@ -52,6 +52,7 @@ type State struct {
 	vocabulary vocabulary
 
 	traces   traces
+	arrivals *Arrivals
 	learner  Learner // may be nil
 	lesson   Lesson  // scratch
 	expected []byte  // the reading that history expected, during an opInferred

@@ -90,7 +90,7 @@ func New(cfg Config) *Intake {
 	in.lengths.Store(new(lengths))
 	in.barred.Store(new([]*api.Revocation))
 	in.gauge.depths = make([]int, cfg.Shards)
-	in.gauge.limit.Store(lowestLimit)
+	in.gauge.limit.Store(rushLimit)
 	return in
 }
 

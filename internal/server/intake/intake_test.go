@@ -123,6 +123,7 @@ func TestOverloadRefusesBacklogThenTheGreedyThenAll(t *testing.T) {
 	greedy, modest := r.connect(1), r.connect(2)
 	refusal := func(s *stream, load int64, waitedMs uint32) api.RefusalReason {
 		r.gauge.load.Store(load)
+		r.gauge.limit.Store(lowestLimit)
 		for reason, reports := range r.offer(s, r.batch(1, waitedMs)) {
 			if reports > 0 {
 				return reason
@@ -148,6 +149,22 @@ func TestOverloadRefusesBacklogThenTheGreedyThenAll(t *testing.T) {
 }
 
 const aMinuteMs = 60_000
+
+func TestARushAfterACalmIsGivenTimeToShowTheNodesRate(t *testing.T) {
+	g, now := &gauge{depths: make([]int, 1)}, time.Minute
+	g.limit.Store(rushLimit)
+	limitAfter := func(d time.Duration, load int) int64 {
+		for end := now + d; now < end; now += 20 * time.Millisecond {
+			g.depths[0] = load
+			g.update(now, 0)
+		}
+		return g.limit.Load()
+	}
+	got := []int64{limitAfter(time.Second, 0), limitAfter(graceFor/2, 9000), limitAfter(graceFor, 9000), limitAfter(fullLasts/2, 0), limitAfter(fullLasts, 0)}
+	if want := []int64{rushLimit, rushLimit, lowestLimit, lowestLimit, rushLimit}; !slices.Equal(got, want) {
+		t.Errorf("the limits of a node that acknowledges nothing are %v, want %v", got, want)
+	}
+}
 
 func TestALoopingStationIsSlowedAndNoOther(t *testing.T) {
 	r := newRig(t, 5000)

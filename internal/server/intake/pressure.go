@@ -19,12 +19,18 @@ import (
 // An acknowledgement takes two round trips between nodes even with no queue, and
 // backlog is refused at half the limit. So what a round trip takes beyond nearTrip is
 // allowed for tripsAllowed times over, up to the time for which a report is tried.
+//
+// A node that has been calm has not shown what it can do. So for the first
+// graceFor of a rush its limit is at least rushLimit, unless it was lately full.
 const (
 	queueFor     = 500 * time.Millisecond
 	nearTrip     = 50 * time.Millisecond
 	tripsAllowed = 8
 	rateEvery    = 100 * time.Millisecond
 	lowestLimit  = 2_048
+	rushLimit    = 32_768
+	graceFor     = 300 * time.Millisecond
+	fullLasts    = 2 * time.Second
 	highestLimit = 262_144
 )
 
@@ -36,22 +42,35 @@ type gauge struct {
 	limit atomic.Int64
 	trip  atomic.Int64 // a time.Duration
 
-	depths []int // by shard
-	rate   float64
-	acked  uint64
-	at     time.Duration
+	depths            []int // by shard
+	rate              float64
+	acked             uint64
+	at                time.Duration
+	earned            int64 // the limit, by the rate alone
+	calmAt, fullUntil time.Duration
 }
 
 func (g *gauge) update(now time.Duration, acked uint64) {
 	slices.Sort(g.depths)
-	g.load.Store(int64(g.depths[(len(g.depths)-1)/2] * len(g.depths)))
+	load := int64(g.depths[(len(g.depths)-1)/2] * len(g.depths))
+	g.load.Store(load)
 	if elapsed := now - g.at; elapsed >= rateEvery {
 		// It rises at once and falls over a second, to ride out a failover.
 		g.rate = max(float64(acked-g.acked)/elapsed.Seconds(), g.rate*0.9)
 		g.acked, g.at = acked, now
 		wait := min(queueFor+tripsAllowed*max(0, time.Duration(g.trip.Load())-nearTrip), timing.Store)
-		g.limit.Store(int64(min(max(g.rate*wait.Seconds(), lowestLimit), highestLimit)))
+		g.earned = int64(min(g.rate*wait.Seconds(), highestLimit))
 	}
+	if load >= g.limit.Load()*3/4 {
+		g.fullUntil = now + fullLasts
+	} else if load < lowestLimit/2 && now >= g.fullUntil {
+		g.calmAt = now
+	}
+	least := int64(lowestLimit)
+	if now-g.calmAt < graceFor {
+		least = rushLimit
+	}
+	g.limit.Store(max(g.earned, least))
 }
 
 // SetRoundTrip gives the time to the other nodes and back, when nothing is queued.

@@ -71,7 +71,11 @@ func (s *Socket) transfer(call uintptr, data []byte) (int, error) {
 }
 
 // fill reads once into buf, and lends it to Read.
+//
+// Receipts are too seldom for TCP to expect one, so it would answer each read with
+// a packet of its own, which costs more than the read. It is told to wait.
 func (s *Socket) fill(buf []byte) error {
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 	n, err := s.transfer(unix.SYS_READ, buf)
 	s.unread = buf[:n]
 	return err

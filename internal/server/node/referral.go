@@ -16,9 +16,13 @@ func (s *searcher) seek(stray *control.Stray) {
 	for r := range shard.Reports(stray.Report) {
 		for _, addr := range search.Addresses(s.historian.Index, lengths, r.Frame()) {
 			stray.Sender = uint32(addr)
-			s.router.Refer(shard.OfAddr(addr, s.cfg.Shards), stray)
+			s.refer(stray)
 		}
 	}
+}
+
+func (s *searcher) refer(stray *control.Stray) {
+	s.router.Refer(shard.OfAddr(frame.NwkAddr(stray.Sender), s.cfg.Shards), stray)
 }
 
 // seekElsewhere asks the peers to seek, unless this node's index covers every shard.

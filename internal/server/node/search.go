@@ -40,7 +40,7 @@ func (s *searcher) open(cfg search.Config) *search.Pool {
 	s.due = loop.NewBell()
 	cfg.Now, cfg.Wake, cfg.Busy = s.process.Now, func() { loop.Signal(s.due) }, s.intake.Busy
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.router.Resolve, s.router.Gatherer, s.sendStray
-	cfg.Seek, cfg.SeekElsewhere = s.seek, s.seekElsewhere
+	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.seek, s.seekElsewhere, s.refer, shard.NewArrivals()
 	cfg.Searched, cfg.Dropped = s.metrics.Searched, s.metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)
 	return s.pool

@@ -96,6 +96,7 @@ func (s *shardService) newState() *shard.State {
 	state := shard.New(s.node.format, s.readings, s.verdicts)
 	state.KeepIn(s.kept)
 	state.SetLearner(s.lessons)
+	state.SetArrivals(s.node.searcher.cfg.Arrivals)
 	return state
 }
 

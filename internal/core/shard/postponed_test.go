@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"testing"
+
+	"fernmoor.example/reweave/frame"
+)
+
+func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
+	r := newRig(t)
+	r.leader.Pressed = func() bool { return true }
+	lucky, unlucky := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.put(lucky)
+	r.put(unlucky)
+	foreign := damaged(r.heard(newMeter(3, frame.Lean, 0), 0, 0))
+	foreign.Frame[len(foreign.Frame)-1] ^= 0xff
+	r.offer(foreign)
+	r.offer(damaged(r.heard(lucky, 0, 0)))
+	r.offer(damaged(r.heard(unlucky, 0, 0)))
+	r.wait(SiblingsCome / 2)
+	r.offer(r.heard(lucky, 0, 0))
+	r.offer(damaged(r.heard(unlucky, 0, 0)))
+	if len(r.suspects) > 0 || !r.leader.Postponing() {
+		t.Fatalf("%d copies were searched before their siblings had come", len(r.suspects))
+	}
+	r.wait(SiblingsCome / 2)
+	if len(r.suspects) != 2 || r.suspects[0].addr != unlucky.session.Addr.NwkAddr() || r.suspects[1].addr != r.suspects[0].addr {
+		t.Fatalf("%d copies were searched, want the two with no clean sibling", len(r.suspects))
+	}
+	if r.wait(SiblingsCome); len(r.suspects) != 2 || r.leader.Postponing() || r.verdictOf(foreign) != nil {
+		t.Errorf("%d copies were searched in the end, and the foreign one has the verdict %v", len(r.suspects), r.verdictOf(foreign))
+	}
+}
