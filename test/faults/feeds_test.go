@@ -42,6 +42,7 @@ type feeds struct {
 	// What came of the hand-made reports and meters.
 	verdictOf  map[ticket]*api.Verdict
 	readingsOf map[uint64][]*api.Reading
+	storyOf    map[uint64]*household
 }
 
 // follow runs a consumer until the feeds are stopped. It must not fail before then.
@@ -60,6 +61,7 @@ func (r *rig) startFeeds() {
 	r.consumer = r.connect(consumerIdentity)
 	r.readings, r.verdicts, r.subscribed = client.Cursors{}, client.Cursors{}, client.Cursors{}
 	r.verdictOf, r.readingsOf = map[ticket]*api.Verdict{}, map[uint64][]*api.Reading{}
+	r.storyOf = map[uint64]*household{}
 	following, cancel := context.WithCancel(r.ctx)
 	r.following, r.stopFeeds = following, func() {
 		cancel()

@@ -10,13 +10,15 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
+// plainStep is how far docs/risk.md lets one plain frame raise a counter.
+const plainStep = 32
+
 var (
-	repairable = []frame.Profile{frame.Lean, frame.Strong}
-	profiles   = []frame.Profile{frame.Plain, frame.Lean, frame.Strong}
+	repairable = []frame.Profile{frame.Lean, frame.Strong, frame.Spread}
+	profiles   = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread}
 	// quiet is a cluster that hears only what the test says.
 	quiet = setup{rate: -1}
 )
@@ -40,7 +42,7 @@ func (m *meter) sendInTurn(s *station, counters []uint32) (sent []uint32) {
 		if slices.Contains(sent, fcnt) {
 			continue
 		}
-		jumps := len(sent) > 0 && int64(fcnt)-int64(slices.Max(sent)) > verify.PlainStep
+		jumps := len(sent) > 0 && int64(fcnt)-int64(slices.Max(sent)) > plainStep
 		tickets := []ticket{s.hear(m.send(fcnt))}
 		sent = append(sent, fcnt)
 		if jumps && m.session.Profile == frame.Plain {
@@ -145,10 +147,15 @@ func TestLateAndRepeatedCopies(t *testing.T) {
 		// A copy that comes after its counter has left the window.
 		for i, m := range meters {
 			want := []uint32{1, 2, 3}
-			for fcnt := uint32(25); fcnt <= 1000; fcnt += 25 {
-				r.wantVerdict(clean, s.hear(m.send(fcnt)))
-				want = append(want, fcnt)
+			for fcnt := uint32(50); fcnt <= 1000; fcnt += 50 {
+				if want = append(want, fcnt); m.session.Profile == frame.Plain {
+					r.verdict(s.hear(m.sendEarly(fcnt))) // each is a jump, and waits for a frame that follows one
+				} else {
+					r.wantVerdict(clean, s.hear(m.send(fcnt)))
+				}
 			}
+			r.wantVerdict(clean, s.hear(m.send(1001)))
+			want = append(want, 1001)
 			r.verdict(other.offerAged(firsts[i].report(), firsts[i].origin, 240*time.Hour))
 			m.wantDelivered(want...)
 		}

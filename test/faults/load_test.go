@@ -132,6 +132,7 @@ func (s sink) Offer(index uint32, report *api.Report, origin audit.Origin, due t
 
 var apiProfiles = map[frame.Profile]api.Profile{
 	frame.Plain: api.Profile_PROFILE_PLAIN, frame.Lean: api.Profile_PROFILE_LEAN, frame.Strong: api.Profile_PROFILE_STRONG,
+	frame.Spread: api.Profile_PROFILE_SPREAD,
 }
 
 func apiMeter(eui uint64, s frame.Session, next uint32) *api.Meter {
@@ -151,11 +152,20 @@ func (r *rig) startLoad() {
 	r.must(err)
 	scenario.Seed, scenario.Meters, scenario.Stations, scenario.Rate = r.seed, r.meters, r.stations, r.rate
 	scenario.Duration, scenario.Noise, scenario.Retransmit, scenario.Collide, scenario.Skewed = 24*time.Hour, 0.1, 0.02, 0.02, 0.2
+	if r.predictable {
+		gas, err := sim.OpenSource("gas", 0)
+		r.must(err)
+		scenario.Population = sim.Population{Sources: []sim.Source{sim.Water(), gas}, Missed: sim.DefaultMissed}
+	}
 	generator, err := sim.NewGenerator(scenario)
 	r.must(err)
 	_, err = r.admin.LoadMeters(r.ctx, func(yield func(*api.Meter) bool) {
 		for m := range uint32(r.meters) {
-			if !yield(apiMeter(uint64(r.fleet.EUI(m)), r.fleet.Session(m), generator.FirstCounter(m))) {
+			row := apiMeter(uint64(r.fleet.EUI(m)), r.fleet.Session(m), generator.FirstCounter(m))
+			if source := scenario.Population.Source(r.seed, m); source != nil {
+				row.Type, row.ReadingBytes = &source.Name, uint32(source.ReadingBytes)
+			}
+			if !yield(row) {
 				return
 			}
 		}

@@ -3,9 +3,11 @@
 package faults
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -30,23 +32,28 @@ func (m *meter) sessionID() uint64 {
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-func (r *rig) randomBytes(n int) []byte {
+// dice draw what a test makes up. Each goroutine needs its own.
+type dice struct{ rand *rand.Rand }
+
+func (d dice) randomBytes(n int) []byte {
 	b := make([]byte, n)
 	for i := range b {
-		b[i] = byte(r.rand.Uint32())
+		b[i] = byte(d.rand.Uint32())
 	}
 	return b
 }
 
-func (r *rig) newSession(profile frame.Profile) frame.Session {
+func (d dice) newSession(profile frame.Profile) frame.Session {
 	return frame.Session{
-		Addr: frame.DevAddr(sim.AddrPrefix | r.rand.Uint32()&^sim.AddrPrefixMask), Profile: profile, Usual: frame.Header{ADR: true, Port: 2},
-		NwkSKey: frame.Key(r.randomBytes(16)), AppSKey: frame.Key(r.randomBytes(16)),
+		Addr: frame.DevAddr(sim.AddrPrefix | d.rand.Uint32()&^sim.AddrPrefixMask), Profile: profile, Usual: frame.Header{ADR: true, Port: 2},
+		NwkSKey: frame.Key(d.randomBytes(16)), AppSKey: frame.Key(d.randomBytes(16)),
 	}
 }
 
+func (d dice) newEUI() uint64 { return 0x02fc<<48 | d.rand.Uint64()>>16 }
+
 func (r *rig) unregisteredMeter(profile frame.Profile) *meter {
-	return &meter{rig: r, eui: 0x02fc<<48 | r.rand.Uint64()>>16, session: r.newSession(profile)}
+	return &meter{rig: r, eui: r.newEUI(), session: r.newSession(profile)}
 }
 
 func (r *rig) newMeter(profile frame.Profile, next uint32) *meter {
@@ -67,6 +74,7 @@ func (r *rig) register(next uint32, meters ...*meter) {
 // heard is a copy of a transmission.
 type heard struct {
 	profile frame.Profile
+	format  *frame.Format // nil for the default
 	origin  audit.Origin
 	frame   []byte
 	damaged bool
@@ -84,17 +92,21 @@ func (m *meter) sendStale(fcnt uint32) heard {
 func (m *meter) sendEarly(fcnt uint32) heard { return m.transmit(fcnt, audit.Transmission{Kept: true}) }
 
 func (m *meter) transmit(fcnt uint32, terms audit.Transmission) heard {
+	return m.emit(frame.Default(), &m.session, frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: m.rig.randomBytes(frame.DefaultReadingLen)}, terms)
+}
+
+// emit sends any uplink. The session may differ from the meter's in its usual header.
+func (m *meter) emit(format *frame.Format, session *frame.Session, uplink frame.Uplink, terms audit.Transmission) heard {
 	r := m.rig
-	uplink := frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: r.randomBytes(frame.DefaultReadingLen)}
-	bytes, profile, err := frame.Default().Encode(nil, &m.session, uplink)
+	bytes, profile, err := format.Encode(nil, session, uplink)
 	r.must(err)
-	phy, err := frame.AppendPHYPayload(nil, &m.session, uplink)
+	phy, err := frame.AppendPHYPayload(nil, session, uplink)
 	r.must(err)
 	origin := r.history.Sent(audit.Transmission{
-		DevEUI: m.eui, Session: m.sessionID(), FCnt: fcnt, Payload: uplink.Payload, Frame: bytes, PHYPayload: phy,
+		DevEUI: m.eui, Session: m.sessionID(), FCnt: uplink.FCnt, Payload: uplink.Payload, Frame: bytes, PHYPayload: phy,
 		Optional: terms.Optional, Kept: terms.Kept,
 	})
-	return heard{profile: profile, origin: origin, frame: bytes}
+	return heard{profile: profile, format: format, origin: origin, frame: bytes}
 }
 
 // ruined returns a copy with every byte changed from one position up to another.
@@ -108,7 +120,7 @@ func (h heard) ruined(r *rig, from, to int) heard {
 
 func (h heard) report() *api.Report {
 	report := &api.Report{
-		Frame: h.frame, Marks: uint32(frame.Default().Layout(h.profile).Marks(h.frame)),
+		Frame: h.frame, Marks: uint32(cmp.Or(h.format, frame.Default()).Layout(h.profile).Marks(h.frame)),
 		FrequencyHz: 868_100_000, DataRate: 9, RssiDbm: -110, SnrQuarterDb: -8,
 	}
 	if h.profile == frame.Plain {

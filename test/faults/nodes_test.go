@@ -60,7 +60,7 @@ func (r *rig) startCluster() {
 	for id := range uint32(r.setup.nodes) {
 		r.newNode(id + 1)
 	}
-	r.command(append([]string{os.Getenv(binaryVariable), "cluster", "init", "--shards", strconv.Itoa(r.shards), string(r.dir)}, r.addresses()...)...)
+	r.command(append([]string{r.program, "cluster", "init", "--shards", strconv.Itoa(r.shards), string(r.dir)}, r.addresses()...)...)
 	var err error
 	r.authority, err = pki.LoadAuthority(r.dir.Authority())
 	r.must(err)
@@ -83,7 +83,7 @@ func (r *rig) newNode(id uint32) *node {
 	n.process = &localcluster.Process{
 		Argv: append([]string{
 			"env", "GOMAXPROCS=" + strconv.Itoa(cmp.Or(len(r.cpus), coresPerTest)),
-			os.Getenv(binaryVariable), "serve", "--credential", r.dir.NodeCredential(id), "--data", n.data(),
+			r.program, "serve", "--credential", r.dir.NodeCredential(id), "--data", n.data(),
 			"--listen", r.address(id), "--http", n.ip() + ":7401",
 		}, r.serveFlags...),
 		Log:  filepath.Join(filepath.Dir(string(r.dir)), fmt.Sprintf("node%d.log", id)),

@@ -37,6 +37,14 @@ type setup struct {
 	diskBytes        int64 // if set, each node's data is on a tmpfs of this size
 	devices          bool  // if set, it is on a device of its own
 	cpus             []int // if set, all nodes share these processors
+	// predictable has the storm's meters send water and gas readings in the spread profile, so that history repairs them.
+	predictable bool
+	// lives is how many hand-made meters' stories are played at a time, beside the storm.
+	lives int
+	// agents is how many real station agents hear meters of their own, with a forwarder to a network server.
+	agents int
+	// program is what nodes and agents run at first, if not the program under test.
+	program string
 	// alone keeps other tests from running at the same time.
 	alone bool
 	// unwitnessed leaves out the readers that follow each single node.
@@ -62,11 +70,11 @@ var checkpointing = setup{diskBytes: smallDisk, shards: 4, rate: 3000, stations:
 type rig struct {
 	*testing.T
 	setup
-	ctx     context.Context
-	tasks   sync.WaitGroup
-	began   time.Time
-	seed    uint64
-	rand    *rand.Rand
+	ctx   context.Context
+	tasks sync.WaitGroup
+	began time.Time
+	seed  uint64
+	dice
 	subnet  uint32
 	dir     provision.Dir
 	history *audit.Auditor
@@ -94,9 +102,13 @@ func newRig(t *testing.T, s setup) *rig {
 	s.meters, s.stations, s.rate = cmp.Or(s.meters, 100_000), cmp.Or(s.stations, 60), cmp.Or(s.rate, 1000)
 	name := fnv.New64a()
 	name.Write([]byte(t.Name() + os.Getenv(seedVariable)))
-	r := &rig{T: t, setup: s, began: time.Now(), seed: name.Sum64(), subnet: subnets.Add(1), history: audit.New(audit.Config{})}
+	r := &rig{T: t, setup: s, began: time.Now(), seed: name.Sum64(), subnet: subnets.Add(1), history: audit.New(audit.Config{Agent: isAgent})}
+	r.program = cmp.Or(s.program, os.Getenv(binaryVariable))
 	r.rand = rand.New(rand.NewPCG(r.seed, 0))
 	r.fleet = sim.Fleet{Seed: r.seed, Format: frame.Default(), Profile: []frame.Profile{frame.Lean, frame.Strong}[r.rand.IntN(2)]}
+	if s.predictable {
+		r.fleet.Profile = frame.Spread
+	}
 
 	scratch, err := os.MkdirTemp("", "faults-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	r.must(err)
@@ -124,7 +136,22 @@ func newRig(t *testing.T, s setup) *rig {
 	}
 	r.startFeeds()
 	r.startLoad()
+	if r.agents > 0 {
+		r.addLoad(r.startAgents(scratch))
+	}
+	if r.lives > 0 {
+		r.addLoad(r.startLives(r.lives))
+	}
 	return r
+}
+
+// addLoad has more load stopped, ahead of the rest.
+func (r *rig) addLoad(stop func()) {
+	rest := r.stopLoad
+	r.stopLoad = func() {
+		stop()
+		rest()
+	}
 }
 
 // run makes a rig, lets the load reach its stride, and audits after the faults.
@@ -240,6 +267,7 @@ func (r *rig) finish() {
 	result := r.history.Finish()
 	if err := result.Err(); err != nil {
 		r.Errorf("broken promises:\n%v", err)
+		r.noteStories(err.Error())
 	}
 	if result.Delivered == 0 {
 		r.Error("nothing was delivered")

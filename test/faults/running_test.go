@@ -24,6 +24,8 @@ var (
 	runningFor      = flag.Duration("for", 2*time.Minute, "with -cluster: how long to play")
 	runningRate     = flag.Float64("rate", 5000, "with -cluster: packets a second")
 	runningStations = flag.Int("stations", 600, "with -cluster: stations")
+	runningLives    = flag.Int("lives", 100, "with -cluster: meters' stories to play at a time")
+	runningProgram  = flag.String("program", "", "with -cluster: also run agents and a forwarder, from this `file`")
 	runningExcuses  = flag.String("excuses", "", "with -cluster: a `file`, read at the end, of periods with no majority, as lines of two Unix times")
 )
 
@@ -65,8 +67,11 @@ func TestRunningCluster(t *testing.T) {
 	if !attached() {
 		t.Skip("needs -cluster")
 	}
-	// Each meter sends every 100 s, so no outage takes a counter out of its window.
-	s := setup{portable: true, rate: *runningRate, stations: *runningStations, meters: int(100 * *runningRate)}
+	// Each meter sends every 20 s, so that history soon repairs them.
+	s := setup{portable: true, predictable: true, lives: *runningLives, rate: *runningRate, stations: *runningStations, meters: int(20 * *runningRate)}
+	if s.program = *runningProgram; s.program != "" {
+		s.agents = 4
+	}
 	run(t, s, func(r *rig) {
 		r.note("playing")
 		const every = 5 * time.Second

@@ -37,6 +37,9 @@ type Config struct {
 	// given. Others' readings are checked for their offsets only, and verdicts
 	// on reports that it was not told of are passed over.
 	Audited func(devEUI uint64) bool
+	// Agent, if set, picks the stations whose reports are made by a real agent, and
+	// so cannot be recorded. What they heard is recorded with Relayed.
+	Agent func(station uint64) bool
 	// Start is no later than anything in the history. It defaults to an hour ago.
 	Start time.Time
 }
@@ -63,6 +66,7 @@ type Auditor struct {
 	excused       []period
 	overdue       []overdue
 	subscriptions map[string]*Subscription
+	corrected     sync.Map // from a mistyped EUI to the right one
 }
 
 // stripes is the number of locks over which meters and waits are spread.
@@ -75,6 +79,10 @@ func New(config Config) *Auditor {
 
 func (a *Auditor) audits(devEUI uint64) bool {
 	return a.config.Audited == nil || a.config.Audited(devEUI)
+}
+
+func (a *Auditor) byAgent(station uint64) bool {
+	return a.config.Agent != nil && a.config.Agent(station)
 }
 
 // Pending counts what the service still owes.

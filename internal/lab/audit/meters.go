@@ -156,6 +156,19 @@ func (a *Auditor) Settleable(at time.Time, o Origin) {
 	a.withTruth(o, func(t *truth) { t.state, t.cleanAck = t.state&^txKept, max(t.cleanAck, a.instant(at)) })
 }
 
+// Relayed records that an agent has taken a clean copy. Its reading is then owed,
+// with no deadline, since the cluster's acknowledgement cannot be seen.
+func (a *Auditor) Relayed(at time.Time, o Origin) {
+	a.withTruth(o, func(t *truth) {
+		t.state |= txOffered | txIntactOffered | txCleanOffered | txCleanAcked | txKept
+		t.firstOffer, t.cleanAck = a.instant(at), a.instant(at)
+	})
+}
+
+// Corrected records that a meter's keys have been registered again under another EUI.
+// A verdict may then turn its old frames away in the new name, but none may be delivered.
+func (a *Auditor) Corrected(mistyped, right uint64) { a.corrected.Store(mistyped, right) }
+
 // withTruth runs change on a transmission, under its lock.
 func (a *Auditor) withTruth(o Origin, change func(*truth)) {
 	s := &a.meters[(o-1)%stripes]

@@ -26,7 +26,7 @@ func (a *Auditor) enterReadings(at time.Time, batch *api.ReadingBatch) {
 	feed := a.readings.lock(batch.Shard)
 	defer feed.mu.Unlock()
 	for _, r := range batch.Readings {
-		fresh, changed := feed.enter(r.Offset, mix(r.DevEui, r.Session, uint64(r.Fcnt), sum(r.Payload), sum(r.PhyPayload), uint64(r.TimeUnixMs)))
+		fresh, changed := feed.enter(r.Offset, mix(r.DevEui, r.Session, uint64(r.Fcnt), sum(r.Payload), sum(r.PhyPayload), uint64(r.TimeUnixMs), sum(r.ExpectedPayload)))
 		if changed {
 			a.findings.add(OffsetChanged, "shard %d offset %d now holds meter %016x counter %d", batch.Shard, r.Offset, r.DevEui, r.Fcnt)
 		}
@@ -99,6 +99,9 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 	// The copy that sufficed is the last to be offered of those that it names.
 	sufficed := was.firstOffer
 	for _, c := range r.Receptions {
+		if a.byAgent(c.Station) {
+			continue
+		}
 		copied, times := a.mark(c.Station, c.Report.GetId(), 0, now)
 		if frame := c.Report.GetFrame(); len(frame) > 0 && copied.is(reportOffered) && uint16(sum(frame)) != copied.frame {
 			flag(FrameChanged, "a copy differs from what its station sent")

@@ -28,7 +28,7 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 		if changed {
 			a.findings.add(OffsetChanged, "verdict offset %d of shard %d now holds station %016x report %d", v.Offset, batch.Shard, v.Station, v.Report.GetId())
 		}
-		if fresh {
+		if fresh && !a.byAgent(v.Station) {
 			a.judgeVerdict(a.instant(at), batch.Shard, v, frame)
 		}
 	}
@@ -75,7 +75,12 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		sent = *t
 	})
 	gaveUp := v.Reason == api.Reason_REASON_TOO_DAMAGED || v.Reason == api.Reason_REASON_NOISE
+	if right, _ := a.corrected.Load(sent.devEUI); right == v.DevEui && !belongs && v.Fcnt == sent.fcnt {
+		namesMeter = false
+	}
 	switch {
+	case v.Reason == api.Reason_REASON_COUNTER_RESET && !sent.is(txOptional):
+		flag(Mislabelled, "the meter never began counting again")
 	case namesMeter && !sent.bears(v.DevEui, v.Session, v.Fcnt):
 		flag(VerdictWrongMeter, "the report was of "+sent.String())
 	case len(v.RebuiltFrame) > 0 && uint32(sum(v.RebuiltFrame)) != sent.frame:

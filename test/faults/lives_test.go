@@ -1,0 +1,288 @@
+//go:build faults && linux
+
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+var storiesWanted = flag.String("stories", "", "play only the meters' stories that match this `regexp`")
+
+// startLives plays so many meters' stories at a time, until the function that it returns is called.
+func (r *rig) startLives(atOnce int) (stop func()) {
+	var stations []*station
+	for range 8 + atOnce/10 {
+		stations = append(stations, r.handStation())
+	}
+	for _, length := range readingLengths { // a damaged frame of a size that no meter has is noise at once
+		h := r.newHousehold("", r.dice, stations)
+		h.length, h.session.Profile = length, frame.Lean
+		h.put(h.row())
+	}
+	wanted := regexp.MustCompile(*storiesWanted)
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(stories)), func(name string) bool { return !wanted.MatchString(name) })
+	var (
+		living  sync.WaitGroup
+		stopped atomic.Bool
+		told    atomic.Int64
+	)
+	for i := range atOnce {
+		d := r.fork()
+		living.Add(1)
+		r.tasks.Go(func() {
+			defer living.Done()
+			for turn := i; !stopped.Load() && r.ctx.Err() == nil; turn++ {
+				name := names[turn%len(names)]
+				h := r.newHousehold(name, d, stations)
+				stories[name](h)
+				told.Add(1)
+				r.mu.Lock()
+				r.storyOf[h.eui] = h
+				r.mu.Unlock()
+			}
+		})
+	}
+	return func() {
+		stopped.Store(true)
+		living.Wait()
+		r.note("%d stories were played", told.Load())
+	}
+}
+
+// noteStories says what became of the hand-made meters that a text names.
+func (r *rig) noteStories(text string) {
+	for eui, h := range r.storyOf {
+		if strings.Contains(text, fmt.Sprintf("%016x", eui)) {
+			var counters []uint32
+			for _, reading := range r.readingsOf[eui] {
+				counters = append(counters, reading.Fcnt)
+			}
+			h.errorf("delivered %.200s", fmt.Sprint(counters))
+		}
+	}
+}
+
+const (
+	unknownMeter = api.Reason_REASON_UNKNOWN_METER
+	badTag       = api.Reason_REASON_BAD_TAG
+	wrongLength  = api.Reason_REASON_WRONG_LENGTH
+	wrongProfile = api.Reason_REASON_WRONG_PROFILE
+	unconfirmed  = api.Reason_REASON_UNCONFIRMED
+	counterUsed  = api.Reason_REASON_COUNTER_USED
+	counterReset = api.Reason_REASON_COUNTER_RESET
+)
+
+// offerToNobody offers frames that no session verifies. Another meter may have their address.
+func (h *household) offerToNobody(copies []heard) {
+	h.want(h.offer(0, copies...), unknownMeter, badTag, wrongLength, wrongProfile)
+}
+
+func (h *household) rejoin() {
+	usual := h.session.Usual
+	old := h.session.Addr
+	h.session, h.fcnt = h.newSession(h.session.Profile), 0
+	if h.session.Usual = usual; h.chance(0.3) {
+		h.session.Addr = old
+	}
+}
+
+// stories are what docs/meters.md and docs/promises.md say may happen to a meter.
+var stories = map[string]func(*household){
+	"only damaged copies, then a clean one": func(h *household) {
+		h.put(h.row())
+		h.talk(3)
+		sent := h.next(4, owed)
+		for _, c := range sent {
+			h.offer(0, h.burst(c), h.burst(c))
+		}
+		h.want(h.offer(time.Hour, sent...), clean)
+	},
+	"other formats and MAC commands": func(h *household) {
+		row, daily := h.row(), h.session
+		daily.Usual = frame.Header{Port: 200, Confirmed: h.chance(0.5)}
+		length := pick(h.dice, slices.DeleteFunc(slices.Clone(readingLengths), func(n int) bool { return n == h.length }))
+		row.OtherFormats = []*api.UplinkFormat{{ReadingBytes: uint32(length), Fport: 200, Confirmed: daily.Usual.Confirmed}}
+		h.put(row)
+		for range 3 {
+			h.talk(1)
+			log, command := h.uplink(), h.uplink()
+			log.Header, log.Payload = daily.Usual, h.randomBytes(length)
+			command.FOpts, command.Payload = []byte{2}, h.randomBytes(h.rand.IntN(40))
+			h.want(h.offer(0, h.emit(frame.FormatOf(length), &daily, log, owed), h.emit(frame.FormatOf(h.length), &h.session, command, owed)), clean)
+		}
+	},
+	"keys come late": func(h *household) {
+		row := h.row()
+		h.offerToNobody(h.shuffled(h.next(1+h.rand.IntN(8), early)))
+		h.put(row)
+		h.settleable()
+		h.talk(1)
+	},
+	"keys come with the frames": func(h *household) {
+		row, put := h.row(), make(chan struct{})
+		wait := time.Duration(h.rand.IntN(4500)) * time.Millisecond
+		sent := h.next(3, early)
+		go func() {
+			defer close(put)
+			time.Sleep(wait)
+			h.put(row)
+		}()
+		h.offer(0, sent...)
+		<-put
+		h.settleable()
+	},
+	"keys come late, with no counter": func(h *household) {
+		row := h.row()
+		row.NextFcnt, row.CounterUnknown = 0, true
+		h.offerToNobody(h.next(3, early))
+		h.put(row) // the search has no deadline, but the readings are owed
+	},
+	"a rejoin is told late": func(h *household) {
+		h.put(h.row())
+		h.talk(2)
+		last := h.next(1, owed)
+		h.rejoin()
+		row := h.row()
+		h.offerToNobody(h.next(1+h.rand.IntN(5), early))
+		if h.chance(0.5) {
+			row.NextFcnt = h.fcnt // as a nightly export has it
+		}
+		h.put(row)
+		h.settleable()
+		h.want(h.offer(time.Hour, last...), clean)
+		h.talk(1)
+	},
+	"a pending session": func(h *household) {
+		h.put(h.row())
+		h.talk(1)
+		last := h.next(2, owed)
+		h.rejoin()
+		row := h.row()
+		row.Pending = true
+		h.put(row)
+		repeats := h.talk(2)
+		h.want(h.offer(0, last[0]), clean)
+		row.Pending = false
+		h.put(row)
+		h.want(h.offer(0, append(repeats, last...)...), clean)
+	},
+	"registered wrongly at first": func(h *household) {
+		if h.session.Profile == frame.Plain {
+			h.session.Profile = frame.Spread
+		}
+		right, wrong := h.row(), h.row()
+		switch h.rand.IntN(4) {
+		case 0:
+			wrong.ReadingBytes = 12
+		case 1:
+			wrong.Fport++
+		case 2:
+			wrong.Profile = apiProfiles[pick(h.dice, profiles)]
+		default:
+			wrong.NwkSKey = h.randomBytes(16)
+		}
+		h.put(wrong)
+		h.offer(0, h.next(3, early)...)
+		h.put(right)
+		h.settleable()
+		h.talk(1)
+	},
+	"a backlog comes newest first": func(h *household) {
+		h.put(h.row())
+		h.talk(1)
+		backlog := h.next(130+h.rand.IntN(200), owed)
+		live := h.next(2, early)
+		h.want(h.offer(0, live...), clean, unconfirmed)
+		h.settleable()
+		if slices.Reverse(backlog); h.chance(0.3) {
+			h.shuffled(backlog)
+		}
+		h.want(h.offer(time.Hour, backlog...), clean, counterUsed, unconfirmed, badTag) // far guesses may have to wait
+		h.want(h.offer(time.Hour, backlog[:20]...), clean, counterUsed, unconfirmed, badTag)
+	},
+	"a long silence": func(h *household) {
+		h.put(h.row())
+		h.talk(1)
+		h.fcnt += pick(h.dice, []uint32{31, 32, 127, 128, 256, 3000, 16_000, 65_536})
+		h.offer(0, h.next(1, early)...)
+		h.offer(0, h.next(1, early)...)
+		h.settleable()
+	},
+	"a reboot to a saved counter": func(h *household) {
+		h.length = max(h.length, 24) // or damage to a tag could make the two readings' copies equal
+		h.put(h.row())
+		before := h.talk(4)
+		h.fcnt -= 3
+		for range 3 {
+			u := h.uplink()
+			u.Payload = h.randomBytes(h.length)
+			c := h.emit(frame.FormatOf(h.length), &h.session, u, optional)
+			h.want(h.offer(0, c), counterReset)
+		}
+		h.talk(1)
+		h.want(h.offer(0, before[1:]...), clean, counterUsed)
+	},
+	"removed and imported again": func(h *household) {
+		row := h.row()
+		h.put(row)
+		before := h.talk(2)
+		h.remove()
+		h.offer(0, append(h.next(2, early), before[0])...)
+		h.put(row)
+		h.settleable()
+		h.want(h.offer(0, before...), clean, counterUsed)
+		h.talk(1)
+	},
+	"a twin, and a mistyped EUI": func(h *household) {
+		twin := h.row()
+		h.put(h.row())
+		before := h.talk(2)
+		if twin.DevEui = h.newEUI(); h.chance(0.5) {
+			twin.AppSKey = h.randomBytes(16)
+		}
+		twin.Pending = h.chance(0.3)
+		if err := h.tryPut(twin); status.Code(err) != codes.AlreadyExists {
+			h.errorf("putting a live twin gave %v", err)
+		}
+		h.talk(1)
+		h.remove()
+		twin.AppSKey, twin.Pending = h.session.AppSKey[:], false
+		h.put(twin)
+		h.rig.history.Corrected(h.eui, twin.DevEui)
+		h.want(h.offer(0, before...), clean, counterUsed)
+		h.eui = twin.DevEui
+		h.talk(2)
+	},
+	"neighbours share an address": func(h *household) {
+		all := []*household{h}
+		for range 3 {
+			other := h.rig.newHousehold(h.story, h.dice, h.stations)
+			other.session.Addr, other.fcnt = h.session.Addr, h.fcnt
+			all = append(all, other)
+		}
+		for _, one := range all {
+			one.put(one.row())
+		}
+		for range 3 {
+			var sent []heard
+			for _, one := range all {
+				sent = append(sent, one.next(1, owed)...)
+			}
+			h.want(h.offer(0, sent...), clean)
+		}
+	},
+}

@@ -1,0 +1,63 @@
+//go:build faults && linux
+
+package faults
+
+import (
+	"flag"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/audit"
+)
+
+var earlierProgram = flag.String("earlier", "", "the last release's program, as an absolute `path`, for TestUpgrade")
+
+// upgrade has a node that is down run the program under test.
+func (n *node) upgrade() {
+	n.process.Argv[slices.Index(n.process.Argv, "serve")-1] = os.Getenv(binaryVariable)
+}
+
+// TestUpgrade takes a loaded cluster from the last release to this one, a node at a
+// time. Its agents and its forwarder stay as they were.
+func TestUpgrade(t *testing.T) {
+	if *earlierProgram == "" {
+		t.Skip("needs -earlier")
+	}
+	t.Parallel()
+	for name, between := range map[string]func(*rig){
+		"calm": func(*rig) { time.Sleep(audit.Deadline) },
+		"every-disk-rebuilt": func(r *rig) {
+			r.rebuildAll()
+			time.Sleep(audit.Lag)
+		},
+		"every-node-paused": func(r *rig) {
+			for _, n := range r.shuffled() {
+				n.pause()
+				time.Sleep(audit.Lag)
+				n.resume()
+				r.awaitReady(r.nodes...)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := checkpointing
+			s.program, s.agents = *earlierProgram, 2
+			run(t, s, func(r *rig) {
+				for _, n := range r.shuffled() {
+					n.stop()
+					n.upgrade()
+					n.start()
+					r.awaitReady(r.nodes...)
+					between(r)
+				}
+				r.await("the cluster takes up the new formats", audit.Deadline, func() bool { return r.status().GetTopology().GetLevel() == topology.Level })
+				r.addLoad(r.startLives(mixed.lives))
+				time.Sleep(audit.Deadline)
+				r.rebuildAll()
+			})
+		})
+	}
+}
