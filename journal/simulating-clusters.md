@@ -43,8 +43,17 @@ I expected the promises alone to catch every planted bug. They catch those that 
 only make trouble shorter or rarer, and need a scenario that checks what the guard is for: that no station moves, that an
 answer comes before its timeout, that few commands queue.
 
+Two planted bugs went unnoticed again once feeds could be trimmed past a checkpoint: within the scenario's 12 s, that
+alone freed the disk. It now stays full for 40 s.
+
+## What it costs
+
+A run takes about 0.5 s of one core. On real nodes, three pairs of runs before and after the change (commits fdd2bf6^
+and 2082450; a storm of 10,000 packets a second, on a busy machine) took 113, 138 and 131 against 123, 139 and 119 µs
+of CPU a report, and recovered the same share. That rules out a large cost, and not one of a few percent.
+
 ## Not merged
 
 `fitness.Judge` is one function of observations and time, but still holds the earlier rules and their thresholds, side by
-side. The limiters of admission are as they were. `State.Apply` still calls the leader in mid-step, and `sim score` has
+side. The limiters of admission are as they were, and `Node` still has over 60 methods. `State.Apply` still calls the leader in mid-step, and `sim score` has
 its own model of a leader, because it must also run rival methods.

@@ -112,7 +112,7 @@ func overlappingFaults(c *cluster) error {
 }
 
 func TestSingleFaults(t *testing.T) {
-	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves, total.drops) == 0 {
+	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves, total.snapshots, total.drops) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

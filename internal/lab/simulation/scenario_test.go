@@ -97,15 +97,15 @@ func (c *cluster) fillWithUnconfirmedReadings(until string, done func() bool) {
 			c.fail("stuck: %s did not come", until)
 		}
 	}
-	c.wait(12 * time.Second)
+	c.wait(40 * time.Second) // until trimming its history no longer frees a disk
 	c.archive.stalled = false
 }
 
 func TestStalledConsumerFillsOneDisk(t *testing.T) {
-	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 1000, 64<<20 }, func(c *cluster) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 600, 64<<20 }, func(c *cluster) {
 		small := c.anyMachine()
 		small.shutDown()
-		small.disk.Capacity = 12 << 20
+		small.disk.Capacity = 7 << 20
 		small.start()
 		c.settle()
 		c.fillWithUnconfirmedReadings("a full disk", func() bool { return c.exhausted(small) })
