@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -39,9 +38,10 @@ func TestNodeIsLostDuringAnothersRestart(t *testing.T) {
 	})
 }
 
-// requireWait fails the run if the nodes elect a leader.
-func (w *world) requireWait(nodes ...*node) {
-	if w.until(restartLimit, func() bool { return slices.ContainsFunc(nodes, func(n *node) bool { return n.life.leading }) }) {
+// requireWait fails the run if a leader is elected, or anything acknowledged.
+func (w *world) requireWait() {
+	terms, acks := w.counts.terms, len(w.acks)
+	if w.until(restartLimit, func() bool { return w.counts.terms != terms || len(w.acks) != acks }) {
 		w.fail("a disk that has lost writes counted as current")
 	}
 }
@@ -89,7 +89,7 @@ func TestWitnessDisprovesAnOldMark(t *testing.T) {
 		}
 		w.heal()
 		w.start(b, c)
-		w.requireWait(b, c)
+		w.requireWait()
 	})
 }
 
@@ -142,7 +142,7 @@ func TestVouchIsRefusedByAReplicaThatKnowsBetter(t *testing.T) {
 		for _, n := range []*node{b, c} {
 			n.do(func(l *life) { l.core.Vouch() })
 		}
-		w.requireWait(b, c)
+		w.requireWait()
 		if b.status().Vouchable {
 			w.fail("the status names a remedy that is none")
 		}

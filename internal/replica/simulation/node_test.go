@@ -138,7 +138,12 @@ func (n *node) exit() {
 func (n *node) kill() {
 	n.exit()
 	for _, other := range n.nodes {
-		n.after(n.weather.latency+n.upTo(5*ms), func() { other.do(func(l *life) { l.core.PeerGone(n.id) }) })
+		n.after(n.weather.latency+n.upTo(5*ms), func() {
+			other.do(func(l *life) {
+				l.contacts[n.id] = consensus.Contact{}
+				l.core.PeerGone(n.id)
+			})
+		})
 	}
 }
 
