@@ -22,6 +22,7 @@ type forwardCmd struct {
 	NetworkServer forwardNetworkServerCmd `cmd:"" help:"Send standard LoRaWAN frames over Semtech UDP, so that meters get their acknowledgements."`
 	MQTT          forwardMQTTCmd          `cmd:"" name:"mqtt" help:"Publish in ChirpStack's topics and JSON; each reading arrives once or is listed as in doubt."`
 	Postgres      forwardPostgresCmd      `cmd:"" help:"Store each reading in a table exactly once."`
+	Kafka         forwardKafkaCmd         `cmd:"" help:"Write each reading to a topic exactly once."`
 }
 
 type sourceFlags struct {

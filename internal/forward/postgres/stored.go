@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/forward"
 )
 
 // Stored reads back which readings a table has, and changes nothing.
@@ -20,7 +21,7 @@ type Stored struct {
 
 // OpenStored connects to a table that holds a cluster's readings. The caller closes the result.
 func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error) {
-	opening, cancel := context.WithTimeout(ctx, patience)
+	opening, cancel := context.WithTimeout(ctx, forward.StorePatience)
 	defer cancel()
 	conn, err := pgx.ConnectConfig(opening, t.config)
 	if err != nil {

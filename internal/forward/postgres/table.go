@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -37,14 +36,15 @@ CREATE TABLE IF NOT EXISTS %[1]s (
 	recovered   boolean     NOT NULL,
 	payload     bytea       NOT NULL,
 	stations    text[]      NOT NULL,
-	PRIMARY KEY (shard, feed_offset)
-);
+	PRIMARY KEY (shard, feed_offset, time)
+) PARTITION BY RANGE (time);
+CREATE INDEX IF NOT EXISTS %[3]s ON %[1]s (dev_eui, time);
 CREATE TABLE IF NOT EXISTS %[2]s (
 	shard       integer PRIMARY KEY,
 	next_offset bigint NOT NULL,
 	cluster     text   NOT NULL
 );
-COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 1'`
+COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 2'`
 
 var columns = []string{"shard", "feed_offset", "time", "dev_eui", "dev_addr", "session", "fcnt", "fport", "confirmed", "recovered", "payload", "stations"}
 
@@ -73,11 +73,7 @@ var errRewound = errors.New("the database's cursors have gone back")
 
 // errOtherCluster stops cursors from being applied to another feed, where they
 // would skip readings and confirm them.
-var errOtherCluster = errors.New("the table holds another cluster's readings: give this one a --table of its own")
-
-// errOtherTable keeps two tables from sharing the default name by accident. Each
-// would confirm readings that the other lacks, and the cluster would delete them.
-var errOtherTable = errors.New("this table is new, but the forwarder's default name has been in use")
+var errOtherCluster = fmt.Errorf("%w: the table holds another cluster's readings: give this one a --table of its own", forward.ErrWrongStore)
 
 // Table is the pair of tables that readings go to.
 type Table struct {
@@ -110,24 +106,53 @@ func New(url, table string) (*Table, error) {
 	return &Table{config, strings.Split(table, "."), strings.Split(table+"_cursors", ".")}, nil
 }
 
+func (t *Table) String() string { return strings.Join(t.readings, ".") }
+
+// Run stores readings until ctx ends, or the cluster refuses for good.
+func (t *Table) Run(ctx context.Context, from forward.Source) error {
+	return forward.RunStore(ctx, from, t)
+}
+
+// connection implements forward.StoreConn.
+type connection struct {
+	*Table
+	conn *pgx.Conn
+	days map[time.Time]bool // that have a partition; nil if the table needs none from us
+}
+
+// Open implements forward.Store.
+func (t *Table) Open(ctx context.Context, from forward.Source, initial client.Cursors) (forward.StoreConn, client.Cursors, error) {
+	conn, err := pgx.ConnectConfig(ctx, t.config)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &connection{Table: t, conn: conn}
+	cursors, err := t.prepare(ctx, conn, from, initial)
+	if err == nil {
+		err = c.askWhetherPartitioned(ctx)
+	}
+	if err != nil {
+		c.Close(ctx)
+		return nil, nil, err
+	}
+	return c, cursors, nil
+}
+
+func (c *connection) Close(ctx context.Context) { c.conn.Close(ctx) }
+
 // prepare makes the tables if they are missing, gives each shard that has no
 // cursor the one in initial, and returns them all.
 func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source, initial client.Cursors) (stored client.Cursors, err error) {
 	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
-		// IF NOT EXISTS alone fails when two forwarders race, and for a role that
-		// may write to the tables but not make them.
-		var missing bool
-		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext($1))", t.cursors.Sanitize()); err != nil {
+		missing, err := t.lockAndLookFor(ctx, tx, t.cursors)
+		if err != nil {
 			return err
-		}
-		if err := tx.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", t.cursors.Sanitize()).Scan(&missing); err != nil {
-			return err
-		}
-		if _, offsets := columnsOf(initial); missing && !from.Named && slices.ContainsFunc(offsets, func(offset uint64) bool { return offset > 0 }) {
-			return fmt.Errorf("%w: give the new table a --name of its own, or --name %s if it takes the old one's place", errOtherTable, from.Name)
 		}
 		if missing {
-			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, t.readings.Sanitize(), t.cursors.Sanitize())); err != nil {
+			if err := from.CheckUnused(initial); err != nil {
+				return err
+			}
+			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, t.readings.Sanitize(), t.cursors.Sanitize(), pgx.Identifier{t.readings[len(t.readings)-1] + "_meter"}.Sanitize())); err != nil {
 				return err
 			}
 		}
@@ -172,10 +197,13 @@ func columnsOf(cursors client.Cursors) (shards []uint32, offsets []uint64) {
 	return shards, offsets
 }
 
-// store commits the readings that the table lacks, and counts them. read is
-// the cursor after the last reading before these batches, and moves on with them.
-// Offsets may jump, so only it can tell whether the table has all that came before.
-func (t *Table) store(ctx context.Context, conn *pgx.Conn, read client.Cursors, batches []*api.ReadingBatch) (count int, err error) {
+// Commit implements forward.StoreConn. Offsets may jump, so only read can tell
+// whether the table has all that came before.
+func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (count int, err error) {
+	if err := c.addPartitions(ctx, batches); err != nil {
+		return 0, err
+	}
+	t, conn := c.Table, c.conn
 	moved := client.Cursors{}
 	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
 		stored, err := t.lockCursors(ctx, tx)

@@ -1,0 +1,74 @@
+//go:build integration
+
+package deploy_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+)
+
+func TestPodsStartFromEmptyVolumes(t *testing.T) {
+	script, err := filepath.Abs("kubernetes/start.sh")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	run(t, "go", "build", "-o", dir+"/bin/reweave", "../cmd/reweave")
+	t.Setenv("PATH", dir+"/bin:"+os.Getenv("PATH"))
+	t.Chdir(dir)
+	addresses := make([]string, 3)
+	for i := range addresses {
+		if addresses[i], err = localcluster.FreeAddress(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	run(t, "sh", "-ec", "reweave cluster init prod --shards 3 "+strings.Join(addresses, " ")+`; mkdir nodes genesis
+		for n in node1 node2 node3; do cp prod/$n/credential.pem nodes/$n.pem; tar -czf genesis/$n.tar.gz -C prod/$n/data .; done`)
+	pod := func(ordinal int) (kill func(), log *strings.Builder) {
+		volume := fmt.Sprint("volume", ordinal)
+		run(t, "sh", "-c", "rm -rf "+volume+"; mkdir "+volume)
+		cmd, log := exec.Command(script, "--listen", addresses[ordinal]), new(strings.Builder)
+		cmd.Env = append(os.Environ(), fmt.Sprint("HOSTNAME=reweave-", ordinal), "CREDENTIALS=nodes", "GENESIS=genesis", "VOLUME="+volume)
+		cmd.Stderr = log
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
+		t.Cleanup(kill)
+		return kill, log
+	}
+	// A new node is ready only once it votes in every group.
+	allVote := func() {
+		await.Until(t, "three ready nodes", func() bool {
+			out, _ := exec.Command("reweave", "status", "--credential", "prod/admin.pem").Output()
+			time.Sleep(100 * time.Millisecond)
+			return strings.Contains(string(out), "healthy")
+		})
+	}
+	kill, _ := pod(0)
+	pod(1)
+	pod(2)
+	allVote()
+
+	// A lost volume, where the secret has been forgotten for two days.
+	kill()
+	run(t, "sh", "-ec", "touch -d '2 days ago' prod/node1/data/topology; tar -czf genesis/node1.tar.gz -C prod/node1/data .")
+	kill, log := pod(0)
+	await.Until(t, "the topology from the other nodes", func() bool {
+		_, err := os.Stat("volume0/data/topology")
+		return err == nil
+	})
+	allVote()
+	kill()
+	if !strings.Contains(log.String(), "starts empty") {
+		t.Errorf("the old first state was used:\n%s", log)
+	}
+}

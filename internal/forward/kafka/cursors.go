@@ -1,0 +1,82 @@
+package kafka
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/forward"
+)
+
+// The cursors' topic has two keys. The last record of positionKey is a position,
+// and one of openedKey only shows a new connection where to stop reading.
+const (
+	positionKey, openedKey = "position", "opened"
+	positionVersion        = 1
+)
+
+type position struct {
+	Version int            `json:"version"`
+	Cluster string         `json:"cluster"`
+	Cursors client.Cursors `json:"cursors"`
+}
+
+func (c *connection) positionRecord() *kgo.Record {
+	text, _ := json.Marshal(c.position) // numbers and a string
+	return &kgo.Record{Topic: c.cursors, Key: []byte(positionKey), Value: text}
+}
+
+// resume fences earlier connections, and takes up their last position.
+func (c *connection) resume(ctx context.Context, from forward.Source, initial client.Cursors) error {
+	opened := &kgo.Record{Topic: c.cursors, Key: []byte(openedKey), Value: []byte(from.Name)}
+	if err := c.transact(ctx, opened); err != nil {
+		return err
+	}
+	last, err := c.lastPosition(ctx, opened)
+	if err != nil {
+		return err
+	}
+	c.position = position{Version: positionVersion, Cluster: from.Cluster, Cursors: client.Cursors{}}
+	if last == nil {
+		if err := from.CheckUnused(initial); err != nil {
+			return err
+		}
+	} else if err := json.Unmarshal(last, &c.position); err != nil || c.position.Version != positionVersion || c.position.Cursors == nil {
+		return fmt.Errorf("%w: %s holds no cursors of version %d", forward.ErrWrongStore, c.cursors, positionVersion)
+	}
+	if c.position.Cluster != from.Cluster {
+		return fmt.Errorf("%w: %s holds another cluster's readings: give this one a --topic of its own", forward.ErrWrongStore, c.readings)
+	}
+	for shard, offset := range initial {
+		if _, known := c.position.Cursors[shard]; !known {
+			c.position.Cursors[shard] = offset
+		}
+	}
+	return nil
+}
+
+// lastPosition returns the last committed one before a record, or nil.
+func (c *connection) lastPosition(ctx context.Context, end *kgo.Record) (last []byte, _ error) {
+	consumer, err := c.dial(kgo.ConsumeTopics(c.cursors), kgo.FetchIsolationLevel(kgo.ReadCommitted()))
+	if err != nil {
+		return nil, err
+	}
+	defer consumer.Close()
+	for {
+		fetches := consumer.PollFetches(ctx)
+		if err := fetches.Err(); err != nil {
+			return nil, err
+		}
+		for r := range fetches.RecordsAll() {
+			if r.Offset >= end.Offset {
+				return last, nil
+			}
+			if string(r.Key) == positionKey {
+				last = r.Value
+			}
+		}
+	}
+}

@@ -1,0 +1,180 @@
+// Package kafka writes each reading to a Kafka topic exactly once, as consumers
+// with isolation.level=read_committed see it.
+//
+// The feed's cursors go to a second topic, in the transaction that holds the
+// readings. Every forwarder of a topic has the same transactional id, so each
+// connection fences the one before, and only then reads the cursors.
+package kafka
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/forward"
+)
+
+// Config says where the readings go.
+type Config struct {
+	Brokers []string
+	Topic   string
+	TLS     *tls.Config // nil for none
+	// Mechanism is scram-sha-512, scram-sha-256 or plain. It is used if there is a User.
+	Mechanism, User, Password string
+}
+
+// Topic implements forward.Store.
+type Topic struct {
+	readings, cursors string
+	options           []kgo.Opt
+}
+
+// Kafka allows 249 characters, and the cursors' topic has 8 more.
+var topicName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,241}$`)
+
+// New checks the settings, and does not yet connect.
+func New(c Config) (*Topic, error) {
+	if !topicName.MatchString(c.Topic) {
+		return nil, fmt.Errorf("the topic %q must be up to 241 letters, digits and . _ -", c.Topic)
+	}
+	t := &Topic{readings: c.Topic, cursors: c.Topic + ".cursors", options: []kgo.Opt{kgo.SeedBrokers(c.Brokers...), kgo.ClientID("reweave")}}
+	if c.TLS != nil {
+		t.options = append(t.options, kgo.DialTLSConfig(c.TLS))
+	}
+	if c.User != "" {
+		auth := scram.Auth{User: c.User, Pass: c.Password}
+		mechanism := map[string]sasl.Mechanism{
+			"scram-sha-512": auth.AsSha512Mechanism(), "scram-sha-256": auth.AsSha256Mechanism(),
+			"plain": plain.Auth{User: c.User, Pass: c.Password}.AsMechanism(),
+		}[c.Mechanism]
+		if mechanism == nil || c.Mechanism == "plain" && c.TLS == nil {
+			return nil, errors.New("the SASL mechanism must be scram-sha-512, scram-sha-256 or, with TLS, plain")
+		}
+		t.options = append(t.options, kgo.SASL(mechanism))
+	}
+	return t, kgo.ValidateOpts(t.options...)
+}
+
+func (t *Topic) String() string { return t.readings }
+
+func (t *Topic) dial(options ...kgo.Opt) (*kgo.Client, error) {
+	return kgo.NewClient(append(options, t.options...)...)
+}
+
+// connection implements forward.StoreConn.
+type connection struct {
+	*Topic
+	producer *kgo.Client
+	position position
+}
+
+// Open implements forward.Store.
+func (t *Topic) Open(ctx context.Context, from forward.Source, initial client.Cursors) (forward.StoreConn, client.Cursors, error) {
+	producer, err := t.dial(kgo.TransactionalID("reweave."+t.readings), kgo.TransactionTimeout(forward.StorePatience), kgo.ProducerLinger(0))
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &connection{Topic: t, producer: producer}
+	if err = c.makeTopics(ctx); err == nil {
+		err = c.resume(ctx, from, initial)
+	}
+	if err != nil {
+		c.Close(ctx)
+		return nil, nil, err
+	}
+	return c, maps.Clone(c.position.Cursors), nil
+}
+
+// Close leaves any open transaction for the next connection to abort.
+func (c *connection) Close(context.Context) { c.producer.Close() }
+
+// makeTopics makes those that are missing, with the brokers' defaults.
+func (c *connection) makeTopics(ctx context.Context) error {
+	const brokersDefault = -1
+	admin := kadm.NewClient(c.producer)
+	present, err := admin.ListTopics(ctx, c.readings, c.cursors)
+	if len(present[c.cursors].Partitions) > 1 {
+		return fmt.Errorf("%w: %s must have one partition", forward.ErrWrongStore, c.cursors)
+	}
+	if err == nil && !present.Has(c.readings) {
+		_, err = admin.CreateTopic(ctx, brokersDefault, brokersDefault, nil, c.readings)
+	}
+	if err == nil && !present.Has(c.cursors) {
+		// Small segments let the broker compact soon, which keeps a start quick.
+		_, err = admin.CreateTopic(ctx, 1, brokersDefault, map[string]*string{"cleanup.policy": new("compact"), "segment.bytes": new("4194304")}, c.cursors)
+	}
+	return err
+}
+
+// transact writes records, all or none.
+func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error {
+	// A record that is in flight ignores its context, and would wait for a lost broker without end.
+	defer context.AfterFunc(ctx, c.producer.Close)()
+	if err := c.producer.BeginTransaction(); err != nil {
+		return err
+	}
+	if err := c.producer.ProduceSync(ctx, records...).FirstErr(); err != nil {
+		return err
+	}
+	return c.producer.EndTransaction(ctx, kgo.TryCommit)
+}
+
+// Commit implements forward.StoreConn. No other connection can commit while this
+// one does, so the topic has just what was read before.
+func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
+	var records []*kgo.Record
+	for _, batch := range batches {
+		for _, r := range batch.Readings {
+			records = append(records, c.record(batch.Shard, r))
+			read[batch.Shard], c.position.Cursors[batch.Shard] = r.Offset+1, r.Offset+1
+		}
+	}
+	if len(records) == 0 {
+		return 0, nil
+	}
+	return len(records), c.transact(ctx, append(records, c.positionRecord())...)
+}
+
+// reading is a record's value. Its fields are the columns of the PostgreSQL table.
+type reading struct {
+	Shard     uint32        `json:"shard"`
+	Offset    uint64        `json:"feed_offset,string"`
+	Time      time.Time     `json:"time"`
+	DevEUI    frame.EUI64   `json:"dev_eui"`
+	DevAddr   frame.DevAddr `json:"dev_addr"`
+	Session   frame.EUI64   `json:"session"`
+	FCnt      uint32        `json:"fcnt"`
+	FPort     *uint32       `json:"fport"`
+	Confirmed bool          `json:"confirmed"`
+	Recovered bool          `json:"recovered"`
+	Payload   []byte        `json:"payload"`
+	Stations  []frame.EUI64 `json:"stations"`
+}
+
+func (c *connection) record(shard uint32, r *api.Reading) *kgo.Record {
+	value := reading{
+		Shard: shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr),
+		Session: frame.EUI64(r.Session), FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Recovered: r.Recovered, Payload: append([]byte{}, r.Payload...),
+	}
+	for _, reception := range r.Receptions {
+		value.Stations = append(value.Stations, frame.EUI64(reception.Station))
+	}
+	text, _ := json.Marshal(value) // fails only for a time past the year 9999
+	return &kgo.Record{Topic: c.readings, Key: []byte(value.DevEUI.String()), Value: text, Headers: versionHeader}
+}
+
+var versionHeader = []kgo.RecordHeader{{Key: "reweave-version", Value: []byte("1")}}

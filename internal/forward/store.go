@@ -1,0 +1,228 @@
+package forward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+)
+
+const (
+	commitReadings     = 16384
+	uncommittedBatches = 256
+	// commitEvery spares the store a transaction for each small batch.
+	commitEvery        = 20 * time.Millisecond
+	confirmStoredEvery = time.Second
+	// StorePatience ends a wait on a store that has vanished without a reset.
+	StorePatience = 30 * time.Second
+)
+
+// Store is a system that commits cursors together with readings, and so gets each exactly once.
+type Store interface {
+	// Open connects, gives each shard that has no cursor the one in initial, and returns them all.
+	Open(ctx context.Context, from Source, initial client.Cursors) (StoreConn, client.Cursors, error)
+	// String names the place of the readings, and holds no secret.
+	String() string
+}
+
+// StoreConn is one connection to a Store. It is not used again after an error.
+type StoreConn interface {
+	// Commit stores the readings that the store lacks, and counts them. read is
+	// the cursor after the last reading before these batches, and moves on with them.
+	Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error)
+	Close(ctx context.Context)
+}
+
+// ErrWrongStore marks an error of Store.Open that waiting cannot mend.
+var ErrWrongStore = errors.New("these readings do not belong there")
+
+// CheckUnused keeps a new store from sharing the default name with another by accident.
+// Each would confirm readings that the other lacks, and the cluster would delete them.
+func (s Source) CheckUnused(confirmed client.Cursors) error {
+	for _, offset := range confirmed {
+		if offset > 0 && !s.Named {
+			return fmt.Errorf("%w: this table or topic is new, but the forwarder's default name has been in use: "+
+				"give it a --name of its own, or --name %s if it takes the old one's place", ErrWrongStore, s.Name)
+		}
+	}
+	return nil
+}
+
+// storeError marks a failure that is worth waiting out.
+type storeError struct{ error }
+
+type storer struct {
+	Source
+	store  Store
+	shards int
+
+	mu          sync.Mutex
+	unconfirmed client.Cursors // committed in the store
+	stored      int
+}
+
+// RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
+// for a failed store without end.
+func RunStore(ctx context.Context, from Source, store Store) error {
+	f := &storer{Source: from, store: store, unconfirmed: client.Cursors{}}
+	if err := f.CheckNew(ctx, func() error {
+		conn, _, err := f.open(ctx, nil)
+		if err == nil {
+			conn.Close(ctx)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	topology, err := f.Client.Topology(ctx)
+	if err != nil {
+		return err
+	}
+	f.shards = len(topology.Shards)
+	consumer, err := f.Client.RegisterPartly(ctx, f.Name)
+	if err != nil {
+		return err
+	}
+	initial := cursorsOf(consumer)
+	for retrier := NewRetrier(f.Log); ; {
+		if err = f.session(ctx, initial); !errors.As(err, new(storeError)) || !retrier.Pause(ctx, err) {
+			break
+		}
+	}
+	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+	defer cancel()
+	_ = f.confirm(parting) // or else the next run does
+	f.Log.Info("stopped", "forwarded", f.stored)
+	if ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func cursorsOf(consumer *api.Consumer) client.Cursors {
+	cursors := client.Cursors{}
+	for _, span := range consumer.GetUnconfirmed() {
+		cursors[span.Shard] = span.From
+	}
+	return cursors
+}
+
+// open connects, and returns the store's cursors.
+func (f *storer) open(ctx context.Context, initial client.Cursors) (StoreConn, client.Cursors, error) {
+	ctx, cancel := context.WithTimeout(ctx, StorePatience)
+	defer cancel()
+	return f.store.Open(ctx, f.Source, initial)
+}
+
+// session follows the feed from the store's cursors, over one connection.
+func (f *storer) session(ctx context.Context, initial client.Cursors) error {
+	conn, cursors, err := f.open(ctx, initial)
+	if errors.Is(err, ErrWrongStore) {
+		return err
+	} else if err != nil {
+		return storeError{err}
+	}
+	if len(cursors) < f.shards {
+		conn.Close(ctx)
+		f.Log.Warn("a new store waits until every shard has a leader")
+		consumer, err := f.Client.AwaitRegistration(ctx, f.Name)
+		if err != nil {
+			return err
+		}
+		if conn, cursors, err = f.open(ctx, cursorsOf(consumer)); err != nil {
+			return storeError{err}
+		}
+	}
+	defer conn.Close(ctx)
+	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
+	received := make(chan *api.ReadingBatch, uncommittedBatches)
+	all, ctx := errgroup.WithContext(ctx)
+	all.Go(func() error { return f.read(ctx, cursors, received) })
+	all.Go(func() error { return f.write(ctx, conn, maps.Clone(cursors), received) })
+	all.Go(func() error {
+		for ticks := time.Tick(confirmStoredEvery); ; {
+			select {
+			case <-ticks:
+				if err := f.confirm(ctx); err != nil && status.Code(err) != codes.Unavailable {
+					return err
+				}
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	})
+	return all.Wait()
+}
+
+func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {
+	began := time.Now()
+	err := f.Client.ReadReadings(ctx, client.ReadOptions{Cursors: cursors, Share: f.Share}, func(b *api.ReadingBatch) error {
+		select {
+		case into <- b:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	switch {
+	case status.Code(err) != codes.OutOfRange:
+		return err
+	case time.Since(began) > StorePatience:
+		// A second forwarder may have stored and confirmed what this one had yet to read.
+		return storeError{err}
+	}
+	return fmt.Errorf("the cursors of %s are from an old backup, or of a history that the cluster gave up: %w", f.store, err)
+}
+
+func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {
+	for pace := time.Tick(commitEvery); ; {
+		var group []*api.ReadingBatch
+		select {
+		case first := <-received:
+			group = Gather(first, received, commitReadings)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		storing, cancel := context.WithTimeout(ctx, StorePatience)
+		count, err := conn.Commit(storing, read, group)
+		cancel()
+		if err != nil {
+			return storeError{err}
+		}
+		f.mu.Lock()
+		f.stored += count
+		for _, b := range group { // first batches too, for what a crash left unconfirmed
+			f.unconfirmed[b.Shard] = b.NextOffset
+		}
+		f.mu.Unlock()
+		if len(received) < uncommittedBatches/2 && count < commitReadings/2 {
+			<-pace
+		}
+	}
+}
+
+// confirm lets the cluster delete what the store has.
+func (f *storer) confirm(ctx context.Context) error {
+	f.mu.Lock()
+	cursors := maps.Clone(f.unconfirmed)
+	f.mu.Unlock()
+	if len(cursors) == 0 {
+		return nil
+	}
+	if err := f.Client.Confirm(ctx, f.Name, cursors); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.unconfirmed, func(shard uint32, offset uint64) bool { return cursors[shard] == offset })
+	return nil
+}
