@@ -9,7 +9,7 @@ import (
 // finding, a station, a channel. So at the second level the leader compacts each entry,
 // and every replica expands it to the very same operations before it applies them.
 //
-//	| version (1) | clock (8) | where the two rings of phrases end (4, 4) | operations |
+//	| version (1) | clock (8) | operations, after their size (4) | phrases of each ring |
 //
 // Each operation keeps its code, and has these in place of its fields:
 //
@@ -25,7 +25,8 @@ import (
 //	report       channel | station | id's low bytes (2) | tmst (4) | ms since the last | marks | rssi | snr | radio
 //	heard        bytes as in the frame at the start (1) and the end (1) | the rest, after its length (1)
 //
-// Numbers without a size are varints. Frames and a finding's first part are phrases of one ring.
+// Numbers without a size are varints. Phrases take no room among the operations.
+// One ring has the frames that have no length here, and a finding's first part.
 // In the other are the channel, which is a report's flags, data rate and frequency,
 // and the station with the high bytes of the id.
 const (
@@ -40,19 +41,20 @@ const (
 // vocabulary is what compact entries refer to. It is part of the replicated state.
 type vocabulary struct {
 	frames, stations phrases
-	ops, sent        []byte // scratch
+	// Scratch.
+	ops, sent []byte
+	finding   [1 + identityBytes + 2*256]byte
 }
 
 // The frames' ring holds some 3,000 transmissions, and the other as many stations.
 func newVocabulary() vocabulary {
-	return vocabulary{frames: phrases{size: mostPhraseBytes}, stations: phrases{size: 64 << 10}}
+	return vocabulary{frames: phrases{size: mostPhraseBytes, usual: 56}, stations: phrases{size: 64 << 10, usual: 14}}
 }
 
 // compactor writes a term's entries. It relies on their being applied in order, with none left out.
 type compactor struct {
 	frames, stations phraseWriter
 	unixMs           int64
-	phrase           [14]byte // scratch
 }
 
 func (v *vocabulary) newCompactor() *compactor {
@@ -62,12 +64,14 @@ func (v *vocabulary) newCompactor() *compactor {
 // compact appends the compact form of an entry.
 func (k *compactor) compact(dst, entry []byte) []byte {
 	dst = append(append(dst, modernEntryVersion), entry[1:entryHeader]...)
-	dst = le.AppendUint32(le.AppendUint32(dst, uint32(k.frames.end)), uint32(k.stations.end))
+	dst = append(dst, 0, 0, 0, 0)
+	start := len(dst)
 	k.unixMs = 0
 	for c := (cursor{data: entry[entryHeader:]}); len(c.data) > 0; {
 		dst = k.appendOp(dst, &c)
 	}
-	return dst
+	le.PutUint32(dst[start-4:], uint32(len(dst)-start))
+	return k.stations.appendPhrases(k.frames.appendPhrases(dst))
 }
 
 const proofBytes = 10
@@ -77,7 +81,8 @@ func (k *compactor) appendOp(dst []byte, c *cursor) []byte {
 	switch code := c.u8(); code {
 	case opClean:
 		proof, r := c.take(proofBytes), c.report()
-		return k.appendReport(k.frames.append(append(append(dst, code), proof...), r.Frame()), r)
+		k.frames.put(r.Frame())
+		return k.appendReport(append(append(dst, code), proof...), r)
 	case opRecovered, opInferred:
 		if code == opInferred {
 			c.small()
@@ -86,7 +91,8 @@ func (k *compactor) appendOp(dst []byte, c *cursor) []byte {
 		start := whole[:len(whole)-len(c.data)]
 		rebuilt, reports := c.small(), c.large()
 		if count, ok := countReports(reports); ok {
-			dst = binary.AppendUvarint(k.frames.append(append(dst, start...), rebuilt), count)
+			k.frames.put(rebuilt)
+			dst = binary.AppendUvarint(append(dst, start...), count)
 			for r := range Reports(reports) {
 				dst = appendHeard(k.appendReport(dst, r), r.Frame(), rebuilt)
 			}
@@ -95,16 +101,19 @@ func (k *compactor) appendOp(dst []byte, c *cursor) []byte {
 	case opJudged:
 		r, identity, rebuilt, repeat := c.report(), c.take(1+identityBytes), c.small(), c.small()
 		if len(rebuilt) == 0 {
-			return k.appendReport(k.appendFinding(k.frames.append(append(dst, code), r.Frame()), identity, nil, repeat), r)
+			k.frames.put(r.Frame())
+			return k.appendReport(k.appendFinding(append(dst, code), identity, nil, repeat), r)
 		}
-		dst = k.appendFinding(k.frames.append(append(dst, code), rebuilt), identity, rebuilt, repeat)
+		k.frames.put(rebuilt)
+		dst = k.appendFinding(append(dst, code), identity, rebuilt, repeat)
 		return appendHeard(k.appendReport(dst, r), r.Frame(), rebuilt)
 	case opHold:
 		reason, r := c.u8(), c.report()
 		return k.appendReport(appendSmall(append(dst, code, reason), r.Frame()), r)
 	case opResolve:
 		number, identity, rebuilt, repeat := c.u64(), c.take(1+identityBytes), c.small(), c.small()
-		return k.appendFinding(k.frames.append(binary.AppendUvarint(append(dst, code), number), rebuilt), identity, rebuilt, repeat)
+		k.frames.put(rebuilt)
+		return k.appendFinding(binary.AppendUvarint(append(dst, code), number), identity, rebuilt, repeat)
 	case opGiveUp:
 		c.u64()
 	case opCleanHeld:
@@ -130,17 +139,19 @@ func (k *compactor) appendFinding(dst, identity, rebuilt, repeat []byte) []byte 
 	if len(rebuilt) > 0 {
 		flags = findingHasFrame
 	}
-	dst = k.frames.append(dst, identity)
+	k.frames.put(identity)
 	if len(repeat) == 0 {
 		return append(dst, flags)
 	}
-	return k.frames.append(append(dst, flags|findingHasRepeat), repeat)
+	k.frames.put(repeat)
+	return append(dst, flags|findingHasRepeat)
 }
 
 // appendReport leaves out the frame.
 func (k *compactor) appendReport(dst []byte, r Report) []byte {
-	dst = k.stations.append(dst, append(append(k.phrase[:0], r[1:3]...), r[9:13]...))
-	dst = append(append(k.stations.append(dst, r[19:33]), r[17:19]...), r[13:17]...)
+	k.stations.put([]byte{r[1], r[2], r[9], r[10], r[11], r[12]})
+	k.stations.put(r[19:33])
+	dst = append(dst, r[17], r[18], r[13], r[14], r[15], r[16])
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, r.unixMs()-k.unixMs), uint64(r.Marks()))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(r.RSSI())-usualRSSI), int64(r.snrQuarters()))
 	k.unixMs = r.unixMs()
@@ -161,16 +172,21 @@ func appendHeard(dst, heard, sent []byte) []byte {
 
 // expansion reads one compact entry, from after its clock.
 type expansion struct {
-	*vocabulary
 	*cursor
-	unixMs int64
+	frames, stations phraseReader
+	scratch          *vocabulary
+	unixMs           int64
 }
 
+// expand leaves c at the operations, for next to take.
 func (v *vocabulary) expand(c *cursor) expansion {
-	if frames, stations := c.u32(), c.u32(); int64(frames) != int64(v.frames.end) || int64(stations) != int64(v.stations.end) {
+	ops := c.large()
+	e := expansion{cursor: c, frames: v.frames.newReader(c), stations: v.stations.newReader(c), scratch: v}
+	c.data = ops
+	if c.short || e.frames.failed || e.stations.failed {
 		c.data, c.short = nil, true
 	}
-	return expansion{vocabulary: v, cursor: c}
+	return e
 }
 
 // next returns some more of the operations, which are valid until the next call, or none if they are malformed.
@@ -179,21 +195,22 @@ func (e *expansion) next() []byte {
 		e.u8()
 		return e.large()
 	}
-	e.ops = e.ops[:0]
+	ops := e.scratch.ops[:0]
 	for n := 0; n < warmBatch && len(e.data) > 0 && e.data[0] != opVerbatim; n++ {
-		e.ops = e.appendOp(e.ops)
+		ops = e.appendOp(ops)
 	}
-	if e.short {
-		e.data = nil
+	e.scratch.ops = ops
+	if e.short || e.frames.failed || e.stations.failed {
+		e.data, e.short = nil, true
 		return nil
 	}
-	return e.ops
+	return ops
 }
 
 // frame reads one that outlasts the phrases after it.
 func (e *expansion) frame() []byte {
-	e.sent = append(e.sent[:0], e.frames.read(e.cursor)...)
-	return e.sent
+	e.scratch.sent = append(e.scratch.sent[:0], e.frames.next()...)
+	return e.scratch.sent
 }
 
 func (e *expansion) appendOp(dst []byte) []byte {
@@ -202,13 +219,13 @@ func (e *expansion) appendOp(dst []byte) []byte {
 	switch code {
 	case opClean:
 		dst = append(dst, e.take(proofBytes)...)
-		return e.appendReport(dst, e.frames.read(e.cursor), false)
+		return e.appendReport(dst, e.frames.next(), false)
 	case opRecovered, opInferred:
 		if code == opInferred {
 			dst = appendSmall(dst, e.small())
 		}
 		dst = append(dst, e.take(proofBytes)...)
-		rebuilt := e.frames.read(e.cursor)
+		rebuilt := e.frames.next()
 		dst = append(appendSmall(dst, rebuilt), 0, 0, 0, 0)
 		start := len(dst)
 		for count := e.uvarint(); count > 0 && !e.short; count-- {
@@ -217,9 +234,8 @@ func (e *expansion) appendOp(dst []byte) []byte {
 		le.PutUint32(dst[start-4:], uint32(len(dst)-start))
 		return dst
 	case opJudged:
-		var space [1 + identityBytes + 2*256]byte
 		sent := e.frame()
-		finding, rebuilt := e.appendFinding(space[:0], sent)
+		finding, rebuilt := e.appendFinding(e.scratch.finding[:0], sent)
 		return append(e.appendReport(dst, sent, rebuilt), finding...)
 	case opHold:
 		dst = append(dst, e.u8())
@@ -234,7 +250,7 @@ func (e *expansion) appendOp(dst []byte) []byte {
 }
 
 func (e *expansion) appendFinding(dst, sent []byte) (_ []byte, rebuilt bool) {
-	dst = append(dst, e.frames.read(e.cursor)...)
+	dst = append(dst, e.frames.next()...)
 	flags := e.u8()
 	if flags&findingHasFrame == 0 {
 		sent = nil
@@ -243,29 +259,33 @@ func (e *expansion) appendFinding(dst, sent []byte) (_ []byte, rebuilt bool) {
 	if flags&findingHasRepeat == 0 {
 		return append(dst, 0), sent != nil
 	}
-	return appendSmall(dst, e.frames.read(e.cursor)), sent != nil
+	return appendSmall(dst, e.frames.next()), sent != nil
 }
 
 // appendReport gives the report a frame, or if it differs, the one that follows it.
 func (e *expansion) appendReport(dst, sent []byte, differs bool) []byte {
 	at := len(dst)
 	dst = slices.Grow(dst, reportHeader)[:at+reportHeader]
-	r := dst[at:]
-	var channel [6]byte
-	copy(channel[:], e.stations.read(e.cursor))
-	copy(r[1:3], channel[:])
-	copy(r[9:13], channel[2:])
-	e.short = copy(r[19:33], e.stations.read(e.cursor)) != 14 || e.short
-	counters := e.take(6)
-	copy(r[17:19], counters)
-	copy(r[13:17], counters[2:])
+	r := (*[reportHeader]byte)(dst[at:])
+	channel := e.stations.next()
+	if len(channel) != 6 {
+		e.short = true
+		return dst
+	}
+	r[1], r[2], *(*[4]byte)(r[9:]) = channel[0], channel[1], [4]byte(channel[2:])
+	station, counters := e.stations.next(), e.take(6)
+	if len(station) != 14 {
+		e.short = true
+		return dst
+	}
+	*(*[14]byte)(r[19:]), *(*[2]byte)(r[17:]), *(*[4]byte)(r[13:]) = [14]byte(station), [2]byte(counters), [4]byte(counters[2:])
 	e.unixMs += e.varint()
 	le.PutUint64(r[33:], uint64(e.unixMs))
 	le.PutUint16(r[3:], uint16(e.uvarint()))
 	le.PutUint16(r[5:], uint16(e.varint()+usualRSSI))
 	le.PutUint16(r[7:], uint16(e.varint()))
 	var radio []byte
-	if channel[0]&hasRadio != 0 {
+	if r[1]&hasRadio != 0 {
 		radio = e.small()
 	}
 	if differs {
@@ -275,7 +295,7 @@ func (e *expansion) appendReport(dst, sent []byte, differs bool) []byte {
 		dst = append(dst, sent...)
 	}
 	dst[at] = byte(len(dst) - at - reportHeader)
-	if channel[0]&hasRadio != 0 {
+	if r[1]&hasRadio != 0 {
 		dst = appendSmall(dst, radio)
 	}
 	return dst

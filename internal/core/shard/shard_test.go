@@ -268,15 +268,14 @@ func seeded(t rapid.TB) *rig {
 }
 
 func FuzzApply(f *testing.F) {
-	for _, entry := range seeded(f).log {
-		f.Add(entry)
+	read := newVocabulary()
+	for _, entry := range seeded(f).log { // each made to stand alone
+		ops, _ := expanded(&read, entry)
+		f.Add(new(newVocabulary()).newCompactor().compact(nil, slices.Concat(entry[:entryHeader], ops)))
 	}
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		r := seeded(t)
-		if v := &r.state.vocabulary; len(entry) >= entryHeader+8 && entry[0] == modernEntryVersion { // make it the next
-			entry = slices.Clone(entry)
-			le.AppendUint32(le.AppendUint32(entry[:entryHeader], uint32(v.frames.end)), uint32(v.stations.end))
-		}
+		r.state.vocabulary = newVocabulary()
 		if r.state.Apply(entry, nil) == nil && r.state.totals.verdicts != uint64(len(r.verdicts)) {
 			t.Fatal("the count of verdicts is not the feed's")
 		}

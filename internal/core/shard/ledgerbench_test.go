@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// BenchmarkLedger measures what checkpoints write over many rounds of readings, which at
+// 27M meters would take hours, and the time to load the ledger at its longest.
+func BenchmarkLedger(b *testing.B) {
+	const meters, rounds, checkpointsInRound = 27_000_000 / 96, 16, 4 // enough meters for the shallowest digests
+	for _, name := range []string{"water", "random"} {
+		b.Run(name, func(b *testing.B) {
+			source, err := sim.OpenSource(name, frame.DefaultReadingLen)
+			r, dir, random := newRig(b), b.TempDir(), rand.New(rand.NewPCG(1, 2))
+			r.must(err)
+			r.state.readings, r.state.verdicts = new(countingFeed), new(countingFeed)
+			fleet := sim.Population{Sources: []sim.Source{source}, Missed: sim.DefaultMissed}
+			for i := range uint32(meters) {
+				m := newMeter(uint64(i), frame.Lean, fleet.Reading(1, i, 0).FCnt)
+				r.state.raise()
+				r.state.put(&control.Put{Meters: []*api.Meter{m.Meter}})
+				r.state.enrol(m.refs().Refs)
+			}
+			tables, order := &countingLedger{Ledger: ledger.New(vfs.System, dir)}, random.Perm(meters)
+			var longest time.Duration
+			var from, until struct{ written, readings int64 } // two rewrites
+			for round := range uint32(rounds) {
+				for some := range slices.Chunk(order, meters/checkpointsInRound+1) {
+					for _, i := range some {
+						m, sent := newMeter(uint64(i), frame.Lean, 0), fleet.Reading(1, uint32(i), round)
+						data, _, err := frame.Default().Encode(nil, &m.session, frame.Uplink{FCnt: sent.FCnt, Header: m.session.Usual, Payload: sent.Payload})
+						r.must(err)
+						r.state.deliver(proof{row(i), sent.FCnt, session(r.state.sessions.at(row(i))).usual()}, frame.Default().Layout(frame.Lean), data, zeros[:reportHeader], false, nil)
+					}
+					var checkpoint bytes.Buffer
+					image, before := r.state.Capture(), tables.Bytes()
+					r.must(image.Save(&checkpoint, tables))
+					image.Release()
+					r.must(tables.Prune())
+					if tables.Bytes() < before && round >= 4 {
+						until.written, until.readings = tables.written, int64(r.state.readingsEnd())
+						if from.readings == 0 {
+							from = until
+						}
+					}
+					began := time.Now()
+					r.must(New(frame.Default(), nil, nil).Load(&checkpoint, ledger.New(vfs.System, dir)))
+					longest = max(longest, time.Since(began))
+				}
+			}
+			b.ReportMetric(float64(until.written-from.written)/float64(until.readings-from.readings), "B/reading")
+			b.ReportMetric(float64(longest)/meters, "load-ns/meter")
+		})
+	}
+}
+
+type countingLedger struct {
+	*ledger.Ledger
+	written int64
+}
+
+func (l *countingLedger) Begin(write func(io.Writer) error) (ledger.Mark, error) {
+	defer func() { l.written += l.Bytes() }()
+	return l.Ledger.Begin(write)
+}
+
+func (l *countingLedger) Append(write func(io.Writer) error) (ledger.Mark, error) {
+	defer func(before int64) { l.written += l.Bytes() - before }(l.Bytes())
+	return l.Ledger.Append(write)
+}
