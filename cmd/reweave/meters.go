@@ -23,6 +23,10 @@ type metersCmd struct {
 	Rekey  metersRekeyCmd  `cmd:"" help:"Give a known meter its new address, and the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
 	Remove metersRemoveCmd `cmd:"" help:"End every session of some meters."`
 	Show   metersShowCmd   `cmd:"" help:"List a meter's sessions, without their keys."`
+
+	History metersHistoryCmd `cmd:"" help:"List a meter's readings, gaps, failed copies and sessions."`
+	Export  metersExportCmd  `cmd:"" help:"Print every live session as CSV, without keys."`
+	Worst   metersWorstCmd   `cmd:"" help:"List the meters that lost the most of their last 128 readings."`
 }
 
 // profileFlags say how meters build their frames.

@@ -2,11 +2,8 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,13 +13,10 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
 const (
-	// A feed has no index by meter, so explaining reads it back for this long.
-	traceFor       = 2 * time.Second
 	tracedSessions = 3
 	tracedVerdicts = 256
 )
@@ -65,29 +59,25 @@ func (p peerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 	if err != nil {
 		return nil, err
 	}
-	found, decoder := &api.Explanation{}, &shard.Decoder{}
-	readingsDone, err := scanBack(ctx, p.n.Process, s.readings, func(offset uint64, record []byte) bool {
-		if shard.ReadingIs(record, r.Session.GetSession(), r.Fcnt) {
-			if reading, err := decoder.Reading(offset, bytes.Clone(record)); err == nil {
-				found.Readings = append(found.Readings, reading)
-			}
-		}
-		return len(found.Readings) == 0
+	found, session := &api.Explanation{}, r.Session.GetSession()
+	found.Readings, found.Complete, err = s.searchReadings(ctx, feed.Query{
+		Keys: []uint64{shard.ReadingKey(r.DevEui)}, Most: 1,
+		Match: func(record []byte) bool { return shard.ReadingIs(record, session, r.Fcnt) },
 	})
-	verdictsDone, verdictsErr := scanBack(ctx, p.n.Process, s.verdicts, func(offset uint64, record []byte) bool {
-		if report, finding, err := shard.ParseVerdict(record); err == nil && p.n.concerns(r, found, report, &finding) {
-			report, finding, _ = shard.ParseVerdict(bytes.Clone(record))
-			decoder.Verdict(offset, report, &finding)
-			found.Verdicts = decoder.Verdicts()
-		}
-		return len(found.Verdicts) < tracedVerdicts
-	})
-	if err := errors.Join(err, verdictsErr); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+	if err != nil {
+		return nil, err
 	}
-	slices.SortFunc(found.Verdicts, func(a, b *api.Verdict) int { return cmp.Compare(a.Offset, b.Offset) })
-	found.Complete = readingsDone && verdictsDone && len(found.Verdicts) < tracedVerdicts
-	return found, nil
+	verdicts, complete, err := s.searchVerdicts(ctx, feed.Query{
+		Keys: []uint64{shard.CopyKey(session, r.Fcnt), shard.FailureKey(r.DevEui), shard.StrayKey(frame.DevAddr(r.Session.GetDevAddr()).NwkAddr())},
+		Most: tracedVerdicts,
+		Match: func(record []byte) bool {
+			report, finding, err := shard.ParseVerdict(record)
+			return err == nil && p.n.concerns(r, found, report, &finding)
+		},
+	})
+	found.Verdicts = verdicts[max(0, len(verdicts)-tracedVerdicts):]
+	found.Complete = (found.Complete || len(found.Readings) > 0) && complete && len(verdicts) < tracedVerdicts
+	return found, err
 }
 
 // concerns reports whether a verdict is, or may be, about a transmission. A
@@ -105,39 +95,6 @@ func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report 
 		return l.Counter(data) == r.Fcnt&(1<<l.CounterBits()-1)
 	}
 	return len(found.Readings) == 0 || repair.CopyOf(l, data, found.Readings[0].RebuiltFrame)
-}
-
-// scanBack visits a feed's records, newer stretches first, until visit returns
-// false. It reports false if it ran out of time.
-func scanBack(ctx context.Context, process loop.Process, f *feed.Feed, visit func(offset uint64, record []byte) bool) (complete bool, err error) {
-	const stretch = 1 << 16
-	ctx, cancel := process.WithTimeout(ctx, traceFor)
-	defer cancel()
-	oldest, err := f.Oldest()
-	reader := f.NewReader()
-	for end := f.End(); end > oldest && err == nil; end -= min(stretch, end-oldest) {
-		if ctx.Err() != nil {
-			return false, nil
-		}
-		for at := end - min(stretch, end-oldest); at < end && err == nil; {
-			var run feed.Run
-			run, err = reader.Read(at)
-			if run.End <= at {
-				break
-			}
-			run.End = min(run.End, end)
-			for offset, record := range run.All() {
-				if !visit(f.Numbered().Forks().Offset(offset), record) {
-					return true, nil
-				}
-			}
-			at = run.End
-		}
-	}
-	if errors.Is(err, feed.ErrExpired) {
-		err = nil
-	}
-	return true, err
 }
 
 // recentRecoveries returns the recovered readings among the shard's last few.

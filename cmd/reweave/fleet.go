@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/report"
+)
+
+type metersHistoryCmd struct {
+	reporting
+	DevEUI frame.EUI64 `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
+	Since  since       `placeholder:"WHEN" help:"A span such as 24h or 7d, a day such as 2026-11-30 in UTC, or an RFC 3339 time. The default is all that is kept."`
+}
+
+func (c *metersHistoryCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		request := report.HistoryRequest(c.DevEUI, c.Since.time)
+		found, err := admin.GetMeterHistory(ctx, request)
+		if err != nil {
+			return err
+		}
+		return c.print(report.NewHistory(request, found))
+	})
+}
+
+type metersExportCmd struct{ connection }
+
+func (c *metersExportCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		sessions, err := report.Export(ctx, admin, os.Stdout)
+		if err != nil {
+			return fmt.Errorf("the list is cut short, after %d sessions: %w", sessions, err)
+		}
+		return nil
+	})
+}
+
+type metersWorstCmd struct {
+	tabulating
+	Limit uint32 `default:"100" help:"How many to list. With 0, all that had a reading lost or rescued."`
+}
+
+func (c *metersWorstCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		worst, err := report.FindWorst(ctx, admin, int(c.Limit))
+		if err != nil {
+			return err
+		}
+		return c.print(worst)
+	})
+}
+
+type stationsCmd struct {
+	List stationsListCmd `cmd:"" help:"List the stations, with the longest silent first."`
+}
+
+type stationsListCmd struct{ tabulating }
+
+func (c *stationsListCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		status, err := health.Ask(ctx, admin, &api.StatusRequest{Detail: true})
+		if err != nil {
+			return err
+		}
+		accounts, err := admin.GetAccounts(ctx, &api.AccountsRequest{})
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "These are only the stations that the running nodes remember, without their readings:", err)
+		}
+		return c.print(report.NewStations(status, accounts))
+	})
+}

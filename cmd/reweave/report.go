@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/ops/report"
+)
+
+// since is a flag that gives a time in the past.
+type since struct{ time time.Time }
+
+// UnmarshalText is called by kong.
+func (s *since) UnmarshalText(text []byte) (err error) {
+	s.time, err = report.ParseSince(string(text), time.Now())
+	return err
+}
+
+// tabulating holds the flags of the commands that print a table.
+type tabulating struct {
+	connection
+	JSON bool `xor:"format" help:"Print one JSON object."`
+	CSV  bool `xor:"format" help:"Print CSV."`
+}
+
+type table interface {
+	fmt.Stringer
+	WriteCSV(io.Writer) error
+}
+
+func (t *tabulating) print(content table) error {
+	if t.CSV {
+		return content.WriteCSV(os.Stdout)
+	}
+	return (&reporting{JSON: t.JSON}).print(content)
+}
+
+type reportCmd struct {
+	tabulating
+	HTML  bool  `xor:"format" help:"Print a web page with plots."`
+	Since since `placeholder:"WHEN" help:"A span such as 30d, or a day such as 2026-11-30. The report starts with that whole day, in UTC."`
+}
+
+func (c *reportCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		request := report.Request(c.Since.time)
+		accounts, err := admin.GetAccounts(ctx, request)
+		if err != nil {
+			return err
+		}
+		if c.HTML {
+			return report.New(request, accounts).WritePage(os.Stdout)
+		}
+		return c.print(report.New(request, accounts))
+	})
+}

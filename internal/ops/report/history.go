@@ -1,0 +1,232 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/explain"
+)
+
+// History is what became of one meter's transmissions since some time.
+type History struct {
+	DevEUI   frame.EUI64 `json:"dev_eui"`
+	Since    time.Time   `json:"since,omitzero"`
+	Sessions []Session   `json:"sessions"`
+	// The counts are those of Events, which are oldest first.
+	Delivered    int     `json:"delivered"`
+	Lost         uint64  `json:"lost"`
+	FailedCopies int     `json:"failed_copies"`
+	Events       []Event `json:"events"`
+	// LastReading may be before Since.
+	LastReading time.Time `json:"last_reading,omitzero"`
+	// Notes say what may be missing, and why.
+	Notes []string `json:"notes"`
+}
+
+// Session is one of a meter's, without its keys.
+type Session struct {
+	ID           string `json:"session"`
+	DevAddr      string `json:"dev_addr"`
+	Profile      string `json:"profile"`
+	Type         string `json:"type"`
+	NextFCnt     uint32 `json:"next_fcnt"`
+	State        string `json:"state"`
+	CounterReset bool   `json:"counter_reset"`
+}
+
+// The kinds of event.
+const (
+	KindReading = "reading"
+	KindGap     = "gap"
+	KindFailed  = "failed_copy"
+)
+
+// Event is a reading, a run of counters that have none, or a copy that gave none.
+type Event struct {
+	// A gap has the time of the reading after it, or of the one before if there is none.
+	Time time.Time `json:"time"`
+	Kind string    `json:"kind"`
+	// A failed copy has a session and a counter only if its tag was verified. If
+	// not, it may be from another meter with the same address.
+	Session string  `json:"session,omitempty"`
+	FCnt    *uint32 `json:"fcnt,omitempty"`
+	// Missing is a gap's length, from FCnt on.
+	Missing uint32 `json:"missing,omitempty"`
+	// Outcome is clean or recovered, or a failed copy's reason.
+	Outcome string      `json:"outcome,omitempty"`
+	Payload explain.Hex `json:"payload,omitempty"`
+	Heard   []Heard     `json:"heard,omitempty"`
+}
+
+// Heard is one station's reception.
+type Heard struct {
+	Station frame.EUI64 `json:"station"`
+	RSSI    int32       `json:"rssi_dbm"`
+	SNR     float32     `json:"snr_db"`
+}
+
+func heard(station uint64, r *api.Report) Heard {
+	return Heard{frame.EUI64(station), r.GetRssiDbm(), float32(r.GetSnrQuarterDb()) / 4}
+}
+
+func sessionName(session uint64) string { return fmt.Sprintf("%016x", session) }
+
+func lower(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
+}
+
+func sessionOf(s *api.SessionInfo) Session {
+	return Session{
+		sessionName(s.Session), frame.DevAddr(s.DevAddr).String(), explain.ProfileName(s.Profile), s.Type,
+		s.NextFcnt, lower(s.State, "SESSION_STATE_"), s.CounterReset,
+	}
+}
+
+// timeOf gives the zero time for 0.
+func timeOf(unixMs int64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMs).UTC()
+}
+
+// HistoryRequest asks for a meter's history from a time on, or all for the zero time.
+func HistoryRequest(eui frame.EUI64, since time.Time) *api.MeterHistoryRequest {
+	return &api.MeterHistoryRequest{DevEui: uint64(eui), SinceUnixMs: max(since.UnixMilli(), 0)}
+}
+
+// NewHistory tells the answer to a request.
+func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History {
+	h := History{DevEUI: frame.EUI64(asked.DevEui), Since: timeOf(asked.SinceUnixMs), Events: []Event{}, Sessions: []Session{}, Notes: notes(asked, found)}
+	next := map[uint64]uint32{}
+	for _, s := range found.Meter.GetSessions() {
+		h.Sessions, next[s.Session] = append(h.Sessions, sessionOf(s)), s.NextFcnt
+	}
+	readings := slices.SortedFunc(slices.Values(found.Readings), func(a, b *api.Reading) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Fcnt, b.Fcnt))
+	})
+	for i, r := range readings {
+		if i > 0 && readings[i-1].Session == r.Session {
+			h.addGap(readings[i-1], r.Fcnt, r.TimeUnixMs)
+		}
+		h.addReading(r)
+		if i == len(readings)-1 || readings[i+1].Session != r.Session { // a network server may have told of later counters
+			h.addGap(r, next[r.Session], r.TimeUnixMs)
+		}
+	}
+	for _, v := range found.Failures {
+		e := Event{Time: timeOf(v.TimeUnixMs), Kind: KindFailed, Outcome: lower(v.Reason, "REASON_"), Heard: []Heard{heard(v.Station, v.Report)}}
+		if v.Session != 0 {
+			e.Session, e.FCnt = sessionName(v.Session), &v.Fcnt
+		}
+		h.Events, h.FailedCopies = append(h.Events, e), h.FailedCopies+1
+	}
+	slices.SortStableFunc(h.Events, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	return h
+}
+
+func (h *History) addGap(after *api.Reading, end uint32, unixMs int64) {
+	if end > after.Fcnt && end-after.Fcnt > 1 && !timeOf(unixMs).Before(h.Since) {
+		missing := end - after.Fcnt - 1
+		h.Events = append(h.Events, Event{Time: timeOf(unixMs), Kind: KindGap, Session: sessionName(after.Session), FCnt: new(after.Fcnt + 1), Missing: missing})
+		h.Lost += uint64(missing)
+	}
+}
+
+func (h *History) addReading(r *api.Reading) {
+	e := Event{Time: timeOf(r.TimeUnixMs), Kind: KindReading, Session: sessionName(r.Session), FCnt: &r.Fcnt, Outcome: "clean", Payload: r.Payload}
+	if e.Time.After(h.LastReading) {
+		h.LastReading = e.Time
+	}
+	if e.Time.Before(h.Since) {
+		return
+	}
+	if r.Recovered {
+		e.Outcome = "recovered"
+	}
+	for _, reception := range r.Receptions {
+		e.Heard = append(e.Heard, heard(reception.Station, reception.Report))
+	}
+	h.Events, h.Delivered = append(h.Events, e), h.Delivered+1
+}
+
+func notes(asked *api.MeterHistoryRequest, found *api.MeterHistory) []string {
+	notes := []string{}
+	if from := found.ReadingsFromUnixMs; from > asked.SinceUnixMs {
+		notes = append(notes, "Readings before "+stamp(timeOf(from))+" have been deleted: see --history and --history-bytes of serve.")
+	}
+	if from := found.FailuresFromUnixMs; from > asked.SinceUnixMs {
+		notes = append(notes, "Failed copies before "+stamp(timeOf(from))+" have been deleted.")
+	}
+	if !found.Complete {
+		notes = append(notes, "The search found too much, or took too long, so the oldest events are missing.")
+	}
+	return notes
+}
+
+func stamp(t time.Time) string {
+	if t.IsZero() {
+		return "-"
+	}
+	return t.UTC().Format(time.RFC3339)
+}
+
+// String is the history as `reweave meters history` prints it.
+func (h History) String() string {
+	var b strings.Builder
+	period := "in all that is kept"
+	if !h.Since.IsZero() {
+		period = "since " + stamp(h.Since)
+	}
+	fmt.Fprintf(&b, "Meter %s, %s: %d delivered, %d lost, %d failed copies.\n", h.DevEUI, period, h.Delivered, h.Lost, h.FailedCopies)
+	if h.LastReading.IsZero() {
+		b.WriteString("No reading of it is kept.\n")
+	} else {
+		fmt.Fprintf(&b, "Its last reading was at %s.\n", stamp(h.LastReading))
+	}
+	for _, note := range h.Notes {
+		fmt.Fprintln(&b, note)
+	}
+	table := newTable(&b)
+	fmt.Fprintln(table, "\nSESSION\tDEV ADDR\tPROFILE\tTYPE\tNEXT FCNT\tSTATE")
+	for _, s := range h.Sessions {
+		if s.CounterReset {
+			s.State += ", and its counter was reset"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\n", s.ID, s.DevAddr, s.Profile, cmp.Or(Printable(s.Type), "-"), s.NextFCnt, s.State)
+	}
+	if len(h.Events) > 0 {
+		fmt.Fprintln(table, "\nTIME\tSESSION\tFCNT\tWHAT\tHEARD BY")
+	}
+	for _, e := range h.Events {
+		fmt.Fprintln(table, e.line())
+	}
+	table.Flush()
+	return b.String()
+}
+
+func (e Event) line() string {
+	counter, what := "-", e.Outcome
+	if e.FCnt != nil {
+		counter = fmt.Sprint(*e.FCnt)
+	}
+	if e.Missing > 1 {
+		counter += fmt.Sprint("-", *e.FCnt+e.Missing-1)
+	}
+	switch e.Kind {
+	case KindGap:
+		what = fmt.Sprintf("gap: %d lost", e.Missing)
+	case KindFailed:
+		what = "failed copy: " + strings.ReplaceAll(e.Outcome, "_", " ")
+	}
+	var stations []string
+	for _, h := range e.Heard {
+		stations = append(stations, fmt.Sprintf("%s (%d dBm)", h.Station, h.RSSI))
+	}
+	return strings.Join([]string{stamp(e.Time), cmp.Or(e.Session, "-"), counter, what, cmp.Or(strings.Join(stations, ", "), "-")}, "\t")
+}

@@ -1,0 +1,127 @@
+package report
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/ops/meterlist"
+)
+
+// Registry lists a cluster's sessions. A client.Client is one.
+type Registry interface {
+	Topology(context.Context) (*api.Topology, error)
+	ListMeters(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
+}
+
+// eachPage visits every shard's pages. Each has only the sessions that are worse served than what bound gives then.
+func eachPage(ctx context.Context, from Registry, top *api.Topology, bound func() *api.MeterTrouble, visit func([]*api.ListedSession) error) error {
+	for shard := range top.Shards {
+		for next, more := uint32(0), true; more; more = next != 0 {
+			page, err := from.ListMeters(ctx, &api.ListMetersRequest{Shard: uint32(shard), From: next, WorseThan: bound()})
+			if err == nil {
+				err = visit(page.Sessions)
+			}
+			if err != nil {
+				return err
+			}
+			next = page.Next
+		}
+	}
+	return nil
+}
+
+// Export writes a CSV row for each live session, in no order, and returns how many.
+func Export(ctx context.Context, from Registry, w io.Writer) (sessions int, err error) {
+	top, err := from.Topology(ctx)
+	if err != nil {
+		return 0, err
+	}
+	out := csv.NewWriter(w)
+	_ = out.Write([]string{ // Error gives any
+		"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
+		"reading_bytes", "other_formats", "next_fcnt", "counter_reset",
+	})
+	err = eachPage(ctx, from, top, func() *api.MeterTrouble { return nil }, func(page []*api.ListedSession) error {
+		for _, listed := range page {
+			info, s := listed.Info, sessionOf(listed.Info)
+			_ = out.Write([]string{
+				frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, fmt.Sprint(info.State == api.SessionState_SESSION_STATE_SUPERSEDED),
+				inert(s.Type), s.Profile, fmt.Sprint(info.Fport), fmt.Sprint(info.Confirmed), fmt.Sprint(info.Adr),
+				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset),
+			})
+		}
+		sessions += len(page)
+		out.Flush()
+		return out.Error()
+	})
+	return sessions, err
+}
+
+// WorstMeter has a session's lost readings among its last 128 counters, and about as long a count of its rescued ones.
+type WorstMeter struct {
+	DevEUI  frame.EUI64 `json:"dev_eui"`
+	Profile string      `json:"profile"`
+	Type    string      `json:"type"`
+	Lost    uint32      `json:"lost"`
+	Rescued uint32      `json:"rescued"`
+}
+
+func (m WorstMeter) trouble() *api.MeterTrouble {
+	return &api.MeterTrouble{DevEui: uint64(m.DevEUI), Lost: m.Lost, Recovered: m.Rescued}
+}
+
+// Worst is the worst-served meters, in the order of api.WorstFirst.
+type Worst struct {
+	Meters []WorstMeter `json:"meters"`
+}
+
+// FindWorst looks at every session, and returns up to limit of those that had a reading lost or rescued. 0 is no limit.
+func FindWorst(ctx context.Context, from Registry, limit int) (Worst, error) {
+	top, err := from.Topology(ctx)
+	if err != nil {
+		return Worst{}, err
+	}
+	meters, bound := []WorstMeter{}, &api.MeterTrouble{}
+	cut := func() {
+		slices.SortFunc(meters, func(a, b WorstMeter) int { return api.WorstFirst(a.trouble(), b.trouble()) })
+		if limit > 0 && len(meters) >= limit {
+			meters, bound = meters[:limit], meters[limit-1].trouble()
+		}
+	}
+	err = eachPage(ctx, from, top, func() *api.MeterTrouble { return bound }, func(page []*api.ListedSession) error {
+		for _, s := range page {
+			t := s.Trouble
+			meters = append(meters, WorstMeter{frame.EUI64(t.GetDevEui()), explain.ProfileName(t.GetProfile()), s.Info.GetType(), t.GetLost(), t.GetRecovered()})
+		}
+		if limit > 0 && len(meters)/2 >= limit {
+			cut()
+		}
+		return nil
+	})
+	cut()
+	return Worst{meters}, err
+}
+
+func (w Worst) records(name func(string) string) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		more := yield([]string{"dev_eui", "lost", "rescued", "profile", "type"})
+		for i := 0; more && i < len(w.Meters); i++ {
+			m := w.Meters[i]
+			more = yield([]string{m.DevEUI.String(), fmt.Sprint(m.Lost), fmt.Sprint(m.Rescued), m.Profile, name(m.Type)})
+		}
+	}
+}
+
+func (w Worst) String() string { return asText(w.records(Printable)) }
+
+// WriteCSV writes a row for each meter.
+func (w Worst) WriteCSV(to io.Writer) error { return asCSV(to, w.records(inert)) }
+

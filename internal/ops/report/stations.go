@@ -1,0 +1,73 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+// Station is what the cluster knows of one.
+type Station struct {
+	EUI       frame.EUI64 `json:"station"`
+	Connected bool        `json:"connected"`
+	// LastSeen is its last report that a running node remembers, or else the last reading that it brought first.
+	LastSeen time.Time `json:"last_seen,omitzero"`
+	// Reports are those since each node started, and Figures those since the cluster was made.
+	Reports uint64 `json:"reports"`
+	Damaged uint64 `json:"damaged"`
+	Refused uint64 `json:"refused"`
+	Figures
+}
+
+// Stations has the longest silent first.
+type Stations struct {
+	Stations []Station `json:"stations"`
+}
+
+// NewStations joins a status that has detail with accounts, which may be nil.
+func NewStations(cluster *api.ClusterStatus, accounts *api.Accounts) Stations {
+	all := map[uint64]Station{}
+	for _, a := range accounts.GetStations() {
+		if a.Station != 0 {
+			all[a.Station] = Station{EUI: frame.EUI64(a.Station), LastSeen: timeOf(1000 * a.LastReadingUnix), Figures: FiguresOf(a.Tally)}
+		}
+	}
+	for _, node := range cluster.Nodes {
+		for _, known := range node.Stations {
+			s := all[known.Station]
+			s.EUI, s.Connected = frame.EUI64(known.Station), s.Connected || known.Connected
+			s.Reports, s.Damaged, s.Refused = s.Reports+known.Reports, s.Damaged+known.Damaged, s.Refused+known.Refused
+			if seen := timeOf(known.LastReportUnixMs).Truncate(time.Second); seen.After(s.LastSeen) {
+				s.LastSeen = seen
+			}
+			all[known.Station] = s
+		}
+	}
+	list := slices.AppendSeq([]Station{}, maps.Values(all))
+	slices.SortFunc(list, func(a, b Station) int { return cmp.Or(a.LastSeen.Compare(b.LastSeen), cmp.Compare(a.EUI, b.EUI)) })
+	return Stations{list}
+}
+
+func (all Stations) records() iter.Seq[[]string] {
+	records := [][]string{{"station", "connected", "last_seen", "reports", "damaged", "refused", "delivered", "rescued", "lost"}}
+	for _, s := range all.Stations {
+		record := []string{s.EUI.String(), fmt.Sprint(s.Connected), stamp(s.LastSeen)}
+		for _, n := range []uint64{s.Reports, s.Damaged, s.Refused, s.Delivered, s.Rescued, s.Lost} {
+			record = append(record, fmt.Sprint(n))
+		}
+		records = append(records, record)
+	}
+	return slices.Values(records)
+}
+
+func (all Stations) String() string { return asText(all.records()) }
+
+// WriteCSV writes a row for each station.
+func (all Stations) WriteCSV(w io.Writer) error { return asCSV(w, all.records()) }

@@ -1,0 +1,60 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// textRows of types and stations are printed, which are the worst.
+const textRows = 20
+
+func newTable(b *strings.Builder) *tabwriter.Writer { return tabwriter.NewWriter(b, 0, 0, 2, ' ', 0) }
+
+func (f Figures) saved() string {
+	return fmt.Sprintf("%s s (%s)", humanize.FormatFloat("#,###.#", f.AirtimeSavedS), percent(f.AirtimeSavedShare))
+}
+
+func (r Row) label() string { return cmp.Or(Printable(r.Name), "(none)") }
+
+// String is the report as `reweave report` prints it.
+func (r Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s: %s.\nAirtime saved: %s.\n", r.period(), r.Summary(), r.saved())
+	for _, d := range r.divisions() {
+		rows := d.Rows
+		if d.By != "day" {
+			rows = rows[:min(len(rows), textRows)]
+		}
+		table := newTable(&b)
+		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tLOST SHARE\tAIRTIME SAVED\n", strings.ToUpper(d.By))
+		for _, row := range rows {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost), percent(row.share(row.Lost)), row.saved())
+		}
+		table.Flush()
+		if more := len(d.Rows) - len(rows); more > 0 {
+			fmt.Fprintf(&b, "--csv and --json have %s more.\n", count(uint64(more)))
+		}
+		if d.Since != r.Since {
+			fmt.Fprintf(&b, "These are since %s: earlier days are kept only as one sum, which a report without --since has.\n", d.Since)
+		}
+	}
+	return b.String()
+}
+
+// asText takes the first record for a heading.
+func asText(records iter.Seq[[]string]) string {
+	var b strings.Builder
+	table, style := newTable(&b), func(s string) string { return strings.ToUpper(strings.ReplaceAll(s, "_", " ")) }
+	for record := range records {
+		fmt.Fprintln(table, style(strings.Join(record, "\t")))
+		style = strings.TrimSpace
+	}
+	table.Flush()
+	return b.String()
+}
+
