@@ -28,6 +28,8 @@ type cli struct {
 	Tail       tailCmd       `cmd:"" help:"Print readings, or reports with their verdicts, as JSON Lines."`
 	Consumers  consumersCmd  `cmd:"" help:"Manage registered consumers and named subscriptions."`
 	Status     statusCmd     `cmd:"" help:"Say how the cluster is, and what to do about it."`
+	Report     reportCmd     `cmd:"" help:"Count the readings that were delivered, rescued and lost, by day, type and station."`
+	Stations   stationsCmd   `cmd:"" help:"Show which stations there are, and when each was last seen."`
 	Explain    explainCmd    `cmd:"" help:"Show what became of one meter's transmission."`
 	Dashboard  dashboardCmd  `cmd:"" help:"Watch the cluster in a browser."`
 	Station    stationCmd    `cmd:"" help:"Run the agent beside a gateway's packet forwarder."`

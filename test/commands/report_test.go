@@ -54,7 +54,7 @@ func (s *site) offerDamaged(station *client.Station, m meter, fcnt uint32, wrong
 
 func TestReportAndHistoryTellWhatHappened(t *testing.T) {
 	s := newSite(t)
-	fleet, station := s.register(3), s.station(s.credential("station/"+gateway), client.StationOptions{})
+	fleet, station := s.register(3), s.station(s.credential("station:"+gateway), client.StationOptions{})
 	m, eui := fleet[0], fmt.Sprintf("%016x", fleet[0].eui)
 	typed := m.joined()
 	typed.Type = new("=<b>gas")

@@ -81,9 +81,9 @@ func newShardService(h *hosted) *shardService {
 	n := h.node
 	dir, on := n.feedDir(h.number), feed.Options{FS: n.FS, Process: n.Process, Gate: n.host.Gate(), SegmentBlocks: n.FeedSegmentBlocks}
 	s := &shardService{hosted: h, kept: feed.New(filepath.Join(dir, "kept"), on)}
-	on.Packs, on.Packing = n.raised, shard.ReadingPacking
+	on.Packs, on.Packing = n.raised, shard.KeyedReadings{Packing: shard.ReadingPacking}
 	s.readings = feed.New(filepath.Join(dir, "readings"), on)
-	on.Packing = shard.VerdictPacking
+	on.Packing = n.keyedVerdicts()
 	s.verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(func(visit func(*shard.State)) bool { return h.group.Do(func() { visit(s.state) }) })
 	s.state, s.tables = s.newState(), ledger.New(n.FS, n.tablesDir(h.number))
