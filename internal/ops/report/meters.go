@@ -124,4 +124,3 @@ func (w Worst) String() string { return asText(w.records(Printable)) }
 
 // WriteCSV writes a row for each meter.
 func (w Worst) WriteCSV(to io.Writer) error { return asCSV(to, w.records(inert)) }
-

@@ -57,4 +57,3 @@ func asText(records iter.Seq[[]string]) string {
 	table.Flush()
 	return b.String()
 }
-
