@@ -59,5 +59,10 @@ built-in water, about 5,000 lost transmissions each, so ±0.2):
 
 ## What a station can learn
 
-A receipt is sent when the report is stored, before any search, and says only that. It is the same whether or not a
-forged copy matched the prediction. Verdicts do depend on it, and stations cannot read them.
+A receipt is sent when the report is stored, before any search, and I took that to be enough. The independent check showed
+otherwise. A repaired copy freed its place at once, so a station could offer 200 spoilt copies, fill the shard with noise, and
+count: 2,680 were taken if the readings were as predicted, and 2,480 if not. That is one exact bit for each frame, with no key.
+
+Every damaged copy now counts against the room for 4 s, even one that a recent frame explains on arrival, since that frame may
+have been rebuilt. Charging only the station's own share would have left the leak to four stations together. The cost is that
+the limit is on damaged reports and not on those that wait: about twice as many, which a 16 GB node has room for ten times over.

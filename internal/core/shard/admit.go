@@ -37,6 +37,7 @@ func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool,
 	count := 0
 	l.unknown, l.addrs = l.unknown[:0], l.addrs[:0]
 	l.recent.age(now)
+	l.room.age(now)
 	l.warmReports(reports)
 	for r := range Reports(reports) {
 		if reason := l.sort(count, r); reason != taken {
@@ -91,13 +92,14 @@ func (l *Leader) sort(index int, r Report) api.RefusalReason {
 		l.judge(r, &Finding{Reason: api.Reason_REASON_NOISE})
 		return taken
 	}
+	// Copies outstay their charge only while commits are slow.
+	if !l.room.has(r.Station(), l.MaxHeld) || l.heldCount() >= l.MaxHeld {
+		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
+	}
+	l.room.charge(r.Station())
 	if f, ok := l.sibling(layout, data); ok {
 		l.judge(r, &f)
 		return taken
-	}
-	// The second half of the room is for the stations that have taken little of it.
-	if held := l.heldCount(); held >= l.MaxHeld || held >= l.MaxHeld/2 && l.heldFrom[r.Station()] >= l.MaxHeld/8 {
-		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	reason := api.Reason_REASON_NOISE
 	if l.registered(nwkAddr) && (layout.Profile() == frame.Plain || l.state.totals.sessions < l.SparseBelow || !l.Noise(r, layout)) {
@@ -111,7 +113,6 @@ func (l *Leader) sort(index int, r Report) api.RefusalReason {
 func (l *Leader) hold(r Report, reason api.Reason) {
 	l.entry = append(append(l.op(opHold), byte(reason)), r...)
 	l.holding++
-	l.heldFrom[r.Station()]++
 }
 
 func (l *Leader) heldCount() int { return int(l.state.totals.held) + l.holding }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"math/bits"
 
 	"fernmoor.example/reweave/api"
@@ -27,14 +28,38 @@ func (s *State) keepGaps(r row, next uint32) {
 	if !s.modern() || next <= max(m.next(), windowBits) {
 		return
 	}
-	for from, bottom := m.next()-uint32(m[trackedAt]), next-windowBits; from < bottom; {
+	bottom, accountedFrom := next-windowBits, m.accountedFrom()
+	for from := m.bottom(); from < bottom; {
 		to := m.endOfOpenRun(from, bottom)
 		if to > from {
 			s.gaps.open(r, from, to, m.unusedInWindow(), s.clock)
-			s.gaps.trim(r, s.totals.sessions, s.clock)
+			s.gaps.trim(r, s.totals.sessions, s.clock, func(of row, end uint32) {
+				if of == r { // whose window has yet to move
+					accountedFrom = max(accountedFrom, end)
+				} else {
+					s.gapDropped(of, end)
+				}
+			})
 		}
 		from = to + 1
 	}
+	session(s.sessions.editVolatile(r)).account(accountedFrom, max(bottom, m.bottom()))
+}
+
+// bottom returns the lowest counter that the window tracks.
+func (s session) bottom() uint32 { return s.next() - uint32(s[trackedAt]) }
+
+// accountedFrom returns the counter from which on none is closed without a reading.
+func (s session) accountedFrom() uint32 { return s.bottom() - uint32(le.Uint16(s[accountedAt:])) }
+
+func (s session) account(from, bottom uint32) {
+	le.PutUint16(s[accountedAt:], uint16(min(bottom-min(from, bottom), math.MaxUint16)))
+}
+
+// gapDropped notes that a session's counters before end may have been closed unused.
+func (s *State) gapDropped(r row, end uint32) {
+	m := session(s.sessions.editVolatile(r))
+	m.account(max(m.accountedFrom(), end), m.bottom())
 }
 
 // endOfOpenRun returns the first counter, from one in the window on, that is not open. It stops at limit.
@@ -57,7 +82,7 @@ func (s *State) useCounter(r row, fcnt uint32, phy []byte, recovered bool) {
 	m := session(s.sessions.editVolatile(r))
 	if m.counter(fcnt) == counterClosed {
 		s.gaps.fill(r, fcnt, s.clock)
-		s.gaps.trim(r, s.totals.sessions, s.clock)
+		s.gaps.trim(r, s.totals.sessions, s.clock, s.gapDropped)
 	}
 	m.deliver(fcnt, phy[len(phy)-1], recovered)
 	if s.modern() {
@@ -83,7 +108,7 @@ func (s *State) whyUndelivered(r row, fcnt uint32, phy []byte) api.Reason {
 		return api.Reason_REASON_COUNTER_RESET
 	case same:
 		return api.Reason_REASON_UNSPECIFIED
-	case state == counterDelivered:
+	case state == counterDelivered, s.modern() && fcnt >= m.accountedFrom():
 		return api.Reason_REASON_COUNTER_USED
 	}
 	return api.Reason_REASON_COUNTER_TOO_OLD

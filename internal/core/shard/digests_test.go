@@ -79,7 +79,7 @@ func TestAnOldCopyOfAFirstFrameIsNoReset(t *testing.T) {
 		report := r.heard(m, fcnt, 0)
 		r.offer(report)
 		r.wait(holdAtMost)
-		if r.verdictOf(report).GetReason() != api.Reason_REASON_COUNTER_TOO_OLD {
+		if r.verdictOf(report).GetReason() != api.Reason_REASON_COUNTER_USED {
 			t.Errorf("counter %d: got %v", fcnt, r.verdictOf(report))
 		}
 	}

@@ -152,14 +152,19 @@ func (gs *gaps) drop(of row) {
 }
 
 // trim keeps a session that has just gained a gap, and the table, within their limits.
-func (gs *gaps) trim(of row, sessions uint64, now time.Duration) {
+func (gs *gaps) trim(of row, sessions uint64, now time.Duration, dropped func(of row, end uint32)) {
+	drop := func(r row) {
+		g := gap(gs.at(r))
+		dropped(row(gapKey(g)), g.end())
+		gs.remove(r)
+	}
 	var space [gapsOfOneSession + 1]row
 	own := space[:0]
 	for r := range gs.find(uint64(of)) {
 		own = append(own, r)
 	}
 	if len(own) > gapsOfOneSession {
-		gs.remove(slices.MinFunc(own, gs.byWorth))
+		drop(slices.MinFunc(own, gs.byWorth))
 	}
 
 	const looks = 8
@@ -169,13 +174,13 @@ func (gs *gaps) trim(of row, sessions uint64, now time.Duration) {
 		switch g := gap(gs.at(gs.hand)); {
 		case isFree(g):
 		case g.wantedUntil() <= minutes(now):
-			gs.remove(gs.hand)
+			drop(gs.hand)
 		default:
 			wanted = append(wanted, gs.hand)
 		}
 	}
 	if gs.used() > mostGaps(sessions) && len(wanted) > 0 {
-		gs.remove(slices.MinFunc(wanted, gs.byWorth))
+		drop(slices.MinFunc(wanted, gs.byWorth))
 	}
 }
 

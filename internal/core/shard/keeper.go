@@ -73,9 +73,10 @@ func (h *Held) intact() bool {
 // networks' frames must not cost a damaged copy its place.
 func (l *Leader) unverified(r Report, reason api.Reason, next follows) {
 	l.keep(r, next)
-	if l.heldCount() >= l.MaxHeld/4 {
+	if l.room.all >= l.MaxHeld/4 {
 		l.judge(r, &Finding{Reason: reason})
 	} else {
+		l.room.charge(r.Station())
 		l.hold(r, reason)
 	}
 }

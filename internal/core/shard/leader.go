@@ -51,11 +51,11 @@ type Leader struct {
 	compactor    *compactor
 	spareCompact []byte
 
-	full     [][]byte // entries that come before entry
-	entry    []byte
-	spare    []byte         // memory for the next entry
-	heldFrom map[uint64]int // by station, those not applied yet included
-	holding  int            // opHolds that are not applied yet
+	full    [][]byte // entries that come before entry
+	entry   []byte
+	spare   []byte // memory for the next entry
+	room    room
+	holding int // opHolds that are not applied yet
 	// Callbacks wait in the order of their operations.
 	waiting    []func(stored bool)   // on entry
 	inFlight   [][]func(stored bool) // on each entry that Flush returned
@@ -84,14 +84,14 @@ type Leader struct {
 // of them at appliedAt. It resumes the search for each held copy.
 func NewLeader(s *State, appliedAt, now time.Duration, settings Settings) *Leader {
 	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: newLineup(settings.MaxHeld)}
-	l.heldFrom = map[uint64]int{}
+	l.room = newRoom(now)
 	l.since, l.sweep.at = now+l.skew, now+l.skew
 	l.recent = newRecent(settings.RecentBytes)
 	l.resumeKeeping(now)
 	for _, h := range s.held {
 		if h != nil {
 			l.holding++
-			l.heldFrom[h.Report.Station()]++
+			l.room.charge(h.Report.Station())
 			l.watch(h)
 		}
 	}

@@ -17,16 +17,18 @@ import (
 //	16 session id (8)    72 profile (1)        77 recoveries (1)
 //	                                           78 digests of counters 0, 1 (2)
 //	                                           80 kind (2)
+//	                                           82 accounted (2)
 //
 // The first level stores only the first 80 bytes.
 //
 // Bit i of the window is set if counter next-1-i was delivered. Only its low
 // `tracked` bits count: counters below those left the window, and are closed
-// unless a gap has them, or were used before the meter was registered.
+// unless a gap has them, or were used before the meter was registered. Of the
+// `accounted` counters just below those, every closed one is known to have been delivered.
 type session []byte
 
 const (
-	sessionBytes = 82
+	sessionBytes = 84
 	windowBits   = 128
 
 	flagEnded      = 1 << 0
@@ -40,14 +42,14 @@ const (
 	// flagTwin says that another live session has its address and network key.
 	flagTwin = 1 << 7
 
-	kindAt = 80
+	kindAt, accountedAt = 80, 82
 
 	profileAt, flagsAt, usualAt, trackedAt, recoveriesAt, digestsAt = 72, 73, 74, 76, 77, 78
 )
 
 // A reading changes the next counter, the window, and the bytes from the flags to the kind.
 var (
-	sessionShape      = newShape(sessionBytes, stretch{4, 8}, stretch{24, 40}, stretch{flagsAt, kindAt})
+	sessionShape      = newShape(sessionBytes, stretch{4, 8}, stretch{24, 40}, stretch{flagsAt, sessionBytes})
 	firstSessionShape = newShape(kindAt, stretch{4, 8}, stretch{24, 40}, stretch{flagsAt, kindAt})
 )
 

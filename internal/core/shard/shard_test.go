@@ -135,8 +135,8 @@ func TestOneStationCannotTakeAllTheRoomForHeldCopies(t *testing.T) {
 		t.Fatalf("the flooder had %d refusals, and another station %d", flood, other)
 	}
 	r.wait(holdAtMost)
-	if len(r.leader.heldFrom) != 0 {
-		t.Fatalf("counts were left behind: %v", r.leader.heldFrom)
+	if r.leader.room.age(r.now); len(r.leader.room.byStation) != 0 || r.leader.room.all != 0 {
+		t.Fatalf("counts were left behind: %v", r.leader.room)
 	}
 }
 

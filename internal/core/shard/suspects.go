@@ -144,11 +144,6 @@ func (l *Leader) isOf(h *Held, f *Finding) bool {
 
 func (l *Leader) released(h *Held) {
 	l.Released(l.state.clock - h.Since)
-	station := h.Report.Station()
-	l.heldFrom[station]--
-	if l.heldFrom[station] == 0 {
-		delete(l.heldFrom, station)
-	}
 	l.suspects.remove(l.addrOf(h), h)
 }
 

@@ -103,6 +103,7 @@ func (s *State) closeAs(r row, other session) {
 		m[i] |= other[i]
 	}
 	s.gaps.drop(r)
+	m.account(0, 0)
 	clear(s.digests.edit(r))
 }
 

@@ -123,7 +123,7 @@ func TestCleanCopiesAreNotRefusedOnCrowdedAddresses(t *testing.T) {
 		}
 	}
 	t.Logf("%d failed trials for %d frames", b.Totals().FailedTrials, frames)
-	if earned := 0.08 * verify.RiskPerTransmission * frames; b.Totals().Risk > earned {
+	if earned := 0.075 * verify.RiskPerTransmission * frames; b.Totals().Risk > earned {
 		t.Errorf("spent %g of the %g that they earn", b.Totals().Risk, earned)
 	}
 }
