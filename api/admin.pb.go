@@ -1711,7 +1711,9 @@ type ReplicaStatus struct {
 	// Part of a feed is corrupt or missing, and the replica waits to be rebuilt.
 	Damaged bool `protobuf:"varint,13,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The group waits, though a majority is in reach, and this replica would take a Vouch.
-	Vouchable     bool `protobuf:"varint,14,opt,name=vouchable,proto3" json:"vouchable,omitempty"`
+	Vouchable bool `protobuf:"varint,14,opt,name=vouchable,proto3" json:"vouchable,omitempty"`
+	// Absent for metadata, and while the replica is not ready.
+	Trend         *Trend `protobuf:"bytes,20,opt,name=trend,proto3" json:"trend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1844,6 +1846,101 @@ func (x *ReplicaStatus) GetVouchable() bool {
 	return false
 }
 
+func (x *ReplicaStatus) GetTrend() *Trend {
+	if x != nil {
+		return x.Trend
+	}
+	return nil
+}
+
+// Trend is what a replica has lately seen of its shard.
+type Trend struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The counts are of this long: about ten minutes, or less after a start.
+	Seconds  float64 `protobuf:"fixed64,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Verdicts uint64  `protobuf:"varint,2,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// Reports, indexed by Reason.
+	Unrecoverable []uint64 `protobuf:"varint,3,rep,packed,name=unrecoverable,proto3" json:"unrecoverable,omitempty"`
+	Delivered     uint64   `protobuf:"varint,4,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Lost          uint64   `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// By consumer, for how long readings have waited while it confirmed none.
+	StalledS      map[string]float64 `protobuf:"bytes,6,rep,name=stalled_s,json=stalledS,proto3" json:"stalled_s,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trend) Reset() {
+	*x = Trend{}
+	mi := &file_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trend) ProtoMessage() {}
+
+func (x *Trend) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trend.ProtoReflect.Descriptor instead.
+func (*Trend) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Trend) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Trend) GetVerdicts() uint64 {
+	if x != nil {
+		return x.Verdicts
+	}
+	return 0
+}
+
+func (x *Trend) GetUnrecoverable() []uint64 {
+	if x != nil {
+		return x.Unrecoverable
+	}
+	return nil
+}
+
+func (x *Trend) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
+	}
+	return 0
+}
+
+func (x *Trend) GetLost() uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *Trend) GetStalledS() map[string]float64 {
+	if x != nil {
+		return x.StalledS
+	}
+	return nil
+}
+
 type ShardTotals struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions uint64                 `protobuf:"varint,1,opt,name=sessions,proto3" json:"sessions,omitempty"`
@@ -1888,7 +1985,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1997,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2010,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -2071,16 +2168,18 @@ func (x *ShardTotals) GetAirtimeRetriesUs() uint64 {
 }
 
 type ConsumerLag struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	OldestNeeded  uint64                 `protobuf:"varint,2,opt,name=oldest_needed,json=oldestNeeded,proto3" json:"oldest_needed,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	OldestNeeded uint64                 `protobuf:"varint,2,opt,name=oldest_needed,json=oldestNeeded,proto3" json:"oldest_needed,omitempty"`
+	// It is past oldest_needed if readings are in doubt.
+	Confirmed     uint64 `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2191,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2204,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -2118,6 +2217,13 @@ func (x *ConsumerLag) GetName() string {
 func (x *ConsumerLag) GetOldestNeeded() uint64 {
 	if x != nil {
 		return x.OldestNeeded
+	}
+	return 0
+}
+
+func (x *ConsumerLag) GetConfirmed() uint64 {
+	if x != nil {
+		return x.Confirmed
 	}
 	return 0
 }
@@ -2140,7 +2246,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2258,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2271,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -2232,7 +2338,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2350,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2363,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -2311,7 +2417,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2429,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2442,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -2437,7 +2543,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2555,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2568,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -2488,7 +2594,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2606,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2619,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -2531,7 +2637,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2649,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2662,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type AcceptLossRequest struct {
@@ -2568,7 +2674,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2686,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2699,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -2613,7 +2719,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2731,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2744,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -2780,7 +2886,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10history_indexing\x18\x16 \x01(\bR\x0fhistoryIndexing\x125\n" +
 	"\bstations\x18\x12 \x03(\v2\x19.reweave.v1.StationStatusR\bstations\x12;\n" +
 	"\fworst_meters\x18\x13 \x03(\v2\x18.reweave.v1.MeterTroubleR\vworstMeters\x12@\n" +
-	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\"\xab\x03\n" +
+	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\"\xd4\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -2797,7 +2903,18 @@ const file_admin_proto_rawDesc = "" +
 	"\x06totals\x18\v \x01(\v2\x17.reweave.v1.ShardTotalsR\x06totals\x125\n" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
 	"\adamaged\x18\r \x01(\bR\adamaged\x12\x1c\n" +
-	"\tvouchable\x18\x0e \x01(\bR\tvouchable\"\xca\x06\n" +
+	"\tvouchable\x18\x0e \x01(\bR\tvouchable\x12'\n" +
+	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\"\x90\x02\n" +
+	"\x05Trend\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x1a\n" +
+	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\x12$\n" +
+	"\runrecoverable\x18\x03 \x03(\x04R\runrecoverable\x12\x1c\n" +
+	"\tdelivered\x18\x04 \x01(\x04R\tdelivered\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\x04R\x04lost\x12<\n" +
+	"\tstalled_s\x18\x06 \x03(\v2\x1f.reweave.v1.Trend.StalledSEntryR\bstalledS\x1a;\n" +
+	"\rStalledSEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xca\x06\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -2821,10 +2938,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x12rescues_taken_back\x18) \x01(\x04R\x10rescuesTakenBack\x12\x16\n" +
 	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +
 	"\x11losses_taken_back\x18+ \x01(\x04R\x0flossesTakenBack\x12,\n" +
-	"\x12airtime_retries_us\x18, \x01(\x04R\x10airtimeRetriesUs\"F\n" +
+	"\x12airtime_retries_us\x18, \x01(\x04R\x10airtimeRetriesUs\"d\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\"\xf6\x01\n" +
+	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\"\xf6\x01\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +
@@ -2891,7 +3009,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
@@ -2917,89 +3035,93 @@ var file_admin_proto_goTypes = []any{
 	(*ClusterStatus)(nil),        // 21: reweave.v1.ClusterStatus
 	(*NodeStatus)(nil),           // 22: reweave.v1.NodeStatus
 	(*ReplicaStatus)(nil),        // 23: reweave.v1.ReplicaStatus
-	(*ShardTotals)(nil),          // 24: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 25: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 26: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 27: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 28: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 29: reweave.v1.Replacement
-	(*VouchRequest)(nil),         // 30: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),        // 31: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),    // 32: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 33: reweave.v1.AcceptLossResponse
-	(Profile)(0),                 // 34: reweave.v1.Profile
-	(*Reading)(nil),              // 35: reweave.v1.Reading
-	(*Verdict)(nil),              // 36: reweave.v1.Verdict
-	(*Topology)(nil),             // 37: reweave.v1.Topology
-	(*Position)(nil),             // 38: reweave.v1.Position
-	(*Node)(nil),                 // 39: reweave.v1.Node
-	(*Revocation)(nil),           // 40: reweave.v1.Revocation
-	(*AccountsRequest)(nil),      // 41: reweave.v1.AccountsRequest
-	(*Accounts)(nil),             // 42: reweave.v1.Accounts
+	(*Trend)(nil),                // 24: reweave.v1.Trend
+	(*ShardTotals)(nil),          // 25: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),          // 26: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),        // 27: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),         // 28: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),       // 29: reweave.v1.TopologyChange
+	(*Replacement)(nil),          // 30: reweave.v1.Replacement
+	(*VouchRequest)(nil),         // 31: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),        // 32: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),    // 33: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 34: reweave.v1.AcceptLossResponse
+	nil,                          // 35: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                 // 36: reweave.v1.Profile
+	(*Reading)(nil),              // 37: reweave.v1.Reading
+	(*Verdict)(nil),              // 38: reweave.v1.Verdict
+	(*Topology)(nil),             // 39: reweave.v1.Topology
+	(*Position)(nil),             // 40: reweave.v1.Position
+	(*Node)(nil),                 // 41: reweave.v1.Node
+	(*Revocation)(nil),           // 42: reweave.v1.Revocation
+	(*AccountsRequest)(nil),      // 43: reweave.v1.AccountsRequest
+	(*Accounts)(nil),             // 44: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	34, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	36, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	7,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	12, // 4: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	34, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	36, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 6: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 7: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
 	11, // 8: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	35, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	36, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	37, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	38, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
 	11, // 11: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	35, // 12: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	36, // 13: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	27, // 14: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	37, // 12: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	38, // 13: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	28, // 14: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	19, // 15: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	12, // 16: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	27, // 17: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	37, // 18: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	28, // 17: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	39, // 18: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	22, // 19: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
 	23, // 20: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	26, // 21: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	27, // 22: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	35, // 23: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	24, // 24: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	25, // 25: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	7,  // 26: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	38, // 27: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	34, // 28: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	39, // 29: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	29, // 30: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	40, // 31: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	39, // 32: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 33: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 34: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	8,  // 35: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	10, // 36: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	13, // 37: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	15, // 38: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	17, // 39: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	41, // 40: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	20, // 41: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	28, // 42: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	32, // 43: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	30, // 44: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 45: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 46: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	9,  // 47: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	11, // 48: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	14, // 49: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	16, // 50: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	18, // 51: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	42, // 52: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	21, // 53: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	37, // 54: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	33, // 55: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	31, // 56: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	45, // [45:57] is the sub-list for method output_type
-	33, // [33:45] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 21: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	28, // 22: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	37, // 23: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	25, // 24: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	26, // 25: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	24, // 26: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	35, // 27: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	7,  // 28: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	40, // 29: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	36, // 30: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	41, // 31: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	30, // 32: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	42, // 33: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	41, // 34: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 35: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 36: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	8,  // 37: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	10, // 38: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	13, // 39: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	15, // 40: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	17, // 41: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	43, // 42: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	20, // 43: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	29, // 44: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	33, // 45: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	31, // 46: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 47: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 48: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	9,  // 49: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	11, // 50: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	14, // 51: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	16, // 52: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	18, // 53: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	44, // 54: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	21, // 55: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	39, // 56: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	34, // 57: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	32, // 58: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	47, // [47:59] is the sub-list for method output_type
+	35, // [35:47] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3012,7 +3134,7 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[27].OneofWrappers = []any{
+	file_admin_proto_msgTypes[28].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -3025,7 +3147,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,27 +1,19 @@
 package main
 
 import (
-	"errors"
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/cli"
 )
 
 // connection holds the flags of every command that talks to a cluster. Embed it.
-type connection struct {
-	Credential string   `env:"REWEAVE_CREDENTIAL" type:"path" placeholder:"FILE" help:"Credential file, from 'cluster init' or 'credential issue'."`
-	Server     []string `placeholder:"HOST:PORT" help:"Nodes to ask, in place of those that the credential lists."`
-}
+type connection struct{ cli.Access }
 
 // commandPatience rides out a failover, and still answers a person soon.
 const commandPatience = 10 * time.Second
 
-func (c *connection) credential() (*client.Credential, error) {
-	if c.Credential == "" {
-		return nil, errors.New("give a credential with --credential FILE, or in REWEAVE_CREDENTIAL")
-	}
-	return client.LoadCredential(c.Credential)
-}
+func (c *connection) credential() (*client.Credential, error) { return c.Load() }
 
 // client returns a client, which the caller closes.
 func (c *connection) client() (*client.Client, error) { return c.clientWith(commandPatience) }

@@ -3,18 +3,14 @@
 package main
 
 import (
-	"context"
-	"os"
-	"os/signal"
-	"runtime/debug"
-	"syscall"
-
 	"github.com/alecthomas/kong"
+
+	"fernmoor.example/reweave/internal/cli"
 )
 
-// cli lists the commands. Each has a file of its own and a method Run, which
+// commands lists them all. Each has a file of its own and a method Run, which
 // may take a context.Context that ends on SIGINT or SIGTERM.
-type cli struct {
+type commands struct {
 	Version kong.VersionFlag `help:"Print the version, and exit."`
 
 	Serve      serveCmd      `cmd:"" help:"Run one node of a cluster."`
@@ -32,24 +28,13 @@ type cli struct {
 	Stations   stationsCmd   `cmd:"" help:"Show which stations there are, and when each was last seen."`
 	Explain    explainCmd    `cmd:"" help:"Show what became of one meter's transmission."`
 	Dashboard  dashboardCmd  `cmd:"" help:"Watch the cluster in a browser."`
-	Station    stationCmd    `cmd:"" help:"Run the agent beside a gateway's packet forwarder."`
-	Inspect    inspectCmd    `cmd:"" help:"Show the reports that the agent would make of a captured datagram."`
+	Station    cli.Station   `cmd:"" help:"Run the agent beside a gateway's packet forwarder."`
+	Inspect    cli.Inspect   `cmd:"" help:"Show the reports that the agent would make of a captured datagram."`
 	Forward    forwardCmd    `cmd:"" help:"Carry readings to a network server, MQTT or PostgreSQL."`
 	Sim        simCmd        `cmd:"" help:"Make, score and play reception logs."`
 	Frame      frameCmd      `cmd:"" help:"Describe the on-air format."`
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	if len(os.Args) == 1 {
-		os.Args = append(os.Args, "--help")
-	}
-	build, _ := debug.ReadBuildInfo()
-	cmd := kong.Parse(&cli{},
-		kong.Name("reweave"),
-		kong.Vars{"version": build.Main.Version},
-		kong.Description("Recover corrupted meter packets from the copies that stations heard."),
-		kong.BindTo(ctx, (*context.Context)(nil)))
-	cmd.FatalIfErrorf(cmd.Run())
+	cli.Main(&commands{}, "reweave", "Recover corrupted meter packets from the copies that stations heard.")
 }

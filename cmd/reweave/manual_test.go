@@ -15,7 +15,7 @@ import (
 func TestOperatorsCommandsExist(t *testing.T) {
 	files, _ := filepath.Glob("../../deploy/systemd/*.service")
 	files = append(files, "../../docs/operations.md", "../../docs/getting-started.md", "../../docs/dashboard.md", "../../docs/sync.md", "../../internal/ops/health/problems.go")
-	root := kong.Must(&cli{}).Model.Node
+	root := kong.Must(&commands{}).Model.Node
 	usage := regexp.MustCompile("(?m)(?:^ *|`|/bin/|&& |until )reweave ([a-z][^`&;|\n]*)")
 	for _, file := range files {
 		text, err := os.ReadFile(file)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/cli"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/play"
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -145,7 +146,7 @@ func (c *simRunCmd) traffic() (play.Traffic, error) {
 }
 
 func (c *simRunCmd) join(config *play.Config) (err error) {
-	cluster := &connection{Credential: c.Credential}
+	cluster := &connection{cli.Access{Credential: c.Credential}}
 	if config.Admin, err = cluster.credential(); err != nil {
 		return err
 	}

@@ -30,7 +30,10 @@ func (r *reporting) print(report fmt.Stringer) error {
 	return err
 }
 
-type statusCmd struct{ reporting }
+type statusCmd struct {
+	reporting
+	NodesOnly bool `help:"Leave out the problems of meters, stations and consumers, as while upgrading nodes."`
+}
 
 func (statusCmd) Help() string {
 	return "Exits with 0 if the cluster is healthy, 2 if it is degraded, 3 if a group has no leader or no disk space, and 1 if no node could be asked."
@@ -38,11 +41,14 @@ func (statusCmd) Help() string {
 
 func (c *statusCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
-		status, err := health.Ask(ctx, admin, &api.StatusRequest{})
+		status, err := health.Ask(ctx, admin, &api.StatusRequest{Detail: !c.NodesOnly})
 		if err != nil {
 			return err
 		}
 		report := health.Assess(status, time.Now())
+		if c.NodesOnly {
+			report = report.OfNodes()
+		}
 		if err := c.print(report); err != nil || report.State == health.Healthy {
 			return err
 		}

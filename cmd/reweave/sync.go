@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -14,10 +12,12 @@ import (
 	"github.com/google/uuid"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/cli"
 	"fernmoor.example/reweave/internal/forward/mqtt"
 	"fernmoor.example/reweave/internal/ops/metersync"
 	"fernmoor.example/reweave/internal/ops/metersync/chirpstack"
 	"fernmoor.example/reweave/internal/ops/metersync/thingsstack"
+	"fernmoor.example/reweave/internal/probe"
 )
 
 type syncCmd struct {
@@ -34,7 +34,7 @@ type syncFlags struct {
 	Rate  int           `default:"1000" help:"Devices a second to ask about in a round."`
 	Every time.Duration `default:"1h" help:"Time from the start of one round to the next."`
 	State string        `default:"reweave-sync.json" type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Each sync needs its own."`
-	HTTP  string        `name:"http" placeholder:"ADDR" help:"Where to serve /metrics, /healthz and /readyz, with no authentication."`
+	cli.Probe
 	tlsFlags
 }
 
@@ -60,15 +60,11 @@ func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
 	return f.with(func(admin *client.Client) error {
 		config.Registry = admin
 		syncer := metersync.New(config)
-		if f.HTTP != "" {
-			listener, err := net.Listen("tcp", f.HTTP)
-			if err != nil {
-				return err
-			}
-			server := &http.Server{Handler: syncer.Handler(), ReadHeaderTimeout: 10 * time.Second}
-			defer server.Close()
-			go func() { _ = server.Serve(listener) }()
+		stop, err := probe.Serve(f.HTTP, syncer)
+		if err != nil {
+			return err
 		}
+		defer stop()
 		if f.Once {
 			return syncer.Once(ctx)
 		}

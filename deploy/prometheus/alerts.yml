@@ -98,6 +98,53 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Intact frames are not delivered: {{ $labels.reason }}. Check that rejoins reach Reweave."
+      - alert: ReweaveUnknownMeters
+        expr: >
+          sum(rate(reweave_reports_unrecoverable_total{reason="unknown_meter"}[10m]))
+          / sum(rate(reweave_verdicts_total[10m])) >= 0.1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of reports are of no known meter. Check that joins reach Reweave."
+      - alert: ReweaveReadingsLost
+        # A late reading takes its loss back. One lost for nine delivered is a tenth of all.
+        expr: >
+          9 * (sum(rate(reweave_readings_lost_total[30m])) - sum(rate(reweave_readings_taken_back_total{was="lost"}[30m])))
+          > sum(rate(reweave_readings_total[30m]))
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Over a tenth of readings are lost. reweave report says where.
+      - alert: ReweaveStationsGone
+        # A quantile, since a station that is moving has two connections for a moment.
+        expr: sum(reweave_station_connections) < 0.8 * quantile_over_time(0.99, sum(reweave_station_connections)[1d:1m])
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} stations are connected, a fifth fewer than in the last day. reweave stations list names the others."
+      - alert: ReweaveConsumerStalled
+        expr: max by (consumer) (reweave_consumer_stalled_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.consumer }} has left readings waiting for {{ $value | humanizeDuration }}. Its forwarder or target is down."
+      - alert: ReweaveProcessDown
+        expr: up{job=~"reweave-(forward|sync)"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer."
+      - alert: ReweaveSyncFailing
+        expr: reweave_sync_up == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Joins are not followed: the sync at {{ $labels.instance }} cannot use its {{ $labels.part }}."
+      - alert: ReweaveAgentLosingReports
+        expr: increase(reweave_agent_reports_total{to="cluster", outcome="turned_away"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The spool at {{ $labels.instance }} is full or failing, and reports are lost."
       - alert: ReweaveKeptFramesCrowded
         expr: max(reweave_kept_room_used_ratio) > 0.5
         labels: {severity: warning}

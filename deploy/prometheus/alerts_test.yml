@@ -31,6 +31,15 @@ tests:
       - {series: 'reweave_disk_size_bytes', values: 100x130}
       - {series: 'reweave_consumer_lag_readings', values: 5000x130}
       - {series: 'reweave_certificate_expiry_timestamp_seconds', values: 31536000x130}
+      - {series: 'reweave_reports_unrecoverable_total{reason="unknown_meter"}', values: 0+9000x130}
+      - {series: 'reweave_readings_lost_total', values: 0+12000x130}
+      - {series: 'reweave_readings_taken_back_total{was="lost"}', values: 0+9000x130}
+      - {series: 'reweave_station_connections', values: 1800x60 2400 1600x68}
+      - {series: 'reweave_consumer_stalled_seconds{consumer="billing"}', values: 2x130}
+      - {series: 'up{job="reweave-forward"}', values: 1x130}
+      - {series: 'up{job="reweave-station"}', values: 0x130}
+      - {series: 'reweave_sync_up{part="events"}', values: 1x130}
+      - {series: 'reweave_agent_reports_total{to="cluster",outcome="turned_away"}', values: 7x130}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 130m, exp_samples: []}
 
@@ -63,6 +72,14 @@ tests:
       - {series: 'reweave_disk_size_bytes', values: 100x130}
       - {series: 'reweave_consumer_lag_readings', values: 5000x130}
       - {series: 'reweave_certificate_expiry_timestamp_seconds', values: 864000x130}
+      - {series: 'reweave_reports_unrecoverable_total{reason="unknown_meter"}', values: 0+36000x130}
+      - {series: 'reweave_readings_lost_total', values: 0+100x130}
+      - {series: 'reweave_readings_taken_back_total{was="lost"}', values: 0x130}
+      - {series: 'reweave_station_connections', values: 1800x60 900x69}
+      - {series: 'reweave_consumer_stalled_seconds{consumer="billing"}', values: 0+60x130}
+      - {series: 'up{job="reweave-forward"}', values: 0x130}
+      - {series: 'reweave_sync_up{part="events"}', values: 0x130}
+      - {series: 'reweave_agent_reports_total{to="cluster",outcome="turned_away"}', values: 0+1x130}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 130m
@@ -86,3 +103,10 @@ tests:
           - {labels: '{alertname="ReweaveKeptFramesDropped"}', value: 1}
           - {labels: '{alertname="ReweavePlainContested"}', value: 1}
           - {labels: '{alertname="ReweaveCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="ReweaveUnknownMeters"}', value: 1}
+          - {labels: '{alertname="ReweaveReadingsLost"}', value: 1}
+          - {labels: '{alertname="ReweaveStationsGone"}', value: 1}
+          - {labels: '{alertname="ReweaveConsumerStalled"}', value: 1}
+          - {labels: '{alertname="ReweaveProcessDown"}', value: 1}
+          - {labels: '{alertname="ReweaveSyncFailing"}', value: 1}
+          - {labels: '{alertname="ReweaveAgentLosingReports"}', value: 1}

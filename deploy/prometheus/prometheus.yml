@@ -1,4 +1,4 @@
-# Each node serves metrics at its --http address.
+# Each process serves metrics at its --http address.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -7,3 +7,13 @@ scrape_configs:
   - job_name: reweave
     static_configs:
       - targets: ["10.0.0.1:9470", "10.0.0.2:9470", "10.0.0.3:9470"]
+  - job_name: reweave-forward
+    static_configs:
+      - targets: ["10.0.0.5:9471"]
+  - job_name: reweave-sync
+    static_configs:
+      - targets: ["10.0.0.5:9472"]
+  # Only for gateways that Prometheus can reach. The nodes tell when stations are gone.
+  - job_name: reweave-station
+    static_configs:
+      - targets: ["10.1.0.1:9473"]

@@ -35,7 +35,7 @@ var (
 func TestMain(m *testing.M) {
 	dir := must(os.MkdirTemp("", "reweave"))
 	defer os.RemoveAll(dir)
-	install := exec.Command("go", "install", "fernmoor.example/reweave/cmd/reweave")
+	install := exec.Command("go", "install", "fernmoor.example/reweave/cmd/...")
 	install.Env, install.Stderr = append(os.Environ(), "GOBIN="+dir, "CGO_ENABLED=0"), os.Stderr // as for a gateway
 	check(install.Run())
 	binary = filepath.Join(dir, "reweave")

@@ -6,9 +6,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,13 +24,14 @@ import (
 type gateway struct {
 	*semtechtest.Gateway
 	agent *localcluster.Process
+	http  string
 }
 
 func (c *cluster) startGateway(eui frame.EUI64, networkServer string) gateway {
 	c.reweave("credential", "issue", "station", eui.String(), "--out", c.dir)
-	address := must(localcluster.FreeAddress())
-	g := gateway{semtechtest.NewGateway(c.t, uint64(eui), address), start(c.t, binary, "station", "--listen", address,
-		"--credential", filepath.Join(c.dir, "station-"+eui.String()+".pem"), "--network-server", networkServer, "--spool", c.t.TempDir())}
+	address, probes := must(localcluster.FreeAddress()), must(localcluster.FreeAddress())
+	g := gateway{semtechtest.NewGateway(c.t, uint64(eui), address), start(c.t, binary+"-station", "--listen", address, "--http", probes,
+		"--credential", filepath.Join(c.dir, "station-"+eui.String()+".pem"), "--network-server", networkServer, "--spool", c.t.TempDir()), probes}
 	g.Pull()
 	return g
 }
@@ -176,6 +179,7 @@ func TestAgentKeepsReportsThroughAnOutageAndItsOwnDeath(t *testing.T) {
 		hear(meter)
 	}
 	time.Sleep(time.Second) // a PUSH_ACK comes before the spool's write
+	awaitPage(t, g.http, "/readyz", "503 reports wait")
 	restart(g.agent)
 	for _, node := range c.nodes {
 		check(node.Start())
@@ -194,9 +198,27 @@ func TestAgentKeepsReportsThroughAnOutageAndItsOwnDeath(t *testing.T) {
 	if len(seen) != readings+1 || live > readings/2 {
 		t.Errorf("%d distinct readings, with the live one at place %d", len(seen), live)
 	}
+	awaitPage(t, g.http, "/readyz", "200")
+	for range 100 {
+		awaitPage(t, g.http, "/metrics", `reweave_agent_frames_total{outcome="reported"} 1`)
+	}
 	peak := g.agent.Usage().PeakResident
 	t.Logf("the live reading came at place %d; the agent's peak was %.1f MB resident", live, float64(peak)/1e6)
 	if peak > 30e6 {
 		t.Error("that is over 30 MB")
 	}
+}
+
+// awaitPage waits for a probe's status code and text to hold want.
+func awaitPage(t *testing.T, address, path, want string) {
+	t.Helper()
+	await.Until(t, path+" to say "+want, func() bool {
+		response, err := http.Get("http://" + address + path)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return strings.Contains(fmt.Sprint(response.StatusCode, " ", string(text)), want)
+	})
 }

@@ -1,41 +1,28 @@
 package server
 
 import (
-	"fmt"
-	"net"
-	"net/http"
-	"sync"
-	"time"
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"fernmoor.example/reweave/internal/probe"
 )
 
-// serveHTTP serves health, readiness and metrics, which hold no readings or keys.
-// It begins before all else: a node that waits for its peers, or reads a long log, is alive.
-func (s *server) serveHTTP() (stop func(), err error) {
-	if s.HTTP == "" {
-		return func() {}, nil
+// serveHTTP begins before all else: a node that waits for its peers, or reads a long log, is alive.
+func (s *server) serveHTTP() (stop func(), err error) { return probe.Serve(s.HTTP, s) }
+
+// Metrics implements probe.Subject.
+func (s *server) Metrics() prometheus.Gatherer {
+	if n := s.node.Load(); n != nil {
+		return n.Metrics().Registry()
 	}
-	listener, err := net.Listen("tcp", s.HTTP)
-	if err != nil {
-		return nil, err
+	return nil
+}
+
+// Problem implements probe.Subject.
+func (s *server) Problem() error {
+	if n := s.node.Load(); n == nil || !n.Ready() {
+		return errors.New("not ready: reweave status says why")
 	}
-	metrics := sync.OnceValue(func() http.Handler { return s.node.Load().Metrics().Handler() })
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
-		if s.node.Load() == nil {
-			http.Error(w, "starting", http.StatusServiceUnavailable)
-			return
-		}
-		metrics().ServeHTTP(w, r)
-	})
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if n := s.node.Load(); n == nil || !n.Ready() {
-			http.Error(w, "not ready: reweave status says why", http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ready")
-	})
-	probes := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { _ = probes.Serve(listener) }() // it ends with Close
-	return func() { _ = probes.Close() }, nil
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/probe"
 	"fernmoor.example/reweave/internal/station/semtech"
 	"fernmoor.example/reweave/internal/station/spool"
 )
@@ -36,6 +37,7 @@ type Config struct {
 	SpoolDir      string
 	SpoolBytes    int64
 	Connect       Connect
+	HTTP          string       // where to serve metrics and health, or ""
 	Log           *slog.Logger // from QueueLog
 }
 
@@ -72,6 +74,11 @@ type agent struct {
 // Run serves until ctx ends. What is unacknowledged then stays in the spool.
 func Run(ctx context.Context, config Config) error {
 	a := &agent{Config: config, malformed: newComplaint(), wrongGateway: newComplaint()}
+	stopProbes, err := probe.Serve(a.HTTP, newMonitor(&a.counts))
+	if err != nil {
+		return errors.Join(err, a.Forwarder.Close())
+	}
+	defer stopProbes()
 	a.Log.Info("listening for the packet forwarder", "address", a.Forwarder.LocalAddr(), "gateway", a.Gateway, "network_server", a.NetworkServer)
 	tasks, ctx := errgroup.WithContext(ctx)
 	clusterBytes := a.SpoolBytes
@@ -91,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 		each(time.Tick(totalsEvery), ctx.Done(), func() { a.counts.log(a.Log) })
 		return a.Forwarder.Close()
 	})
-	err := tasks.Wait()
+	err = tasks.Wait()
 	a.relay.wait()
 	a.counts.log(a.Log)
 	return err
@@ -127,6 +134,7 @@ func (a *agent) listen() error {
 			a.countMalformed(err)
 			continue
 		}
+		a.counts.heardUnix.Store(time.Now().Unix())
 		// The forwarder stops reading its radio while it waits for a PUSH_ACK, and
 		// may be set to quit when PULL_ACKs stay away, as they would in an outage.
 		if d.Kind == semtech.PushData || d.Kind == semtech.PullData {

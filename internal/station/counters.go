@@ -12,6 +12,7 @@ type counters struct {
 	passed          atomic.Uint64
 	noise           atomic.Uint64
 	malformed       atomic.Uint64 // datagrams and rxpk objects
+	heardUnix       atomic.Int64  // when the packet forwarder last sent a datagram
 	downlinks       atomic.Uint64
 	cluster, server outboxCounters
 }
@@ -21,6 +22,7 @@ type outboxCounters struct {
 	rejected   atomic.Uint64 // for good
 	turnedAway atomic.Uint64 // neither spooled nor acknowledged: lost
 	spoolBytes atomic.Int64  // at present
+	stalled    atomic.Bool   // some reports have not been answered in time
 }
 
 func (c *counters) log(log *slog.Logger) {

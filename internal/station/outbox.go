@@ -65,7 +65,6 @@ type outbox struct {
 	loaded    []spool.Entry       // backlog yet to be offered
 	unwritten []*pending
 	finished  []*pending // to be settled if answered, or else parked
-	stalled   bool       // some reports have not been answered in time
 }
 
 // pending is a report that the outbox holds in memory.
@@ -250,8 +249,8 @@ func (o *outbox) tidy(now time.Time) []string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.loaded = append(o.loaded, entries...)
-	if o.stalled && len(o.backlog)+len(o.loaded)+len(o.finished) == 0 && !o.spool.HasBacklog() {
-		o.stalled = false
+	if o.counts.stalled.Load() && len(o.backlog)+len(o.loaded)+len(o.finished) == 0 && !o.spool.HasBacklog() {
+		o.counts.stalled.Store(false)
 		o.log.Info("the backlog is cleared")
 	}
 	return toSync
@@ -281,10 +280,10 @@ func (o *outbox) expire(now time.Time) {
 		if now.Sub(p.Heard) <= liveFor {
 			return
 		}
-		if !o.stalled {
+		if !o.counts.stalled.Load() {
 			o.log.Warn("the cluster has not acknowledged in 10 s; spooling")
 		}
-		o.stalled = true
+		o.counts.stalled.Store(true)
 		o.uplink.Withdraw(id)
 		delete(o.live, id)
 		o.finish(p)
@@ -298,6 +297,6 @@ func (o *outbox) offerBacklog() {
 			return // for now, as when an id from an earlier run is in use
 		}
 		o.backlog[e.Report.Id], o.loaded = &pending{Entry: e, place: withSpool}, o.loaded[1:]
-		o.stalled = true
+		o.counts.stalled.Store(true)
 	}
 }

@@ -227,7 +227,7 @@ func (s *State) Needed() uint64 { return s.needed }
 func (s *State) Lags() []*api.ConsumerLag {
 	lags := make([]*api.ConsumerLag, len(s.consumers))
 	for i, c := range s.consumers {
-		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded()}
+		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed}
 	}
 	return lags
 }

@@ -67,7 +67,7 @@ type Consumer struct {
 
 const secondsAYear = 365.25 * 24 * 3600
 
-// Assess judges the cluster. Now is used only for certificates' expiry.
+// Assess judges the cluster. Stations that are gone show only in a status with detail.
 func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status), Consumers: []Consumer{}}
 	r.ReadingBytes = topology.ReadingBytes(status.Topology)
@@ -91,11 +91,22 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	}
 	slices.SortFunc(r.Consumers, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
 
-	r.Problems = problemsOf(r, status, now)
-	if len(r.Problems) > 0 {
+	r.Problems = append(problemsOf(r, status, now), trafficProblems(status, now)...)
+	r.judge()
+	return r
+}
+
+// OfNodes leaves out the problems of meters, stations and consumers.
+func (r Report) OfNodes() Report {
+	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic })
+	r.judge()
+	return r
+}
+
+func (r *Report) judge() {
+	if r.State = Healthy; len(r.Problems) > 0 {
 		r.State = r.Problems[0].State
 	}
-	return r
 }
 
 // WrongPerYear extends to a year the expected wrong deliveries of some seconds.

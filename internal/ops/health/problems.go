@@ -17,6 +17,8 @@ type Problem struct {
 	What    string   `json:"what"`
 	Details []string `json:"details,omitempty"`
 	Do      string   `json:"do,omitempty"`
+	// Traffic marks a problem of meters, stations or consumers, and not of the nodes.
+	Traffic bool `json:"traffic,omitempty"`
 }
 
 const maxDetails = 6

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
@@ -148,22 +146,11 @@ func (m *monitor) finished(found *tally, took time.Duration) {
 	m.log.Info("the round is over", args...)
 }
 
-// Handler serves /metrics, /healthz, and /readyz, which fails while joins are not being followed.
-func (m *monitor) Handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := m.problem(); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
-	return mux
-}
+// Metrics implements probe.Subject.
+func (m *monitor) Metrics() prometheus.Gatherer { return m.registry }
 
-func (m *monitor) problem() (all error) {
+// Problem says why joins are not being followed, if they are not.
+func (m *monitor) Problem() (all error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for of, err := range m.problems {

@@ -21,6 +21,9 @@ func TestAlertsAndDocsUseRealMetrics(t *testing.T) {
 	manual := read("docs/operations.md")
 	selector := regexp.MustCompile(`(reweave_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`)
 	for _, m := range selector.FindAllStringSubmatch(read("deploy/prometheus/alerts.yml")+manual, -1) {
+		if strings.HasPrefix(m[1], "reweave_agent_") || strings.HasPrefix(m[1], "reweave_forward_") || strings.HasPrefix(m[1], "reweave_sync_") {
+			continue // not a node's
+		}
 		series := `(?m)^(# TYPE )?` + m[1] + `[ {]`
 		if m[2] != "" {
 			series = `(?m)^` + m[1] + `\{` + m[2] + `="(` + m[3] + `)"\}`

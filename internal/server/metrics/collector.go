@@ -61,7 +61,7 @@ func (e emitter) risk(s *api.NodeStatus, plainTrials uint64) {
 
 func (e emitter) groups(s *api.NodeStatus) {
 	var leading, following, leaderless, waiting, sessions, held float64
-	lag := map[string]uint64{}
+	lag, stalled := map[string]uint64{}, map[string]float64{}
 	for _, r := range s.Replicas {
 		if r.Waiting != "" {
 			waiting++
@@ -75,6 +75,7 @@ func (e emitter) groups(s *api.NodeStatus) {
 			held += float64(r.Totals.GetHeld())
 			for _, c := range r.Consumers {
 				lag[c.Name] += growth(c.OldestNeeded, r.Totals.GetReadingsClean()+r.Totals.GetReadingsRecovered())
+				stalled[c.Name] = max(stalled[c.Name], r.Trend.GetStalledS()[c.Name])
 			}
 		default:
 			following++
@@ -89,6 +90,8 @@ func (e emitter) groups(s *api.NodeStatus) {
 	for name, readings := range lag {
 		e.gauge("reweave_consumer_lag_readings", "Readings kept for a consumer in the shards that this node leads.",
 			float64(readings), "consumer", name)
+		e.gauge("reweave_consumer_stalled_seconds", "The longest that readings of one of those shards have waited while it confirmed none.",
+			stalled[name], "consumer", name)
 	}
 }
 

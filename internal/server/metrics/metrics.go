@@ -5,7 +5,6 @@
 package metrics
 
 import (
-	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"fernmoor.example/reweave/api"
 )
@@ -70,10 +68,8 @@ func New(status func() *api.NodeStatus) *Node {
 // they are looked at only when scraped, and a change of leader leaves a longer stretch uncounted.
 func (n *Node) Look() { n.led.update(n.status) }
 
-// Handler serves the metrics in Prometheus's formats.
-func (n *Node) Handler() http.Handler {
-	return promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
-}
+// Registry returns all the metrics.
+func (n *Node) Registry() prometheus.Gatherer { return n.registry }
 
 // Refused counts reports refused for one of the reasons that api defines.
 func (n *Node) Refused(reason api.RefusalReason, reports int) {

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/trend"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/routing"
 )
@@ -37,6 +38,7 @@ type hosted struct {
 	group   *replica.Group
 	service service
 	shard   *shardService // the service, unless this is the metadata group
+	trend   trend.Shard
 
 	mu         sync.Mutex
 	inbox      []routing.Request

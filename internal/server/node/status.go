@@ -89,6 +89,7 @@ func (h *hosted) status() *api.ReplicaStatus {
 	if h.shard != nil {
 		sum := h.shard.summary.Load()
 		s.Totals, s.Consumers, s.Damaged = sum.totals, sum.lags, h.shard.damaged()
+		s.Trend = h.trend.Observe(h.node.now(), s)
 	}
 	return s
 }

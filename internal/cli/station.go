@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -32,20 +32,23 @@ func (f *triageFlags) triage() (station.Triage, error) {
 	return station.Triage{Lengths: f.ReadingBytes, Learned: new(station.Learned), Prefixes: f.Prefix}, nil
 }
 
-type stationCmd struct {
-	connection
+// Station is the command that runs the agent.
+type Station struct {
+	Access
 	triageFlags
+	Probe
 	Listen        string `default:"127.0.0.1:1700" placeholder:"HOST:PORT" help:"Where the packet forwarder sends (${default})."`
 	NetworkServer string `required:"" placeholder:"HOST:PORT" help:"Semtech UDP address of the network server, which gets joins and all standard frames; or 'none'."`
 	Spool         string `default:"/var/lib/reweave/spool" type:"path" placeholder:"DIR" help:"Where reports wait until they are acknowledged (${default})."`
 	SpoolMB       uint32 `default:"256" help:"Most that the spool may hold, in MiB."`
 }
 
-func (c *stationCmd) Run(ctx context.Context) error {
+// Run serves until ctx ends.
+func (c *Station) Run(ctx context.Context) error {
 	// A gateway has little memory, and each processor costs the runtime some.
 	runtime.GOMAXPROCS(2)
 	debug.SetGCPercent(25)
-	credential, err := c.credential()
+	credential, err := c.Load()
 	if err != nil {
 		return err
 	}
@@ -77,16 +80,18 @@ func (c *stationCmd) Run(ctx context.Context) error {
 	return station.Run(ctx, station.Config{
 		Forwarder: socket, NetworkServer: c.NetworkServer, Gateway: frame.EUI64(credential.Identity().StationEUI()),
 		Triage: triage, SpoolDir: c.Spool, SpoolBytes: int64(c.SpoolMB) << 20,
-		Connect: station.Cluster(credential, c.Server, triage.Learned, log), Log: log,
+		Connect: station.Cluster(credential, c.Server, triage.Learned, log), Log: log, HTTP: c.HTTP,
 	})
 }
 
-type inspectCmd struct {
+// Inspect is the command that shows what the agent would do.
+type Inspect struct {
 	triageFlags
 	File *os.File `arg:"" help:"One PUSH_DATA datagram, or its JSON alone; - for standard input."`
 }
 
-func (c *inspectCmd) Run() error {
+// Run prints the reports.
+func (c *Inspect) Run() error {
 	defer c.File.Close()
 	triage, err := c.triage()
 	if err != nil {

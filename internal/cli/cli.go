@@ -1,0 +1,48 @@
+// Package cli is what the two programs share: reweave, and reweave-station, which is its agent alone.
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"fernmoor.example/reweave/client"
+)
+
+// Main parses the command line into a kong grammar, and runs its command. That
+// may take a context.Context, which ends on SIGINT or SIGTERM.
+func Main(grammar any, name, description string) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	build, _ := debug.ReadBuildInfo()
+	cmd := kong.Parse(grammar, kong.Name(name), kong.Description(description),
+		kong.Vars{"version": build.Main.Version}, kong.BindTo(ctx, (*context.Context)(nil)))
+	cmd.FatalIfErrorf(cmd.Run())
+}
+
+// Access holds the flags of every command that talks to a cluster.
+type Access struct {
+	Credential string   `env:"REWEAVE_CREDENTIAL" type:"path" placeholder:"FILE" help:"Credential file, from 'cluster init' or 'credential issue'."`
+	Server     []string `placeholder:"HOST:PORT" help:"Nodes to ask, in place of those that the credential lists."`
+}
+
+// Load reads the credential.
+func (a *Access) Load() (*client.Credential, error) {
+	if a.Credential == "" {
+		return nil, errors.New("give a credential with --credential FILE, or in REWEAVE_CREDENTIAL")
+	}
+	return client.LoadCredential(a.Credential)
+}
+
+// Probe is the flag of the commands that run beside a cluster.
+type Probe struct {
+	HTTP string `name:"http" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz, with no authentication."`
+}

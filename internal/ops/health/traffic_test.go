@@ -1,0 +1,58 @@
+package health
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+func TestTrafficProblems(t *testing.T) {
+	trend := func(t *api.Trend) func(*api.ClusterStatus) {
+		return func(s *api.ClusterStatus) {
+			t.Seconds = 600
+			s.Nodes[0].Replicas[0].Trend = &api.Trend{Seconds: 5} // it has just started
+			s.Nodes[1].Replicas[0].Trend, s.Nodes[2].Replicas[0].Trend = t, t
+		}
+	}
+	unknown := func(reports, of uint64) *api.Trend {
+		t := &api.Trend{Verdicts: of, Unrecoverable: make([]uint64, api.Reason_REASON_UNKNOWN_METER+1)}
+		t.Unrecoverable[api.Reason_REASON_UNKNOWN_METER] = reports
+		return t
+	}
+	// Ten stations have left node 1, and the first few have turned up at node 2.
+	stations := func(moved int, ago time.Duration, revoked ...*api.Revocation) func(*api.ClusterStatus) {
+		return func(s *api.ClusterStatus) {
+			for i := range 10 {
+				s.Nodes[0].Stations = append(s.Nodes[0].Stations, &api.StationStatus{Station: uint64(i), LastReportUnixMs: now.Add(-ago).UnixMilli()})
+				s.Nodes[1].Stations = append(s.Nodes[1].Stations, &api.StationStatus{Station: uint64(i), Connected: i < moved})
+			}
+			s.Topology.Revoked = revoked
+		}
+	}
+	for name, c := range map[string]struct {
+		change func(*api.ClusterStatus)
+		says   string
+	}{
+		"a fifth unknown":    {trend(unknown(200, 1000)), "20% of reports (200) gave no reading: unknown_meter"},
+		"some neighbours":    {trend(unknown(50, 1000)), ""},
+		"too few to tell":    {trend(unknown(5, 6)), ""},
+		"lost readings":      {trend(&api.Trend{Delivered: 300, Lost: 100}), "25% of readings (100) were lost"},
+		"the usual loss":     {trend(&api.Trend{Delivered: 9600, Lost: 400}), ""},
+		"a dead forwarder":   {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 90}}), "ops/mqtt has left readings waiting for 1m30s"},
+		"a restarting one":   {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 9}}), ""},
+		"half are gone":      {stations(5, time.Hour), "5 of the last day's 10 stations"},
+		"one is gone":        {stations(9, time.Hour), ""},
+		"they are moving":    {stations(0, time.Second), ""},
+		"they left long ago": {stations(5, 48*time.Hour), ""},
+		"one of two retired": {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009"}), ""},
+	} {
+		status := sound()
+		c.change(status)
+		r := Assess(status, now)
+		if (r.State == Healthy) != (c.says == "") || !strings.Contains(r.String(), c.says) || r.OfNodes().State != Healthy {
+			t.Errorf("%s: want %q, got\n%v", name, c.says, r)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package station
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// forwarderSilence is several of a packet forwarder's keepalives, which come every 10 s as a rule.
+const forwarderSilence = 2 * time.Minute
+
+// monitor is the agent's probe.Subject.
+type monitor struct {
+	counts   *counters
+	registry *prometheus.Registry
+}
+
+func newMonitor(c *counters) monitor {
+	m := monitor{c, prometheus.NewRegistry()}
+	with := promauto.With(m.registry)
+	count := func(name, help string, labels prometheus.Labels, n *atomic.Uint64) {
+		with.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(n.Load()) })
+	}
+	gauge := func(name, help string, labels prometheus.Labels, n *atomic.Int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(n.Load()) })
+	}
+	for outcome, n := range map[string]*atomic.Uint64{"reported": &c.reported, "passed": &c.passed, "noise": &c.noise, "malformed": &c.malformed} {
+		count("reweave_agent_frames_total", "Frames from the packet forwarder.", prometheus.Labels{"outcome": outcome}, n)
+	}
+	for to, out := range map[string]*outboxCounters{"cluster": &c.cluster, "network_server": &c.server} {
+		for outcome, n := range map[string]*atomic.Uint64{"acked": &out.acked, "rejected": &out.rejected, "turned_away": &out.turnedAway} {
+			count("reweave_agent_reports_total", "Reports that the agent is done with. Those turned away are lost.", prometheus.Labels{"to": to, "outcome": outcome}, n)
+		}
+		gauge("reweave_agent_spool_bytes", "Size of the spool.", prometheus.Labels{"to": to}, &out.spoolBytes)
+	}
+	gauge("reweave_agent_last_datagram_timestamp_seconds", "When the packet forwarder last sent anything, or 0.", nil, &c.heardUnix)
+	return m
+}
+
+func (m monitor) Metrics() prometheus.Gatherer { return m.registry }
+
+func (m monitor) Problem() (err error) {
+	if m.counts.cluster.stalled.Load() {
+		err = errors.New("reports wait in the spool for the cluster")
+	}
+	if time.Since(time.Unix(m.counts.heardUnix.Load(), 0)) > forwarderSilence {
+		err = errors.Join(err, errors.New("the packet forwarder is silent"))
+	}
+	return err
+}
