@@ -80,10 +80,14 @@ func (t Triage) layout(r *api.Report) *frame.Layout {
 		}
 		return frame.Default().Layout(frame.Plain)
 	}
+	return t.lengths().Guess(r.Frame)
+}
+
+func (t Triage) lengths() frame.Lengths {
 	if learned := t.Learned.lengths(); learned != nil {
-		return learned.Guess(r.Frame)
+		return learned
 	}
-	return t.Lengths.Guess(r.Frame)
+	return t.Lengths
 }
 
 // The first byte of each kind of frame that a LoRaWAN device sends.
@@ -126,8 +130,12 @@ func (t Triage) ours(r *api.Report) bool {
 		return true
 	}
 	// A plain frame with a bad CRC is never repaired, but its verdict is how an
-	// operator finds the meters that need another profile.
+	// operator finds the meters that need another profile. Its header may be hit too,
+	// and a pilot that never saw such damage would flatter repair.
 	plain := frame.Default().Layout(frame.Plain)
+	if r.Crc == api.RadioCRC_RADIO_CRC_BAD && slices.Contains(t.lengths(), len(r.Frame)-plain.Size()+plain.ReadingLen()) {
+		return true
+	}
 	return plain.Intact(r.Frame) && (len(t.Prefixes) == 0 ||
 		slices.ContainsFunc(t.Prefixes, func(p Prefix) bool { return p.contains(plain.Addr(r.Frame)) }))
 }
