@@ -3,6 +3,7 @@ package score
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
@@ -35,6 +36,7 @@ type meter struct {
 type delivery struct {
 	sim.ReadingID
 	payload []byte
+	offered time.Duration // of the copy that sufficed
 }
 
 func newRegistry(fleet sim.Fleet, log []sim.Transmission) *registry {
@@ -60,7 +62,7 @@ func newRegistry(fleet sim.Fleet, log []sim.Transmission) *registry {
 			m := &r.listed[i]
 			if s := senders[m.index]; turn < len(s.Earlier) {
 				e := s.Earlier[turn]
-				r.deliver([]delivery{{sim.ReadingID{Meter: m.index, FCnt: e.FCnt}, fleet.AppendPayload(nil, s.EarlierLine(m.index, e))}})
+				r.deliver([]delivery{{ReadingID: sim.ReadingID{Meter: m.index, FCnt: e.FCnt}, payload: fleet.AppendPayload(nil, s.EarlierLine(m.index, e))}})
 				r.fit()
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
@@ -43,14 +44,30 @@ func (p product) Learn(h *repair.Habits, l *frame.Layout, c repair.Copy, sent []
 // Log scores the product's repair. All of the result but the times depends only
 // on the fleet and the log.
 func Log(fleet sim.Fleet, log []sim.Transmission) Result {
-	return With(fleet, log, func() Method {
+	return With(fleet, log, productFor(fleet))
+}
+
+// Deliveries runs a log as Log does. For each reading that was delivered right, it
+// gives the time in the log at which the copy that sufficed was offered.
+func Deliveries(fleet sim.Fleet, log []sim.Transmission) map[sim.ReadingID]time.Duration {
+	all := map[sim.ReadingID]time.Duration{}
+	run(fleet, log, productFor(fleet), func(d delivery) { all[d.ReadingID] = d.offered })
+	return all
+}
+
+func productFor(fleet sim.Fleet) func() Method {
+	return func() Method {
 		solver := repair.NewSolver(fleet.Format)
 		return product{infer.NewSearcher(solver), solver}
-	})
+	}
 }
 
 // With scores another method. Each that newMethod returns is used by one goroutine at a time.
 func With(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method) Result {
+	return run(fleet, log, newMethod, func(delivery) {})
+}
+
+func run(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method, delivered func(delivery)) Result {
 	meters := newRegistry(fleet, log)
 	shards := make([]*shard, topology.DefaultShards)
 	for i := range shards {
@@ -65,8 +82,16 @@ func With(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method) Resu
 	// meter is in a batch twice, so each reading finds the one before it delivered.
 	const maxBatch = 4096
 	batch := map[uint32]bool{}
-	finish := func() {
+	work := func() {
 		runAll(shards, methods)
+		for _, s := range shards {
+			for _, d := range s.delivered {
+				delivered(d)
+			}
+		}
+	}
+	finish := func() {
+		work()
 		for _, s := range shards {
 			meters.deliver(s.delivered)
 		}
@@ -87,7 +112,7 @@ func With(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method) Resu
 			s.work = append(s.work, sim.Reading{Sent: []*sim.Transmission{t}})
 		}
 	}
-	runAll(shards, methods)
+	work()
 
 	var sum tally
 	for _, s := range shards {

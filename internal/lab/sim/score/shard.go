@@ -55,8 +55,9 @@ type outcome struct {
 	id        sim.ReadingID
 	payload   []byte
 	frame     []byte
-	late      bool // Quick did not find it
-	held      int  // copies that came damaged before it was known
+	late      bool          // Quick did not find it
+	held      int           // copies that came damaged before it was known
+	offered   time.Duration // when the last report that was looked at came
 }
 
 func (s *shard) run(method Method) {
@@ -128,7 +129,8 @@ func (s *shard) timed(reports []report) (outcome, time.Duration) {
 func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 	var match infer.Match
 	var held []repair.Copy
-	defer func() { out.held = len(held) }()
+	var offered time.Duration
+	defer func() { out.held, out.offered = len(held), offered }()
 	ours, news := false, false // some copy does not look like noise; Full has yet to see them all
 	search := func(from verify.Station, effort repair.Effort) bool {
 		var meters []verify.Meter
@@ -146,6 +148,7 @@ func (s *shard) resolve(reports []report, budget *verify.Budget) (out outcome) {
 		return false
 	}
 	for _, r := range reports {
+		offered = r.offered
 		l := s.registry.layoutOf(r.Frame)
 		if !r.badCRC && l.Intact(r.Frame) {
 			meters := s.registry.at(l.Addr(r.Frame))
@@ -211,7 +214,7 @@ func (s *shard) count(r sim.Reading, out outcome, took time.Duration) {
 	}
 	s.now += time.Duration(float64(time.Second) / s.rate)
 	if right {
-		s.delivered = append(s.delivered, delivery{out.id, out.payload})
+		s.delivered = append(s.delivered, delivery{out.id, out.payload, out.offered})
 	}
 	if right && out.late {
 		t.late++
