@@ -1,0 +1,187 @@
+package pilot_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/lab/play"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/score"
+	"fernmoor.example/reweave/internal/ops/pilot"
+)
+
+var (
+	fleets = flag.String("fleets", "", "for TestAccuracy: MODEL/WEATHER/PAYLOAD+PAYLOAD[/OPTION...], with commas between")
+	series = flag.String("series", "", "the file of the payload named series")
+	seed   = flag.Uint64("seed", 1, "for TestAccuracy")
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A trial is a simulated fleet, which can send in any profile.
+type trial struct {
+	model, weather string
+	payloads       []string
+	options        []string // retries, noise, windows
+	readings       int
+}
+
+func (tr trial) log(profile frame.Profile) (sim.Fleet, []sim.Transmission) {
+	fleet := sim.Fleet{Seed: *seed, Format: frame.Default(), Profile: profile}
+	s := must(sim.NewScenario(tr.weather, fleet.Layout().OnAirSize()))
+	s.Seed, s.Model, s.Stations, s.Rate = *seed, tr.model, 45, 8000
+	s.Duration = time.Duration(float64(tr.readings) / s.Rate * float64(time.Second))
+	s.Meters = tr.readings / 3
+	if slices.Contains(tr.options, "retries") {
+		s.Retransmit = 0.2
+	}
+	if slices.Contains(tr.options, "noise") {
+		s.Noise = 0.2
+	}
+	s.Population = sim.Population{Earlier: 3, Missed: sim.DefaultMissed}
+	for _, name := range tr.payloads {
+		length := s.ReadingBytes
+		switch name {
+		case "short":
+			name, length = "random", 12
+		case "series":
+			name = *series
+		}
+		s.Population.Sources = append(s.Population.Sources, must(sim.OpenSource(name, length)))
+	}
+	return fleet, slices.Collect(must(sim.NewGenerator(s)).All())
+}
+
+// play has the fleet send plain frames to a new cluster, and returns the time that they took.
+func (tr trial) play(t *testing.T) (*client.Client, pilot.Options) {
+	cluster := clustertest.Start(t, localcluster.Config{Shards: 6})
+	admin := must(client.New(cluster.Admin, client.Options{}))
+	t.Cleanup(admin.Close)
+	if _, err := pilot.Take(t.Context(), admin, pilot.Options{To: time.Now()}); !errors.Is(err, pilot.ErrTooLittle) {
+		t.Errorf("an empty cluster gave %v", err)
+	}
+	fleet, log := tr.log(frame.Plain)
+	var o pilot.Options
+	must(play.Run(t.Context(), play.Config{
+		Traffic: play.FromLog(fleet, log, 0), Local: cluster,
+		During: func(_ context.Context, start time.Time, _ sim.Fleet) error {
+			o.From = start
+			return nil
+		},
+	}))
+	o.To = time.Now()
+	return admin, o
+}
+
+// check compares a report with the score of the same fleet in each profile.
+func (tr trial) check(t *testing.T, r *pilot.Report, within float64) {
+	line := ""
+	compare := func(what string, got, want float64) {
+		line += fmt.Sprintf(" | %s %.1f / %.1f", what, 100*got, 100*want)
+		if math.Abs(got-want) > within {
+			t.Errorf("%s: the pilot says %.1f%%, and it is %.1f%%", what, 100*got, 100*want)
+		}
+	}
+	for i, profile := range pilot.Profiles {
+		truth := score.Log(tr.log(profile))
+		if i == 0 {
+			compare("lost", r.Fleet.LostShare.Value, float64(truth.NoCleanCopy)/float64(truth.Readings))
+		}
+		compare(profile.String(), r.Fleet.Savings[i].Recovered.Value, truth.RecoveredShare())
+		compare("airtime", r.Fleet.Savings[i].Airtime.Value, truth.AirtimePerReading)
+	}
+	t.Log(t.Name(), "pilot / truth"+line)
+}
+
+func TestAPilotForetellsTheGain(t *testing.T) {
+	tr := trial{model: "bytes", weather: "storm", payloads: []string{"water", "random"}, readings: 12_000}
+	admin, o := tr.play(t)
+	sample := must(pilot.Take(t.Context(), admin, o))
+	report := must(sample.Report(t.Context()))
+	tr.check(t, report, 0.04) // 3,500 lost readings leave each side a point of chance
+
+	recovered := map[string]float64{}
+	for _, row := range report.Types {
+		recovered[row.Type] = row.Savings[slices.Index(pilot.Profiles, frame.Spread)].Recovered.Value
+	}
+	if len(recovered) != 2 || recovered["water"] < recovered["random"]+0.1 {
+		t.Errorf("history should help water meters alone, but spread recovers %v", recovered)
+	}
+	if len(report.Stations) != 45 {
+		t.Errorf("%d stations, want 45", len(report.Stations))
+	}
+	var text strings.Builder
+	if err := report.WriteText(&text); err != nil || !strings.Contains(text.String(), "survivorship") {
+		t.Errorf("%v:\n%s", err, &text)
+	}
+	t.Log("\n", &text)
+
+	t.Run("its log has the damage and no readings", func(t *testing.T) {
+		var written bytes.Buffer
+		if err := sample.WriteLog(&written, frame.Strong); err != nil {
+			t.Fatal(err)
+		}
+		for _, key := range []string{"payload", "earlier"} {
+			if bytes.Contains(written.Bytes(), []byte(key)) {
+				t.Errorf("the log has %q", key)
+			}
+		}
+		path := filepath.Join(t.TempDir(), "log")
+		if err := os.WriteFile(path, written.Bytes(), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		fleet := sim.Fleet{Seed: 9, Format: frame.Default(), Profile: frame.Strong}
+		tr.payloads = []string{"random"}
+		got, want := score.Log(fleet, must(sim.LoadLog(path, fleet))), score.Log(tr.log(frame.Strong))
+		if math.Abs(got.RecoveredShare()-want.RecoveredShare()) > 0.04 {
+			t.Errorf("it scores %.3f, and the fleet's own %.3f", got.RecoveredShare(), want.RecoveredShare())
+		}
+	})
+}
+
+// TestAccuracy gives the table in docs/pilot.md.
+func TestAccuracy(t *testing.T) {
+	if *fleets == "" {
+		t.Skip("needs -fleets")
+	}
+	for name := range strings.SplitSeq(*fleets, ",") {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			words := strings.Split(name, "/")
+			tr := trial{model: words[0], weather: words[1], payloads: strings.Split(words[2], "+"), options: words[3:], readings: 160_000}
+			if tr.weather == "storm" {
+				tr.readings = 40_000
+			}
+			if slices.Contains(tr.options, "windows") {
+				tr.readings = 600_000
+			}
+			admin, o := tr.play(t)
+			if slices.Contains(tr.options, "windows") {
+				o.Reports = tr.readings * 5 / 2
+			}
+			began := time.Now()
+			report := must(must(pilot.Take(t.Context(), admin, o)).Report(t.Context()))
+			t.Logf("%+v in %v, missing %+v", report.Basis, time.Since(began).Round(time.Second), report.Fleet.MissingShare)
+			tr.check(t, report, 0.03)
+		})
+	}
+}

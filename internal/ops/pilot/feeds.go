@@ -1,0 +1,159 @@
+package pilot
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+)
+
+type record interface {
+	GetOffset() uint64
+	GetTimeUnixMs() int64
+}
+
+func timeOf(r record) time.Time { return time.UnixMilli(r.GetTimeUnixMs()) }
+
+// A feed is either of a cluster's feeds.
+type feed[R record] struct {
+	shards int
+	read   func(ctx context.Context, o client.ReadOptions, handle func(records []R, next, end uint64) error) error
+}
+
+func verdictFeed(c *client.Client, shards int) feed[*api.Verdict] {
+	return feed[*api.Verdict]{shards, func(ctx context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
+		return c.ReadVerdicts(ctx, o, func(b *api.VerdictBatch) error { return handle(b.Verdicts, b.NextOffset, b.EndOffset) })
+	}}
+}
+
+func readingFeed(c *client.Client, shards int) feed[*api.Reading] {
+	return feed[*api.Reading]{shards, func(ctx context.Context, o client.ReadOptions, handle func([]*api.Reading, uint64, uint64) error) error {
+		return c.ReadReadings(ctx, o, func(b *api.ReadingBatch) error { return handle(b.Readings, b.NextOffset, b.EndOffset) })
+	}}
+}
+
+var errEnough = errors.New("enough was read")
+
+// scan visits a shard's records from an offset, or from the oldest if that is 0, until
+// visit says to stop or the feed ends. It returns the end of the feed.
+func (f feed[R]) scan(ctx context.Context, shard uint32, from uint64, visit func(R) bool) (end uint64, err error) {
+	o := client.ReadOptions{Share: client.Share{Index: int(shard), Count: f.shards}}
+	if from > 0 {
+		o.Cursors = client.Cursors{shard: from}
+	}
+	err = f.read(ctx, o, func(records []R, next, feedEnd uint64) error {
+		end = feedEnd
+		for _, r := range records {
+			if !visit(r) {
+				return errEnough
+			}
+		}
+		if next >= end {
+			return errEnough
+		}
+		return nil
+	})
+	if status.Code(err) == codes.OutOfRange && from > 0 {
+		return f.scan(ctx, shard, 0, visit) // retention has overtaken the offset
+	}
+	if errors.Is(err, errEnough) {
+		return end, nil
+	}
+	return 0, err
+}
+
+// A span is the offsets of one shard from `from` up to `to`.
+type span struct{ from, to uint64 }
+
+func (s span) len() uint64 { return s.to - s.from }
+
+// seekSlack is how many records a search by time may be off.
+const seekSlack = 512
+
+// look gives the middle time of the records at an offset. A single one might be
+// from a station's backlog, and days older than its neighbours.
+func (f feed[R]) look(ctx context.Context, shard uint32, offset uint64) (at time.Time, rest span, err error) {
+	const records = 31
+	var times []time.Time
+	rest.to, err = f.scan(ctx, shard, offset, func(r R) bool {
+		if len(times) == 0 {
+			rest.from = r.GetOffset()
+		}
+		times = append(times, timeOf(r))
+		return len(times) < records
+	})
+	if len(times) == 0 {
+		return time.Time{}, span{}, err
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)/2], rest, err
+}
+
+// seek narrows a span to where its records pass a time.
+func (f feed[R]) seek(ctx context.Context, shard uint32, in span, t time.Time) (span, error) {
+	for in.len() > seekSlack {
+		middle := in.from + in.len()/2
+		at, _, err := f.look(ctx, shard, middle)
+		if err != nil {
+			return in, err
+		}
+		if at.Before(t) {
+			in.from = middle
+		} else {
+			in.to = middle
+		}
+	}
+	return in, nil
+}
+
+// during returns the part of a span that covers a time, and a little more.
+func (f feed[R]) during(ctx context.Context, shard uint32, in span, from, to time.Time) (span, error) {
+	first, err := f.seek(ctx, shard, in, from)
+	if err != nil {
+		return in, err
+	}
+	last, err := f.seek(ctx, shard, span{first.from, in.to}, to)
+	return span{first.from, last.to}, err
+}
+
+// held returns what a shard holds of a time, since it last accepted a loss.
+func (f feed[R]) held(ctx context.Context, shard uint32, from, to time.Time) (span, error) {
+	_, all, err := f.look(ctx, shard, 0)
+	if err != nil {
+		return all, err
+	}
+	all.from = max(all.from, all.to>>api.EraShift<<api.EraShift)
+	return f.during(ctx, shard, all, from, to)
+}
+
+// each visits the records of a span.
+func (f feed[R]) each(ctx context.Context, shard uint32, s span, visit func(R)) error {
+	if s.len() == 0 {
+		return nil
+	}
+	_, err := f.scan(ctx, shard, s.from, func(r R) bool {
+		if r.GetOffset() < s.to {
+			visit(r)
+		}
+		return r.GetOffset()+1 < s.to
+	})
+	return err
+}
+
+// eachShard works on a few shards at a time, so as not to load the nodes.
+func (f feed[R]) eachShard(ctx context.Context, work func(ctx context.Context, shard uint32) error) error {
+	const atOnce = 8
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for shard := range uint32(f.shards) {
+		group.Go(func() error { return work(ctx, shard) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,65 @@
+package pilot
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim/damage"
+)
+
+// fit makes a mask for a frame of another size. It adds or takes away whole
+// interleaver blocks at a place, so that damaged symbols keep their shape and damage
+// at either end stays there. What is left over, such as the radio's CRC, was never
+// seen: damage that reaches the end goes on into it.
+func (s scar) fit(dice *rand.Rand, size int, place float64) []byte {
+	nibbles := make([]byte, 0, 2*max(size, len(s.flip)))
+	for _, b := range s.flip {
+		nibbles = append(nibbles, b&15, b>>4)
+	}
+	const radioCRC, near = 4, 3 // nibbles
+	block := frame.BitsPerSymbol(int(s.sf))
+	at := int(place * float64(len(nibbles)))
+	if more := 2*size - radioCRC - len(nibbles); more > 0 {
+		for at > 0 && damage.Flips(nibbles[max(at-near, 0):at]) && damage.Flips(nibbles[at:min(at+near, len(nibbles))]) {
+			at-- // a burst is not split
+		}
+		if at == 0 {
+			at = len(nibbles)
+		}
+		nibbles = slices.Insert(nibbles, at, make([]byte, (more+radioCRC)/block*block)...)
+	} else if more < 0 {
+		nibbles = shorten(nibbles, at, (block-1-more)/block*block)
+	}
+	var columns byte
+	for _, n := range nibbles[max(len(nibbles)-near, 0):] {
+		columns |= n
+	}
+	mask := make([]byte, size)
+	for i := range 2 * size {
+		n := byte(dice.UintN(16)) & columns
+		if i < len(nibbles) {
+			n = nibbles[i]
+		}
+		mask[i/2] |= n << (i % 2 * 4)
+	}
+	for !damage.Flips(mask) { // only the CRC was hit
+		mask[size-2], mask[size-1] = byte(dice.UintN(256)), byte(dice.UintN(256))
+	}
+	return mask
+}
+
+// shorten takes n nibbles out. It lays the part after a place over the part before,
+// so that no damage is lost.
+func shorten(nibbles []byte, at, n int) []byte {
+	n = min(n, len(nibbles)-1)
+	at = min(max(at, n), len(nibbles)-n)
+	short := make([]byte, len(nibbles)-n)
+	for i, v := range nibbles {
+		if i >= at {
+			i = max(i-n, 0)
+		}
+		short[i] |= v
+	}
+	return short
+}

@@ -1,0 +1,141 @@
+package pilot
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+const (
+	// margin is read on each side of a window, for late copies and a first retransmission.
+	margin = 8 * time.Second
+	// A window lasts at least this long, without its margins.
+	shortestWindow = margin
+	mostWindows    = 24
+	mostAtOnce     = 3_000_000 // reports in a window
+	mostReadings   = 400_000
+)
+
+// reception is an even sample of the plain readings that stations heard.
+type reception struct {
+	readings []*reading
+	offered  int // to the sample
+	reports  int // read
+	windows  int
+	whole    bool // nothing of the time was left out
+	prefixes prefixes
+}
+
+// listen reads every shard, since a copy whose address was hit lies in another shard than
+// its siblings. If that is too much, it reads windows of time, evenly spaced by traffic.
+func listen(ctx context.Context, f feed[*api.Verdict], o Options) (*reception, error) {
+	spans := make([]span, f.shards)
+	err := f.eachShard(ctx, func(ctx context.Context, shard uint32) (err error) {
+		spans[shard], err = f.held(ctx, shard, o.From.Add(-margin), o.To.Add(margin))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	windows, whole, err := plan(ctx, f, spans, o)
+	if err != nil {
+		return nil, err
+	}
+	rec, dice := &reception{windows: len(windows), whole: whole}, streamReservoir.rand(o.Seed)
+	for i, w := range windows {
+		o.Logf("reading reports: window %d of %d", i+1, len(windows))
+		var mu sync.Mutex
+		m, read := newMatcher(), 0
+		err := f.eachShard(ctx, func(ctx context.Context, shard uint32) (err error) {
+			s := spans[shard]
+			if !whole {
+				s, err = f.during(ctx, shard, s, w.from.Add(-margin), w.to.Add(margin))
+				s.to = min(s.to, s.from+2*mostAtOnce+1) // if times are in disorder
+			}
+			if err != nil {
+				return err
+			}
+			return f.each(ctx, shard, s, func(v *api.Verdict) {
+				mu.Lock()
+				defer mu.Unlock()
+				read++
+				if read <= 2*mostAtOnce {
+					m.add(v)
+				}
+			})
+		})
+		if err != nil {
+			return nil, err
+		}
+		rec.reports += read
+		if read > 2*mostAtOnce {
+			o.Logf("the window is left out: it has %d reports, which is too many to hold", read)
+			continue
+		}
+		for _, r := range m.finish(&rec.prefixes) {
+			if at := r.copies[0].time(); !at.Before(w.from) && at.Before(w.to) {
+				rec.offer(dice, r)
+			}
+		}
+	}
+	slices.SortFunc(rec.readings, compareReadings)
+	return rec, nil
+}
+
+func (rec *reception) offer(dice *rand.Rand, r *reading) {
+	rec.offered++
+	if len(rec.readings) < mostReadings {
+		rec.readings = append(rec.readings, r)
+	} else if i := dice.IntN(rec.offered); i < mostReadings {
+		rec.readings[i] = r
+	}
+}
+
+type window struct{ from, to time.Time }
+
+// plan chooses windows by the shard with the most reports. They have equal numbers
+// of reports, so a reading at a busy hour is as likely to be in one as any other.
+func plan(ctx context.Context, f feed[*api.Verdict], spans []span, o Options) (windows []window, whole bool, err error) {
+	var total uint64
+	var shard uint32
+	for i, s := range spans {
+		total += s.len()
+		if s.len() > spans[shard].len() {
+			shard = uint32(i)
+		}
+	}
+	if total <= uint64(min(o.Reports, mostAtOnce)) {
+		return []window{{o.From, o.To}}, true, nil
+	}
+	s, err := f.during(ctx, shard, spans[shard], o.From, o.To)
+	timeAt := func(share float64) time.Time {
+		var at time.Time
+		if err == nil {
+			at, _, err = f.look(ctx, shard, s.from+uint64(share*float64(s.len()-1)))
+		}
+		if at.Before(o.From) {
+			return o.From
+		}
+		return slices.MinFunc([]time.Time{at, o.To}, time.Time.Compare)
+	}
+	first, last := timeAt(0), timeAt(1)
+	taken := min(float64(o.Reports)/float64(total), 1)
+	seconds := taken * last.Sub(first).Seconds()
+	if least := (shortestWindow + 2*margin).Seconds(); err == nil && taken < 1 && seconds < least {
+		return nil, false, fmt.Errorf("%w: %d reports span only %.0f s, which is too short to find each reading's copies. Allow %.0f with --reports",
+			ErrTooLittle, o.Reports, seconds, min(1.05*float64(o.Reports)*least/max(seconds, 1e-3), float64(total)))
+	}
+	n := min(max(int(seconds/(shortestWindow+2*margin).Seconds()), int(math.Ceil(taken*float64(total)/mostAtOnce))), mostWindows)
+	inner := max(1-float64(n)*2*margin.Seconds()/seconds, 0.25) // the share that is not margins
+	for i := range n {
+		middle, half := (float64(i)+0.5)/float64(n), inner*taken/float64(n)/2
+		windows = append(windows, window{timeAt(middle - half), timeAt(middle + half)})
+	}
+	return windows, false, err
+}

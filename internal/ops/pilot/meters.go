@@ -1,0 +1,135 @@
+package pilot
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+const (
+	mostMeters = 20_000
+	mostKept   = 36 // readings of one meter
+	// longestGap is the most counters that are taken for missing readings. A
+	// longer silence is a meter or a site that was off.
+	longestGap = 64
+)
+
+// meters is an even sample of the sessions that sent plain readings.
+type meters struct {
+	bySession map[uint64]*meter
+	below     uint64 // the sample is of the sessions whose hash is below this
+	list      []*meter
+	from      time.Time // gaps count from here
+}
+
+type meter struct {
+	eui        uint64
+	addr       frame.DevAddr
+	deviceType string
+
+	// Its first and last readings were bound to be delivered, so gaps count between them.
+	last               uint32
+	delivered, missing int
+	recent             []uplink // oldest first
+}
+
+type uplink struct {
+	sim.Sent
+	port uint32
+}
+
+// sampleMeters reads whole shards, which are even samples of the fleet, until it has read enough.
+func sampleMeters(ctx context.Context, f feed[*api.Reading], o Options) (*meters, error) {
+	o.Logf("reading payloads")
+	m := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: o.From}
+	left := uint64(o.Reports)
+	for i, shard := range streamReservoir.rand(o.Seed).Perm(f.shards) {
+		s, err := f.held(ctx, uint32(shard), time.Time{}, o.To) // history may be older than the pilot
+		if err != nil {
+			return nil, err
+		}
+		if s.len() > left && i > 0 {
+			break
+		}
+		s.from = s.to - min(s.len(), left)
+		left -= s.len()
+		if err := f.each(ctx, uint32(shard), s, m.add); err != nil {
+			return nil, err
+		}
+	}
+	for _, session := range slices.Sorted(maps.Keys(m.bySession)) {
+		m.list = append(m.list, m.bySession[session])
+	}
+	return m, nil
+}
+
+func hash(session uint64) uint64 { return session * 0x9e3779b97f4a7c15 }
+
+func (s *meters) add(r *api.Reading) {
+	if r.Profile != api.Profile_PROFILE_PLAIN || hash(r.Session) > s.below {
+		return
+	}
+	m := s.bySession[r.Session]
+	if m == nil {
+		m = &meter{eui: r.DevEui, addr: frame.DevAddr(r.DevAddr)}
+		s.bySession[r.Session] = m
+	}
+	if timeOf(r).Before(s.from) || m.delivered == 0 {
+		m.last, m.delivered, m.missing = r.Fcnt, 0, 0
+	}
+	m.add(r)
+	if len(s.bySession) > mostMeters {
+		s.below -= s.below / 4
+		maps.DeleteFunc(s.bySession, func(session uint64, _ *meter) bool { return hash(session) > s.below })
+	}
+}
+
+func (m *meter) add(r *api.Reading) {
+	m.delivered++
+	if r.Fcnt < m.last { // it was late
+		m.missing = max(m.missing-1, 0)
+		return
+	}
+	if step := r.Fcnt - m.last; step > 0 && step <= longestGap {
+		m.missing += int(step - 1)
+	}
+	m.last = r.Fcnt
+	// Only a reading with no MAC commands beside it can be sent in another profile.
+	if n := len(r.Payload); r.GetFport() != 0 && n > 0 && n <= frame.MaxReadingLen && len(r.PhyPayload) == n+plainOverhead {
+		m.recent = append(m.recent[max(len(m.recent)+1-mostKept, 0):], uplink{sim.Sent{FCnt: r.Fcnt, Payload: slices.Clone(r.Payload)}, r.GetFport()})
+	}
+}
+
+// between is the count of counters between its first reading and its last.
+func (m *meter) between() int { return max(m.delivered-2, 0) + m.missing }
+
+func (s *meters) askTypes(ctx context.Context, cluster *client.Client) error {
+	const atOnce = 256
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for _, m := range s.list {
+		group.Go(func() error {
+			info, err := cluster.GetMeter(ctx, m.eui)
+			if status.Code(err) == codes.NotFound {
+				return nil
+			}
+			for _, session := range info.GetSessions() {
+				m.deviceType = cmp.Or(session.Type, m.deviceType)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,165 @@
+package pilot
+
+import (
+	"cmp"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/lab/sim/score"
+)
+
+const (
+	// mostTrials bounds the replayed readings that need a search.
+	mostTrials = 20_000
+	// standInCounter is the counter of a reading that has no real one.
+	standInCounter = 1000
+)
+
+// A part is a reading of the sample, ready to be replayed.
+type part struct {
+	*reading
+	kind *kind // nil if it would stay plain
+	sent [][]heard
+	// scars has one for each copy in sent, and is its own damage or borrowed.
+	scars [][]scar
+	// weight is how many readings it stands for. Some lost ones cannot be told from foreign frames.
+	weight float64
+	// run is what it carries, after what came before. It is nil if nothing hangs on it.
+	run []sim.Sent
+
+	replayed bool
+	meter    uint32
+}
+
+// atRisk says that the first transmission had no clean copy.
+func (p *part) atRisk() bool { return !slices.ContainsFunc(p.sent[0], heard.clean) }
+
+func (p *part) readingBytes() int { return len(p.shown()) - plainOverhead }
+
+// cast prepares every reading, and chooses an even share of them to replay. Clean
+// ones are among those, since repair learns from them and earns its risk budget by them.
+func (s *Sample) cast() []*part {
+	dice, payloads := streamReplay.rand(s.seed), newPayloads(s.meters.list)
+	weights := map[int]float64{}
+	parts, atRisk := make([]*part, len(s.reception.readings)), 0
+	for i, r := range s.reception.readings {
+		p := &part{reading: r, kind: payloads.kindOf(dice, r), sent: r.transmissions(), weight: 1}
+		copies := 0
+		for _, t := range p.sent {
+			p.scars, copies = append(p.scars, s.scars(dice, r, t)), copies+len(t)
+		}
+		if !r.delivered() {
+			if weights[copies] == 0 {
+				weights[copies] = 1 / s.library.counted(copies)
+			}
+			p.weight = weights[copies]
+		}
+		if p.atRisk() {
+			atRisk++
+		}
+		parts[i] = p
+	}
+	// Each is sent by a meter of its own, in a fleet that fills its addresses as the largest would.
+	const stride = sim.FleetMeters / mostReadings
+	dealt := map[*kind]int{}
+	for i, p := range parts {
+		p.meter, p.replayed = uint32(i*stride), dice.IntN(max(atRisk, 1)) < mostTrials
+		if k := p.kind; k != nil && p.replayed && p.atRisk() {
+			p.run = k.runs[dealt[k]%len(k.runs)]
+			dealt[k]++
+		}
+	}
+	return parts
+}
+
+func (s *Sample) scars(dice *rand.Rand, r *reading, t []heard) []scar {
+	if !r.delivered() {
+		return s.library.draw(dice, t, len(r.shown()))
+	}
+	scars := make([]scar, len(t))
+	for i, h := range t {
+		if !h.clean() {
+			scars[i] = scarOf(h, r.sent)
+		}
+	}
+	return scars
+}
+
+// log gives the chosen parts as a reception log for a profile. Its lines have no readings.
+func (s *Sample) log(parts []*part, profile frame.Profile, chosen func(*part) bool) (log []sim.Transmission) {
+	dice, stations := streamDamage.rand(s.seed), map[uint64]uint32{}
+	for _, p := range parts {
+		if p.kind == nil || !chosen(p) {
+			continue
+		}
+		size := frame.FormatOf(p.readingBytes()).Layout(profile).OnAirSize()
+		for i, t := range p.sent {
+			line := sim.Transmission{
+				At: s.since(t[0]), Meter: p.meter, FCnt: standInCounter, RandomBytes: p.readingBytes(), FreqHz: t[0].freqHz, SF: int(t[0].sf),
+			}
+			place := dice.Float64()
+			for j, h := range t {
+				if _, known := stations[h.station]; !known {
+					stations[h.station] = uint32(len(stations))
+				}
+				c := sim.Copy{Station: stations[h.station], Lag: s.since(h) - line.At, RSSI: h.rssi, SNR: h.snr}
+				if !h.clean() {
+					c.Flip = p.scars[i][j].fit(dice, size, place)
+				}
+				line.Copies = append(line.Copies, c)
+			}
+			log = append(log, line)
+		}
+	}
+	slices.SortStableFunc(log, func(a, b sim.Transmission) int { return cmp.Compare(a.At, b.At) })
+	return log
+}
+
+func (s *Sample) since(h heard) time.Duration {
+	return h.time().Sub(s.reception.readings[0].copies[0].time())
+}
+
+// replay returns when each meter's reading would have been delivered in a profile.
+func (s *Sample) replay(parts []*part, profile frame.Profile) map[uint32]time.Duration {
+	log, byMeter := s.log(parts, profile, func(p *part) bool { return p.replayed }), map[uint32]*part{}
+	for _, p := range parts {
+		if p.run != nil {
+			byMeter[p.meter] = p
+		}
+	}
+	for i := range log {
+		t := &log[i]
+		p := byMeter[t.Meter]
+		if p == nil {
+			continue
+		}
+		last := len(p.run) - 1
+		t.Type, t.FCnt, t.Payload = p.kind.deviceType, p.run[last].FCnt, p.run[last].Payload
+		if t.At == s.since(p.sent[0][0]) {
+			t.Earlier = p.run[:last]
+		}
+	}
+	delivered := map[uint32]time.Duration{}
+	for id, at := range score.Deliveries(sim.Fleet{Seed: s.seed, Format: frame.Default(), Profile: profile}, log) {
+		delivered[id.Meter] = at
+	}
+	return delivered
+}
+
+// WriteLog writes the sample as a reception log, with masks of a profile's length.
+// It has no keys, readings, addresses, counters or EUIs. A line of an unusual
+// length has random bytes for a payload, since that is how a log gives a length.
+func (s *Sample) WriteLog(w io.Writer, profile frame.Profile) error {
+	log, dice := s.log(s.cast(), profile, func(*part) bool { return true }), streamLog.rand(s.seed)
+	fleet := sim.Fleet{Seed: dice.Uint64(), Format: frame.Default()}
+	for i := range log {
+		if t := &log[i]; t.RandomBytes != frame.DefaultReadingLen {
+			t.Payload = fleet.AppendPayload(nil, t)
+		}
+	}
+	return sim.WriteLog(w, slices.Values(log))
+}

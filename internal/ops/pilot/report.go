@@ -1,0 +1,149 @@
+package pilot
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// Profiles are those that a report covers.
+var Profiles = []frame.Profile{frame.Lean, frame.Spread, frame.Strong}
+
+// Report is a pilot's result. Counts are of the sample, and shares are from 0 to 1.
+type Report struct {
+	Version int       `json:"version"`
+	From    time.Time `json:"from"`
+	To      time.Time `json:"to"`
+	Basis   Basis     `json:"basis"`
+	Fleet   Figures   `json:"fleet"`
+	// Types and Stations have those that lose the most first. A reading counts at each station that heard it.
+	Types    []TypeFigures    `json:"types"`
+	Stations []StationFigures `json:"stations"`
+	Biases   []Bias           `json:"biases"`
+}
+
+// Basis says what a report rests on.
+type Basis struct {
+	Reports       int  `json:"reports"`
+	Windows       int  `json:"windows"`
+	Whole         bool `json:"whole"` // every report of the time was read
+	DamagedCopies int  `json:"damaged_copies"`
+	Meters        int  `json:"meters"`
+}
+
+// Estimate is a value with its 95% interval, which covers chance and none of the biases.
+type Estimate struct {
+	Value float64 `json:"value"`
+	Low   float64 `json:"low"`
+	High  float64 `json:"high"`
+}
+
+// Figures are those of one part of the fleet.
+type Figures struct {
+	Delivered int `json:"delivered"`
+	// Lost counts the readings that were heard, but never cleanly.
+	Lost int `json:"lost"`
+	// LostShare is of the readings heard.
+	LostShare Estimate `json:"lost_share"`
+	// MissingShare is of the readings sent, by the gaps in counters, so it includes those
+	// that nobody heard. Stations have none, nor have meters with too short a history.
+	MissingShare *Estimate `json:"missing_share,omitempty"`
+	// Savings has one for each of Profiles.
+	Savings []Saving `json:"savings"`
+}
+
+// Saving is what one profile would do.
+type Saving struct {
+	Profile frame.Profile `json:"profile"`
+	// Recovered is the share of Lost, and Readings their number.
+	Recovered Estimate `json:"recovered_share"`
+	Readings  int      `json:"readings"`
+	// Airtime is for each delivered reading, as a share of today's.
+	Airtime Estimate `json:"airtime_per_reading"`
+}
+
+// TypeFigures are those of one device type. Its name is empty for meters with none.
+type TypeFigures struct {
+	Type string `json:"type"`
+	Figures
+}
+
+// StationFigures are those of the readings that one station heard.
+type StationFigures struct {
+	Station frame.EUI64 `json:"station"`
+	Figures
+}
+
+// Report replays the sample in each profile.
+func (s *Sample) Report(ctx context.Context) (*Report, error) {
+	parts := s.cast()
+	var deliveries []map[uint32]time.Duration
+	for _, profile := range Profiles {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		deliveries = append(deliveries, s.replay(parts, profile))
+	}
+	fleet, types, stations := newTally(), map[string]*tally{}, map[uint64]*tally{}
+	for _, p := range parts {
+		t := s.tallyOf(p, deliveries)
+		fleet.add(t)
+		if p.kind != nil {
+			entry(types, p.kind.deviceType).add(t)
+		}
+		heardBy := map[uint64]bool{}
+		for _, h := range p.copies {
+			if !heardBy[h.station] {
+				heardBy[h.station] = true
+				entry(stations, h.station).add(t)
+			}
+		}
+	}
+	for _, m := range s.meters.list {
+		fleet.gaps.add(m)
+		entry(types, m.deviceType).gaps.add(m)
+	}
+
+	rec, donors := s.reception, float64(s.library.copies)
+	r := &Report{
+		Version: 1, From: parts[0].copies[0].time().UTC(), To: parts[len(parts)-1].copies[0].time().UTC(),
+		Basis: Basis{Reports: rec.reports, Windows: rec.windows, Whole: rec.whole, DamagedCopies: s.library.copies, Meters: len(s.meters.list)},
+		Fleet: fleet.figures(donors), Biases: s.biases(parts),
+	}
+	for _, name := range byLoss(types) {
+		r.Types = append(r.Types, TypeFigures{name, types[name].figures(donors)})
+	}
+	for _, eui := range byLoss(stations) {
+		r.Stations = append(r.Stations, StationFigures{frame.EUI64(eui), stations[eui].figures(donors)})
+	}
+	return r, nil
+}
+
+func entry[K comparable](tallies map[K]*tally, key K) *tally {
+	if tallies[key] == nil {
+		tallies[key] = newTally()
+	}
+	return tallies[key]
+}
+
+func byLoss[K cmp.Ordered](tallies map[K]*tally) []K {
+	return slices.SortedFunc(maps.Keys(tallies), func(a, b K) int {
+		return cmp.Or(cmp.Compare(tallies[b].lost, tallies[a].lost), cmp.Compare(a, b))
+	})
+}
+
+// proportion gives Wilson's interval for a share of n trials.
+func proportion(part, whole, n float64) Estimate {
+	if whole == 0 || n == 0 {
+		return Estimate{High: 1}
+	}
+	const z = 1.96
+	p, pull := part/whole, z*z/n
+	middle, half := (p+pull/2)/(1+pull), math.Sqrt(pull*max(p*(1-p), 0)+pull*pull/4)/(1+pull)
+	return Estimate{p, max(min(middle-half, p), 0), min(max(middle+half, p), 1)}
+}

@@ -1,0 +1,132 @@
+package pilot
+
+import (
+	"math"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// A tally adds up weighted readings.
+type tally struct {
+	delivered, lost float64
+	seenLost        float64 // unweighted
+
+	// The rest is of replayed readings only.
+	trials, triedLost float64
+	airtime           float64 // seconds, today
+	profiles          []profileTally
+
+	gaps gaps
+}
+
+type profileTally struct{ recovered, airtime float64 }
+
+func newTally() *tally { return &tally{profiles: make([]profileTally, len(Profiles))} }
+
+func (t *tally) add(u *tally) {
+	t.delivered += u.delivered
+	t.lost += u.lost
+	t.seenLost += u.seenLost
+	t.trials += u.trials
+	t.triedLost += u.triedLost
+	t.airtime += u.airtime
+	for i, p := range u.profiles {
+		t.profiles[i].recovered += p.recovered
+		t.profiles[i].airtime += p.airtime
+	}
+}
+
+// tallyOf counts one part. A meter that asks for an acknowledgement would not have
+// sent again after its reading was delivered.
+func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally {
+	t := newTally()
+	if p.delivered() {
+		t.delivered = 1
+	} else {
+		t.lost, t.seenLost = p.weight, 1
+	}
+	if !p.replayed {
+		return t
+	}
+	t.trials, t.triedLost = t.seenLost, t.lost
+	const radioCRC = 2
+	cleanYet := false
+	for _, copies := range p.sent {
+		sf := int(copies[0].sf)
+		today := p.weight * frame.Airtime(len(p.shown())+radioCRC, sf).Seconds()
+		t.airtime += today
+		for i, profile := range Profiles {
+			at, delivered := deliveries[i][p.meter]
+			switch {
+			case p.kind == nil:
+				t.profiles[i].airtime += today
+			case !delivered || !p.confirmed() || cleanYet || at >= s.since(copies[0]):
+				t.profiles[i].airtime += p.weight * frame.FormatOf(p.readingBytes()).Layout(profile).Airtime(sf).Seconds()
+			}
+			if delivered {
+				t.profiles[i].recovered = t.lost
+			}
+		}
+		for _, h := range copies {
+			cleanYet = cleanYet || h.clean() // then the meter sends again for some other reason
+		}
+	}
+	return t
+}
+
+// figures takes the number of damaged copies that the lost readings borrowed from.
+func (t *tally) figures(donors float64) Figures {
+	heard := t.delivered + t.lost
+	f := Figures{
+		Delivered: int(t.delivered), Lost: int(math.Round(t.lost)), MissingShare: t.gaps.share(),
+		LostShare: proportion(t.lost, heard, heard*t.seenLost/max(t.lost, 1)),
+	}
+	if t.lost == 0 {
+		f.LostShare = proportion(0, heard, heard)
+	}
+	for i, p := range t.profiles {
+		recovered := proportion(p.recovered, t.triedLost, t.trials*donors/(t.trials+donors))
+		airtime := func(lost, recovered float64) float64 {
+			if t.airtime == 0 || lost == 1 && recovered == 0 {
+				return 1
+			}
+			return p.airtime / t.airtime * (1 - lost) / (1 - lost*(1-recovered))
+		}
+		f.Savings = append(f.Savings, Saving{
+			Profile: Profiles[i], Recovered: recovered, Readings: int(math.Round(recovered.Value * t.lost)),
+			Airtime: Estimate{
+				airtime(f.LostShare.Value, recovered.Value), airtime(f.LostShare.High, recovered.High), airtime(f.LostShare.Low, recovered.Low),
+			},
+		})
+	}
+	return f
+}
+
+// gaps adds up meters' missing counters. Its interval takes the meter as the unit,
+// since one that is badly served misses many.
+type gaps struct {
+	missing, between float64
+	mm, mb, bb       float64 // sums of products
+}
+
+func (g *gaps) add(m *meter) {
+	missing, between := float64(m.missing), float64(m.between())
+	g.missing += missing
+	g.between += between
+	g.mm += missing * missing
+	g.mb += missing * between
+	g.bb += between * between
+}
+
+func (g *gaps) share() *Estimate {
+	const leastBetween = 100
+	if g.between < leastBetween {
+		return nil
+	}
+	p, n := g.missing/g.between, g.between
+	if variance := (g.mm - 2*p*g.mb + p*p*g.bb) / (n * n); variance > 0 {
+		n = min(n, p*(1-p)/variance)
+	}
+	return new(proportion(g.missing, g.between, n))
+}

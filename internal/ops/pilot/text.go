@@ -1,0 +1,70 @@
+package pilot
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// shownRows is how many types and stations the text has.
+const shownRows = 10
+
+// WriteText writes the report for people.
+func (r *Report) WriteText(out io.Writer) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	f := r.Fleet
+	fmt.Fprintf(w, "%s to %s: %d readings heard, %d copies with known damage, and the payloads of %d meters.\n\n",
+		r.From.Format(time.RFC3339), r.To.Format(time.RFC3339), f.Delivered+f.Lost, r.Basis.DamagedCopies, r.Basis.Meters)
+	fmt.Fprintf(w, "Heard, but lost today:\t%s of readings heard, or %d\n", f.LostShare.percent(), f.Lost)
+	if f.MissingShare != nil {
+		fmt.Fprintf(w, "Missing today, heard or not:\t%s of readings sent\n", f.MissingShare.percent())
+	}
+	fmt.Fprint(w, "\nPROFILE\tRECOVERS, OF THE LOST\tREADINGS SAVED\tAIRTIME FOR A DELIVERED READING\n")
+	for _, s := range f.Savings {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s of today's\n", s.Profile, s.Recovered.percent(), s.Readings, s.Airtime.percent())
+	}
+	writeTable(w, "TYPE", r.Types, func(t TypeFigures) (string, Figures) {
+		if t.Type == "" {
+			return "(none)", t.Figures
+		}
+		quoted := strconv.Quote(t.Type)
+		return quoted[1 : len(quoted)-1], t.Figures
+	})
+	writeTable(w, "STATION", r.Stations, func(s StationFigures) (string, Figures) { return s.Station.String(), s.Figures })
+	fmt.Fprint(w, "\nIntervals are 95%, and cover chance alone. They leave out these biases:\n")
+	for _, b := range r.Biases {
+		fmt.Fprintf(w, "- %s (%s): %s\n", strings.ReplaceAll(b.Name, "_", " "), effects[b.Effect], b.Text)
+	}
+	return w.Flush()
+}
+
+var effects = map[string]string{"overstates": "overstates the saving", "understates": "understates the saving", "either": "either way"}
+
+func writeTable[Row any](w io.Writer, heading string, rows []Row, describe func(Row) (string, Figures)) {
+	fmt.Fprintf(w, "\n%s\tHEARD\tLOST TODAY", heading)
+	for _, p := range Profiles {
+		fmt.Fprintf(w, "\t%s RECOVERS", strings.ToUpper(p.String()))
+	}
+	fmt.Fprintln(w)
+	for _, row := range rows[:min(len(rows), shownRows)] {
+		name, f := describe(row)
+		fmt.Fprintf(w, "%s\t%d\t%s", name, f.Delivered+f.Lost, f.LostShare.percent())
+		for _, s := range f.Savings {
+			fmt.Fprintf(w, "\t%s", s.Recovered.percent())
+		}
+		fmt.Fprintln(w)
+	}
+	if more := len(rows) - shownRows; more > 0 {
+		fmt.Fprintf(w, "and %d that lose fewer; --json has all.\n", more)
+	}
+}
+
+func (e Estimate) percent() string {
+	if e == (Estimate{High: 1}) {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f%% (%.1f-%.1f)", 100*e.Value, 100*e.Low, 100*e.High)
+}
