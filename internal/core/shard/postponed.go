@@ -34,6 +34,9 @@ func (l *Leader) Postponing() bool { return len(l.postponed) > 0 }
 // resume passes on the copies that have waited, each with the others at its address.
 func (l *Leader) resume(clock time.Duration) {
 	for left := mostResumed; left > 0 && len(l.postponed) > 0 && clock-l.postponed[0].Since >= SiblingsCome; left-- {
+		if left%warmBatch == 0 {
+			l.warmSuspects(l.postponed[:min(warmBatch, len(l.postponed))])
+		}
 		first := pop(&l.postponed)
 		if !first.waits() {
 			continue
@@ -45,6 +48,30 @@ func (l *Leader) resume(clock time.Duration) {
 			}
 		}
 	}
+}
+
+// warmSuspects reads what search will need, as warmOps does.
+func (l *Leader) warmSuspects(suspects []*Suspect) {
+	var space [warmBatch]*Suspect
+	waiting := space[:0]
+	for _, s := range suspects {
+		if s.waits() {
+			waiting = append(waiting, s)
+		}
+	}
+	for _, s := range waiting {
+		l.state.warmed += s.Report[0] + s.Report[len(s.Report)-1]
+		if *l.suspects.chain(s.addr) != nil {
+			l.state.warmed++
+		}
+	}
+	l.addrs = l.addrs[:0]
+	for prefix, sessions := range &l.state.prefixes {
+		for i := 0; sessions > 0 && i < len(waiting); i++ {
+			l.addrs = append(l.addrs, uint64(waiting[i].addr.WithPrefix(prefix)))
+		}
+	}
+	l.state.warmed += l.state.sessions.warm(l.addrs)
 }
 
 func (s *Suspect) waits() bool { return s.postponed && s.Finding() == nil }

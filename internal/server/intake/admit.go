@@ -94,7 +94,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			}
 		}
 		if reason != taken {
-			s.answer(now, r.Id, reason)
+			s.answer(now, now, r.Id, reason)
 			st.refused++
 			if !backlog && (reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT || reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED) {
 				s.restUntil = now + retryAfter[reason]/2

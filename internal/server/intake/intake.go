@@ -206,7 +206,7 @@ func (in *Intake) answer(box *outbox, senders []sender, o Outcome, sent time.Dur
 		if reason == taken {
 			acked++
 		}
-		from.stream.answer(now, from.id, reason)
+		from.stream.answer(now, sent, from.id, reason)
 	}
 	in.acked.Add(acked)
 	if acked > 0 {

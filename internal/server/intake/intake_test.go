@@ -166,6 +166,22 @@ func TestARushAfterACalmIsGivenTimeToShowTheNodesRate(t *testing.T) {
 	}
 }
 
+func TestAHiccupIsNoStrain(t *testing.T) {
+	g, now := &gauge{depths: make([]int, 1)}, time.Minute
+	strainedAfter := func(d time.Duration, load int) bool {
+		for end := now + d; now < end; now += 20 * time.Millisecond {
+			g.depths[0] = load
+			g.update(now, 0)
+		}
+		return g.strained.Load()
+	}
+	const ms = time.Millisecond
+	got := []bool{strainedAfter(100*ms, 0), strainedAfter(100*ms, 1000), strainedAfter(200*ms, 1000), strainedAfter(500*ms, 0), strainedAfter(600*ms, 0)}
+	if want := []bool{false, false, true, true, false}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestALoopingStationIsSlowedAndNoOther(t *testing.T) {
 	r := newRig(t, 5000)
 	looper, other := r.connect(1), r.connect(2)
@@ -309,11 +325,12 @@ func TestAcknowledgementsAreFewUnlessAStationWaitsForThem(t *testing.T) {
 			if c.refused {
 				r.SetDoor(fitness.Shut)
 			}
-			sentAt := r.now() + time.Hour // so that a slow test cannot outlast the pause
-			s.flush(sentAt, &api.Receipt{}, func(*api.Receipt) error { return nil })
+			s.flush(r.now()+time.Hour, // so that a slow test cannot leave the station idle
+				&api.Receipt{}, func(*api.Receipt) error { return nil })
 			r.admit(s, r.batch(c.reports, c.waitedMs))
+			before := r.now()
 			r.Gather()
-			if s.isDue(r.now()) != c.prompt || !s.isDue(sentAt+receiptEvery) {
+			if c.prompt && !s.isDue(r.now()) || !c.prompt && s.isDue(before+receiptAfter-1) || !s.isDue(r.now()+receiptAfter) {
 				t.Errorf("the next receipt is due in %v", time.Duration(s.due.Load())-r.now())
 			}
 		})

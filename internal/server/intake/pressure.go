@@ -23,31 +23,35 @@ import (
 // A node that has been calm has not shown what it can do. So for the first
 // graceFor of a rush its limit is at least rushLimit, unless it was lately full.
 const (
-	queueFor     = 500 * time.Millisecond
-	nearTrip     = 50 * time.Millisecond
-	tripsAllowed = 8
-	rateEvery    = 100 * time.Millisecond
-	lowestLimit  = 2_048
-	rushLimit    = 32_768
-	graceFor     = 300 * time.Millisecond
-	fullLasts    = 2 * time.Second
-	highestLimit = 262_144
+	queueFor      = 500 * time.Millisecond
+	nearTrip      = 50 * time.Millisecond
+	tripsAllowed  = 8
+	rateEvery     = 100 * time.Millisecond
+	lowestLimit   = 2_048
+	rushLimit     = 32_768
+	graceFor      = 300 * time.Millisecond
+	fullLasts     = 2 * time.Second
+	strainedAfter = 200 * time.Millisecond
+	strainLasts   = time.Second
+	highestLimit  = 262_144
 )
 
 // gauge holds the load and its limit. Gather updates it.
 type gauge struct {
 	// load is the reports in flight if every shard were like the median one,
 	// plus those admitted since. A few stuck shards do not count.
-	load  atomic.Int64
-	limit atomic.Int64
-	trip  atomic.Int64 // a time.Duration
+	load     atomic.Int64
+	limit    atomic.Int64
+	trip     atomic.Int64 // a time.Duration
+	strained atomic.Bool
 
-	depths            []int // by shard
-	rate              float64
-	acked             uint64
-	at                time.Duration
-	earned            int64 // the limit, by the rate alone
-	calmAt, fullUntil time.Duration
+	depths                 []int // by shard
+	rate                   float64
+	acked                  uint64
+	at                     time.Duration
+	earned                 int64 // the limit, by the rate alone
+	calmAt, fullUntil      time.Duration
+	lightAt, strainedUntil time.Duration
 }
 
 func (g *gauge) update(now time.Duration, acked uint64) {
@@ -71,6 +75,12 @@ func (g *gauge) update(now time.Duration, acked uint64) {
 		least = rushLimit
 	}
 	g.limit.Store(max(g.earned, least))
+	if load < max(g.earned, lowestLimit)/4 {
+		g.lightAt = now
+	} else if now-g.lightAt >= strainedAfter || now < g.strainedUntil {
+		g.strainedUntil = now + strainLasts
+	}
+	g.strained.Store(now < g.strainedUntil)
 }
 
 // SetRoundTrip gives the time to the other nodes and back, when nothing is queued.
@@ -88,6 +98,9 @@ func (in *Intake) pressure(ahead int, backlog bool) api.RefusalReason {
 	}
 	return taken
 }
+
+// Strained reports whether the queue has stood at a quarter of its limit, for longer than a hiccup.
+func (in *Intake) Strained() bool { return in.gauge.strained.Load() }
 
 // Busy reports whether the node is close to refusing live reports.
 func (in *Intake) Busy() bool { return 4*in.gauge.load.Load() >= 3*in.gauge.limit.Load() }

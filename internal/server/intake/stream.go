@@ -22,9 +22,11 @@ const (
 	// one another, since a receipt costs far more than an id in it.
 	gatherFor = 8 * time.Millisecond
 	// Nobody waits for an acknowledgement, and it costs as much as the reports in it.
-	// So they are receiptEvery apart, unless a station may be holding reports back
-	// for them: it has had plenty answered, or has lately been refused or behind.
-	receiptEvery = 90 * time.Millisecond
+	// So one goes receiptAfter its first report was read, unless the station had been
+	// idle, or may be holding reports back for it: it has had plenty answered, or has
+	// lately been refused or behind.
+	receiptAfter = 75 * time.Millisecond
+	idleAfter    = 200 * time.Millisecond
 	plenty       = 32
 	behindAfter  = 100 * time.Millisecond
 	promptFor    = 2 * time.Second
@@ -50,10 +52,10 @@ type stream struct {
 	receipt  api.Receipt // the next one
 	inFlight int
 	unsent   int // answers in receipt
-	// Acknowledgements wait until quietUntil, except before promptUntil.
-	quietUntil, promptUntil time.Duration
-	moved                   bool
-	finished                bool // the station will send no more
+	// Acknowledgements may wait before idleFrom, and from promptUntil on.
+	idleFrom, promptUntil time.Duration
+	moved                 bool
+	finished              bool // the station will send no more
 }
 
 // open greets a station and starts its stream, whose context gives the reason
@@ -135,7 +137,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
 	if answers > 0 {
-		s.quietUntil = now + receiptEvery
+		s.idleFrom = now + idleAfter
 	}
 	s.due.Store(0)
 	if waiting {
@@ -181,7 +183,7 @@ var retryAfter = map[api.RefusalReason]time.Duration{
 }
 
 // answer acknowledges a report, or refuses it for now.
-func (s *stream) answer(now time.Duration, id uint64, reason api.RefusalReason) {
+func (s *stream) answer(now, readAt time.Duration, id uint64, reason api.RefusalReason) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if reason == taken {
@@ -190,7 +192,7 @@ func (s *stream) answer(now time.Duration, id uint64, reason api.RefusalReason) 
 		s.refuse(id, reason, "")
 		s.promptUntil = now + promptFor
 	}
-	s.answered(now)
+	s.answered(now, readAt)
 }
 
 func (s *stream) malformed(now time.Duration, id uint64, err error) {
@@ -198,7 +200,7 @@ func (s *stream) malformed(now time.Duration, id uint64, err error) {
 	defer s.mu.Unlock()
 	s.refuse(id, api.RefusalReason_REFUSAL_REASON_MALFORMED, err.Error())
 	s.promptUntil = now + promptFor
-	s.answered(now)
+	s.answered(now, now)
 }
 
 func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
@@ -215,15 +217,15 @@ func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
 	s.receipt.Refused = append(s.receipt.Refused, &api.Refusal{Ids: []uint64{id}, Reason: reason, RetryAfterMs: uint32(wait), Detail: detail})
 }
 
-func (s *stream) answered(now time.Duration) {
+func (s *stream) answered(now, readAt time.Duration) {
 	s.inFlight--
 	s.unsent++
 	due := now
 	if s.inFlight > 0 {
 		due += gatherFor
 	}
-	if now >= s.promptUntil && s.unsent < plenty && !s.finished {
-		due = max(due, s.quietUntil)
+	if now >= s.promptUntil && now < s.idleFrom && s.unsent < plenty && !s.finished {
+		due = max(due, readAt+receiptAfter)
 	}
 	s.dueBy(due)
 }

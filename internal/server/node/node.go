@@ -118,7 +118,7 @@ func (n *Node) Open() (err error) {
 
 func (n *Node) phases() pulse.Config {
 	return pulse.Config{
-		Process: n.Process, Period: n.Pulse, Self: n.ID, Living: n.router.Living,
+		Process: n.Process, Period: n.Pulse, Strained: n.intake.Strained, Self: n.ID, Living: n.router.Living,
 		Answered: n.intake.Answered(), Beat: n.feeds.Beat, BeatEvery: feedserver.BeatEvery,
 		Gather: func() {
 			n.intake.Gather()

@@ -24,7 +24,9 @@ import (
 type Config struct {
 	Process loop.Process
 	Period  time.Duration
-	Self    uint32
+	// Strained, if set, reports whether reports queue for several periods anyway.
+	Strained func() bool
+	Self     uint32
 	// Living returns the nodes that answer, this one included.
 	Living func() []uint32
 	// Gather makes the first phase, and tells the other nodes. Answered signals when the leaders have answered all of it.
@@ -46,6 +48,17 @@ type Pulse struct {
 // New returns a pulse that begins with RunStations and RunLeaders.
 func New(cfg Config) *Pulse { return &Pulse{cfg, newRollCall()} }
 
+// strainedPeriod spares a node two thirds of its reads, entries and messages, when it needs the CPU most.
+const strainedPeriod = 60 * time.Millisecond
+
+// period is always a multiple of the usual one, so that nodes stay in step.
+func (p *Pulse) period() time.Duration {
+	if p.cfg.Strained != nil && p.cfg.Strained() {
+		return p.cfg.Period * max(1, strainedPeriod/p.cfg.Period)
+	}
+	return p.cfg.Period
+}
+
 // RunStations makes the first and third phases.
 func (p *Pulse) RunStations(ctx context.Context) {
 	var next, beatFor time.Time
@@ -57,12 +70,13 @@ func (p *Pulse) RunStations(ctx context.Context) {
 		}
 	}
 	for ctx.Err() == nil {
-		next = nextPhase(p.cfg.Process.Wall(), p.cfg.Period, 0)
+		period := p.period()
+		next = nextPhase(p.cfg.Process.Wall(), period, 0)
 		p.cfg.Gather()
 		p.Gathered(p.cfg.Self)
 		// With a shard that lags, the others' receipts go out every half period.
 		answered := false
-		for until := next.Add(-p.cfg.Period / 2); ; until = next {
+		for until := next.Add(-period / 2); ; until = next {
 			if p.cfg.Process.Wait(ctx, p.cfg.Answered, until.Sub(p.cfg.Process.Wall())) {
 				answered = true
 				p.cfg.Answer()
@@ -86,7 +100,8 @@ func (p *Pulse) Gathered(node uint32) { p.roll.hear(p.cfg.Process.Wall(), node, 
 // RunLeaders makes the second phase.
 func (p *Pulse) RunLeaders(ctx context.Context) {
 	for opens := p.cfg.Process.Wall(); ctx.Err() == nil; {
-		closes := nextPhase(opens, p.cfg.Period, p.cfg.Period/2)
+		period := p.period()
+		closes := nextPhase(opens, period, period/2)
 		p.cfg.Process.Wait(ctx, p.roll.complete, closes.Sub(p.cfg.Process.Wall()))
 		now := p.cfg.Process.Wall()
 		opens = now.Add(max(0, closes.Sub(now)))

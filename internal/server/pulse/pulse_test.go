@@ -46,3 +46,16 @@ func TestTheRollCallWaitsForEveryLivingNodeOfThisPulse(t *testing.T) {
 	roll.hear(opens, 2, living[:2])
 	expect(true, "with node 3 dead")
 }
+
+func TestAStrainedPeriodIsAMultipleOfTheUsualOne(t *testing.T) {
+	const ms = time.Millisecond
+	for usual, want := range map[time.Duration]time.Duration{20 * ms: 60 * ms, 25 * ms: 50 * ms, 80 * ms: 80 * ms} {
+		strained := false
+		p := New(Config{Period: usual, Strained: func() bool { return strained }})
+		calm := p.period()
+		strained = true
+		if calm != usual || p.period() != want {
+			t.Errorf("a period of %v is %v, and %v under strain", usual, calm, p.period())
+		}
+	}
+}
