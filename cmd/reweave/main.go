@@ -27,6 +27,7 @@ type commands struct {
 	Report     reportCmd     `cmd:"" help:"Count the readings that were delivered, rescued and lost, by day, type and station."`
 	Stations   stationsCmd   `cmd:"" help:"Show which stations there are, and when each was last seen."`
 	Explain    explainCmd    `cmd:"" help:"Show what became of one meter's transmission."`
+	Pilot      pilotCmd      `cmd:"" help:"Estimate, from unmodified meters, what each profile would save."`
 	Dashboard  dashboardCmd  `cmd:"" help:"Watch the cluster in a browser."`
 	Station    cli.Station   `cmd:"" help:"Run the agent beside a gateway's packet forwarder."`
 	Inspect    cli.Inspect   `cmd:"" help:"Show the reports that the agent would make of a captured datagram."`

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/pilot"
+)
+
+type pilotCmd struct {
+	connection
+	Since      time.Duration `default:"168h" help:"How far back to look, if the feeds go that far."`
+	Reports    int           `default:"20000000" help:"About how many reports to read at most. Beyond that, windows of time are sampled."`
+	Seed       uint64        `default:"1" help:"Seed of the sampling."`
+	JSON       bool          `help:"Print one JSON object, with every type and station."`
+	Log        string        `type:"path" placeholder:"FILE" help:"Also write the damage as a reception log, with no keys or readings."`
+	LogProfile frame.Profile `default:"spread" placeholder:"PROFILE" help:"Fit the log's masks to this profile. Only strong differs from the rest."`
+}
+
+func (c *pilotCmd) Run(ctx context.Context) error {
+	const leastReports = 10_000
+	switch {
+	case c.Since <= pilot.Settling:
+		return fmt.Errorf("--since must be over %v, since the newest reports may yet get more copies", pilot.Settling)
+	case c.Reports < leastReports || c.Reports > pilot.MostReports:
+		return fmt.Errorf("--reports must be from %d to %d", leastReports, pilot.MostReports)
+	}
+	var log *renameio.PendingFile
+	if c.Log != "" {
+		var err error
+		if log, err = renameio.NewPendingFile(c.Log); err != nil {
+			return err
+		}
+		defer func() { _ = log.Cleanup() }()
+	}
+	return c.with(func(cluster *client.Client) error {
+		now := time.Now()
+		logf := func(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
+		sample, err := pilot.Take(ctx, cluster, pilot.Options{From: now.Add(-c.Since), To: now.Add(-pilot.Settling), Reports: c.Reports, Seed: c.Seed, Logf: logf})
+		if err != nil {
+			return err
+		}
+		if log != nil {
+			if err := sample.WriteLog(log, c.LogProfile); err != nil {
+				return err
+			}
+			if err := log.CloseAtomicallyReplace(); err != nil {
+				return err
+			}
+		}
+		logf("replaying")
+		report, err := sample.Report(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return json.NewEncoder(os.Stdout).Encode(report)
+		}
+		return report.WriteText(os.Stdout)
+	})
+}

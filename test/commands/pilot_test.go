@@ -1,0 +1,33 @@
+package commands_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/pilot"
+)
+
+func TestPilot(t *testing.T) {
+	s := newSite(t)
+	s.refused("pilot --log damage.jsonl", "no plain reading was delivered")
+	s.refused("pilot --since 1s", "--since must be over")
+	s.refused("pilot --log nowhere/damage.jsonl", "no such file")
+	if left := must(os.ReadDir(s.work)); len(left) > 0 {
+		t.Errorf("a pilot that failed left %v", left)
+	}
+
+	s.write("plain.jsonl", s.run("sim generate --scenario storm --profile plain --payloads water --payloads gas --rate 1000 --duration 1s --stations 12 --max-lag 100ms"))
+	s.run("sim run --profile plain --credential " + s.Dir.Admin() + " plain.jsonl")
+	var report pilot.Report
+	await.Until(t, "the reports to settle", func() bool {
+		out, err := s.command("pilot --json --log damage.jsonl").Output()
+		return err == nil && json.Unmarshal(out, &report) == nil && report.Fleet.Lost > 250
+	})
+	if len(report.Types) != 2 || len(report.Stations) != 12 || report.Fleet.Savings[1].Recovered.Value < 0.7 {
+		t.Errorf("got %+v", report)
+	}
+	s.run("sim score --profile spread "+filepath.Join(s.work, "damage.jsonl"), "recovered")
+}
