@@ -103,6 +103,9 @@ func (r *rig) inDoubt(forwarder *api.Consumer, h *household, phy string) bool {
 
 func (r *rig) checkNetworkServer(server *semtechtest.NetworkServer, sent map[string]*household) {
 	missing, doubted := maps.Clone(sent), 0
+	if r.program == *earlierProgram { // whose agent sends a plain frame's datagram only once
+		maps.DeleteFunc(missing, func(_ string, h *household) bool { return h.session.Profile == frame.Plain })
+	}
 	within(patience, func() bool {
 		for _, u := range server.TakeUplinks() {
 			if delete(missing, string(u.Data)); isAgent(u.Gateway) && sent[string(u.Data)] == nil {

@@ -3,6 +3,8 @@
 package faults
 
 import (
+	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -71,6 +73,44 @@ func TestLateKeys(t *testing.T) {
 			return left == 0
 		})
 	})
+}
+
+// TestLateLengthsAndDamagedKeptFrames keeps frames of a length that the cluster has yet to
+// hear of, and damages them on two disks before their meters are imported.
+func TestLateLengthsAndDamagedKeptFrames(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(*rig, []byte) []byte{"bits-flipped": flipBit, "files-deleted": deleteFile} {
+		t.Run(name, func(t *testing.T) {
+			run(t, checkpointing, func(r *rig) {
+				s := r.handStation()
+				var fleet []*household
+				var rows []*api.Meter
+				for range 3000 {
+					h := r.newHousehold("", r.dice, nil)
+					fleet, rows = append(fleet, h), append(rows, h.row())
+					for _, c := range h.next(8, early) {
+						s.hear(c)
+					}
+				}
+				r.must(s.client.Flush(r.ctx))
+				a, b, _ := r.three()
+				for _, n := range []*node{a, b} {
+					r.await("every shard's kept frames are in files", patience, func() bool {
+						files, _ := filepath.Glob(n.data() + "/feeds/*/kept/*") // the pattern is valid
+						return len(files) >= r.shards
+					})
+					n.pause()
+					for shard := range r.shards {
+						n.damageFolder(fmt.Sprintf("feeds/%d/kept", shard), 1, damage)
+					}
+					n.resume()
+					r.awaitReady(r.nodes...)
+				}
+				_, err := r.admin.PutMeters(r.ctx, rows...)
+				r.must(err) // the audit now waits for every reading
+			})
+		})
+	}
 }
 
 func TestKeptFramesAlertBeforeAnyIsDropped(t *testing.T) {

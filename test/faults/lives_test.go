@@ -121,7 +121,14 @@ var stories = map[string]func(*household){
 			h.talk(1)
 			log, command := h.uplink(), h.uplink()
 			log.Header, log.Payload = daily.Usual, h.randomBytes(length)
-			command.FOpts, command.Payload = []byte{2}, h.randomBytes(h.rand.IntN(40))
+			switch command.Payload = h.randomBytes(1 + h.rand.IntN(40)); h.rand.IntN(3) {
+			case 0:
+				command.FOpts = []byte{2}
+			case 1:
+				command.Header.Port = 0
+			default:
+				command.NoPort, command.Header.Port, command.Payload = true, 0, nil
+			}
 			h.want(h.offer(0, h.emit(frame.FormatOf(length), &daily, log, owed), h.emit(frame.FormatOf(h.length), &h.session, command, owed)), clean)
 		}
 	},
@@ -159,8 +166,10 @@ var stories = map[string]func(*household){
 		row := h.row()
 		h.offerToNobody(h.next(1+h.rand.IntN(5), early))
 		if h.chance(0.5) {
+			h.fcnt += pick(h.dice, []uint32{0, 1, 90})
 			row.NextFcnt = h.fcnt // as a nightly export has it
 		}
+		row.Pending = h.chance(0.3)
 		h.put(row)
 		h.settleable()
 		h.want(h.offer(time.Hour, last...), clean)
@@ -265,6 +274,77 @@ var stories = map[string]func(*household){
 		h.rig.history.Corrected(h.eui, twin.DevEui)
 		h.want(h.offer(0, before...), clean, counterUsed)
 		h.eui = twin.DevEui
+		h.talk(2)
+	},
+	"twins are put at once": func(h *household) {
+		rows, errs := [2]*api.Meter{h.row(), h.row()}, [2]error{}
+		rows[1].DevEui = h.newEUI()
+		var puts sync.WaitGroup
+		for i, row := range rows {
+			puts.Go(func() { errs[i] = h.tryPut(row) })
+		}
+		puts.Wait()
+		winner := slices.Index(errs[:], nil)
+		if winner < 0 || status.Code(errs[1-winner]) != codes.AlreadyExists {
+			h.errorf("the two calls gave %v", errs)
+			return
+		}
+		h.eui = rows[winner].DevEui
+		h.talk(2)
+	},
+	"a twin of the session before": func(h *household) {
+		twin := h.row()
+		h.put(h.row())
+		before := h.talk(2)
+		h.rejoin()
+		h.put(h.row())
+		twin.DevEui = h.newEUI()
+		if err := h.tryPut(twin); err == nil {
+			h.rig.history.Corrected(h.eui, twin.DevEui)
+		} else if status.Code(err) != codes.AlreadyExists {
+			h.errorf("putting the twin gave %v", err)
+		}
+		h.want(h.offer(0, before...), clean, counterUsed)
+		h.talk(1)
+	},
+	"back to the session before": func(h *household) {
+		first, session := h.row(), h.session
+		h.put(first)
+		before, fcnt := h.talk(2), h.fcnt
+		h.rejoin()
+		h.put(h.row())
+		h.talk(1)
+		h.remove()
+		h.session, h.fcnt = session, fcnt
+		h.offer(0, h.next(2, early)...)
+		h.put(first)
+		h.settleable()
+		h.want(h.offer(0, before...), clean, counterUsed)
+	},
+	"an export is ahead of a backlog": func(h *household) {
+		h.put(h.row())
+		h.talk(1)
+		backlog := h.next(pick(h.dice, []int{3, 40, 150}), owed)
+		h.put(h.row())
+		h.talk(1)
+		h.offer(time.Hour, backlog...)
+	},
+	"an application key is corrected": func(h *household) {
+		wrong := h.row()
+		wrong.AppSKey = h.randomBytes(16)
+		h.put(wrong)
+		h.put(h.row())
+		h.talk(2)
+	},
+	"new firmware": func(h *household) {
+		h.put(h.row())
+		h.talk(2)
+		h.session.Profile, h.length = pick(h.dice, profiles), pick(h.dice, readingLengths)
+		h.session.Usual.Port++
+		row := h.row()
+		h.offer(0, h.next(2, early)...)
+		h.put(row)
+		h.settleable()
 		h.talk(2)
 	},
 	"neighbours share an address": func(h *household) {
