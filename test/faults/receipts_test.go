@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
@@ -17,9 +16,13 @@ import (
 // repair, and then fill what is left of its room in their shard. How much is taken
 // must not depend on whether the readings were as expected.
 func TestReceiptsTellNothingOfHistory(t *testing.T) {
-	const meters, flood = 200, 4000
-	run(t, setup{rate: -1, shards: topology.DefaultShards}, func(r *rig) {
+	const meters, flood = 200, 6000
+	// Many shards and a long format make each shard's room small, whatever the machine's memory.
+	run(t, setup{rate: -1, shards: 240, unwitnessed: true, serveFlags: []string{"--station-rate", "20000"}}, func(r *rig) {
 		s := r.handStation()
+		long := r.newHousehold("", r.dice, nil)
+		long.length, long.session.Profile = frame.MaxReadingLen, frame.Strong
+		long.put(long.row())
 		var fleet []*household
 		for len(fleet) < meters {
 			h := r.newHousehold("", r.dice, []*station{s})
@@ -46,14 +49,17 @@ func TestReceiptsTellNothingOfHistory(t *testing.T) {
 				probes = append(probes, s.hear(h.emit(frame.Default(), &h.session, u, owed).ruined(r, 20, 32)))
 			}
 			r.must(s.client.Flush(r.ctx))
-			time.Sleep(audit.Hold / 4)
+			probed := time.Now()
+			time.Sleep(audit.Hold / 8)
 			before := r.history.Progress().Acked
 			for i := range flood {
 				filler := heard{profile: frame.Spread, frame: r.randomBytes(r.fleet.Format.Layout(frame.Spread).Size())}
 				copy(filler.frame, fleet[i%meters].addressBytes())
-				s.hear(filler)
+				if s.hear(filler); i%500 == 0 {
+					time.Sleep(100 * time.Millisecond)
+				}
 			}
-			time.Sleep(audit.Hold / 2)
+			time.Sleep(time.Until(probed.Add(audit.Hold * 7 / 8)))
 			n = r.history.Progress().Acked - before
 			for _, probe := range probes {
 				if r.verdict(probe).Outcome == api.Outcome_OUTCOME_RECOVERED {
@@ -61,6 +67,7 @@ func TestReceiptsTellNothingOfHistory(t *testing.T) {
 				}
 			}
 			r.await("the room is empty again", patience, func() bool { return r.history.Pending().None() })
+			time.Sleep(audit.Hold + time.Second)
 			return n, repaired
 		}
 		matching, repaired := taken(true)
