@@ -31,9 +31,10 @@ type commands struct {
 	Dashboard  dashboardCmd  `cmd:"" help:"Watch the cluster in a browser."`
 	Station    cli.Station   `cmd:"" help:"Run the agent beside a gateway's packet forwarder."`
 	Inspect    cli.Inspect   `cmd:"" help:"Show the reports that the agent would make of a captured datagram."`
-	Forward    forwardCmd    `cmd:"" help:"Carry readings to a network server, MQTT or PostgreSQL."`
+	Forward    forwardCmd    `cmd:"" help:"Carry readings to a network server, MQTT, PostgreSQL or Kafka."`
 	Sim        simCmd        `cmd:"" help:"Make, score and play reception logs."`
 	Frame      frameCmd      `cmd:"" help:"Describe the on-air format."`
+	Versions   versionCmd    `cmd:"" name:"version" help:"Print the version, and the formats that it knows."`
 }
 
 func main() {
