@@ -1,0 +1,90 @@
+# Estimating the gain before any meter changes
+
+Every recovery figure came from simulated damage, and a utility had to change firmware to learn its own. Yet the audit feed
+already holds each damaged `plain` copy, and the readings feed each payload. The pilot is a client of those two.
+
+## What is replayed
+
+The first idea was to strip the clean copies from delivered transmissions and repair what is left. It was not built: that sample has
+the wrong numbers of copies, and no meter that a single station hears, which is where most losses are. So each lost reading keeps its own
+copies, stations and retries, and borrows only masks, all from one transmission where possible so that correlation survives.
+
+The whole sample goes through package `score`, clean readings too. Repair learns its habits and earns its risk budget from those,
+so a log of lost readings alone would be another system. The score only gained a way to say when each reading was delivered.
+
+## Three things that hide damage
+
+1. **A damaged address sends a copy to another shard**, where no node matches it. That ruled out the cheap way to sample a large fleet,
+   which is to read one shard. The pilot reads all shards for windows of time, and matches by bytes. Payloads need hours of one meter,
+   so those are sampled by shard.
+2. **A lost reading whose every copy has a damaged address looks foreign.** Matched copies show how often that happens, and lost
+   readings are weighted by the inverse. In a storm of `bytes`, 11% of the lost were inferred so, and the total was 32.6% against a true 32.6%.
+3. **The agent dropped a frame whose first byte was hit.** The player does not use the agent's triage, so no simulation would have shown
+   this; it came from reading the code. Imputing that damage from the rest of the frame would break the alignment of symbols. The agent now
+   passes any frame with a bad CRC that has a registered length, and the report names the bias if first bytes are hit too seldom.
+
+## Bytes that are never seen
+
+Gateways give no CRC, and `strong` is 9 bytes longer. Clean interleaver blocks are put in between bursts, and damage that reaches the end
+goes on into what is left. At first the number of blocks was rounded down, which left up to 6 bytes to extrapolate and made every lost
+tail longer: `strong` scored 78.2 against a true 84.4. Rounding up where the CRC leaves room gave 86.5 against 84.1, on another seed.
+
+## Runs
+
+Each fleet has 45 stations and sends 40,000 readings in a storm, or else 160,000, to three nodes. Cells are pilot / truth, in %.
+The truth is `sim score`, which is told the grouping, and not a cluster that runs the profile.
+
+The first four, on seed 1, were the only ones seen before the second table. Nothing was tuned on them.
+
+| fleet | lost | `lean` | `spread` | `strong` |
+|---|---|---|---|---|
+| `bytes/storm/water` | 32.7 / 32.7 | 93.2 / 94.5 | 97.7 / 98.6 | 97.9 / 98.5 |
+| `symbols/storm/random` | 32.3 / 32.3 | 78.4 / 79.5 | 78.4 / 79.5 | 96.3 / 97.0 |
+| `bytes/normal/random` | 4.1 / 4.1 | 50.2 / 49.7 | 50.2 / 49.7 | 82.3 / 82.8 |
+| `symbols/normal/water+gas` | 4.1 / 4.1 | 93.4 / 95.0 | 98.9 / 98.9 | 98.2 / 99.1 |
+
+Held back, on seed 7. `short` is 12 random bytes.
+
+| fleet | lost | `lean` | `spread` | `strong` |
+|---|---|---|---|---|
+| `bytes/storm/short` | 34.1 / 32.7 | 66.1 / 68.8 | 66.1 / 68.8 | 93.1 / 92.1 |
+| `scattered/storm/random` | 32.2 / 32.7 | 81.3 / 81.9 | 81.3 / 81.9 | 89.2 / 91.7 |
+| `neighbour-bins/storm/random` | 32.5 / 32.7 | 80.0 / 81.2 | 80.0 / 81.2 | 87.2 / 89.6 |
+| `long-bursts/storm/gas` | 34.0 / 32.6 | 72.4 / 74.5 | 79.1 / 82.1 | 85.4 / 86.1 |
+| `mixed/storm/water+random/retries` | 32.7 / 32.8 | 77.8 / 79.1 | 83.6 / 84.5 | 91.4 / 93.2 |
+| `lost-tail/storm/water+gas` | 32.9 / 32.6 | 43.2 / 41.9 | 90.4 / 90.0 | 78.2 / 84.4 |
+| `pulses/normal/random` | 4.0 / 4.0 | 55.0 / 53.1 | 55.0 / 53.1 | 77.2 / 75.3 |
+| `collision/storm/random` | 32.7 / 32.7 | 47.2 / 46.6 | 47.2 / 46.6 | 63.3 / 59.4 |
+| `fading/regional-storm/gas/noise` | 6.4 / 6.2 | 72.9 / 72.2 | 83.5 / 82.4 | 83.2 / 82.5 |
+| `agreeing/storm/water` | 32.6 / 32.5 | 93.0 / 95.4 | 98.3 / 99.4 | 98.7 / 99.5 |
+| `mixed/normal/water/windows` | 2.0 / 4.0 | 82.1 / 82.4 | 97.6 / 97.2 | 90.9 / 92.7 |
+
+Two missed by over 3 points, both for `strong`. The lost tail is explained above. In `collision` the damage grows with the frame's
+length, which masks of one length cannot show; it stays a stated bias. The run with windows halved the loss: a window had reached back before the
+time asked for, into the clean earlier readings. Windows are now cut to that time.
+
+After those two changes, on seeds 11 and 13 (from `collision/storm/random` on). `series` is recorded household totals, sent every 6 hours. Only `lost-tail` and `windows` had prompted a change.
+
+| fleet | lost | `lean` | `spread` | `strong` |
+|---|---|---|---|---|
+| `neighbour-bins/storm/random` | 32.6 / 32.7 | 80.5 / 80.8 | 80.5 / 80.8 | 89.0 / 89.7 |
+| `symbols-aligned/storm/gas+random` | 32.4 / 32.4 | 85.9 / 88.4 | 88.1 / 89.9 | 97.8 / 98.3 |
+| `bytes/storm/water` | 32.3 / 32.3 | 93.3 / 94.3 | 97.5 / 98.7 | 97.8 / 98.6 |
+| `scattered/storm/random` | 31.9 / 32.4 | 81.6 / 81.8 | 81.6 / 81.8 | 89.8 / 91.3 |
+| `lost-tail/storm/water+gas` | 33.0 / 32.7 | 43.5 / 42.7 | 90.7 / 90.1 | 86.5 / 84.1 |
+| `collision/normal/water` | 4.1 / 4.0 | 86.9 / 87.7 | 95.8 / 95.9 | 89.0 / 86.8 |
+| `pulses/storm/gas/retries` | 32.4 / 32.4 | 97.2 / 98.0 | 98.5 / 99.0 | 98.5 / 98.8 |
+| `long-bursts/storm/water/noise` | 32.9 / 32.6 | 81.5 / 83.8 | 88.1 / 90.1 | 90.7 / 92.2 |
+| `agreeing/storm/random` | 32.3 / 32.4 | 49.9 / 51.6 | 49.9 / 51.6 | 94.9 / 94.9 |
+| `symbols/storm/random` | 32.4 / 32.4 | 77.8 / 80.3 | 77.8 / 80.3 | 96.8 / 97.2 |
+| `collision/storm/random` | 32.0 / 32.1 | 47.0 / 47.8 | 47.0 / 47.8 | 64.3 / 60.5 |
+| `bytes/storm/series` | 32.1 / 32.1 | 91.1 / 92.9 | 95.8 / 97.1 | 97.6 / 97.8 |
+| `fading/normal/series` | 4.0 / 4.0 | 74.7 / 74.2 | 80.1 / 79.9 | 81.8 / 81.8 |
+
+The pilot is mostly a point or two low. Likely causes, not separated: replayed payloads have today's gaps, which recovery would close; a copy
+that no word matches is counted as a lost reading of its own; and a shorter log teaches fewer habits.
+
+## Not checked
+
+Real damage, and so survivorship. Retries saved, beyond a unit test, since simulated meters do not listen for acknowledgements. A cluster
+of 27M meters, where a damaged address usually hits another meter's: only the sampling was run at that size, on a made-up feed.
