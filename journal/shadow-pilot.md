@@ -80,6 +80,7 @@ After those two changes, on seeds 11 and 13 (from `collision/storm/random` on). 
 | `collision/storm/random` | 32.0 / 32.1 | 47.0 / 47.8 | 47.0 / 47.8 | 64.3 / 60.5 |
 | `bytes/storm/series` | 32.1 / 32.1 | 91.1 / 92.9 | 95.8 / 97.1 | 97.6 / 97.8 |
 | `fading/normal/series` | 4.0 / 4.0 | 74.7 / 74.2 | 80.1 / 79.9 | 81.8 / 81.8 |
+| `mixed/normal/water/windows` | 4.1 / 4.0 | 81.8 / 82.2 | 96.9 / 97.2 | 92.5 / 92.5 |
 
 The pilot is mostly a point or two low. Likely causes, not separated: replayed payloads have today's gaps, which recovery would close; a copy
 that no word matches is counted as a lost reading of its own; and a shorter log teaches fewer habits.
