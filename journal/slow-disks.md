@@ -68,11 +68,34 @@ cap fell, or a vote queued behind the stations' backlog: batches of 12 to 17 MB 
 The simulation's figures before any change, as the worst of each set of runs, were 10.9 s (one disk at 0.5 s), 18.3 s (one
 at 1 s) and 18.7 s (all at 0.5 s), leaving out the runs that never elected. Today's are in docs/replication.md.
 
+## A disk that has been slow for long
+
+Held to 10 operations a second for 30 s before the power loss, the same disk gave verdicts of 19.5 s on separate machines. I had
+thought that the only cure was to slow all intake to the slowest disk. A log of its syncs showed that the log alone would fit.
+
+| a sync of the log, at 3.9 MB/s | operations |
+|---|---|
+| In a spare file | 2, and about 1.2 a megabyte |
+| In a file that is only reserved | 9, and the same |
+| Making that file | about 20 more |
+
+The two spares lasted 10 s, and then the feeds' writes began. Syncs grew to 4 and 6 s, with 7 to 13 MB in each.
+
+| step | slowest verdict |
+|---|---|
+| Before | 19.5 s |
+| Feeds and checkpoints wait for the log. A replica whose feeds are full stores and votes, and applies later | 14.6 s: making a file every 4 s still took half the disk |
+| The log stretches its segment instead, and moves to a spare when a leader changes | 8.6 s. Syncs are a steady 1.1 to 1.3 s, and 0.2 s in the election |
+| What is already queued goes to that spare too | 7.3 s; 8.5 s at the lost node's return; 8.9 s for a second power loss 100 s in, with no spare left |
+| Five spares. Refusals of entries wait for no sync. A node that is busy no longer forgives its own slow disk, which had taken its groups back | See [testing.md](../docs/testing.md#failover-times) |
+
+Demoting such a disk was the other candidate. It gains nothing with three nodes: the group then waits for the second node instead.
+Cutting the 4 s hold to 3 s would gain a second, and would break what consumers were promised.
+
 ## What stays open
 
-A slow disk that is not needed is sent everything, and falls behind if the log's bytes exceed what it can write. If another node
-then dies, commits wait until it has caught up, however long that is. The only cure is to slow all intake to the slowest disk,
-which would make one bad disk an outage. It is stated as a condition instead.
+A disk too slow for the log's bytes alone falls ever further behind, and commits that need it wait until it has caught up.
+Slowing all intake to its pace would make a slow node worse than a dead one. It counts as failed.
 
 ## Options not taken
 

@@ -1,0 +1,39 @@
+# Long round trips, and nodes that are late
+
+## Round trips of 200 to 400 ms
+
+With such links between all nodes and one paused for 6 s, a shard's verdicts took 15 s and acknowledgements 51 s.
+`TestLongRoundTrips` showed the same at 8,500 reports a second: 15.0 s, with a backlog that never cleared. There were five causes.
+
+| cause | how it showed | change |
+|---|---|---|
+| Voters campaign 100 ms apart, which is less than a round trip, so they split the vote again and again | In the simulation the first seeds took up to 9.6 s. With the change, 900 runs took at most 8.0 s | Two that grant each other a pre-vote know it. A fixed one gives way, once a term |
+| Admission allowed 0.5 s of work in flight, and an acknowledgement takes two round trips | The limit fed on its own refusals | It grows with the least round trip of the last second. A queue does not raise that |
+| A node that came back never counted as alive | Its pings were behind megabytes of entries on a new connection, which was dropped every 2 s for lack of them | Any bytes repeat the last ping |
+| A new leader handed over by preference 1 s later | Two elections in a row: 8.7 s on separate machines | While commits are slow it first leads for 6 s |
+| The one link that was left stalled for 1.7 s, when the third node returned | Both ends retransmitted megabytes, probably because the catch-up overflowed the emulated link. The leader stepped down: 9.7 s | A leader whose commits were slow already waits 2 s |
+
+I expected to scale every election timer with the measured round trip. Giving way needs no measurement, and works in the first
+election after the network turns slow. A handover is allowed what a commit takes; in 300 ms it could never finish.
+
+Acknowledgements are still slow for a while after such a node's return: the longest took 16 to 43 s. Its links need some 15 s to carry the
+backlog, and the handovers back to it outlast the 2 s for which a report is tried.
+
+## Elections under overload
+
+An overloaded cluster had up to 29 elections in 25 s, even after turns were bounded ([scaling-out.md](scaling-out.md)). A group
+timed its leader alone, so one late turn or one long wait for a core was a failure.
+
+| option | outcome |
+|---|---|
+| A longer timeout | Every failover pays for it |
+| Heartbeats from a thread of their own | They would hide a group that is blocked for good, and do not help a process that is starved as a whole |
+| A group's timeout counts only if the whole node is silent, for 2.5 times its longest recent gap; otherwise it waits 2 s (chosen) | A quiet cluster fails over as before. A starved one takes up to 2 s |
+
+`TestStarvedNodeKeepsItsGroups` runs a node in bursts, with gaps that grow to 1 s. On the last release its groups went from term 3 to
+as high as 13, and now none changes. A first gap of over 0.6 s, with no warning, still looks like a pause, and must.
+
+## One pause that took 1.96 s
+
+It ran on a shared disk. A failover has about five syncs in a row, and in the simulation syncs of 80 and 200 ms make it 1.0 and 1.6 s at the
+median, and at worst 1.1 and 1.8 s, with no split vote. That fits, but does not prove it. Nothing was changed for it.
