@@ -33,6 +33,9 @@ no marks. Three things narrow that.
 What is left needs all of: memory and disk put back together, a second node that never heard the later life, and the third
 gone. A snapshot of a *running* node was always outside the guarantee, since that process never restarts.
 
+Judged group by group, the idle metadata group of a restored disk was rightly found whole, which `TestHiddenCommits` showed. That is safe, but
+hard to explain, so a log that ends before any group's mark now spoils them all.
+
 A mismatch overwrites the mark before the replica promises anything. Otherwise a newer copy, put back afterwards, would match and lack that promise.
 
 ## When to demote

@@ -169,6 +169,7 @@ func open(cfg Config) (*Host, error) {
 	h.crew = newCrew(cfg.Process, h.flush)
 	h.gate = vfs.NewGate(cfg.Process, h.log.Slow)
 	h.ctx, h.stop = context.WithCancel(context.Background())
+	h.noticeOldDisk()
 	if err := h.findCheckpoints(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}

@@ -1,6 +1,11 @@
 package replica
 
-import "fernmoor.example/reweave/internal/replica/consensus"
+import (
+	"maps"
+	"slices"
+
+	"fernmoor.example/reweave/internal/replica/consensus"
+)
 
 // Marks holds a few bytes for each group where they outlive the process, and are
 // never restored with the disk. A replica that its mark vouches for can vote at once.
@@ -9,6 +14,28 @@ type Marks interface {
 	Load(group uint32) []byte
 	// Store copies mark. If it cannot, the mark before must be lost too.
 	Store(group uint32, mark []byte)
+}
+
+// noticeOldDisk tells every group if the log ends before any group's mark. An idle
+// one may have lost nothing, but no part of a restored disk should count as current.
+func (h *Host) noticeOldDisk() {
+	if h.cfg.Marks == nil {
+		return
+	}
+	var stored, marked consensus.Position
+	groups := slices.Sorted(maps.Keys(h.resting))
+	for _, id := range groups {
+		if m, err := consensus.ParseMark(h.cfg.Marks.Load(uint32(id))); err == nil {
+			marked = max(marked, m.At)
+		}
+		stored = max(stored, h.resting[id].Newest)
+	}
+	if stored < marked {
+		h.cfg.Logger.Warn("the log is older than the one that this machine last ran on; what is missing will come from the other replicas")
+		for _, id := range groups {
+			h.cfg.Marks.Store(uint32(id), new(consensus.Mark).AppendTo(nil))
+		}
+	}
 }
 
 // mark returns nil unless the group has one that this release can read.

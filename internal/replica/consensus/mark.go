@@ -22,8 +22,9 @@ const markedBoots = 4
 // disk has lost something. Its stored form is the format version and the fields, as varints.
 type Mark struct {
 	Promises
-	// Last is the end of the durable log.
+	// Last is the end of the durable log, and At the record that says so.
 	Last EntryID
+	At   Position
 	// boots are the replica's latest, between which it forgot nothing, newest first.
 	boots [markedBoots]uint64
 	met   [markedBoots]metPeer
@@ -36,7 +37,7 @@ type metPeer struct {
 
 // AppendTo appends the stored form of m, of under 200 bytes, to b.
 func (m *Mark) AppendTo(b []byte) []byte {
-	b = appendNumbers(b, formatVersion, m.Term, uint64(m.Vote), m.Floor.Term, m.Floor.Index, m.Last.Term, m.Last.Index)
+	b = appendNumbers(b, formatVersion, m.Term, uint64(m.Vote), m.Floor.Term, m.Floor.Index, m.Last.Term, m.Last.Index, uint64(m.At))
 	for i := range markedBoots {
 		b = appendNumbers(b, m.boots[i], uint64(m.met[i].id), m.met[i].boot)
 	}
@@ -46,7 +47,7 @@ func (m *Mark) AppendTo(b []byte) []byte {
 // ParseMark reads what Mark.AppendTo wrote.
 func ParseMark(b []byte) (Mark, error) {
 	d := newDecoder(b)
-	m := Mark{Promises: Promises{Term: d.number(), Vote: NodeID(d.atMost(math.MaxUint32)), Floor: d.id()}, Last: d.id()}
+	m := Mark{Promises: Promises{Term: d.number(), Vote: NodeID(d.atMost(math.MaxUint32)), Floor: d.id()}, Last: d.id(), At: Position(d.number())}
 	for i := range markedBoots {
 		m.boots[i], m.met[i] = d.number(), metPeer{NodeID(d.atMost(math.MaxUint32)), d.number()}
 	}
@@ -75,7 +76,7 @@ type memory struct {
 // recall compares the disk with the mark that an earlier process left, if any.
 func (c *Core) recall(m *Mark) {
 	if m == nil {
-		c.mark = Mark{Promises: c.Promises, Last: c.log.last()}
+		c.mark = Mark{Promises: c.Promises, Last: c.log.last(), At: c.Newest}
 		return
 	}
 	for _, p := range m.met {
@@ -123,7 +124,7 @@ func (c *Core) witness(earlier uint64) {
 
 // keep renews the mark for a record that is durable, before any reply that rests on it.
 func (c *Core) keep(w *unsyncedWrite) {
-	c.mark.Promises, c.mark.Last = w.promises, w.last
+	c.mark.Promises, c.mark.Last, c.mark.At = w.promises, w.last, w.at
 	if c.intact {
 		c.env.Keep(&c.mark)
 	}
