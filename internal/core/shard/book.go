@@ -17,7 +17,7 @@ func dayOf(unixMs int64) day {
 
 // account is a row of a book: one day's readings of one station or device type.
 //
-//	| owner (8) | day (2) | 1 (2) | last reading, Unix s (4) | the figures (8 each) |
+//	| owner (8) | day (2) | 1 (2) | last reading, Unix s (4) | the figures (8 each) | 0 (8) |
 type account []byte
 
 // figure is a place in an account. They are those of api.Tally.
@@ -29,8 +29,10 @@ const (
 	lostAt
 	airtimeAt
 	airtimeWithoutAt
-	accountBytes = iota*8 + 16
 )
+
+// accountBytes is a cache line.
+const accountBytes = 64
 
 func keyOfAccount(owner uint64, d day) uint64 { return owner ^ uint64(d)<<48 }
 
@@ -68,7 +70,17 @@ func (b *book) lookUp(owner uint64, d day) (row, bool) {
 	if d <= b.merged {
 		d = 0
 	}
-	for r := range b.find(keyOfAccount(owner, d)) {
+	key := keyOfAccount(owner, d)
+	if b.rows == 0 {
+		return 0, false
+	}
+	if cell, _ := b.probe(key); b.index[cell] != 0 { // where most are, which spares each reading a find
+		r := row(b.index[cell]&b.rowMask - 1)
+		if a := account(b.at(r)); a.owner() == owner && a.day() == d {
+			return r, true
+		}
+	}
+	for r := range b.find(key) {
 		if account(b.at(r)).owner() == owner {
 			return r, true
 		}
@@ -111,7 +123,7 @@ func (b *book) mergeOldest() {
 		b.remove(r)
 		sum := b.open(old.owner(), 0)
 		sum.see(old.lastReading())
-		for f := deliveredAt; f < accountBytes; f += 8 {
+		for f := deliveredAt; f <= airtimeWithoutAt; f += 8 {
 			sum.add(f, old.get(f))
 		}
 	}

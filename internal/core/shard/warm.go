@@ -20,14 +20,16 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 		rowSpace  [warmBatch]row
 		heldSpace [warmBatch]*Held
 		addrSpace [warmBatch]frame.NwkAddr
+		keySpace  [warmBatch]uint64
 	)
-	rows, held, addrs := rowSpace[:0], heldSpace[:0], addrSpace[:0]
+	rows, held, addrs, stations := rowSpace[:0], heldSpace[:0], addrSpace[:0], keySpace[:0]
 	ops = c.data
 	for n := 0; n < warmBatch && len(c.data) > 0; n++ {
 		switch c.u8() {
 		case opClean:
 			rows = append(rows, c.proof().session)
-			addrs = l.appendAddr(addrs, c.report())
+			r := c.report()
+			addrs, stations = l.appendAddr(addrs, r), append(stations, keyOfAccount(r.Station(), dayOf(r.unixMs())))
 		case opInferred:
 			c.small()
 			fallthrough
@@ -63,7 +65,7 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 			sum += data[0] + data[sessionBytes-1] + s.sessions.changes.warm(r) + s.digests.warm(r)
 		}
 	}
-	sum += s.traces.warm(rows)
+	sum += s.traces.warm(rows) + s.accounts.stations.warm(stations)
 	for _, addr := range addrs {
 		sum += byte(l.recent.bucket(addr)[0])
 		if *l.suspects.chain(addr) != nil {
