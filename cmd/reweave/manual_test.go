@@ -14,7 +14,7 @@ import (
 // Every command and flag that an operator is told to use must exist.
 func TestOperatorsCommandsExist(t *testing.T) {
 	files, _ := filepath.Glob("../../deploy/systemd/*.service")
-	files = append(files, "../../docs/operations.md", "../../docs/getting-started.md", "../../docs/dashboard.md", "../../docs/sync.md", "../../internal/ops/health/problems.go")
+	files = append(files, "../../docs/operations.md", "../../docs/report.md", "../../docs/getting-started.md", "../../docs/dashboard.md", "../../docs/sync.md", "../../internal/ops/health/problems.go")
 	root := kong.Must(&commands{}).Model.Node
 	usage := regexp.MustCompile("(?m)(?:^ *|`|/bin/|&& |until )reweave ([a-z][^`&;|\n]*)")
 	for _, file := range files {

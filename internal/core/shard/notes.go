@@ -11,7 +11,7 @@ type note []byte
 
 const (
 	noteBytes = 48
-	// mostNotes of rescues are 80 s of a shard's in a fleet of 27M, and days in a small one.
+	// mostNotes of rescues are a minute of a shard's in a fleet of 27M, and days in a small one.
 	mostNotes = 2048
 
 	noteStateAt                         = 44

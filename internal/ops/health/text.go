@@ -52,7 +52,7 @@ func (r Report) String() string {
 			humanize.Bytes(n.DiskFreeBytes), time.Duration(n.UptimeS)*time.Second, report.Printable(n.Version))
 	}
 	t := r.Totals
-	fmt.Fprintf(w, "\nReadings\t%s\n", t.Figures.Summary())
+	fmt.Fprintf(w, "\nReadings\t%s\n", t.Summary())
 	fmt.Fprintf(w, "Meters' sessions\t%s\n", count(t.Sessions))
 	if len(r.ReadingBytes) > 1 {
 		fmt.Fprintf(w, "Reading lengths\t%s bytes\n", explain.Lengths(r.ReadingBytes))

@@ -32,8 +32,8 @@ func (r Report) plot(title, class string, value func(Figures) float64, format fu
 	}
 	scale, step := 100/max(top-bottom, 1e-9), 100/float64(max(len(r.Days), 1))
 	for i, d := range r.Days {
-		v := value(d.Figures)
-		p.Bars = append(p.Bars, bar{step * (float64(i) + 0.1), (top - max(v, 0)) * scale, step * 0.8, max(v, -v) * scale, d.Name + ": " + format(v)})
+		v, width := value(d.Figures), min(0.8*step, 8)
+		p.Bars = append(p.Bars, bar{step*(float64(i)+0.5) - width/2, (top - max(v, 0)) * scale, width, max(v, -v) * scale, d.Name + ": " + format(v)})
 		p.First, p.Last = r.Days[0].Name, d.Name
 	}
 	p.Top = format(bottom) + " to " + format(top)

@@ -42,11 +42,11 @@ type search struct {
 	end     uint64 // blocks before this have yet to be handed out
 	found   []Record
 	earlier int
-	stopped bool
+	reached bool // a segment from before Since
 }
 
 // Search returns the matching records in order. It looks at the newest first, and only into the packs
-// whose filters may have a key. It is not complete if it reached Most, or ctx ended.
+// whose filters may have a key. It is not complete if it reached Most, or ctx ended, before it came to Since.
 func (f *Feed) Search(ctx context.Context, q Query) (found []Record, complete bool, err error) {
 	f.mu.Lock()
 	s := &search{Query: q, feed: f, end: f.written}
@@ -80,7 +80,7 @@ func (f *Feed) Search(ctx context.Context, q Query) (found []Record, complete bo
 	}
 	err = workers.Wait()
 	slices.SortFunc(s.found, func(a, b Record) int { return cmp.Compare(a.Offset, b.Offset) })
-	return s.found, s.stopped || s.end <= first, err
+	return s.found, s.reached || s.end <= first, err
 }
 
 // nextSegment hands out the blocks of the newest segment that is left, or none.
@@ -88,7 +88,7 @@ func (s *search) nextSegment(ctx context.Context, first uint64) (from, to uint64
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	to = s.end
-	if to > first && !s.stopped && len(s.found) < s.Most && ctx.Err() == nil {
+	if to > first && (!s.reached || s.earlier < s.Earlier) && len(s.found) < s.Most && ctx.Err() == nil {
 		s.end = to - 1 - (to-1)%s.feed.SegmentBlocks
 	}
 	return s.end, to
@@ -101,7 +101,7 @@ func (s *search) segment(reader *Reader, from, to uint64) error {
 		old = err == nil && info.Modified.Before(s.Since)
 	}
 	s.mu.Lock()
-	s.stopped = s.stopped || old && s.earlier >= s.Earlier
+	s.reached = s.reached || old
 	s.mu.Unlock()
 	if old && s.Earlier == 0 {
 		return nil

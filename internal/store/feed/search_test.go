@@ -91,7 +91,7 @@ func TestSearchStopsAtItsTimeOrItsCount(t *testing.T) {
 		if got, complete := offsetsFound(t, f, q); !complete || got[0] == 0 || !slices.Equal(got[len(got)-6:], []uint64{2800, 3000, 3200, 3400, 3600, 3800}) {
 			t.Fatalf("since the 3,000th, and one earlier: %v (complete: %t)", got, complete)
 		}
-		q.Most = 2
+		q.Since, q.Most = time.Time{}, 2
 		if got, complete := offsetsFound(t, f, q); complete || !slices.Contains(got, 3800) {
 			t.Fatalf("the newest two: %v (complete: %t)", got, complete)
 		}
