@@ -28,12 +28,14 @@ func (s *Share) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Has reports whether a shard is in the share.
+func (s Share) Has(shard uint32) bool { return int(shard)%max(s.Count, 1) == s.Index }
+
 // Of returns the share's shards, out of a cluster's count. It returns none for
 // a share that makes no sense.
 func (s Share) Of(shards int) (mine []uint32) {
-	count := max(s.Count, 1)
 	for shard := range shards {
-		if shard%count == s.Index {
+		if s.Has(uint32(shard)) {
 			mine = append(mine, uint32(shard))
 		}
 	}

@@ -12,10 +12,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/cli"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/mqtt"
 	"fernmoor.example/reweave/internal/forward/netserver"
 	"fernmoor.example/reweave/internal/forward/postgres"
+	"fernmoor.example/reweave/internal/probe"
 )
 
 type forwardCmd struct {
@@ -27,6 +29,7 @@ type forwardCmd struct {
 
 type sourceFlags struct {
 	connection
+	cli.Probe
 	Name  string       `placeholder:"NAME" help:"Consumer name; each target needs its own. Default: the credential's name, a slash and this command's."`
 	Share client.Share `placeholder:"I/N" help:"Forward only part I of N of the shards, beside other forwarders of the same name."`
 }
@@ -46,7 +49,17 @@ func (f *sourceFlags) run(ctx context.Context, target string, use func(context.C
 	}
 	defer cluster.Close()
 	name := cmp.Or(f.Name, credential.Identity().Name+"/"+target)
-	err = use(ctx, forward.Source{Client: cluster, Cluster: credential.Cluster(), Name: name, Named: f.Name != "", Share: f.Share, Log: log})
+	source := forward.Source{Client: cluster, Cluster: credential.Cluster(), Name: name, Named: f.Name != "", Share: f.Share, Log: log, Counts: new(forward.Counts)}
+	monitor := forward.NewMonitor(source)
+	stopProbes, err := probe.Serve(f.HTTP, monitor)
+	if err != nil {
+		return err
+	}
+	defer stopProbes()
+	if f.HTTP != "" {
+		go monitor.Run(ctx)
+	}
+	err = use(ctx, source)
 	if errors.Is(err, client.ErrFenced) {
 		return fenced{err}
 	}

@@ -3,6 +3,7 @@
 package forward_test
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -11,7 +12,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 func TestStatusTellsWhatHasGoneWrongAroundTheCluster(t *testing.T) {
@@ -58,4 +61,25 @@ func TestStatusTellsWhatHasGoneWrongAroundTheCluster(t *testing.T) {
 	if said := c.reweave("status", "--nodes-only"); !strings.HasPrefix(said, "healthy") {
 		t.Errorf("of the nodes alone, status says\n%s", said)
 	}
+}
+
+func TestAForwarderTellsOfItsTargetAndTheCluster(t *testing.T) {
+	c, broker, server := startCluster(t), startMosquitto(t), semtechtest.NewNetworkServer(t)
+	broker.subscribe(t)
+	ofMQTT, ofServer := must(localcluster.FreeAddress()), must(localcluster.FreeAddress())
+	c.forward("mqtt", broker.url(), "--http", ofMQTT)
+	c.forward("network-server", server.Address(), "--http", ofServer)
+	stop := c.load(50, 50)
+	awaitPage(t, ofMQTT, "/readyz", "200")
+	awaitPage(t, ofServer, "/readyz", "200")
+	server.Ignore(1)
+	awaitPage(t, ofServer, "/readyz", "503")
+	awaitPage(t, ofMQTT, "/metrics", fmt.Sprintf(`reweave_forward_readings_total{consumer="ops/mqtt"} %d`+"\n", stop()))
+	broker.Kill()
+	awaitPage(t, ofMQTT, "/readyz", "503 the target is failing")
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+	awaitPage(t, ofMQTT, "/readyz", "503 cluster: ")
+	awaitPage(t, ofMQTT, "/healthz", "200")
 }

@@ -2,7 +2,6 @@ package forward
 
 import (
 	"context"
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -17,15 +16,15 @@ const (
 
 // Retrier paces the attempts on a system that is down, and logs a few of them.
 type Retrier struct {
-	log       *slog.Logger
+	source    Source
 	complaint rate.Sometimes
 	pause     time.Duration
 	failedAt  time.Time
 }
 
-// NewRetrier returns a retrier that logs to log.
-func NewRetrier(log *slog.Logger) *Retrier {
-	return &Retrier{log: log, complaint: rate.Sometimes{First: 3, Interval: 10 * time.Second}}
+// NewRetrier returns a retrier that logs and counts as the source's forwarder.
+func NewRetrier(source Source) *Retrier {
+	return &Retrier{source: source, complaint: rate.Sometimes{First: 3, Interval: 10 * time.Second}}
 }
 
 // Pause waits after a failure, longer with each, and says whether to try again.
@@ -37,7 +36,8 @@ func (r *Retrier) Pause(ctx context.Context, failure error) bool {
 		r.pause = 0
 	}
 	r.pause, r.failedAt = min(max(2*r.pause, firstPause), longestPause), time.Now()
-	r.complaint.Do(func() { r.log.Warn("the target has failed; trying again", "error", failure) })
+	r.source.Counts.failures.Add(1)
+	r.complaint.Do(func() { r.source.Log.Warn("the target has failed; trying again", "error", failure) })
 	select {
 	case <-time.After(r.pause - rand.N(r.pause/4)):
 		return true

@@ -67,7 +67,6 @@ type storer struct {
 
 	mu          sync.Mutex
 	unconfirmed client.Cursors // committed in the store
-	stored      int
 }
 
 // RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
@@ -93,7 +92,7 @@ func RunStore(ctx context.Context, from Source, store Store) error {
 		return err
 	}
 	initial := cursorsOf(consumer)
-	for retrier := NewRetrier(f.Log); ; {
+	for retrier := NewRetrier(f.Source); ; {
 		if err = f.session(ctx, initial); !errors.As(err, new(storeError)) || !retrier.Pause(ctx, err) {
 			break
 		}
@@ -101,7 +100,7 @@ func RunStore(ctx context.Context, from Source, store Store) error {
 	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
 	defer cancel()
 	_ = f.confirm(parting) // or else the next run does
-	f.Log.Info("stopped", "forwarded", f.stored)
+	f.Log.Info("stopped", "forwarded", f.Counts.forwarded.Load())
 	if ctx.Err() == nil {
 		return err
 	}
@@ -198,8 +197,8 @@ func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors,
 		if err != nil {
 			return storeError{err}
 		}
+		f.Counts.forwarded.Add(uint64(count))
 		f.mu.Lock()
-		f.stored += count
 		for _, b := range group { // first batches too, for what a crash left unconfirmed
 			f.unconfirmed[b.Shard] = b.NextOffset
 		}

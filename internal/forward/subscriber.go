@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +32,7 @@ type Source struct {
 	Named   bool // by the operator, and not by default
 	Share   client.Share
 	Log     *slog.Logger
+	Counts  *Counts
 }
 
 // CheckNew must come before the name is registered. A new name has to reach its
@@ -66,14 +66,13 @@ type Subscriber struct {
 	retrier   *Retrier
 	settler   *settler
 	unlisted  map[uint32][]*Parcel // left unconfirmed, until the shard is taken again
-	delivered atomic.Uint64
 	doubtNote rate.Sometimes
 }
 
 // Run forwards until ctx ends, another forwarder takes the name, or the cluster
 // refuses for good. It waits for a failed target without end.
 func (s *Subscriber) Run(ctx context.Context) error {
-	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Log), map[uint32][]*Parcel{}, time.Minute
+	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Parcel{}, time.Minute
 	defer s.disconnect()
 	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
 		return err
@@ -86,9 +85,9 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	defer abandon()
 	defer context.AfterFunc(ctx, func() {
 		for moving := true; moving; {
-			before := s.delivered.Load()
+			before := s.Counts.forwarded.Load()
 			time.Sleep(stopGrace)
-			moving = s.delivered.Load() > before
+			moving = s.Counts.forwarded.Load() > before
 		}
 		abandon()
 	})()
@@ -108,7 +107,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		s.settler.add(parcels)
 	}
 	s.settler.settle(context.WithoutCancel(ctx))
-	s.Log.Info("stopped", "forwarded", s.delivered.Load())
+	s.Log.Info("stopped", "forwarded", s.Counts.forwarded.Load())
 	return err
 }
 
@@ -149,7 +148,7 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 			ended = err
 		}
 	}()
-	book := newLedger(subscription.Confirm, &s.delivered)
+	book := newLedger(subscription.Confirm, &s.Counts.forwarded)
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for arriving := received; work.Err() == nil && (arriving != nil || book.underWay()); {

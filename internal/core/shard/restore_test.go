@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r, m := newRig(t), newMeter(1, frame.Strong, 0)
+		if rapid.Bool().Draw(t, "the backup has the meter") {
+			r.put(m)
+		}
+		counters := rapid.SliceOfN(rapid.Uint32Range(0, 200), 1, 30)
+		used, want := counters.Draw(t, "used"), map[uint32]bool{}
+		r.state.Reopen()
+		for _, fcnt := range used {
+			r.state.Close(Delivery{EUI: m.DevEui, Session: SessionID(m.Meter), Addr: m.DevAddr, FCnt: fcnt})
+		}
+		r.lead()
+		r.put(m)
+		for _, fcnt := range append(counters.Draw(t, "spooled"), used...) {
+			if reason := r.offer(r.heard(m, fcnt, 0)).Reason; reason == api.Reason_REASON_COUNTER_RESET {
+				t.Fatalf("a copy of counter %d is taken for a reset", fcnt)
+			}
+			if !slices.Contains(used, fcnt) {
+				want[fcnt] = true
+			}
+		}
+		var got []uint32
+		for _, reading := range r.delivered() {
+			got = append(got, reading.Fcnt)
+		}
+		if slices.Sort(got); !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
+			t.Fatalf("delivered %v, want %v", got, want)
+		}
+		if lost := r.state.Totals().Tally().Lost; lost > 200 {
+			t.Fatalf("%d readings count as lost", lost)
+		}
+	})
+}
