@@ -56,3 +56,6 @@ the cluster down, in MB of 10^6 bytes:
 The integration test, which first failed at 32.1 MB, now builds without cgo, as a gateway's binary
 is built. Unmapping the binary's pages after the start would lower the figure and free nothing. If the
 binary keeps growing, the real remedy is a small one for the agent alone.
+
+It did grow, to 48 MB with Kafka and backups. With metrics served, the test then peaked at 33.0 MB, 21 of them the
+binary's pages. The same code built alone, as `reweave-station`, peaks at 20.6 MB.
