@@ -21,7 +21,7 @@ func must[T any](v T, err error) T {
 }
 
 // key is not a passphrase, which is slow on purpose.
-var key = must(age.GenerateX25519Identity())
+var key = must(age.GenerateHybridIdentity())
 
 func readOne(file []byte) ([]byte, error) {
 	r, err := newReader(bytes.NewReader(file), key)

@@ -144,10 +144,10 @@ func (r *restorer) close() (err error) {
 func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader) error {
 	members := r.Topology.Shards[number].Nodes
 	first, err := r.receive(members[0], number, from)
-	defer first.Close()
 	if err != nil {
 		return err
 	}
+	defer first.Close()
 	era, err := r.catchUp(ctx, first.State(), uint32(number))
 	if err != nil {
 		return err
@@ -161,8 +161,9 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader)
 		in.Close()
 		if sending.Wait(); err == nil {
 			err = other.Save(ctx, era, salt)
+			other.Close()
 		}
-		if other.Close(); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -178,6 +179,9 @@ func (r *restorer) receive(id uint32, number int, from io.Reader) (node.Restored
 	left, err := io.Copy(io.Discard, from)
 	if left > 0 {
 		err = fmt.Errorf("its snapshot ends with %d bytes that this release does not know", left)
+	}
+	if err != nil {
+		replica.Close()
 	}
 	return replica, err
 }

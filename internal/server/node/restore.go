@@ -18,7 +18,7 @@ type Restorer struct{ n *Node }
 // NewRestorer is Bootstrap without the shards, which Receive adds. Of cfg it needs
 // the directory, id, logger, file system and process.
 func NewRestorer(cfg Config, top *api.Topology) (r Restorer, err error) {
-	n := &Node{Config: cfg, format: frame.FormatOf(int(top.ReadingBytes)), layout: newLayout(cfg.FS, cfg.Dir, cfg.ID)}
+	n := &Node{Config: cfg, format: frame.FormatOf(int(top.ReadingBytes)), layout: newLayout(cfg.FS, cfg.Dir, cfg.ID), searcher: new(searcher)}
 	if n.format == nil {
 		return r, fmt.Errorf("no frame holds readings of %d bytes", top.ReadingBytes)
 	}
@@ -41,14 +41,16 @@ func (r Restorer) Close() error { return r.n.host.Close() }
 // RestoredShard is a replica whose state may be changed until it is saved.
 type RestoredShard struct{ s *shardService }
 
-// Receive reads a shard's snapshot. The caller closes the result, even after an error.
+// Receive reads a shard's snapshot. The caller closes the result.
 func (r Restorer) Receive(number int, snapshot io.Reader) (RestoredShard, error) {
 	s := newShardService(&hosted{node: r.n, number: number})
 	install, err := s.receive(snapshot)
-	if err == nil {
-		install()
+	if err != nil {
+		RestoredShard{s}.Close()
+		return RestoredShard{}, err
 	}
-	return RestoredShard{s}, err
+	install()
+	return RestoredShard{s}, nil
 }
 
 // State returns the shard's.
