@@ -33,6 +33,16 @@ bench_main() {
 		storm 30s "${flags[@]}" ${SURPRISE:+--surprise "$SURPRISE" --surprise-only-lost} ${MODEL:+--model "$MODEL"}
 }
 
+bench_surge() {
+	local rate payloads
+	for payloads in ${PAYLOADS:-water random}; do
+		for rate in ${RATES:-30000 90000 180000 270000}; do
+			play "surge-$payloads-$rate" 'refusals_by_reason, recovered, failover_ms, delivered_per_s: [.timeline[].delivered_per_s | round]' \
+				storm 30s --payloads "$payloads" --noise 0.25 --kill-at "$KILL_AT" --timeline "${INTERVAL:-5s}" --serve-flags="${SERVE_FLAGS:-}"
+		done
+	done
+}
+
 bench_steady() {
 	play steady 'register_s, worst_interval_ack_p99_ms: ([.timeline[].ack_p99_ms] | max), rss_mb: [.timeline[].node_rss_mb | max | round]' \
 		normal 30m --timeline "${INTERVAL:-1m}"
@@ -72,7 +82,7 @@ bench_rejoin() {
 }
 
 bench_peak() {
-	for rate in ${RATES:-100000 204000 300000}; do
+	for rate in ${RATES:-204000 270000 340000}; do
 		play "peak-$rate" 'acked_per_s: [.timeline[].acked_per_s | round]' normal 60s --timeline "${INTERVAL:-5s}"
 	done
 }

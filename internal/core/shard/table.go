@@ -117,6 +117,15 @@ func (t *table) grow() row {
 	return row(t.rows - 1)
 }
 
+// extend adds rows of zeros until there are so many.
+func (t *table) extend(rows int) {
+	for t.rows < rows {
+		more := min(rows-t.rows, chunkRows-t.rows%chunkRows)
+		t.reserve(more)
+		t.rows += more
+	}
+}
+
 func (t *table) add(data []byte) row {
 	var r row
 	if t.free.count > 0 {

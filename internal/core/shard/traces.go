@@ -78,9 +78,7 @@ func (ts *traces) add(session row, readingLen, usualLen byte) TracePlace {
 	}
 	ts.count++
 	if byRow := ts.tables[0]; readingLen <= ts.lengths[0] {
-		for byRow.rows <= int(session) {
-			byRow.grow()
-		}
+		byRow.extend(int(session) + 1)
 		if byRow.at(session)[0] == 0 {
 			byRow.edit(session)[0] = readingLen
 			return TracePlace{0, session}
