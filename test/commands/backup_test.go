@@ -47,7 +47,7 @@ func (s *site) serveRestored(name string) (nodes []*localcluster.Process) {
 
 func (s *site) awaitHealthy() {
 	s.Helper()
-	await.Until(s, "a healthy cluster", func() bool { return s.command("status").Run() == nil })
+	await.Until(s, "a healthy cluster", func() bool { return s.command("status --nodes-only").Run() == nil })
 }
 
 func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
@@ -97,6 +97,11 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 	if doubted != 30 {
 		t.Errorf("%d readings are in doubt, want 30", doubted)
 	}
+
+	await.Until(s, "status to tell of counter 2, which only the lost cluster had", func() bool {
+		said, _ := s.command("status").Output()
+		return bytes.Contains(said, []byte("were lost"))
+	})
 
 	// A node with an empty disk gets what came before the log, too.
 	nodes[0].Kill()
