@@ -33,6 +33,10 @@ no marks. Three things narrow that.
 What is left needs all of: memory and disk put back together, a second node that never heard the later life, and the third
 gone. A snapshot of a *running* node was always outside the guarantee, since that process never restarts.
 
+The first version named only the boot before the last one known. A peer that had not yet heard the new boot thus named the one before
+the marked one, and disproved a true mark. Every local test passed, since each began with a first boot. An upgrade on separate machines showed it,
+as a wait of 8 s. Messages now name both, and the simulation's test reboots each node first.
+
 Judged group by group, the idle metadata group of a restored disk was rightly found whole, which `TestHiddenCommits` showed. That is safe, but
 hard to explain, so a log that ends before any group's mark now spoils them all.
 

@@ -257,6 +257,9 @@ func (c *Core) send(to NodeID, m Message) {
 	c.stamp(&m)
 	if m.Kind.testifies() {
 		m.Hint, m.Commit = c.peer(to).earlier, 0
+		if m.Kind != VoteReply && m.Kind != PreVoteReply { // those name the boot that asked
+			m.Echo = c.peer(to).boot
+		}
 		if c.intact {
 			m.Commit = 1
 		}

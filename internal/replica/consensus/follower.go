@@ -49,7 +49,7 @@ func (c *Core) hear(from NodeID, m *Message) {
 	}
 	if m.Kind.testifies() {
 		p.intact = m.Commit == 1
-		c.witness(m.Hint)
+		c.witness(m)
 	}
 }
 

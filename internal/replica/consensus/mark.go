@@ -110,8 +110,12 @@ func (c *Core) ownBoot() {
 	}
 }
 
-// witness hears which boot a peer knew before this one, or 0 for none.
-func (c *Core) witness(earlier uint64) {
+// witness hears which boot a peer knew before this one, if any.
+func (c *Core) witness(m *Message) {
+	earlier := m.Hint
+	if m.Echo != c.boot { // it has not heard of this one yet
+		earlier = m.Echo
+	}
 	switch {
 	case !c.inherited:
 	case earlier == 0 || earlier == c.boot || slices.Contains(c.mark.boots[:], earlier):

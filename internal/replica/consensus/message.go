@@ -77,7 +77,7 @@ type Message struct {
 	// Boot is the sender's nonce, drawn at each start.
 	Boot uint64
 	// Echo is a boot of the receiver. A leader gives the one that it knew before
-	// its campaign, and a voter the one that asked for its vote.
+	// its campaign, a voter the one that asked for its vote, and others the last that they know.
 	Echo uint64
 	Term uint64
 	// Log is Raft's LogTerm and Index; in a Hello, the sender's last entry.

@@ -12,6 +12,14 @@ const restartLimit = 3 * time.Second
 
 func TestProcessesRestartBesideAnAbsentVoter(t *testing.T) {
 	scenario(t, func(w *world) {
+		for _, n := range w.nodes { // its peers then know of a boot that its mark lacks
+			n.crash()
+			n.start()
+			w.wait(time.Second)
+			w.settle()
+		}
+		w.housekeeping()
+		w.wait(1100 * ms)
 		a, b, c := w.cast()
 		outages[w.IntN(len(outages))](c)
 		w.wait(w.spell(4 * time.Second))
@@ -21,6 +29,10 @@ func TestProcessesRestartBesideAnAbsentVoter(t *testing.T) {
 			}
 			w.wait(w.spell(20 * time.Second))
 			w.start(restarted...)
+			for _, n := range restarted { // it hears its peers before they hear it
+				w.cut[n.id][a.id], w.cut[n.id][b.id] = true, true
+				w.after(300*ms, func() { w.cut[n.id][a.id], w.cut[n.id][b.id] = false, false })
+			}
 			w.awaitAck(restartLimit)
 		}
 	})
