@@ -75,7 +75,7 @@ func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
 	inTurn(t, topic.count,
 		func() { restart(first) },
 		func() { // the readings are written, and their transaction is not ended
-			broker.ControlKey(int16(kmsg.EndTxn), func(r kmsg.Request) (kmsg.Response, error, bool) {
+			broker.ControlKey(int16(kmsg.EndTxn), func(kmsg.Request) (kmsg.Response, error, bool) {
 				first.Kill()
 				return nil, errors.New("cut"), true
 			})
