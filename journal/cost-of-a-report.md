@@ -114,7 +114,7 @@ them, for about 0.1 µs and 47 MB. It is not built.
 
 | idea | finding |
 |---|---|
-| Compress the feeds | `experiments/feedpack`, on a shard's real segments. S2 over 1 MB takes verdicts to 44% for 1.0 ns a byte, and over one block to 60%; zstd to 39% for 4 ns. Readings stay at 82 to 87%. That is 0.4 µs more a report on three replicas, to save 72 bytes of writes. The missed targets are of CPU, so it is not built. It is the way to halve a day's verdicts if disks matter more |
+| Compress the feeds | `experiments/feedpack`, on a shard's real segments. S2 over 1 MB takes verdicts to 44% for 1.0 ns a byte, and over one block to 60%; zstd to 39% for 4 ns. Readings stay at 82 to 87%. That is 0.4 µs more a report on three replicas, to save 72 bytes of writes. The missed targets are of CPU, so it is not built. It is the way to halve a day's verdicts if disks matter more. Later built: [bytes-on-disk.md](bytes-on-disk.md) |
 | Log a further copy as a reference to the first | On paper. Every replica needs the frame to write the verdict. Taking it from the reading feed makes applying depend on a disk and on trimming; a replicated ring of frames adds two cache misses on each follower, and belongs in every snapshot |
 | Only the leader decrypts | On paper: 40 bytes more in the log and on two links, and a new entry version, to save two calls of 171 ns |
 | Huge pages for the whole heap | Advised and collapsed on one node of three at a time: no difference that I could see on a busy machine, and about 40 MB more |

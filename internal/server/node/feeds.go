@@ -18,11 +18,11 @@ func (n *Node) tablesDir(shard int) string {
 	return filepath.Join(n.Dir, "tables", strconv.Itoa(shard))
 }
 
-// tableBytes sets the length of the log, as the checkpoints' own size does. Only
-// half counts: a shorter log makes up for a ledger that has grown, at a restart.
+// tableBytes sets the length of the log, as the checkpoints' own size does. Only a quarter
+// counts, since a byte of compact entries takes far longer to replay than one of a table to load.
 func (n *Node) tableBytes() (total int64) {
 	for _, s := range n.hostedShards() {
-		total += s.tables.Bytes() / 2
+		total += s.tables.Bytes() / 4
 	}
 	return total
 }
