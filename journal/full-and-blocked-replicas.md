@@ -42,5 +42,9 @@ now measured as data is taken, writes that still wait count as used, and a leade
 
 What a replica learns is capped at its own end. After an accepted loss, other readings may take the positions beyond.
 
-At 10,000 packets a second on a 128 MB disk, the node was ready 22 s after the consumer began to catch up, and 27 s
-with its reserve taken by another program. No verdict took over 6.2 s (`TestStalledConsumerFillsOneDisk`).
+At 10,000 packets a second on a 128 MB disk, the node was ready 3 s after the consumer began to catch up, also with its
+reserve taken by another program. No verdict took over 6 s (`TestStalledConsumerFillsOneDisk`). I first measured 22 s,
+which was the test's own consumer: it waited for a commit after each batch, and on a busy machine never caught up.
+
+While a shard's unconfirmed readings exceed the small disk, its snapshot is begun and broken off again and again. That
+wastes work and harms nothing else.

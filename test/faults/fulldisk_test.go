@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"syscall"
 	"testing"
@@ -20,17 +21,25 @@ func (n *node) resizeDisk(bytes int64) {
 	n.rig.must(syscall.Mount("", n.data(), "", syscall.MS_REMOUNT, fmt.Sprintf("size=%d", bytes)))
 }
 
-// catchUpArchive reads and confirms every reading, from the first.
+// catchUpArchive reads and confirms every reading, from the first. It reads on while it
+// confirms, since a commit for each batch would be slower than the load on a busy machine.
 func (r *rig) catchUpArchive() {
 	laggard := r.history.Reader("laggard")
 	options := client.ReadOptions{Cursors: client.Cursors{}, Concurrent: true}
 	for shard := range uint32(r.shards) {
 		options.Cursors[shard] = 0
 	}
+	read := maps.Clone(options.Cursors)
+	r.follow("the laggard's confirmations", func(ctx context.Context) (err error) {
+		for ; err == nil; time.Sleep(100 * time.Millisecond) {
+			err = r.consumer.Confirm(ctx, archive, r.snapshot(read))
+		}
+		return err
+	})
 	r.follow("the laggard", func(ctx context.Context) error {
 		return r.consumer.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
 			laggard.Readings(time.Now(), b)
-			return r.consumer.Confirm(ctx, archive, client.Cursors{b.Shard: b.NextOffset})
+			return r.advance(read, b.Shard, b.NextOffset)
 		})
 	})
 }
@@ -41,7 +50,8 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 	t.Parallel()
 	for name, toTheLastByte := range map[string]bool{"to-its-reserve": false, "to-the-last-byte": true} {
 		t.Run(name, func(t *testing.T) {
-			run(t, setup{diskBytes: smallDisk / 2, shards: 3, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
+			// The fleet's tables take a sixth of the disk, so that readings are what fills it.
+			run(t, setup{diskBytes: smallDisk / 2, shards: 3, rate: 10_000, stations: 300, meters: 100_000, unwitnessed: true}, func(r *rig) {
 				small, b, c := r.three()
 				b.resizeDisk(4 * smallDisk)
 				c.resizeDisk(4 * smallDisk)

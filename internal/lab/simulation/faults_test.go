@@ -56,7 +56,7 @@ var faults = []fault{
 		}
 		c.takeDown(m)
 	}},
-	{name: "rotten in its feeds", begin: func(c *cluster, m *machine) { c.note("rot in %s", m.disk.Rot(dataDir+"/feeds")) }},
+	{name: "rotten in its feeds", spoils: true, begin: func(c *cluster, m *machine) { c.note("rot in %s", m.disk.Rot(dataDir+"/feeds")) }},
 }
 
 func (c *cluster) strike(f fault, m *machine) {
