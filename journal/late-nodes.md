@@ -7,11 +7,13 @@ With such links between all nodes and one paused for 6 s, a shard's verdicts too
 
 | cause | how it showed | change |
 |---|---|---|
-| Voters campaign 100 ms apart, which is less than a round trip, so they split the vote again and again | In the simulation the first seeds took up to 9.6 s. With the change, 900 runs took at most 8.0 s | Two that grant each other a pre-vote know it. A fixed one gives way, once a term |
+| Voters campaign 100 ms apart, which is less than a round trip, so they split the vote again and again | In the simulation the first seeds took up to 9.6 s. With the change, 900 runs took at most 7.9 s | Two that grant each other a pre-vote know it. A fixed one gives way, once a term |
 | Admission allowed 0.5 s of work in flight, and an acknowledgement takes two round trips | The limit fed on its own refusals | It grows with the least round trip of the last second. A queue does not raise that |
 | A node that came back never counted as alive | Its pings were behind megabytes of entries on a new connection, which was dropped every 2 s for lack of them | Any bytes repeat the last ping |
 | A new leader handed over by preference 1 s later | Two elections in a row: 8.7 s on separate machines | While commits are slow it first leads for 6 s |
 | The one link that was left stalled for 1.7 s, when the third node returned | Both ends retransmitted megabytes, probably because the catch-up overflowed the emulated link. The leader stepped down: 9.7 s | A leader whose commits were slow already waits 2 s |
+
+On separate machines at 17,000 reports a second, the three pauses since the fourth change gave 6.4, 9.7 and, after the fifth, 8.2 s.
 
 I expected to scale every election timer with the measured round trip. Giving way needs no measurement, and works in the first
 election after the network turns slow. A handover is allowed what a commit takes; in 300 ms it could never finish.
@@ -32,6 +34,18 @@ timed its leader alone, so one late turn or one long wait for a core was a failu
 
 `TestStarvedNodeKeepsItsGroups` runs a node in bursts, with gaps that grow to 1 s. On the last release its groups went from term 3 to
 as high as 13, and now none changes. A first gap of over 0.6 s, with no warning, still looks like a pause, and must.
+
+Followers' greetings, once a second, at first counted as gaps. A follower that came to lead and then died was given 2 s, and the slow-disk
+simulation's worst verdict rose from 8.0 to 9.7 s. They no longer count, and it is 7.7 s.
+
+On separate machines, 24 nodes of 2 cores were overloaded twice for 25 s, from 8 load machines, with 12M meters a run.
+
+| offered, accepted a second | elections | slowest verdict | load machines late, p99 |
+|---|---|---|---|
+| 2.66M, 1.27M | not counted | **10.04 s**: 8 verdicts were late | 1.8 to 5.0 s |
+| 1.72M, 1.10M | 0 | 8.6 s | 0.2 to 1.3 s |
+
+With no election, something else takes those verdicts from 4 s to 8.6. The load machines' own lateness and `--split-feeds` are part of it. The rest is not known.
 
 ## One pause that took 1.96 s
 

@@ -87,7 +87,7 @@ The two spares lasted 10 s, and then the feeds' writes began. Syncs grew to 4 an
 | Feeds and checkpoints wait for the log. A replica whose feeds are full stores and votes, and applies later | 14.6 s: making a file every 4 s still took half the disk |
 | The log stretches its segment instead, and moves to a spare when a leader changes | 8.6 s. Syncs are a steady 1.1 to 1.3 s, and 0.2 s in the election |
 | What is already queued goes to that spare too | 7.3 s; 8.5 s at the lost node's return; 8.9 s for a second power loss 100 s in, with no spare left |
-| Five spares. Refusals of entries wait for no sync. A node that is busy no longer forgives its own slow disk, which had taken its groups back | See [testing.md](../docs/testing.md#failover-times) |
+| Five spares. Refusals of entries wait for no sync. A node that is busy no longer forgives its own slow disk, which had taken its groups back | 7.2 s, and 7.4 s at the return. One run |
 
 Demoting such a disk was the other candidate. It gains nothing with three nodes: the group then waits for the second node instead.
 Cutting the 4 s hold to 3 s would gain a second, and would break what consumers were promised.

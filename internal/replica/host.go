@@ -312,8 +312,10 @@ func (h *Host) bury(id GroupID, s *consensus.Stored) {
 
 // Deliver takes a message that node from gave to its Transport, and keeps msg. It never blocks.
 func (h *Host) Deliver(from NodeID, msg []byte) {
-	h.contacts.hear(from)
 	id, m, err := parseGrouped(msg, consensus.ParseMessage)
+	if m.Paces() {
+		h.contacts.hear(from)
+	}
 	if err != nil {
 		h.cfg.Logger.Warn("ignoring a replication message", "from", from, "error", err)
 	} else if g := h.running()[id]; g != nil {

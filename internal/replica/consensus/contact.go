@@ -20,7 +20,11 @@ type Contact struct {
 	gaps [2]ticks
 }
 
-// Tick says whether anything came from the node since the last call.
+// Paces says whether a Contact should count m. Followers greet each other only
+// once a second, which would look like starvation when one of them comes to lead.
+func (m *Message) Paces() bool { return m.Kind != Hello }
+
+// Tick says whether anything that Paces came from the node since the last call.
 func (c *Contact) Tick(heard bool) {
 	c.age++
 	if c.age%gapsLast == 0 {

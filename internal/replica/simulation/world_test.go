@@ -230,7 +230,7 @@ func (w *world) send(from, to id, m consensus.Message) {
 		}
 		w.after(delay, func() { // so it may reach a later life of the node
 			w.node(to).do(func(l *life) {
-				l.heard[from] = true
+				l.heard[from] = l.heard[from] || m.Paces()
 				l.core.Step(from, new(must(consensus.ParseMessage(wire))))
 			})
 		})
