@@ -227,7 +227,36 @@ a new seed. Numbered runs have 17,000 reports a second from 600 stations. Only p
 | `TestOverload` | 91331889 | 4.2M | Each node has one core, shared with two busy loops | | Passed | 52.3 s, 5.6 s |
 
 In run 10 my timetable killed the nodes 3 s into the last node's fresh reading, which then timed out. Run 13 is the same with the nodes left
-running. [testing.md](../docs/testing.md#failover-times) has the failover times.
+running. The longest waits for an acknowledgement were:
+
+| the node is | worst on one machine | worst on separate machines | faults there |
+|---|---|---|---|
+| killed | 232 ms | 616 ms | 13 |
+| without power | | 954 ms | 4 |
+| paused | 953 ms | 1,018 ms | 8 |
+| cut off from everything | 957 ms | 1,063 ms | 2 |
+| cut off from the other nodes | 733 ms | 991 ms | 2 |
+| unable to send to them | 762 ms | 827 ms | 1 |
+| unable to send to anyone | | 1,033 ms | 1 |
+| unable to hear the other nodes | 853 ms | 961 ms | 1 |
+| unable to hear anyone | 960 ms | 997 ms | 5 |
+| cut off from one other node | 665 ms | 642 ms | 5 |
+
+The first column is three faults a row at b54ed2b, with 3,400 reports a second on 4 cores of an AMD EPYC virtual machine.
+No node's return held an acknowledgement there for over 234 ms. The second is a running cluster
+at dec1867: three such machines of 4 cores, a round trip of about 2 ms, 600 stations and 17,000 reports a second. Six of its kills, the
+worst among them, and three pauses were of three lighter clusters that shared the machines. Speeds vary between machines and runs.
+
+Other faults on those machines cost more time. None broke a promise.
+
+| fault | times | longest wait for an acknowledgement | slowest verdict |
+|---|---|---|---|
+| One node behind 100 to 200 ms of delay and 10% loss | 3 | 1.6 to 2.2 s, and under 0.25 s from 2 s on | |
+| A disk at 10 operations a second, and another node without power for 3 to 15 s | 13 | 5.3 to 14.1 s | 6.6 to **9.8 s** |
+| All nodes without power for 3 s | 3 | 5.0 to 5.2 s | 10.1 s, outage included |
+| The same twice, 3 s apart | 1 | 18.7 s, of which **12 s after all were ready** | 11.9 s, outage included |
+| No majority for 12 s | 1 | 14.0 s | 16.7 s, outage included |
+| Three times the capacity, for 18 s | 1 | 52 s, with refusals | 5.6 s |
 
 | finding | detail |
 |---|---|
