@@ -43,8 +43,33 @@ func open(t *testing.T, link string) browser {
 		}
 	}()
 	b := browser{t, ctx}
-	b.do(chromedp.EmulateViewport(1440, 1000), chromedp.Navigate(link))
+	b.do(chromedp.EmulateViewport(1280, 900), chromedp.Navigate(link))
 	return b
+}
+
+// inNewTab opens the page's address as a person would, who had copied it.
+func (b browser) inNewTab() browser {
+	b.Helper()
+	ctx, cancel := chromedp.NewContext(b.ctx)
+	b.Cleanup(cancel)
+	tab := browser{b.T, ctx}
+	tab.do(chromedp.Navigate(b.text("location.href")))
+	return tab
+}
+
+func (b browser) text(expression string) string {
+	b.Helper()
+	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](expression))
+	if err != nil {
+		b.Fatal(err)
+	}
+	return text
+}
+
+// click clicks an element once it is there, even if the page moves meanwhile.
+func (b browser) click(selector string) {
+	b.Helper()
+	b.until(fmt.Sprintf("(e => (e?.click(), !!e))(document.querySelector(%q))", selector))
 }
 
 func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
@@ -117,7 +142,8 @@ func TestBrowserFollowsTheCluster(t *testing.T) {
 	b := open(t, serve(t, c).Link())
 	b.sees("#state", "healthy")
 	b.until(`location.hash === ""`)
-	b.until(`Math.abs(document.querySelector("#clean b").textContent.replace(",", "") - 24000) < 1200`)
+	b.until(`Math.abs(parseFloat(document.querySelector("#rescued .figure span").textContent) - 480) < 48`)
+	b.until(`Math.abs(parseFloat(document.querySelector("#lost .figure span").textContent) - 120) < 24`)
 	b.sees("#meters", "70b3d57ed0000001")
 	b.counts("#shards .healthy", fakeShards+1)
 
@@ -125,7 +151,7 @@ func TestBrowserFollowsTheCluster(t *testing.T) {
 	b.counts(".sent .byte.solved", 2)
 	b.counts(".sent .byte.taken", 62)
 	b.until(`document.querySelectorAll(".chunk.marked").length > 0`)
-	b.do(chromedp.Click(chromedp.CSS("#recent button")))
+	b.click("#recent a")
 	b.sees("#story", "Recovered from 2 damaged copies")
 	b.lookUp("nonsense", "7")
 	b.sees("#story", "16 hex")
@@ -137,18 +163,99 @@ func TestBrowserFollowsTheCluster(t *testing.T) {
 	c.setDown(2, 3)
 	b.sees("#state", "unavailable")
 	b.sees("#problems", "waiting for a majority")
+	b.sees("#problems", "data at risk")
 	b.sees("#problems", markup)
 	b.sees("#consumers", markup)
 	b.counts("main img", 0)
 	b.save("unavailable")
-	b.do(chromedp.EmulateViewport(400, 800))
-	b.until(`document.documentElement.scrollWidth <= 400`)
-	b.save("narrow")
 
 	c.setDown(1, 2, 3)
-	b.sees("#offline", "no node answers")
+	b.sees("#offline", "The cluster does not answer")
+	b.until(`!/transport|refused/.test(document.body.innerText.replace("are refused", "").replace("keep refused", ""))`)
 	c.setDown()
 	b.do(chromedp.Reload())
+	b.sees("#state", "healthy")
+}
+
+func TestBrowserKeepsItsPlace(t *testing.T) {
+	b := open(t, serve(t, newFakeCluster(t, 30, 0)).Link())
+	b.click("#meters a")
+	b.sees("#history", "2 delivered, 2 lost, 1 failed copy")
+	b.sees("#history", formula)
+	b.click("#history a[href*='fcnt=4']")
+	b.sees("#story", "given by the meter's history")
+	b.until(`document.querySelectorAll(".sent .byte.predicted").length > 0`)
+	b.do(chromedp.Reload())
+	b.sees("#story", "counter 4")
+	b.click("#recent a")
+	b.sees("#story", "counter 7")
+	b.do(chromedp.Evaluate[chromedp.Void]("history.back()"))
+	b.sees("#story", "counter 4")
+	tab := b.inNewTab()
+	tab.sees("#story", "counter 4")
+	tab.sees("#history", "2 lost")
+}
+
+func TestBrowserFitsEveryWidth(t *testing.T) {
+	b := open(t, serve(t, newFakeCluster(t, 600, 60)).Link())
+	b.click("#meters a")
+	b.sees("#history", "2 lost")
+	b.sees("#accounts", "1,400 rescued, 160 lost")
+	b.sees("#accounts", formula)
+	b.counts("main img", 0)
+	for _, width := range []int64{1280, 768, 390, 320} {
+		b.do(chromedp.EmulateViewport(width, 800))
+		b.counts(".sent .byte", 64)
+		b.until(fmt.Sprintf(`document.documentElement.scrollWidth <= %d && [...document.querySelectorAll(".byte")].every((e) =>
+			e.getBoundingClientRect().right <= document.querySelector("#story").getBoundingClientRect().right && e.scrollWidth <= e.clientWidth + 1)`, width))
+		b.save(fmt.Sprint("width-", width))
+	}
+}
+
+func TestBrowserReachesStations(t *testing.T) {
+	b := open(t, serve(t, newFakeCluster(t, 300, 1)).Link())
+	b.sees("#stations tr:nth-child(2)", "000000000000000060%")
+	b.do(chromedp.SendKeys(chromedp.CSS("[name=station]"), "01:2B"))
+	b.counts("#stations a", 1)
+	b.sees("#stations", "000000000000012b")
+	b.do(chromedp.KeyEvent("\t\t\t\r"))
+	b.until(`location.search.includes("station=000000000000012b")`)
+	// A finger lands beside a dot.
+	b.until(`(() => {
+		const c = document.querySelector("#map canvas"), box = c.getBoundingClientRect();
+		c.dispatchEvent(new MouseEvent("click", {clientX: box.x + Math.random() * box.width, clientY: box.y + Math.random() * box.height}));
+		return /station=(?!0+12b)\w{16}/.test(location.search);
+	})()`)
+	b.counts("#stations a", 1)
+}
+
+func TestBrowserSelectsAndExportsRows(t *testing.T) {
+	c := newFakeCluster(t, 30, 0)
+	b := open(t, serve(t, c).Link())
+	b.sees("#meters", "70b3d57ed0000001strong3")
+	b.do(chromedp.Evaluate[chromedp.Void](`getSelection().selectAllChildren(document.querySelector("#meters tr:last-child"))`))
+	c.setDown(3) // which changes the row
+	b.sees("#problems", "data is safe")
+	b.until(`/70b3d57ed0000001\s+strong\s+3/.test(getSelection())`)
+
+	b.do(chromedp.Evaluate[chromedp.Void](`window.saved = ""; HTMLAnchorElement.prototype.click = () => {};
+		void (URL.createObjectURL = (blob) => void blob.text().then((text) => (saved += text)))`))
+	for file, has := range map[string]string{"worst.csv": "dev_eui,lost", "stations.csv": "last_seen", "report.csv": "by,name", "report.html": "<svg"} {
+		b.click(fmt.Sprintf("[data-save=%q]", file))
+		b.until(fmt.Sprintf("saved.includes(%q)", has))
+	}
+}
+
+func TestBrowserWarnsWhenPollsHang(t *testing.T) {
+	c := newFakeCluster(t, 30, 0)
+	b := open(t, serve(t, c).Link())
+	b.sees("#state", "healthy")
+	func() {
+		c.paused.Lock()
+		defer c.paused.Unlock()
+		b.sees("#state", "stale")
+		b.sees("#offline", "not known whether data is at risk")
+	}()
 	b.sees("#state", "healthy")
 }
 

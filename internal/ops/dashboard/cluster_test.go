@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -20,11 +21,12 @@ import (
 const (
 	fakeShards = 24
 	fakeMeter  = 0x70b3d57ed0000001
+	formula    = "=1+1" + markup
 	markup     = `<img src=x onerror="document.title='run'">`
 )
 
 // fakeCluster is three nodes whose counts grow with the clock. Each shard
-// delivers 1,000 clean and 50 recovered readings a second, and each station
+// delivers 1,000 clean and 50 recovered readings a second, rescues 20 and loses 5, and each station
 // reports 50 copies, 60% of them damaged in the storm and 12% elsewhere.
 type fakeCluster struct {
 	started time.Time
@@ -34,6 +36,8 @@ type fakeCluster struct {
 
 	mu   sync.Mutex
 	down []uint32
+	// paused holds up every status while it is locked.
+	paused sync.RWMutex
 }
 
 func newFakeCluster(t testing.TB, stations, stormy int) *fakeCluster {
@@ -102,7 +106,8 @@ func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
 			if group < fakeShards {
 				r.Totals = &api.ShardTotals{Sessions: 1000, ReadingsClean: grown(1000), ReadingsRecovered: grown(50),
 					Unrecoverable: []uint64{0, grown(10), grown(700)},
-					AirtimeUs:     grown(1000), AirtimeAsPlainUs: grown(1000), AirtimeRecoveredUs: grown(250)}
+					AirtimeUs:     grown(1000), AirtimeAsPlainUs: grown(1000), AirtimeRetriesUs: grown(250),
+					Rescues: grown(30), RescuesTakenBack: grown(10), Losses: grown(5)}
 				r.Consumers = []*api.ConsumerLag{{Name: markup, OldestNeeded: grown(1050)}}
 			}
 			n.Replicas = append(n.Replicas, r)
@@ -113,7 +118,8 @@ func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
 			}
 			damage := map[bool]float64{false: 0.12, true: 0.6}[c.stormy[i]]
 			n.Stations = append(n.Stations, &api.StationStatus{Station: uint64(i), Connected: true,
-				Position: &api.Position{Latitude: site.Lat, Longitude: site.Lon}, Reports: grown(50), Damaged: grown(50 * damage)})
+				Position: &api.Position{Latitude: site.Lat, Longitude: site.Lon}, LastReportUnixMs: time.Now().UnixMilli(),
+				Reports: grown(50), Damaged: grown(50 * damage)})
 		}
 		s.Nodes = append(s.Nodes, n)
 	}
@@ -121,9 +127,11 @@ func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
 }
 
 func (c *fakeCluster) GetStatus(context.Context, *api.StatusRequest) (*api.ClusterStatus, error) {
+	c.paused.RLock()
+	defer c.paused.RUnlock()
 	s := c.at(time.Since(c.started).Seconds())
 	if !slices.ContainsFunc(s.Nodes, func(n *api.NodeStatus) bool { return n.Error == "" }) {
-		return nil, status.Error(codes.Unavailable, "no node answers")
+		return nil, status.Error(codes.Unavailable, "transport: connection refused")
 	}
 	return s, nil
 }
@@ -132,7 +140,33 @@ func (c *fakeCluster) Explain(_ context.Context, r *api.ExplainRequest) (*api.Ex
 	if r.DevEui != fakeMeter {
 		return nil, status.Error(codes.NotFound, "no such meter "+markup)
 	}
-	return &api.Explanation{Readings: []*api.Reading{c.reading}, Complete: true}, nil
+	reading := proto.CloneOf(c.reading)
+	if reading.Fcnt = r.Fcnt; r.Fcnt == 4 {
+		reading.ExpectedPayload = reading.Payload
+	}
+	return &api.Explanation{Readings: []*api.Reading{reading}, Complete: true}, nil
+}
+
+func (c *fakeCluster) Topology(context.Context) (*api.Topology, error) { return c.at(0).Topology, nil }
+
+func (c *fakeCluster) ListMeters(_ context.Context, r *api.ListMetersRequest) (*api.MeterPage, error) {
+	return &api.MeterPage{Sessions: []*api.ListedSession{
+		{Info: &api.SessionInfo{Type: formula}, Trouble: &api.MeterTrouble{DevEui: fakeMeter + uint64(r.Shard), Lost: 3}},
+	}}, nil
+}
+
+func (*fakeCluster) GetAccounts(context.Context, *api.AccountsRequest) (*api.Accounts, error) {
+	tally := &api.Tally{Delivered: 9000, Rescued: 700, Lost: 80, AirtimeUs: 95, AirtimeWithoutUs: 100}
+	return &api.Accounts{Days: []*api.DayAccount{{Day: 20_000, Tally: tally}, {Day: 20_001, Tally: tally}},
+		Types: []*api.TypeAccount{{Type: formula, Tally: tally}}, Stations: []*api.StationAccount{{Station: 0x1b, Tally: tally}}}, nil
+}
+
+func (c *fakeCluster) GetMeterHistory(context.Context, *api.MeterHistoryRequest) (*api.MeterHistory, error) {
+	earlier := proto.CloneOf(c.reading)
+	earlier.Fcnt, earlier.TimeUnixMs = 4, earlier.TimeUnixMs-2_700_000
+	return &api.MeterHistory{Complete: true, Readings: []*api.Reading{earlier, c.reading},
+		Meter:    &api.MeterInfo{Sessions: []*api.SessionInfo{{Session: 9, NextFcnt: 8, Type: formula}}},
+		Failures: []*api.Verdict{{TimeUnixMs: earlier.TimeUnixMs + 900_000, Reason: api.Reason_REASON_TOO_DAMAGED}}}, nil
 }
 
 // serve runs a viewer until the test ends.

@@ -7,41 +7,34 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 const (
-	pollEvery   = time.Second
-	pollTimeout = 5 * time.Second
-	keptPoints  = 300
-	listed      = 8 // rows in each of the page's lists
+	pollEvery        = time.Second
+	pollTimeout      = 5 * time.Second
+	keptPoints       = 300
+	listedRecoveries = 8
 )
 
 // view is all that the page shows. It is never changed once published.
 type view struct {
 	// Error says why the last poll failed. The rest is then from the one before.
-	Error       string           `json:"error,omitempty"`
-	Health      *health.Report   `json:"health"`
-	History     []point          `json:"history"`
-	Loads       map[uint32]load  `json:"loads"`
-	Stations    []station        `json:"stations"`
-	WorstMeters []meter          `json:"worst_meters"`
-	Recoveries  []explain.Packet `json:"recoveries"`
+	Error       *failure            `json:"error,omitempty"`
+	Health      *health.Report      `json:"health"`
+	History     []point             `json:"history"`
+	Loads       map[uint32]load     `json:"loads"`
+	Stations    []station           `json:"stations"`
+	WorstMeters []report.WorstMeter `json:"worst_meters"`
+	Recoveries  []explain.Packet    `json:"recoveries"`
 
-	lengths frame.Lengths // of the cluster's readings
-}
-
-type meter struct {
-	DevEUI    frame.EUI64 `json:"dev_eui"`
-	Profile   string      `json:"profile"`
-	Recovered uint32      `json:"recovered"`
-	Lost      uint32      `json:"lost"`
+	at time.Time // of the poll that gave it
 }
 
 // monitor polls the cluster once for all open pages, and also while none is
@@ -80,40 +73,37 @@ func (m *monitor) poll(ctx context.Context, source Source) {
 		return
 	}
 	stale := *m.latest.Load()
-	stale.Error = status.Convert(err).Message()
+	stale.Error = failureOf(err)
 	m.latest.Store(&stale)
 }
 
 func (m *monitor) observe(cluster *api.ClusterStatus, now time.Time) {
 	before := m.latest.Load()
 	lengths := topology.Lengths(cluster.Topology)
-	report := health.Assess(cluster, now)
-	v := &view{Health: &report, History: before.History, lengths: lengths,
+	assessed := health.Assess(cluster, now)
+	v := &view{Health: &assessed, at: now, History: before.History,
 		Stations: m.stations.update(cluster, now), WorstMeters: worstMeters(cluster), Recoveries: recoveries(lengths, cluster)}
 	var p point
 	var known bool
-	p, v.Loads, known = m.rates.update(cluster, report.Groups, now)
+	p, v.Loads, known = m.rates.update(cluster, assessed.Groups, now)
 	if known {
 		v.History = slices.Concat(v.History[max(0, len(v.History)-keptPoints+1):], []point{p})
 	}
 	m.latest.Store(v)
 }
 
-// worstMeters merges the nodes' lists. Several replicas may count the same
-// meter's transmissions, so the highest count stands and not the sum.
-func worstMeters(cluster *api.ClusterStatus) []meter {
+// worstMeters merges the nodes' lists, each meter once. It is cut as they are, so no worse meter is left out.
+func worstMeters(cluster *api.ClusterStatus) []report.WorstMeter {
 	var all []*api.MeterTrouble
 	for _, n := range cluster.Nodes {
 		all = append(all, n.WorstMeters...)
 	}
-	slices.SortFunc(all, func(a, b *api.MeterTrouble) int {
-		return cmp.Or(cmp.Compare(b.Lost, a.Lost), cmp.Compare(b.Recovered, a.Recovered), cmp.Compare(a.DevEui, b.DevEui))
-	})
-	var worst []meter
+	slices.SortFunc(all, api.WorstFirst)
+	var worst []report.WorstMeter
 	for _, t := range all {
 		eui := frame.EUI64(t.DevEui)
-		if len(worst) < listed && !slices.ContainsFunc(worst, func(m meter) bool { return m.DevEUI == eui }) {
-			worst = append(worst, meter{eui, explain.ProfileName(t.Profile), t.Recovered, t.Lost})
+		if len(worst) < shard.WorstListed && !slices.ContainsFunc(worst, func(m report.WorstMeter) bool { return m.DevEUI == eui }) {
+			worst = append(worst, report.WorstMeter{DevEUI: eui, Profile: explain.ProfileName(t.Profile), Lost: t.Lost, Rescued: t.Recovered})
 		}
 	}
 	return worst
@@ -131,7 +121,7 @@ func recoveries(lengths frame.Lengths, cluster *api.ClusterStatus) []explain.Pac
 	slices.SortFunc(all, order)
 	all = slices.CompactFunc(all, func(a, b *api.Reading) bool { return order(a, b) == 0 })
 	var packets []explain.Packet
-	for _, r := range all[:min(len(all), listed)] {
+	for _, r := range all[:min(len(all), listedRecoveries)] {
 		packets = append(packets, explain.Delivered(lengths, r, nil))
 	}
 	return packets

@@ -29,7 +29,8 @@ func TestRatesHoldThroughFailures(t *testing.T) {
 			c.setDown(rapid.Uint32Range(0, 3).Draw(t, "down"))
 			v := observe(m, c.at(float64(second)), second)
 			got := v.History[len(v.History)-1]
-			if got.Clean != 1000*fakeShards || got.Recovered != 50*fakeShards || got.Unrecoverable != 10*fakeShards || math.Abs(got.AirtimeSaved-0.2) > 1e-9 {
+			if got.Delivered != 1050*fakeShards || got.Rescued != 20*fakeShards || got.Lost != 5*fakeShards || got.Failed != 10*fakeShards ||
+				math.Abs(got.AirtimeSaved-0.2) > 1e-9 {
 				t.Fatalf("rates are %+v", got)
 			}
 			if len(v.Stations) != 12 || len(v.Recoveries) != 1 || len(v.WorstMeters) != 1 || v.WorstMeters[0].Lost > 3 {
@@ -62,6 +63,36 @@ func TestStormComesAndGoes(t *testing.T) {
 	}
 	if len(v.History) != keptPoints {
 		t.Errorf("history has %d points", len(v.History))
+	}
+}
+
+// A station that reports once a minute is judged by its own copies, from the first poll on.
+func TestQuietStationShowsItsOwnDamage(t *testing.T) {
+	m, c := newMonitor(), newFakeCluster(t, 30, 0)
+	for second := range 300 {
+		s := c.at(float64(second))
+		quiet := s.Nodes[0].Stations[0]
+		quiet.Reports, quiet.Damaged = uint64(5+second/60), uint64(5+second/60)
+		if worst := observe(m, s, second).Stations[29]; worst.EUI != 0 || worst.Damaged != 1 || worst.Copies != int(quiet.Reports) {
+			t.Fatalf("after %d s the worst station is %+v", second, worst)
+		}
+	}
+}
+
+func TestWorstMetersAreThoseThatLostMost(t *testing.T) {
+	s := newFakeCluster(t, 1, 0).at(0)
+	for i, n := range s.Nodes {
+		n.WorstMeters = nil
+		for k := range 20 {
+			m := &api.MeterTrouble{DevEui: uint64(100*i + k), Lost: 1, Recovered: 50}
+			if k < 5 {
+				m.Lost, m.Recovered = 3, 0
+			}
+			n.WorstMeters = append(n.WorstMeters, m)
+		}
+	}
+	if worst := worstMeters(s); len(worst) != 20 || worst[14].Lost != 3 || worst[15].Lost != 1 {
+		t.Fatalf("want 15 that lost 3 first, got %+v", worst)
 	}
 }
 

@@ -5,16 +5,19 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // point holds the cluster's rates, each a second, between two polls.
 type point struct {
 	UnixMs    int64   `json:"unix_ms"`
-	Clean     float64 `json:"clean"`
-	Recovered float64 `json:"recovered"`
-	// Unrecoverable counts copies that were too damaged. Noise is no lost reading.
-	Unrecoverable float64 `json:"unrecoverable"`
-	// AirtimeSaved is a share; see health.AirtimeSaved.
+	Delivered float64 `json:"delivered"`
+	// Rescued and Lost are negative while late copies take back more than is added.
+	Rescued float64 `json:"rescued"`
+	Lost    float64 `json:"lost"`
+	// Failed counts reports that gave no reading, but for noise.
+	Failed float64 `json:"failed"`
+	// AirtimeSaved is a share.
 	AirtimeSaved float64 `json:"airtime_saved"`
 }
 
@@ -44,7 +47,7 @@ func (r *rates) update(cluster *api.ClusterStatus, groups []health.Group, now ti
 		r.shards = map[uint32]sighting{}
 	}
 	p := point{UnixMs: now.UnixMilli()}
-	var spent, recovered, asPlain float64
+	var airtime api.Tally // of a second
 	for _, g := range groups {
 		is := g.Furthest.GetTotals()
 		if is == nil || len(g.Ready) == 0 { // a replica that catches up races through old counts
@@ -56,14 +59,15 @@ func (r *rates) update(cluster *api.ClusterStatus, groups []health.Group, now ti
 			continue
 		}
 		seconds := now.Sub(was.at).Seconds()
-		p.Clean += rate(was.totals.ReadingsClean, is.ReadingsClean, seconds)
-		p.Recovered += rate(was.totals.ReadingsRecovered, is.ReadingsRecovered, seconds)
-		p.Unrecoverable += rate(tooDamaged(was.totals), tooDamaged(is), seconds)
-		spent += rate(was.totals.AirtimeUs, is.AirtimeUs, seconds)
-		recovered += rate(was.totals.AirtimeRecoveredUs, is.AirtimeRecoveredUs, seconds)
-		asPlain += rate(was.totals.AirtimeAsPlainUs, is.AirtimeAsPlainUs, seconds)
+		before, after := was.totals.Tally(), is.Tally()
+		p.Delivered += rate(before.Delivered, after.Delivered, seconds)
+		p.Rescued += rate(before.Rescued, after.Rescued, seconds) - rate(after.Rescued, before.Rescued, seconds)
+		p.Lost += rate(before.Lost, after.Lost, seconds) - rate(after.Lost, before.Lost, seconds)
+		p.Failed += rate(failed(was.totals), failed(is), seconds)
+		airtime.AirtimeUs += uint64(rate(before.AirtimeUs, after.AirtimeUs, seconds))
+		airtime.AirtimeWithoutUs += uint64(rate(before.AirtimeWithoutUs, after.AirtimeWithoutUs, seconds))
 	}
-	p.AirtimeSaved = health.AirtimeSaved(spent, recovered, asPlain)
+	p.AirtimeSaved = report.FiguresOf(&airtime).AirtimeSavedShare
 
 	loads, nodes := map[uint32]load{}, map[uint32]*api.NodeStatus{}
 	for _, is := range cluster.Nodes {
@@ -88,9 +92,11 @@ func rate(was, is uint64, seconds float64) float64 {
 	return float64(is-was) / seconds
 }
 
-func tooDamaged(t *api.ShardTotals) uint64 {
-	if len(t.Unrecoverable) <= int(api.Reason_REASON_TOO_DAMAGED) {
-		return 0
+func failed(t *api.ShardTotals) (reports uint64) {
+	for reason, n := range t.Unrecoverable {
+		if api.Reason(reason) != api.Reason_REASON_NOISE {
+			reports += n
+		}
 	}
-	return t.Unrecoverable[api.Reason_REASON_TOO_DAMAGED]
+	return reports
 }

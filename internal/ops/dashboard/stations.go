@@ -13,11 +13,10 @@ import (
 const (
 	// memory is the time in which a station's past reports fade to 1/e.
 	memory = 5 * time.Second
-	// priorReports is how many reports at the whole network's damage are added to
-	// each station's own, so that one bad copy at a quiet station is not a storm.
-	priorReports = 3
+	// leastCopies never fade with time, so a quiet station's damage is that of its own last copies.
+	leastCopies = 20
 	// forgetAfter is how long a station stays on the map once no node lists it.
-	forgetAfter = time.Hour
+	forgetAfter = 24 * time.Hour
 )
 
 // station is one dot on the map.
@@ -26,9 +25,12 @@ type station struct {
 	// Position is latitude and longitude, if the station gave them.
 	Position  []float32 `json:"at,omitempty"`
 	Connected bool      `json:"up"`
-	// Rate is reports a second, and Damaged the share of them with a suspect mark.
+	// Rate is reports a second, and Damaged the share with a suspect mark of about the last Copies.
 	Rate    float32 `json:"rate"`
 	Damaged float32 `json:"damaged"`
+	Copies  int     `json:"copies"`
+	// LastSeen is the Unix time of its last report.
+	LastSeen int64 `json:"seen"`
 }
 
 // stationMap follows stations from node to node. Each node counts only what it
@@ -48,8 +50,16 @@ type stationAtNode struct {
 
 type trail struct {
 	station
-	reports, damaged float64 // faded
-	listed           time.Time
+	reports         float64 // faded
+	copies, damaged float64 // faded down to leastCopies
+	found, listed   time.Time
+}
+
+// fade scales the counts down, and keeps the share of damaged copies.
+func (t *trail) fade(by float64) {
+	t.reports *= by
+	by = max(by, leastCopies/max(t.copies, leastCopies))
+	t.copies, t.damaged = t.copies*by, t.damaged*by
 }
 
 func (m *stationMap) update(cluster *api.ClusterStatus, now time.Time) []station {
@@ -60,7 +70,8 @@ func (m *stationMap) update(cluster *api.ClusterStatus, now time.Time) []station
 	fade := math.Exp(-elapsed / memory.Seconds())
 	m.at, m.seconds = now, m.seconds*fade+elapsed
 	for eui, t := range m.stations {
-		t.reports, t.damaged, t.Connected = t.reports*fade, t.damaged*fade, false
+		t.fade(fade)
+		t.Connected = false
 		if now.Sub(t.listed) > forgetAfter {
 			delete(m.stations, eui)
 		}
@@ -78,9 +89,14 @@ func (m *stationMap) update(cluster *api.ClusterStatus, now time.Time) []station
 			key := stationAtNode{s.Station, n.Id}
 			counts[key] = s
 			t := m.sight(s, now)
-			if was := m.counts[key]; sameRun && s.Reports >= was.GetReports() && s.Damaged >= was.GetDamaged() {
+			switch was := m.counts[key]; {
+			case sameRun && s.Reports >= was.GetReports() && s.Damaged >= was.GetDamaged():
 				t.reports += float64(s.Reports - was.GetReports())
+				t.copies += float64(s.Reports - was.GetReports())
 				t.damaged += float64(s.Damaged - was.GetDamaged())
+			case t.found.Equal(now): // its past stands in until it reports again
+				weight := leastCopies / max(float64(s.Reports), leastCopies)
+				t.copies, t.damaged = t.copies+weight*float64(s.Reports), t.damaged+weight*float64(s.Damaged)
 			}
 		}
 	}
@@ -91,10 +107,10 @@ func (m *stationMap) update(cluster *api.ClusterStatus, now time.Time) []station
 func (m *stationMap) sight(s *api.StationStatus, now time.Time) *trail {
 	t := m.stations[s.Station]
 	if t == nil {
-		t = &trail{station: station{EUI: frame.EUI64(s.Station)}}
+		t = &trail{station: station{EUI: frame.EUI64(s.Station)}, found: now}
 		m.stations[s.Station] = t
 	}
-	t.listed = now
+	t.listed, t.LastSeen = now, max(t.LastSeen, s.LastReportUnixMs/1000)
 	t.Connected = t.Connected || s.Connected
 	// A station may send any numbers, NaN included, and one with no GPS fix sends zeros.
 	lat, lon := s.Position.GetLatitude(), s.Position.GetLongitude()
@@ -106,20 +122,16 @@ func (m *stationMap) sight(s *api.StationStatus, now time.Time) *trail {
 
 // list returns the stations, the most damaged last.
 func (m *stationMap) list() []station {
-	var reports, damaged float64
-	for _, t := range m.stations {
-		reports, damaged = reports+t.reports, damaged+t.damaged
-	}
-	usual := damaged / max(reports, 1)
 	list := make([]station, 0, len(m.stations))
 	for _, t := range m.stations {
 		s := t.station
 		s.Rate = hundredths(t.reports / max(m.seconds, 1))
-		s.Damaged = hundredths(min(1, (t.damaged+priorReports*usual)/(t.reports+priorReports)))
+		s.Damaged = hundredths(min(1, t.damaged/max(t.copies, 1)))
+		s.Copies = int(math.Round(t.copies))
 		list = append(list, s)
 	}
 	slices.SortFunc(list, func(a, b station) int {
-		return cmp.Or(cmp.Compare(a.Damaged, b.Damaged), cmp.Compare(a.EUI, b.EUI))
+		return cmp.Or(cmp.Compare(a.Damaged, b.Damaged), cmp.Compare(a.Copies, b.Copies), cmp.Compare(a.EUI, b.EUI))
 	})
 	return list
 }

@@ -11,28 +11,26 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"embed"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 // Source is the part of the Admin service that the dashboard reads.
 type Source interface {
 	health.Source
+	report.Registry
+	GetAccounts(context.Context, *api.AccountsRequest) (*api.Accounts, error)
+	GetMeterHistory(context.Context, *api.MeterHistoryRequest) (*api.MeterHistory, error)
 	Explain(context.Context, *api.ExplainRequest) (*api.Explanation, error)
 }
 
@@ -43,8 +41,6 @@ var embedded embed.FS
 // any string that a script would hand to the HTML parser.
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
-
-const explainTimeout = 30 * time.Second
 
 // Viewer is a dashboard with its port open.
 type Viewer struct {
@@ -85,8 +81,11 @@ func (v *Viewer) Serve(ctx context.Context) error {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
-	mux.Handle("GET /v1/view", v.guard(v.serveView))
-	mux.Handle("GET /v1/explain", v.guard(v.serveExplanation))
+	for name, ask := range map[string]question{
+		"view": v.view, "explain": v.explain, "history": v.history, "report": v.report, "worst": v.worst, "stations": v.stations,
+	} {
+		mux.Handle("GET /v1/"+name, v.guard(ask))
+	}
 	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -106,55 +105,13 @@ func (v *Viewer) Serve(ctx context.Context) error {
 	return nil
 }
 
-func (v *Viewer) guard(next http.HandlerFunc) http.Handler {
+func (v *Viewer) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+v.token)) != 1 {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(w, "Open the whole link that `reweave dashboard` printed. Each run prints a new one.", http.StatusUnauthorized)
+			(&failure{Message: "Open the whole link that `reweave dashboard` printed. Each run prints a new one.", code: http.StatusUnauthorized}).write(w)
 			return
 		}
-		next(w, r)
+		next.ServeHTTP(w, r)
 	})
-}
-
-func (v *Viewer) serveView(w http.ResponseWriter, _ *http.Request) {
-	writeJSON(w, v.monitor.latest.Load())
-}
-
-func (v *Viewer) serveExplanation(w http.ResponseWriter, r *http.Request) {
-	var fcnt explain.Counter
-	var session explain.SessionID
-	eui, err := frame.ParseEUI64(strings.TrimSpace(r.FormValue("eui")))
-	err = errors.Join(err, fcnt.UnmarshalText([]byte(strings.TrimSpace(r.FormValue("fcnt")))), session.UnmarshalText([]byte(r.FormValue("session"))))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	lengths := v.monitor.latest.Load().lengths
-	if lengths == nil {
-		http.Error(w, "No node has answered yet.", http.StatusBadGateway)
-		return
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), explainTimeout)
-	defer cancel()
-	request := &api.ExplainRequest{DevEui: uint64(eui), Fcnt: uint32(fcnt), Session: uint64(session)}
-	explanation, err := v.source.Explain(ctx, request)
-	switch status.Code(err) {
-	case codes.OK:
-		writeJSON(w, explain.Tell(lengths, request, explanation))
-	case codes.NotFound:
-		http.Error(w, status.Convert(err).Message(), http.StatusNotFound)
-	default:
-		http.Error(w, status.Convert(err).Message(), http.StatusBadGateway)
-	}
-}
-
-func writeJSON(w http.ResponseWriter, value any) {
-	body, err := json.Marshal(value)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	w.Header().Set("Content-Type", "application/json")
-	_, _ = w.Write(body) // it fails only if the browser has gone
 }

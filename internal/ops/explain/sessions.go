@@ -74,7 +74,6 @@ func showsAddress(lengths frame.Lengths, r *api.Report, addr uint32) bool {
 // chooseSession returns the session that a question is about, and the others that
 // have a reading with its counter. It is the newest, unless that is far from the counter and an earlier one had it.
 func chooseSession(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) (chosen records, others []records) {
-	const mayHaveSent = 128 // counters beyond the next one
 	all, at := bySession(lengths, asked, e), 0
 	if newest := all[0]; newest.reading == nil && uint64(asked.Fcnt) >= uint64(newest.info.GetNextFcnt())+mayHaveSent {
 		at = max(0, slices.IndexFunc(all, func(r records) bool { return r.any() && asked.Fcnt < r.info.GetNextFcnt() }))

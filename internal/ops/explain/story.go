@@ -32,7 +32,10 @@ type Story struct {
 	Complete bool `json:"complete"`
 }
 
-const maxUndelivered = 5
+const (
+	maxUndelivered = 5
+	mayHaveSent    = 128 // counters beyond the next one
+)
 
 // Counter is a frame counter as a person writes it: in decimal, even after a 0.
 type Counter uint32
@@ -74,6 +77,10 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 	if chosen.info != nil {
 		s.Session = sessionName(chosen.info.Session)
 	}
+	var damaged []*api.Verdict
+	if chosen.reading == nil && chosen.info != nil && asked.Fcnt > 0 && asked.Fcnt >= chosen.info.NextFcnt {
+		chosen.verdicts, damaged = showingCounter(chosen.verdicts, asked.Fcnt-chosen.info.NextFcnt)
+	}
 	switch {
 	case chosen.reading != nil:
 		p := Delivered(lengths, chosen.reading, chosen.verdicts)
@@ -87,11 +94,29 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 	if len(s.Packets) == 0 || s.Packets[0].Outcome == "undelivered" {
 		s.Summary = append(s.Summary, whyNone(asked.Fcnt, chosen.info))
 	}
+	if len(damaged) > 0 {
+		s.Summary = append(s.Summary, "Stations reported "+english.Plural(len(byLikeness(damaged)), "damaged transmission", "")+
+			" with the meter's address and no legible counter. The meter's history has their times.")
+	}
 	s.Summary = append(s.Summary, aboutSessions(e.Meter, chosen, others)...)
 	if !e.Complete {
 		s.Summary = append(s.Summary, "The search ran out of time before it reached the oldest records, so there may be more.")
 	}
 	return s
+}
+
+// showingCounter keeps other transmissions from passing for one that may not have been
+// sent, whose counter is ahead of the next. An intact frame shows only a counter's low bits, and a damaged one none.
+func showingCounter(verdicts []*api.Verdict, ahead uint32) (showing, damaged []*api.Verdict) {
+	for _, v := range verdicts {
+		switch {
+		case v.Session == 0 && (v.Reason == api.Reason_REASON_TOO_DAMAGED || v.Reason == api.Reason_REASON_NOISE):
+			damaged = append(damaged, v)
+		case v.Session != 0 || ahead < mayHaveSent:
+			showing = append(showing, v)
+		}
+	}
+	return showing, damaged
 }
 
 // addWithoutReading shows reports that no reading accounts for. A damaged frame

@@ -87,6 +87,25 @@ func TestSummaries(t *testing.T) {
 	}
 }
 
+func TestCounterNotYetSentShowsNoOtherPacket(t *testing.T) {
+	for _, c := range []struct {
+		fcnt    uint32
+		reason  api.Reason
+		packets int
+	}{
+		{9, api.Reason_REASON_TOO_DAMAGED, 1}, {10, api.Reason_REASON_TOO_DAMAGED, 0}, {5000, api.Reason_REASON_TOO_DAMAGED, 0},
+		{10, api.Reason_REASON_BAD_TAG, 1}, {10 + 1<<16, api.Reason_REASON_BAD_TAG, 0},
+	} {
+		story := Tell(frame.Lengths{frame.DefaultReadingLen}, &api.ExplainRequest{Fcnt: c.fcnt}, &api.Explanation{
+			Meter:    &api.MeterInfo{Sessions: []*api.SessionInfo{{State: api.SessionState_SESSION_STATE_CURRENT, NextFcnt: 10}}},
+			Verdicts: []*api.Verdict{{Report: heard(make([]byte, 55), 0), Outcome: api.Outcome_OUTCOME_UNRECOVERABLE, Reason: c.reason}},
+		})
+		if len(story.Packets) != c.packets {
+			t.Errorf("%+v gave:\n%v", c, story)
+		}
+	}
+}
+
 func TestUndeliveredTransmissionsAreKeptApart(t *testing.T) {
 	e := &api.Explanation{}
 	for i := range 2 * 7 {

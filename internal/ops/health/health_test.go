@@ -130,10 +130,3 @@ func TestTheLaterTermLeads(t *testing.T) {
 		t.Fatalf("the leader is %d, want 1", got)
 	}
 }
-
-func TestAirtimeSavedCanBeNegative(t *testing.T) {
-	// Frames 13% longer, of which 4% are recovered.
-	if got := AirtimeSaved(113, 113*0.04, 100); got > -0.086 || got < -0.087 {
-		t.Fatalf("got %v, want 1 - 113/104", got)
-	}
-}

@@ -13,15 +13,32 @@ import (
 
 // Problem is one thing that is wrong, and what to do about it.
 type Problem struct {
-	State   State    `json:"state"`
-	What    string   `json:"what"`
+	State State  `json:"state"`
+	What  string `json:"what"`
+	Risk  Risk   `json:"risk"`
+	// Data says in words what becomes of the data.
+	Data    string   `json:"data"`
 	Details []string `json:"details,omitempty"`
 	Do      string   `json:"do,omitempty"`
 	// Traffic marks a problem of meters, stations or consumers, and not of the nodes.
 	Traffic bool `json:"traffic,omitempty"`
 }
 
-const maxDetails = 6
+// Risk says whether a problem costs readings.
+type Risk string
+
+// The risks, from least to greatest.
+const (
+	Safe   Risk = "safe"
+	AtRisk Risk = "at_risk"
+	Losing Risk = "losing"
+)
+
+const (
+	maxDetails = 6
+	spooled    = "Data is at risk if this lasts: stations keep refused reports until their spools are full."
+	allStored  = "No data is at risk."
+)
 
 // problemsOf lists the problems, the gravest first.
 func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
@@ -50,39 +67,42 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		problems = append(problems, noLeader(leaderless, down))
 	}
 	if len(full) > 0 {
-		problems = append(problems, Problem{State: Unavailable,
-			What: "Disks are full, so reports for " + nameGroups(full) + " are refused, and stations keep them.",
+		problems = append(problems, Problem{State: Unavailable, Risk: AtRisk, Data: spooled,
+			What: "Disks are full, so reports for " + nameGroups(full) + " are refused.",
 			Do:   "Let the consumers in `reweave consumers list` catch up, or free some space. Service then resumes by itself."})
 	}
 	for _, n := range r.Nodes {
 		if n.Error == "" {
 			continue
 		}
-		p := Problem{State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error}}
+		p := Problem{State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error},
+			Risk: AtRisk, Data: "Its disk may hold data that the others need."}
 		if len(leaderless) == 0 { // otherwise its disk may be needed
+			p.Risk, p.Data = Safe, "No data is lost: the other nodes hold it. Another failure may stop service."
 			p.Do = fmt.Sprintf("Start it, and it catches up by itself. If its machine is gone for good, run `reweave cluster replace %d`.", n.ID)
 		}
 		problems = append(problems, p)
 	}
 	if len(behind) > 0 {
-		problems = append(problems, Problem{State: Degraded, Details: waits(behind),
+		problems = append(problems, Problem{State: Degraded, Details: waits(behind), Risk: Safe, Data: allStored,
 			What: "A replica is still catching up in " + nameGroups(behind) + ".",
 			Do:   "Wait, and stop no other node until it has."})
 	}
 	for _, n := range r.Nodes {
 		if n.State == "not ready" && len(leaderless)+len(behind) == 0 {
-			problems = append(problems, Problem{State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID),
+			problems = append(problems, Problem{State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID), Risk: Safe, Data: allStored,
 				Do: "It is starting, stopping or out of touch with a leader. If this lasts, read its log."})
 		}
 	}
 	for _, s := range status.Nodes {
 		for _, alert := range s.Alerts {
-			problems = append(problems, Problem{State: Degraded, What: fmt.Sprintf("Node %d: %s", s.Id, alert)})
+			problems = append(problems, Problem{State: Degraded, What: fmt.Sprintf("Node %d: %s", s.Id, alert),
+				Risk: AtRisk, Data: "Data may be at risk until this is dealt with."})
 		}
 	}
 	for _, n := range r.Nodes {
 		if !n.CertificateExpires.IsZero() && n.CertificateExpires.Sub(now) < pki.RenewBefore {
-			problems = append(problems, Problem{State: Degraded,
+			problems = append(problems, Problem{State: Degraded, Risk: Safe, Data: "No data is lost, but the node cannot serve after that day.",
 				What: fmt.Sprintf("Node %d's certificate is valid until %s.", n.ID, n.CertificateExpires.Format(time.DateOnly)),
 				Do:   "Run `reweave credential renew` on its credential, and copy the file to the node."})
 		}
@@ -91,8 +111,8 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 }
 
 func noLeader(groups []Group, down []uint32) Problem {
-	p := Problem{State: Unavailable, Details: waits(groups),
-		What: "No leader in " + nameGroups(groups) + ". Reports for a shard without one are refused, and stations keep them."}
+	p := Problem{State: Unavailable, Details: waits(groups), Risk: AtRisk, Data: spooled,
+		What: "No leader in " + nameGroups(groups) + ". Reports for a shard without one are refused."}
 	needed := slices.DeleteFunc(slices.Clone(down), func(node uint32) bool {
 		return !slices.ContainsFunc(groups, func(g Group) bool { return slices.Contains(g.Placed, node) })
 	})

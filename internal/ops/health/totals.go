@@ -61,15 +61,3 @@ func (t *Totals) add(shard *api.ShardTotals) {
 func ReasonName(r api.Reason) string {
 	return strings.ToLower(strings.TrimPrefix(r.String(), "REASON_"))
 }
-
-// AirtimeSaved is the share of air time that delivered readings saved, against
-// plain frames with one retry for each recovered reading. It is negative where
-// longer frames cost more than those retries, and an upper bound otherwise,
-// since a meter skips its retry only if it is answered in time, and a clean copy
-// may yet have come. The three times are in any one unit.
-func AirtimeSaved(spent, recovered, asPlain float64) float64 {
-	if spent == 0 || asPlain == 0 {
-		return 0
-	}
-	return 1 - spent/(asPlain*(1+recovered/spent))
-}

@@ -18,6 +18,8 @@ import (
 const (
 	// One in troubleShare of the recent reports or readings is a problem, if there are leastCount.
 	troubleShare, leastCount = 10, 20
+	// So are this many from registered meters, however large the fleet: one a second, over a whole trend.
+	manyCount = 600
 	// One in goneShare of the stations is.
 	goneShare = 5
 	// A station is gone if it has no connection, and its last report is this old.
@@ -37,7 +39,7 @@ var remedies = map[api.Reason]string{
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
 func trafficProblems(status *api.ClusterStatus, now time.Time) []Problem {
 	trends := longestTrends(status)
-	problems := slices.Concat(stationsGone(status, now), readingsMissed(trends), consumersStalled(trends))
+	problems := slices.Concat(stationsSilent(status, now), stationsGone(status, now), readingsMissed(trends), consumersStalled(trends))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
 	}
@@ -67,15 +69,27 @@ func readingsMissed(trends map[uint32]*api.Trend) (problems []Problem) {
 			unrecoverable[api.Reason(reason)] += reports
 		}
 	}
-	note := func(part, whole uint64, things, fate, do string) {
-		if part >= leastCount && part*troubleShare >= whole {
-			problems = append(problems, Problem{Do: do,
-				What: fmt.Sprintf("In the last %v, %d%% of %s (%s) %s.", inSeconds(seconds), 100*part/max(whole, part), things, humanize.Comma(int64(part)), fate)})
-		}
+	large := func(part, whole uint64) bool { return part >= leastCount && part*troubleShare >= whole }
+	tell := func(part, whole uint64, things, fate string) string {
+		share := humanize.FtoaWithDigits(100*float64(part)/float64(max(whole, part)), 2)
+		return fmt.Sprintf("In the last %v, %s%% of %s (%s) %s.", inSeconds(seconds), share, things, count(part), fate)
 	}
-	note(lost, lost+delivered, "readings", "were lost", "`reweave report` shows which types and stations lose them. Any that a spool still holds will yet be delivered.")
+	if large(lost, lost+delivered) {
+		problems = append(problems, Problem{What: tell(lost, lost+delivered, "readings", "were lost"),
+			Risk: Losing, Data: "Readings are being lost, but for any that a station's spool still holds.",
+			Do: "`reweave report` shows which types and stations lose them."})
+	}
 	for _, reason := range slices.Sorted(maps.Keys(remedies)) {
-		note(unrecoverable[reason], verdicts, "reports", "gave no reading: "+ReasonName(reason), remedies[reason]+" `reweave tail --audit` shows the reports.")
+		reports := unrecoverable[reason]
+		if large(reports, verdicts) || reason != api.Reason_REASON_UNKNOWN_METER && reports >= manyCount {
+			p := Problem{What: tell(reports, verdicts, "reports", "gave no reading: "+ReasonName(reason)),
+				Risk: AtRisk, Data: "Readings are at risk: none of these is delivered. An intact frame waits for the right registration for up to 72 hours, and is then lost.",
+				Do: remedies[reason] + " `reweave tail --audit` shows the reports."}
+			if reason == api.Reason_REASON_COUNTER_RESET {
+				p.Risk, p.Data = Losing, "Those meters' readings are being lost."
+			}
+			problems = append(problems, p)
+		}
 	}
 	return problems
 }
@@ -92,11 +106,36 @@ func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
 	for _, name := range slices.Sorted(maps.Keys(stalled)) {
 		if wait := inSeconds(stalled[name]); wait >= stalledAfter {
 			problems = append(problems, Problem{
-				What: fmt.Sprintf("Consumer %s has left readings waiting for %v. They are kept for it, and fill the disks.", name, wait),
-				Do:   "Start its forwarder, or mend the forwarder's target. If it is retired, run `reweave consumers remove`."})
+				What: fmt.Sprintf("Consumer %s has left readings waiting for %v.", name, wait),
+				Risk: Safe, Data: "No data is lost: they are kept for it, and fill the disks.",
+				Do: "Start its forwarder, or mend the forwarder's target. If it is retired, run `reweave consumers remove`."})
 		}
 	}
 	return problems
+}
+
+// stationsSilent tells of a network that has stopped reporting, connected or not. A
+// meter's counter shows a loss only when it is next heard, so the mean rate stands in.
+func stationsSilent(status *api.ClusterStatus, now time.Time) []Problem {
+	const leastDue = 100
+	var lastMs int64
+	var reports uint64
+	var uptime float64
+	for _, n := range status.Nodes {
+		uptime = max(uptime, n.UptimeS)
+		for _, s := range n.Stations {
+			lastMs, reports = max(lastMs, s.LastReportUnixMs), reports+s.Reports
+		}
+	}
+	silence := now.Sub(time.UnixMilli(lastMs)).Truncate(time.Second)
+	due := float64(reports) / max(uptime-silence.Seconds(), 1) * silence.Seconds()
+	if lastMs == 0 || silence < goneAfter || due < leastDue {
+		return nil
+	}
+	return []Problem{{
+		What: fmt.Sprintf("No station has reported for %v. About %s reports are missing, at the earlier rate.", silence, count(uint64(due))),
+		Risk: Losing, Data: "Readings are being lost, unless the stations still listen and keep their reports.",
+		Do: "Check the stations' agents, packet forwarders and backhaul."}}
 }
 
 func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
@@ -124,7 +163,8 @@ func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
 		return nil
 	}
 	return []Problem{{
-		What:    fmt.Sprintf("%d of the last day's %d stations are not connected. One that still runs keeps its reports.", len(gone), present+len(gone)),
+		What: fmt.Sprintf("%d of the last day's %d stations are not connected.", len(gone), present+len(gone)),
+		Risk: AtRisk, Data: "Readings are at risk: a station that still runs keeps its reports, but what only a stopped one would hear is lost.",
 		Details: []string{"such as " + strings.Join(gone[:min(len(gone), 4)], ", ")},
 		Do:      "`reweave stations list` names them all. Check their power, backhaul and credentials, and revoke any that is retired."}}
 }

@@ -31,11 +31,22 @@ func TestTrafficProblems(t *testing.T) {
 			s.Topology.Revoked = revoked
 		}
 	}
+	wrongKey := &api.Trend{Verdicts: 18e6, Unrecoverable: make([]uint64, api.Reason_REASON_BAD_TAG+1)}
+	wrongKey.Unrecoverable[api.Reason_REASON_BAD_TAG] = 20 * 600
+	silent := func(reports uint64) func(*api.ClusterStatus) {
+		return func(s *api.ClusterStatus) {
+			s.Nodes[0].UptimeS = 1060
+			s.Nodes[0].Stations = []*api.StationStatus{{Connected: true, Reports: reports, LastReportUnixMs: now.Add(-time.Minute).UnixMilli()}}
+		}
+	}
 	for name, c := range map[string]struct {
 		change func(*api.ClusterStatus)
 		says   string
 	}{
 		"a fifth unknown":    {trend(unknown(200, 1000)), "20% of reports (200) gave no reading: unknown_meter"},
+		"a few wrong keys":   {trend(wrongKey), "0.06% of reports (12,000) gave no reading: bad_tag"},
+		"all fall silent":    {silent(20_000), "About 1,200 reports are missing"},
+		"a quiet network":    {silent(100), ""},
 		"some neighbours":    {trend(unknown(50, 1000)), ""},
 		"too few to tell":    {trend(unknown(5, 6)), ""},
 		"lost readings":      {trend(&api.Trend{Delivered: 300, Lost: 100}), "25% of readings (100) were lost"},
@@ -53,6 +64,11 @@ func TestTrafficProblems(t *testing.T) {
 		r := Assess(status, now)
 		if (r.State == Healthy) != (c.says == "") || !strings.Contains(r.String(), c.says) || r.OfNodes().State != Healthy {
 			t.Errorf("%s: want %q, got\n%v", name, c.says, r)
+		}
+		for _, p := range r.Problems {
+			if p.Risk == "" || p.Data == "" {
+				t.Errorf("%s: %q does not say whether data is at risk", name, p.What)
+			}
 		}
 	}
 }

@@ -1,7 +1,9 @@
 // The cluster's state: problems, nodes, shards, consumers and worst-served meters.
 
-import { $, element, fill, prose, table } from "./draw.js";
+import { $, details, element, fill, fillUnlessInUse, link, prose, table } from "./draw.js";
 import { bytes, count, plural } from "./numbers.js";
+
+const risks = { safe: "data is safe", at_risk: "data at risk", losing: "losing data" };
 
 export function showHealth(health, loads) {
   const { totals } = health;
@@ -9,9 +11,8 @@ export function showHealth(health, loads) {
   const risk = health.expected_wrong_per_year;
   $("#risk").textContent = `Expected wrong deliveries: ${risk ? risk.toExponential(1) : 0} a year`;
 
-  fill($("#problems"), ...health.problems.map((p) => element("li", p.state,
-    element("b", "", p.what), " ", ...prose(p.do ?? ""),
-    ...(p.details ?? []).map((detail) => element("div", "note", detail)))));
+  fill($("#problems"), ...health.problems.map((p) => element("li", p.risk === "losing" ? "unavailable" : p.state,
+    element("span", `pill ${p.risk}`, risks[p.risk]), " ", element("b", "", p.what), " ", p.data, " ", ...prose(p.do ?? ""), ...details(p.details ?? []))));
 
   fill($("#nodes"), table(["Node", "State", "Leads", "Acked/s", "Refused/s", "Cores", "Memory", "Disk free"], health.nodes.map((n) => {
     const name = element("span", "", `${n.id}`);
@@ -33,17 +34,12 @@ export function showHealth(health, loads) {
   }));
 
   const lags = health.consumers.map((c) => `${c.name} is ${plural(c.lag_readings, "reading")} behind`);
-  const rejected = Object.entries(totals.reports_unrecoverable ?? {})
-    .filter(([reason]) => reason !== "too_damaged" && reason !== "noise")
-    .map(([reason, n]) => `${count(n)} ${reason.replaceAll("_", " ")}`);
-  fill($("#consumers"),
-    element("div", "", lags.length ? `Consumers: ${lags.join("; ")}.` : "No consumer is registered, so every reading is kept."),
-    element("div", "", rejected.length ? `Intact reports not delivered: ${rejected.join(", ")}.` : ""));
+  fill($("#consumers"), lags.length ? `Consumers: ${lags.join("; ")}.` : "No consumer is registered, so every reading is kept.");
 }
 
 export function showMeters(meters) {
-  fill($("#meters"), meters.length ?
-    table(["Meter", "Profile", "Recovered", "Missing"],
-      meters.map((m) => [element("span", "mono", m.dev_eui), m.profile, count(m.recovered), count(m.lost)])) :
+  fillUnlessInUse($("#meters"), meters.length ?
+    table(["Meter", "Profile", "Lost", "Rescued"],
+      meters.map((m) => [link({ meter: m.dev_eui }, "mono", m.dev_eui), m.profile, count(m.lost), count(m.rescued)])) :
     element("p", "quiet", "None so far."));
 }

@@ -9,13 +9,40 @@ export function element(tag, className, ...children) {
   return e;
 }
 
-// fill replaces a container's children only if they differ, so that a selection
-// in text that has not changed outlives each second's update.
+// fill changes only the nodes that differ, so that focus, a selection and an
+// open <details> outlive each second's update.
 export function fill(container, ...children) {
-  const next = container.cloneNode(false);
-  next.append(...children);
-  if (!next.isEqualNode(container)) container.replaceChildren(...next.childNodes);
+  const next = [...element("div", "", ...children).childNodes];
+  while (container.childNodes.length > next.length) container.lastChild.remove();
+  next.forEach((node, i) => {
+    const old = container.childNodes[i];
+    if (!old) return container.append(node);
+    if (node.open === false) node.open = Boolean(old.open);
+    if (old.cloneNode(false).isEqualNode(node.cloneNode(false))) fill(old, ...node.childNodes);
+    else old.replaceWith(node);
+  });
 }
+
+// fillUnlessInUse holds a list still under the mouse, the keyboard's focus or a
+// selection, so that a row can be opened or copied.
+export function fillUnlessInUse(container, ...children) {
+  const selection = getSelection();
+  const inUse = container.hasChildNodes() && (container.matches(":has(:focus-visible)") ||
+    (matchMedia("(hover: hover)").matches && container.matches(":hover")) || (!selection.isCollapsed && selection.containsNode(container, true)));
+  container.classList.toggle("held", inUse);
+  if (!inUse) fill(container, ...children);
+}
+
+// link leads to a place on this page; see route.js.
+export function link(place, className, ...children) {
+  return Object.assign(element("a", className, ...children), { href: `?${new URLSearchParams(place)}` });
+}
+
+export const details = (lines) => (lines.length ?
+  [element("details", "note", element("summary", "", "Details"), ...lines.map((line) => element("div", "", line)))] : []);
+
+// trouble shows an error in plain words, with any that the network gave folded away.
+export const trouble = (error) => [element("p", "", ...prose(error.message)), ...details(error.detail ? [error.detail] : [])];
 
 export function table(headings, rows) {
   const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));

@@ -1,72 +1,62 @@
 // Asks the viewer for the latest view once a second, and shows it.
 
+import { ask, save } from "./ask.js";
 import { showHealth, showMeters } from "./cluster.js";
-import { $, fill, prose } from "./draw.js";
-import { showMap } from "./map.js";
-import { showRecoveries, showStory } from "./packet.js";
+import { $, element, fill, trouble } from "./draw.js";
+import "./meter.js";
+import { showRecoveries } from "./packet.js";
 import { showRates } from "./rates.js";
+import "./report.js";
+import { place, start } from "./route.js";
+import { showStations } from "./stations.js";
 
-// The link's token moves to storage that only this tab and port can read, and
-// out of the address bar, where a screenshot would give it away.
-function takeToken() {
-  if (!location.hash) return;
-  sessionStorage.setItem("token", location.hash.slice(1));
-  history.replaceState(null, "", "/");
-}
+const staleAfterMs = 4000;
+let latest = {}; // the cluster's state, the time at which it was so, and any error since
 
-async function ask(path) {
-  const response = await fetch(path, { headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` } }).catch(() => {
-    throw new Error("The dashboard's process has stopped. Run `reweave dashboard` again, and open its new link.");
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
-}
-
-// showState says how the cluster is. Figures that may be out of date are dimmed.
-function showState(state, trouble) {
-  $("#state").textContent = state;
-  $("#state").className = `pill ${trouble ? "unavailable" : state}`;
+// showState runs by the page's own clock, so it warns however the figures stopped coming.
+function showState() {
+  const age = Date.now() - latest.at;
+  const stale = Boolean(latest.error) || age > staleAfterMs;
+  const state = !stale ? latest.state ?? "connecting" : latest.state ? "stale" : "no data";
+  fill($("#state"), state);
+  $("#state").className = `pill ${stale ? "unavailable" : state}`;
   document.title = state === "healthy" ? "Reweave" : `Reweave: ${state}`;
-  $("#offline").hidden = !trouble;
-  fill($("#offline"), ...prose(trouble ?? ""));
-  $("main").classList.toggle("stale", Boolean(trouble));
+  $("main").classList.toggle("stale", stale);
+  $("#offline").hidden = !stale;
+  const since = latest.state ? [element("b", "", `Nothing new since ${new Date(latest.at).toLocaleTimeString()}, so it is not known whether data is at risk.`)] : [];
+  fill($("#offline"), ...(stale ? [...since, ...trouble(latest.error ?? { message: "The dashboard's process or the cluster is slow to answer." })] : []));
 }
 
 async function refresh() {
   try {
-    const view = await ask("v1/view");
-    if (view.error) showState("no answer", `The cluster does not answer: ${view.error}`);
-    else showState(view.health?.state ?? "connecting");
+    const asked = Date.now(), view = await ask("view", {}, AbortSignal.timeout(10_000));
+    latest = { state: view.health?.state, at: view.health ? asked - view.age_ms : undefined, error: view.error };
     if (!view.health) return;
-    $("main").hidden = false;
+    if ($("main").hidden) {
+      $("main").hidden = false;
+      start();
+    }
     showHealth(view.health, view.loads);
     showMeters(view.worst_meters ?? []);
     showRates(view.history ?? [], view.health.totals);
-    showMap(view.stations);
-    showRecoveries(view.recoveries ?? [], explain);
+    showStations(view.stations);
+    showRecoveries(view.recoveries ?? []);
   } catch (error) {
-    showState("no data", error.message);
+    latest.error = error;
   } finally {
+    showState();
     setTimeout(refresh, 1000);
   }
 }
 
-let lookups = 0; // only the latest one's answer is shown
-
-// explain shows what is known of the packet at once, and then all that the cluster finds.
-async function explain(eui, fcnt, known) {
-  const lookup = ++lookups, packets = known ? [known] : [];
-  $("#lookup").eui.value = eui;
-  $("#lookup").fcnt.value = fcnt;
-  showStory({ summary: ["Searching…"], packets });
-  const story = await ask(`v1/explain?${new URLSearchParams({ eui, fcnt, session: known?.session ?? "" })}`).catch((error) => ({ summary: [error.message], packets }));
-  if (lookup === lookups) showStory(story.packets.length || !known ? story : { summary: [], packets });
+for (const button of document.querySelectorAll("[data-save]")) {
+  const problem = element("div", "");
+  button.closest(".bar").after(problem);
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    fill(problem, ...await save(button.dataset.save, place()).then(() => [], trouble));
+    button.disabled = false;
+  });
 }
-
-$("#lookup").addEventListener("submit", (event) => {
-  event.preventDefault();
-  explain(event.target.eui.value, event.target.fcnt.value);
-});
-addEventListener("hashchange", takeToken);
-takeToken();
+setInterval(showState, 500);
 refresh();

@@ -2,22 +2,24 @@
 
 import { $, element, surface } from "./draw.js";
 import { count, percent, plural } from "./numbers.js";
+import { go } from "./route.js";
 
 const ramp = ["#3f6a9c", "#6f8fae", "#d9c069", "#ffa93a", "#ff7433", "#ff4040"];
 const stormFrom = 3; // the first step of the ramp that counts as heavy damage
+const leastCopies = 3; // fewer prove no heavy damage
 const margin = 18;
 const kmADegree = 111.2;
 
 const canvas = $("#map canvas");
 let dots = [];
 
-export function showMap(stations) {
+export function showMap(stations, chosen) {
   const live = stations.filter((s) => s.up);
   // Noise sets a floor that differs from network to network, so the scale starts
   // above the quieter stations. The cap keeps a storm over all of them red.
   const calm = Math.min(0.4, Math.max(0.2, (live[Math.floor(live.length / 4)]?.damaged ?? 0) + 0.12));
   const hot = calm + 0.25;
-  const step = (s) => Math.max(0, Math.min(ramp.length - 1, Math.ceil(((s.damaged - calm) / (hot - calm)) * (ramp.length - 2))));
+  const step = (s) => Math.max(0, Math.min(s.copies < leastCopies ? stormFrom - 1 : ramp.length - 1, Math.ceil(((s.damaged - calm) / (hot - calm)) * (ramp.length - 2))));
   const stormy = live.filter((s) => step(s) >= stormFrom).length;
 
   $("#map-summary").textContent = `${count(live.length)} of ${count(stations.length)} connected` +
@@ -56,6 +58,11 @@ export function showMap(stations) {
   });
   pen.strokeStyle = "#c3ccd8";
   trace("absent", radius);
+  pen.stroke();
+  const ringed = dots.find((dot) => dot.station.eui === chosen);
+  if (!ringed) return;
+  Object.assign(pen, { strokeStyle: "#fff", lineWidth: 2 }).beginPath();
+  pen.arc(ringed.x, ringed.y, radius + 7, 0, 2 * Math.PI);
   pen.stroke();
 }
 
@@ -97,12 +104,18 @@ function grid(stations, width, height) {
   }));
 }
 
-canvas.addEventListener("pointermove", ({ offsetX, offsetY }) => {
-  let nearest, reach = 14;
+function stationAt({ offsetX, offsetY }) {
+  let nearest, reach = 22; // half a fingertip
   for (const dot of dots) {
     const distance = Math.hypot(dot.x - offsetX, dot.y - offsetY);
     if (distance <= reach) [nearest, reach] = [dot.station, distance];
   }
+  return nearest;
+}
+
+canvas.addEventListener("click", (event) => go({ station: stationAt(event)?.eui ?? "" }));
+canvas.addEventListener("pointermove", (event) => {
+  const nearest = stationAt(event);
   $("#map-tip").hidden = !nearest;
   if (!nearest) return;
   $("#map-tip").replaceChildren(element("div", "mono", nearest.eui),

@@ -1,38 +1,72 @@
 // The packet view: each copy's chunks and marks, over the frame that was sent.
 
-import { $, element, fill } from "./draw.js";
+import { ask } from "./ask.js";
+import { $, element, fillUnlessInUse, link, trouble } from "./draw.js";
 import { plural } from "./numbers.js";
+import { follow, go, place } from "./route.js";
 
 const solvedMark = "*";
 const predictedMark = "~";
 const tones = 6;
-let chosen = false; // whether a packet is on show, which then stays until another is asked for
+const byteWidth = 17, letterWidth = 26; // pixels
+let recent = []; // the recoveries that were last listed
+let shown = { notes: [], packets: [] };
 
 const pairs = (hex) => hex?.match(/../g) ?? [];
 const tone = (label) => `copy${(label.charCodeAt(0) - 65) % tones}`;
 const count = (packet, mark) => [...(packet.origins ?? "")].filter((origin) => origin === mark).length;
 const supplied = (packet) => (packet.expected_payload ? `${count(packet, predictedMark)} from history, ` : "") + `${count(packet, solvedMark)} solved`;
 
-// showRecoveries lists the latest recoveries. The list holds still under the
-// pointer and the keyboard's focus, so that a button can be hit.
-export function showRecoveries(packets, explain) {
-  if (!chosen && packets.length) {
+const placeOf = (p) => ({ eui: p.dev_eui, fcnt: p.fcnt, session: p.session });
+
+// showRecoveries lists the latest recoveries, and opens one if no packet is open.
+export function showRecoveries(packets) {
+  recent = packets;
+  if (!place().eui && packets.length) {
     const sources = (p) => new Set(p.origins).size;
-    const richest = packets.reduce((best, p) => (sources(p) > sources(best) ? p : best));
-    showStory({ summary: [], packets: [richest] });
+    go(placeOf(packets.reduce((best, p) => (sources(p) > sources(best) ? p : best))), { replace: true });
   }
-  if ($("#recent").matches(":hover, :has(:focus-visible)")) return;
-  $("#recent").replaceChildren(...packets.map((p) => {
-    const button = element("button", "", element("div", "mono", p.dev_eui),
-      element("div", "quiet", `${plural(p.copies.length, "copy", "copies")}, ${supplied(p)}`));
-    button.addEventListener("click", () => explain(p.dev_eui, p.fcnt, p));
-    return button;
-  }));
+  fillUnlessInUse($("#recent"), ...packets.map((p) => link(placeOf(p), "", element("div", "mono", p.dev_eui),
+    element("div", "quiet", `${plural(p.copies.length, "copy", "copies")}, ${supplied(p)}`))));
 }
 
-export function showStory({ summary, packets }) {
-  chosen = true;
-  fill($("#story"), ...summary.map((sentence) => element("p", "", sentence)), ...packets.flatMap(describe));
+function show(story = shown) {
+  shown = story;
+  $("#story").replaceChildren(...story.notes, ...story.packets.flatMap(describe));
+}
+
+// What is known of a packet is shown at once, and then all that the cluster finds.
+follow($("#packets"), ["eui", "fcnt", "session"], async (wanted, signal) => {
+  const say = (sentences) => sentences.map((sentence) => element("p", "", sentence));
+  if (!wanted.eui) return show({ notes: say(["No packet is open."]), packets: [] });
+  const packets = recent.filter((p) => p.dev_eui === wanted.eui && `${p.fcnt}` === wanted.fcnt && p.session === wanted.session);
+  show({ notes: say(["Searching…"]), packets });
+  try {
+    const story = await ask("explain", wanted, signal);
+    show(story.packets.length || !packets.length ? { notes: say(story.summary), packets: story.packets } : { notes: [], packets });
+  } catch (error) {
+    if (!signal.aborted) show({ notes: trouble(error), packets });
+  }
+});
+
+let width = 0;
+new ResizeObserver(([{ contentRect }]) => {
+  if (contentRect.width === width) return;
+  width = contentRect.width;
+  show();
+}).observe($("#packets .bar"));
+
+// lines cuts a frame's chunks into lines that fit, and splits only a chunk that is longer than one.
+function lines(ends, room) {
+  const all = [];
+  ends.forEach((end, chunk) => {
+    for (let from = ends[chunk - 1] ?? 0; from < end; from += room) {
+      const piece = { chunk, from, to: Math.min(end, from + room) };
+      if (all.length && piece.to - all.at(-1)[0].from <= room) all.at(-1).push(piece);
+      else all.push([piece]);
+    }
+  });
+  return all;
 }
 
 function describe(packet) {
@@ -43,43 +77,43 @@ function describe(packet) {
   const chunked = ends.length > 0;
   if ((ends.at(-1) ?? 0) < length) ends.push(length);
 
-  const row = (className, who, marks, cell) => element("div", `row ${className}`, element("div", "who", ...who),
-    ...ends.map((end, k) => {
-      const start = ends[k - 1] ?? 0;
-      const chunk = element("div", chunked && (marks >>> k) & 1 ? "chunk marked" : "chunk",
-        ...Array.from({ length: end - start }, (_, i) => cell(start + i)));
-      chunk.style.flexGrow = end - start;
-      return chunk;
-    }));
-
   const rows = packet.copies.map((copy) => {
     const heard = pairs(copy.frame);
-    const unused = sent.length ? "not needed" : copy.verdict?.replace("unrecoverable: ", "");
-    const about = `${copy.rssi_dbm} dBm, ${copy.used ? `SNR ${copy.snr_db}` : unused}`;
-    const who = [element("b", "", copy.label), element("span", "mono", copy.station), element("span", "quiet", about)];
-    return row(tone(copy.label), who, copy.marks, (i) => {
+    return { label: copy.label, className: tone(copy.label), marks: chunked ? copy.marks : 0, cell(i) {
       const wrong = heard[i] && sent[i] && heard[i] !== sent[i];
       return element("span", wrong ? "byte wrong" : origins[i] === copy.label ? "byte taken" : "byte", heard[i] ?? "\u00a0");
-    });
+    } };
+  });
+  const roster = packet.copies.map((copy) => {
+    const unused = sent.length ? "not needed" : copy.verdict?.replace("unrecoverable: ", "");
+    return element("div", `who ${tone(copy.label)}`, element("b", "letter", copy.label), link({ station: copy.station }, "mono", copy.station),
+      element("span", "quiet", `${copy.rssi_dbm} dBm, ${copy.used ? `SNR ${copy.snr_db}` : unused}`));
   });
   if (sent.length) {
-    const who = [element("b", "healthy", "="), element("span", "", origins ? "Rebuilt frame" : "Frame as sent"),
-      element("span", "quiet", "verified by its tag")];
-    rows.push(row("sent", who, 0, (i) => {
+    roster.push(element("div", "who healthy", element("b", "letter", "="), element("span", "", origins ? "Rebuilt frame" : "Frame as sent"),
+      element("span", "quiet", "verified by its tag")));
+    rows.push({ label: "=", className: "sent healthy", marks: 0, cell(i) {
       if (!origins[i]) return element("span", "byte", sent[i] ?? "\u00a0");
       const className = { [solvedMark]: "byte solved", [predictedMark]: "byte predicted" }[origins[i]] ?? `byte taken ${tone(origins[i])}`;
       return element("span", className, sent[i], element("small", "", origins[i]));
-    }));
+    } });
   }
-  const frames = element("div", "frames", ...rows);
-  frames.style.setProperty("--bytes", length);
+  const room = Math.max(4, Math.floor((width - letterWidth) / (byteWidth + 1)));
+  const frames = lines(ends, room).map((pieces) => element("div", "frames", ...rows.map(({ label, className, marks, cell }) =>
+    element("div", `row ${className}`, element("b", "letter", label), ...pieces.map(({ chunk, from, to }) => {
+      const piece = element("div", (marks >>> chunk) & 1 ? "chunk marked" : "chunk", ...Array.from({ length: to - from }, (_, i) => cell(from + i)));
+      piece.style.flexGrow = to - from;
+      piece.style.maxWidth = `${(to - from) * 1.3 * byteWidth + 6}px`;
+      return piece;
+    })))));
 
   const key = (className, text) => element("span", "", element("i", `key ${className}`), text);
   const facts = [packet.outcome !== "undelivered" && `counter ${packet.fcnt}`, packet.outcome, packet.profile, new Date(packet.time).toLocaleString(),
     packet.omitted && `${packet.omitted} more copies`];
   return [
-    element("p", "quiet", "Meter ", element("span", "mono", packet.dev_eui), " · " + facts.filter(Boolean).join(" · ")),
-    frames,
+    element("p", "quiet", "Meter ", link({ meter: packet.dev_eui }, "mono", packet.dev_eui), " · " + facts.filter(Boolean).join(" · ")),
+    element("div", "roster", ...roster),
+    ...frames,
     element("p", "legend", key("marked", "chunk that the station marked suspect"),
       ...(sent.length ? [key("wrong", "damaged byte")] : []),
       ...(origins ? [key("taken copy0", "taken from the copy with that letter"), key("solved", "wrong in every copy used: solved from the checks")] : []),

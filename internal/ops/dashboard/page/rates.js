@@ -1,24 +1,28 @@
-// The four rates, each with its last minutes on a scale of its own.
+// The main figures, each with its rate over the last minutes on a scale of its own.
 
-import { $, surface } from "./draw.js";
-import { count, percent } from "./numbers.js";
+import { $, fill, surface } from "./draw.js";
+import { count, percent, short } from "./numbers.js";
 
 const smoothOver = 3; // points
 const gapMs = 6000; // a longer silence breaks the line
 
 export function showRates(history, totals) {
-  const unrecoverable = totals.reports_unrecoverable ?? {};
-  const notes = {
-    clean: `${count(totals.readings_clean)} in all`,
-    recovered: `${count(totals.readings_recovered)} in all, rebuilt from damaged copies`,
-    unrecoverable: `${count(unrecoverable.too_damaged ?? 0)} in all; ${count(unrecoverable.noise ?? 0)} more looked like noise`,
-    airtime_saved: "against plain frames, with a retry for each recovery",
+  const recent = history.slice(-smoothOver);
+  const lately = (key) => recent.reduce((sum, p) => sum + p[key], 0) / (recent.length || 1);
+  const ofSent = (n) => `${percent(n / (totals.delivered + totals.lost || 1), 2)} of those sent`;
+  const failed = Object.entries(totals.reports_unrecoverable ?? {}).filter(([reason]) => reason !== "noise").sort((a, b) => b[1] - a[1]);
+  const cards = {
+    rescued: [totals.rescued, `${ofSent(totals.rescued)}: rebuilt, and no clean copy came`],
+    lost: [totals.lost, `${ofSent(totals.lost)}: gaps in meters' counters`],
+    failed: [failed.reduce((sum, [, n]) => sum + n, 0), failed.map(([reason, n]) => `${short(n)} ${reason.replaceAll("_", " ")}`).join(", ")],
+    delivered: [totals.delivered, `${short(totals.readings_recovered)} of them rebuilt from damaged copies`],
+    airtime_saved: [totals.airtime_saved_share, "against plain frames, with a retry for each rescue"],
   };
-  for (const [key, note] of Object.entries(notes)) {
-    const format = key === "airtime_saved" ? (share) => percent(share, 1) : count;
-    const recent = history.slice(-smoothOver);
-    $(`#${key} b`).textContent = recent.length ? format(recent.reduce((sum, p) => sum + p[key], 0) / recent.length) : "–";
-    $(`#${key} .note`).textContent = note;
+  for (const [key, [total, note]] of Object.entries(cards)) {
+    const isShare = key === "airtime_saved", format = isShare ? (share) => percent(share, 1) : short;
+    fill($(`#${key} b`), format(total));
+    fill($(`#${key} .figure span`), isShare ? "at most" : `${count(lately(key))} a second now`);
+    fill($(`#${key} .note`), note);
     chart($(`#${key} canvas`), history.map((p) => [p.unix_ms, p[key]]), format);
   }
 }

@@ -1,0 +1,31 @@
+// The stations, on the map and in a list that can be searched and ranked.
+
+import { $, element, fill, fillUnlessInUse, link, table } from "./draw.js";
+import { showMap } from "./map.js";
+import { count, percent } from "./numbers.js";
+import { follow, go } from "./route.js";
+
+const listed = 50;
+const ranks = {
+  damaged: (a, b) => b.damaged - a.damaged || b.copies - a.copies,
+  silent: (a, b) => a.seen - b.seen,
+  busy: (a, b) => b.rate - a.rate,
+};
+const search = $("[name=station]"), rank = $("[name=rank]");
+let stations = [];
+
+export function showStations(latest, put = fillUnlessInUse) {
+  stations = latest;
+  const sought = search.value.toLowerCase().replace(/[\s:-]/g, "");
+  const found = stations.filter((s) => s.eui.includes(sought)).sort(ranks[rank.value]);
+  showMap(stations, found.length === 1 ? found[0].eui : "");
+  const rows = found.slice(0, listed).map((s) => [link({ station: s.eui }, "mono", s.eui),
+    s.copies ? `${percent(s.damaged)} of ${count(s.copies)}` : "–", count(s.rate),
+    (s.seen ? new Date(s.seen * 1000).toLocaleString() : "never") + (s.up ? "" : ", not connected")]);
+  put($("#stations"), ...(rows.length ? [table(["Station", "Damaged copies", "Reports/s", "Last report"], rows)] : []),
+    element("p", "note", !rows.length ? "No such station." : found.length > listed ? `The first ${listed} of ${count(found.length)}.` : ""));
+}
+
+follow($("#map"), ["station"], () => showStations(stations, fill));
+search.addEventListener("input", () => go({ station: search.value }, { replace: true }));
+rank.addEventListener("change", () => showStations(stations, fill));

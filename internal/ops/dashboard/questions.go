@@ -1,0 +1,111 @@
+package dashboard
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/ops/explain"
+	"fernmoor.example/reweave/internal/ops/health"
+	"fernmoor.example/reweave/internal/ops/report"
+)
+
+// exportedMeters bounds the worst-served meters that a browser is handed.
+const exportedMeters = 10_000
+
+func (v *Viewer) view(context.Context, url.Values) (any, error) {
+	latest := v.monitor.latest.Load()
+	return struct {
+		*view
+		// AgeMs is by the wall clock, which runs while the machine sleeps.
+		AgeMs int64 `json:"age_ms"`
+	}{latest, time.Now().UnixMilli() - latest.at.UnixMilli()}, nil
+}
+
+func (v *Viewer) explain(ctx context.Context, form url.Values) (any, error) {
+	var fcnt explain.Counter
+	var session explain.SessionID
+	eui, err := frame.ParseEUI64(field(form, "eui"))
+	err = errors.Join(err, fcnt.UnmarshalText([]byte(field(form, "fcnt"))), session.UnmarshalText([]byte(field(form, "session"))))
+	if err != nil {
+		return nil, badInput(err)
+	}
+	request := &api.ExplainRequest{DevEui: uint64(eui), Fcnt: uint32(fcnt), Session: uint64(session)}
+	explanation, err := v.source.Explain(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	top, err := v.source.Topology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return explain.Tell(topology.Lengths(top), request, explanation), nil
+}
+
+func (v *Viewer) history(ctx context.Context, form url.Values) (any, error) {
+	eui, err := frame.ParseEUI64(field(form, "meter"))
+	if err != nil {
+		return nil, badInput(err)
+	}
+	since, err := sinceField(form, "since")
+	if err != nil {
+		return nil, err
+	}
+	request := report.HistoryRequest(eui, since)
+	found, err := v.source.GetMeterHistory(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return report.NewHistory(request, found), nil
+}
+
+func (v *Viewer) report(ctx context.Context, form url.Values) (any, error) {
+	since, err := sinceField(form, "period")
+	if err != nil {
+		return nil, err
+	}
+	request := report.Request(since)
+	accounts, err := v.source.GetAccounts(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return report.New(request, accounts), nil
+}
+
+func (v *Viewer) worst(ctx context.Context, _ url.Values) (any, error) {
+	return report.FindWorst(ctx, v.source, exportedMeters)
+}
+
+func (v *Viewer) stations(ctx context.Context, _ url.Values) (any, error) {
+	cluster, err := health.Ask(ctx, v.source, &api.StatusRequest{Detail: true})
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := v.source.GetAccounts(ctx, &api.AccountsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return report.NewStations(cluster, accounts), nil
+}
+
+func field(form url.Values, name string) string { return strings.TrimSpace(form.Get(name)) }
+
+// sinceField gives the zero time for an empty field.
+func sinceField(form url.Values, name string) (time.Time, error) {
+	if field(form, name) == "" {
+		return time.Time{}, nil
+	}
+	since, err := report.ParseSince(field(form, name), time.Now())
+	if err != nil {
+		return since, badInput(err)
+	}
+	return since, nil
+}
+
+func badInput(err error) error { return &failure{Message: err.Error(), code: http.StatusBadRequest} }
