@@ -35,6 +35,7 @@ func (r Report) String() string {
 		for _, d := range p.Details {
 			fmt.Fprintf(&b, "    %s\n", report.Printable(d))
 		}
+		fmt.Fprintf(&b, "  %s\n", p.Data)
 		if p.Do != "" {
 			fmt.Fprintf(&b, "  To do: %s\n", p.Do)
 		}

@@ -31,7 +31,9 @@ function chart(canvas, points, format) {
   const { pen, width, height } = surface(canvas);
   if (points.length < 2) return;
   const values = points.map(([, value]) => value);
-  const low = Math.min(0, ...values), high = Math.max(0, ...values);
+  // A spike, as when spools drain, runs off the top, so that it does not flatten the rest.
+  const usual = values.toSorted((a, b) => a - b)[Math.floor(0.9 * (values.length - 1))];
+  const low = Math.min(0, ...values), high = Math.min(Math.max(0, ...values), usual > 0 ? 2 * usual : Infinity);
   const end = points.at(-1)[0], span = Math.max(end - points[0][0], 10_000);
   const x = (ms) => width * (1 - (end - ms) / span);
   const y = (value) => height - 16 - ((height - 19) * (value - low)) / (high - low || 1);
