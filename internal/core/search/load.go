@@ -12,8 +12,8 @@ import (
 const (
 	weighEvery = 100 * time.Millisecond
 	// The shares of the workers' time at which a pool becomes pressed, and stops.
-	// Waiting does not save two thirds, so one change does not bring on the other.
-	pressedAbove, easyBelow = 0.75, 0.25
+	// Waiting saves about two fifths, so one change seldom brings on the other.
+	pressedAbove, easyBelow = 0.85, 0.5
 	// pressedFor is the least time for which it lasts.
 	pressedFor = 2 * time.Second
 )

@@ -29,10 +29,10 @@ func TestAPoolIsPressedWhileItsWorkersAreShortOfTime(t *testing.T) {
 			lasts     time.Duration
 			pressed   int
 		}{
-			{400, 2 * time.Second, 0},
-			{1000, time.Second, nodes},
-			{400, 4 * time.Second, nodes}, // as waiting has made it
-			{100, 4 * time.Second, 0},
+			{600, 2 * time.Second, 0},
+			{1200, time.Second, nodes},
+			{600, 4 * time.Second, nodes}, // as waiting has made it
+			{300, 4 * time.Second, 0},
 		} {
 			if pressed := play(step.perSecond, step.lasts); pressed != step.pressed {
 				t.Errorf("at %d searches a second, %d pools are pressed, want %d", step.perSecond, pressed, step.pressed)

@@ -226,6 +226,9 @@ func (s *stream) answered(now, readAt time.Duration) {
 	}
 	if now >= s.promptUntil && now < s.idleFrom && s.unsent < plenty && !s.finished {
 		due = max(due, readAt+receiptAfter)
+		if s.intake.Strained() { // its answers are later than that already
+			due = max(due, s.idleFrom)
+		}
 	}
 	s.dueBy(due)
 }
