@@ -40,6 +40,9 @@ I thought that polling the disk every 200 ms would do. With 48 shards on 1 GB th
 800 MB/s, and was at zero within a second, with everything after its last checkpoints. It never came back. The disk is
 now measured as data is taken, writes that still wait count as used, and a leader says in advance who may stop.
 
+Room for a copy of the largest tables is kept on top of the reserve. Counting the reserve toward it looked tidy, but
+2 of 18 simulated runs then overran both, and a log that has filled the disk can never be cut.
+
 What a replica learns is capped at its own end. After an accepted loss, other readings may take the positions beyond.
 
 At 10,000 packets a second on a 128 MB disk, the node was ready 3 s after the consumer began to catch up, also with its

@@ -99,6 +99,9 @@ func (c *cluster) fillWithUnconfirmedReadings(until string, done func() bool) {
 	}
 	c.wait(40 * time.Second) // until trimming its history no longer frees a disk
 	c.archive.stalled = false
+	// The run's end stalls the consumer again, and what stations have spooled would then fill the disks once more.
+	c.await("the end of the backlog", patience, func() bool { return float64(c.history.Pending().Unacked) < c.rate })
+	c.wait(3 * time.Second)
 }
 
 func TestStalledConsumerFillsOneDisk(t *testing.T) {

@@ -31,8 +31,8 @@ type diskState struct {
 	history uint64
 }
 
-// measureDisk counts as used what waits to be written. A checkpoint may copy a shard's
-// tables whole, so if the reserve would not hold the largest, the rest counts as used too.
+// measureDisk counts as used what waits to be written, and the copy of a shard's tables that a
+// checkpoint may need. That is on top of the reserve, which a replica that catches up may overrun.
 func (n *Node) measureDisk() error {
 	n.measuring.Lock()
 	defer n.measuring.Unlock()
@@ -46,8 +46,7 @@ func (n *Node) measureDisk() error {
 		return err
 	}
 	was := n.disk.Load()
-	owed += tables - min(tables, reserveOf(total))
-	d := was.next(available-min(available, owed), total)
+	d := was.next(available-min(available, owed+tables), total)
 	d.history = n.measureHistory(d.free+reserveOf(total), total)
 	n.disk.Store(d)
 	n.host.Full(d.exhausted)
