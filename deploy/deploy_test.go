@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 )
 
@@ -32,13 +33,14 @@ func TestSystemdUnits(t *testing.T) {
 	if err != nil || len(units) == 0 {
 		t.Fatalf("%d units, error %v", len(units), err)
 	}
+	installed := regexp.MustCompile(`/usr/local/bin/reweave(-station)?`)
 	for _, unit := range units {
 		text, err := os.ReadFile(unit)
 		if err != nil {
 			t.Fatal(err)
 		}
 		path := filepath.Join(t.TempDir(), filepath.Base(unit))
-		if err := os.WriteFile(path, bytes.ReplaceAll(text, []byte("/usr/local/bin/reweave"), []byte(program)), 0o644); err != nil {
+		if err := os.WriteFile(path, installed.ReplaceAllLiteral(text, []byte(program)), 0o644); err != nil {
 			t.Fatal(err)
 		}
 		// A misspelt setting is only a warning, with an exit code of 0.

@@ -36,7 +36,7 @@ func TestTheGuidesTrial(t *testing.T) {
 		script = strings.ReplaceAll(script, port, free)
 	}
 	bin, dir := t.TempDir(), t.TempDir()
-	run(t, "go", "build", "-o", bin, "../cmd/reweave")
+	run(t, "go", "build", "-o", bin, "../cmd/...")
 	if err := os.CopyFS(dir, os.DirFS("example")); err != nil {
 		t.Fatal(err)
 	}

@@ -13,23 +13,26 @@ import (
 
 // Every command and flag that an operator is told to use must exist.
 func TestOperatorsCommandsExist(t *testing.T) {
-	files, _ := filepath.Glob("../../deploy/systemd/*.service")
-	files = append(files, "../../docs/operations.md", "../../docs/report.md", "../../docs/getting-started.md", "../../docs/dashboard.md", "../../docs/sync.md", "../../internal/ops/health/problems.go")
 	root := kong.Must(&commands{}).Model.Node
 	usage := regexp.MustCompile("(?m)(?:^ *|`|/bin/|&& |until )reweave ([a-z][^`&;|\n]*)")
-	for _, file := range files {
-		text, err := os.ReadFile(file)
-		if err != nil {
-			t.Fatal(err)
-		}
-		uses := usage.FindAllStringSubmatch(strings.NewReplacer("forward %i", "forward mqtt", "sync %i", "sync chirpstack").Replace(string(text)), -1)
-		if len(uses) == 0 {
-			t.Errorf("%s names no command", file)
-		}
-		for _, use := range uses {
-			if word := unknownWord(root, strings.Fields(use[1])); word != "" {
-				t.Errorf("%s: %q in %q", file, word, use[0])
+	expand := strings.NewReplacer("forward %i", "forward mqtt", "sync %i", "sync chirpstack", "reweave-station --", "reweave station --")
+	for _, pattern := range []string{"deploy/systemd/*.service", "docs/*.md", "internal/ops/health/problems.go"} {
+		files, _ := filepath.Glob("../../" + pattern)
+		named := 0
+		for _, file := range files {
+			text, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
 			}
+			for _, use := range usage.FindAllStringSubmatch(expand.Replace(string(text)), -1) {
+				named++
+				if word := unknownWord(root, strings.Fields(use[1])); word != "" {
+					t.Errorf("%s: %q in %q", file, word, use[0])
+				}
+			}
+		}
+		if named == 0 {
+			t.Errorf("%s names no command", pattern)
 		}
 	}
 }
