@@ -82,3 +82,31 @@ millisecond, which at 2,000 a second is two cores.
   of the nodes' CPU, spread over cache misses with no large item. Our commit alone took a storm from 74 to 72 µs a
   report, a storm with noise and a kill from 67 to 59, and a normal day from 42 *up* to 43 (single runs, 534099f
   against ec040db). Later commits cut the messages, and were not timed apart from other work.
+
+## As built
+
+The manual calls habits *damage priors*.
+
+Each node learns how often each kind of damage occurs (bursts of bits, bursts of symbols in either
+alignment, lost tails, scattered bits), and how many counters meters skip. It learns from up to 400
+damaged copies a second whose transmission was then verified, mostly by a clean sibling, and remembers
+about the last 400. No station gives more than one in nine of them, so a network of under nine stations
+keeps the broad priors that a node starts with.
+
+Habits decide where time and tag trials go, and never what is delivered. No kind is ruled out, but one
+that has become rare gets only its cheap searches: one burst, or three scattered bits.
+
+| effort | runs | least chance for a blind trial, one copy | blind candidates at most | with a prediction |
+|---|---|---|---|---|
+| Quick | whenever a group gains a copy with new bytes | 1 in 130 | 12 | 8 |
+| Full | 400 ms later, unless the transmission is known by then | 1 in 360 | 48 more | 64 more |
+| Deep | in place of Full, while the risk budget has some to spare | 1 in 2,000 | 192 more | 192 more |
+
+Each search worker also runs up to 100 Full searches a second on `strong` frames, or 10 on `lean` ones,
+without waiting, so a quiet cluster is prompt. A transmission gets at most three.
+
+Searches run on at most half of a node's cores, and never on the clean path. Under overload, Quick
+searches come first, then Full ones on `strong` frames and on groups, then those on a lone `lean` copy
+or an unregistered address. While a node is close to refusing reports, it runs only 100 Full searches a
+second for each worker. A search that is 7 s late, or finds no room, is dropped, and counted in
+`reweave_searches_dropped_total`.

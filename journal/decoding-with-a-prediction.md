@@ -60,3 +60,21 @@ The last doublings buy little because a hidden burst of 45 bits or more has hund
 
 The time was measured only on a machine with all cores busy: 99 µs for `lean`, where the blind search took 88 and is on
 record at 44. Readings with a surprise take three times as long. The chains' shapes are fixed, and only their weights are learnt.
+
+## As built
+
+1. **Who sent it.** The prediction of each meter at the address shown, or named by the sender index, is compared with
+   the copies for the next 28 counters. A stranger passes about once in 80 times, which only wastes a search. With
+   no plausible sender, the blind search runs alone.
+2. **Where the damage is.** Each kind of damage is a Markov chain along the frame's bits or LoRa symbols, weighted by the
+   habits. Most bursts are plain to see against the prediction and up to three other copies.
+3. **What belongs there.** The address and counter are now known, which leaves 37 to 43 equations for `lean` and `spread`,
+   and about 90 for `strong`. One elimination lets them settle the least certain bits (ordered-statistics decoding).
+4. **Bursts that nothing shows,** as in the tag, are drawn from the chain and solved for in turn. Draws that an
+   earlier elimination has covered are skipped.
+5. **Surprises.** A leak or an alarm looks like a burst. So Full supposes that each stretch of unexpected bytes, or a part
+   of one, was really sent.
+
+Solutions are ranked by the chance of their reading times that of every copy's damage. The search stops at one that is
+nearly sure. If Quick finds none, the blind Quick search runs too. The blind Full one runs only if the sender is in doubt,
+or over a third of the frame is unpredictable, as it always is for `strong` at 40 bytes.

@@ -39,3 +39,16 @@ from 0 and then from the counter, which gives both. A meter that is older when f
 - Overruling the registry when it has a later session than the server. That would fight a second writer; it is logged.
 - Reading ChirpStack's database, which would be far quicker for 27M, but is no public interface.
 - ChirpStack's REST API is a separate proxy that many sites do not run, so this speaks gRPC, with messages of its own.
+
+## Speed
+
+The mocks follow ChirpStack at commit d77207c and The Things Stack 3.32.1.
+
+| `go test -tags integration ./internal/ops/metersync -run none -bench` | meters | a second | memory |
+|---|---|---|---|
+| `Load/chirpstack`: a mock and three nodes | 1M | 15,100 | 57 MiB |
+| `Load/things-stack` | 200,000 | 4,200 | 50 MiB |
+| `Round`: no server and no cluster | 27M | 385,000 | 37 MiB |
+
+Each is one run, with `-benchtime` at the count of meters, on a 32-core AMD EPYC virtual machine at a load of about 30.
+A real server will be the limit: both page by offset, which slows down in a large application.

@@ -73,3 +73,22 @@ Each cursor now names its cluster.
 
 The primary key is the feed position, which only grows. A unique index on meter, session and counter
 would add nothing to the guarantee, and would make every insert a random write.
+
+## Speed
+
+    GOMAXPROCS=4 go test -tags integration ./internal/forward -run '^$' -bench . -benchtime 1x -count 3
+
+This offers 30,000 clean readings a second for 20 s, from a million meters through three nodes. It
+then stops the forwarder for 20 s, and times how fast the backlog clears. Everything ran on one
+32-core AMD EPYC machine that was busy with other work. The ranges are over three runs.
+
+| target | keeps up with 30,000/s | worst lag | forwarder's cores | clears a backlog at |
+|---|---|---|---|---|
+| PostgreSQL 15, default settings | yes | 29-63 ms | 0.5 | 147,000-196,000/s |
+| Mosquitto 2.0, one QoS 0 subscriber, no queue limit | yes | 140-370 ms | 1.0-1.4 | 47,000-50,000/s |
+| A mock network server, three gateways' copies of each (two runs) | yes | 380-580 ms | 1.5-1.6 | 85,000-98,000/s |
+
+The table grew to only 1.2 million rows, with no extra index. Over a real network, the round trip
+sets a limit too: Mosquitto's default `max_inflight_messages` of 20 allows 160 messages a round
+trip, and a network server gets 64 datagrams. For 30,000 a second, keep it under 5 ms and 1 ms, or
+add forwarders with `--share`.

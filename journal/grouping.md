@@ -115,3 +115,22 @@ an address, and the test for "a copy of this frame" was the one for grouping, wh
 about once in a million. That is harmless where the tag judges afterwards, and a verdict has no tag.
 Verdicts now use exact binomial thresholds for 10⁻¹⁵. At most 5 real copies in 2,000 fail that, and are
 called unrecoverable although their reading was delivered.
+
+## Memory under a limit of 100 MB
+
+The limit was later made a share of the machine's memory.
+
+| part | limit | with 40-byte readings | when it is full |
+|---|---|---|---|
+| Held in the shards, for up to 4 s | 60 MB | 250,000 copies: in all on three nodes, and in proportion on more | Damaged reports are refused, and stations send them again |
+| In the search | 40 MB, of which 13 are fixed | 45,000 copies a node | Copies are forgotten sooner: first those over 10 s old, then noise and explained ones, then lone strays, then the oldest |
+
+So three nodes take about 60,000 unexplained copies a second. A storm everywhere with 25% noise brings
+about 40,000.
+
+Live heap for both parts on each of three nodes, from heap profiles (`reweave sim run --pprof`, 2M meters):
+
+| load | MB |
+|---|---|
+| A storm at 30,000 readings a second, 25% noise, one node down | 41–45 |
+| A flood of 85,000 foreign frames a second, of which many are refused | 56–69 |

@@ -31,3 +31,8 @@ a disk limited to a few thousand reads a second cannot give in time; a search st
 The next step would be one filter for many segments, sliced by bit so that one read answers for all.
 
 The filters' size is from `sim run --scenario normal --profile lean`. Making them took 77 ns a report, a seventh of packing.
+
+## Timed
+
+At 27M meters, searching six hours of
+traffic took 0.15 s from a local disk (`BenchmarkMeterHistory` in `internal/server/node`).

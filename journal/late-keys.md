@@ -73,3 +73,8 @@ The 27 s is close to the leaders' own limit, about 330,000 frames a second, whic
 | `plain` (the benchmark with its profile changed) | 1,476 to 1,524 | 2,187 to 3,503 |
 
 Plain pays for trying every meter at the address: see [plain-risk.md](plain-risk.md).
+
+## A late import, timed
+
+A million meters with 8 kept frames each were all delivered 27 s after their import began, or 147 s if year-old and with no counters
+(`benchmarks/run.sh lateimport`; three local nodes of 4 cores on a busy 32-core machine, one run each).

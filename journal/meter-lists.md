@@ -56,3 +56,27 @@ rules, showed no silent misread either.
 Strict quoting was the first choice, but it refuses `="0012"`, which is how exporters protect
 digits. Lax quoting lets an unclosed quote in a last column swallow the following rows in silence,
 so a cell with a key on its second line is an error.
+
+## What is accepted, and how fast
+
+Other columns are ignored, and so are the case and punctuation of column names. The file may use
+commas, semicolons, tabs or bars; UTF-8, or UTF-16 with a byte order mark; and titles above the
+header, blank rows and CRLF. `NULL` and `\N` are empty cells. Digits may come with `0x`, `\x`, `'` or `="..."`, or in pairs between
+colons, hyphens or spaces. `-` reads standard input, which is held in memory.
+
+| in the file | result |
+|---|---|
+| A device with no address and no keys | Left out and counted: it has not joined |
+| LoRaWAN 1.1, shown by its version or by network keys that differ; `supports_32_bit_f_cnt` false; a multicast group | Left out and counted: not supported |
+| The same row twice | Imported once |
+| One meter on two rows that differ, or two meters with one address and network key | Both are errors |
+| `1.12233E+15`, or an address that lost its leading zeros | An error: a spreadsheet made it a number |
+| An EUI of 16 decimal digits that ends in 0 | An error, since spreadsheets round to 15 digits, unless the file also has the next EUI, or has no more such EUIs than chance gives. Write `0x` before it |
+| A key or EUI of all zeros or all Fs, or an encrypted key | An error |
+| A counter such as `2.000` or `2,000` | An error: it could be 2 or 2000 |
+| A column named just `fcnt` | An error: it could be the last counter or the next |
+| A row or JSON device of over 1 MiB | The file is refused at once |
+
+A list of 27M meters (2.95 GB) took 86 s to import, in one run into three local nodes with
+`GOMAXPROCS=4` each, on a 32-core AMD EPYC virtual machine that other work kept at a load of 70 to 80.
+There, at a load of about 25, `--dry-run` took 3.4 s and 0.2 GB for 3M rows, and 5.2 s for 1M JSON devices (650 MB).

@@ -39,3 +39,27 @@ With a 6-bit MIC, 90,000 forged frames near their meters' counters, each way:
 
 A simulated month of one shard, with 0.1% strangers and a forger who knows the counters, charged 1,814 trials. That is 0.00025 a year for
 the cluster, with the opening balances counted twelve times over, and each of 43,200 honest frames was believed at once.
+
+## The buckets
+
+Each ground has a bucket of 768 trials a shard, which is replicated, so no restart refills it. Strangers at 0.1% of the traffic, with 0.8
+meters at an address, make 24 guesses a second. One in 65,536 falls on any given counter. If 3% of frames are lost:
+
+| the counter is unused, and | share | earns, trials a second | those strangers cost |
+|---|---|---|---|
+| among the meter's next 32 | 11% | 0.0142 | 24 × 32 / 65,536 = 0.0117 |
+| the same, just after an import | 1% | 0.0013 | next to nothing |
+| up to 512 behind a later frame | 5% | 0.0064 | 24 × 15 / 65,536 = 0.0055, and at most as much again as kept frames are retried |
+| further behind | 1% | 0.0013 | up to all of it. Such a frame may then need a second |
+| within 32 of another kept frame that matches | 2% | 0.0026 | next to nothing |
+
+That is about 0.00014 wrong deliveries a year. A station that forges without end can add only what is left of the 0.00019, and is
+shut out before any other. Frames that it alone heard then come in pairs, or stay kept if it forges beside them too.
+A station that hears a stranger at an address must leave a quarter of each bucket for other addresses.
+
+`go test -v -run Plain ./internal/core/verify` checks the charges with a MIC of 6 bits:
+
+| forged frames | charged trials | wrong deliveries expected | seen |
+|---|---|---|---|
+| as they come | 25,570 | 406 ± 20 | 375 |
+| beside a true frame that waits | 43,052 | 683 ± 26 | 684 |

@@ -67,3 +67,17 @@ This was tuned on the simulator's leak, of 300 to 3,300 litres.
 A total and the newest log entry change together, and a prediction for each byte pays for that twice. `Refine` lets
 a damaged copy's one byte speak for the other. Water went from 98.46 to 98.67, and with a leak from 92.2 to 93.6.
 The real series gained nothing. Checksums inside a reading were left: they only help when nothing else is damaged.
+
+## What is left to guess
+
+| readings | bits | bits not foreseen |
+|---|---|---|
+| Real hourly household totals, in the Axioma W1's layout, sent hourly | 320 | 7.4 |
+| The same, sent every 6 hours | 320 | 42 |
+| A real indoor sensor, with most readings missed | 256 | 17 |
+| Five made-up layouts that no tuning used | 160 to 320 | 5, 9, 12, 12 and 40 |
+
+Each reading was scored before it was learned; real series are scored on their second half.
+The totals are the DAIAD project's [trial data](https://github.com/DAIAD/data), and the sensor is from the
+[Saint Eynard dataset](https://github.com/CampusIoT/datasets) by Donsez, Dubois, Langlais and Alphand.
+`go test -bench Layouts ./internal/core/history` scores the made-up ones.

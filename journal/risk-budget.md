@@ -57,3 +57,34 @@ cause was a bug in the experiment: the right frame accepted under a stranger's k
 Fixing it left a shortfall of 1.3%, or 2.3 standard deviations. The likely cause is candidates that are
 wrong only in their tag, which can never pass. We did not isolate it, since it errs on the safe side. A
 unit test with whole wrong frames and an 8-bit tag matches the formula.
+
+## The formula, by experiment
+
+`go run ./experiments/layouts risk --seed 8` shortens `lean`'s tag, and repairs 160,000 transmissions
+with no clean copy among 27 million meters:
+
+| tag bits | trials that should have failed | wrong deliveries expected | seen |
+|---|---|---|---|
+| 4 | 524,866 | 32,804 ± 181 | 32,449 |
+| 12 | 841,920 | 206 ± 14 | 194 |
+| 20 | 854,555 | 0.8 ± 0.9 | 1 |
+
+The formula is an upper bound: a candidate that is wrong only in its tag is counted, yet cannot pass.
+
+## What a cluster spends
+
+On a cluster with 27 million meters, `lean` fails about 1.9 trials a transmission on a normal day and 3.9
+in a storm everywhere. That is more than `sim score` counts, since a copy with a damaged address is searched
+even when a clean sibling has been delivered.
+
+| bucket | share | trials a transmission | opening balance | when it is empty |
+|---|---|---|---|---|
+| Clean copies, nearest counters | 8% | 0.36 | 1 × 10⁻¹¹ | The candidates' bucket pays. If it cannot, the report is refused, and the station sends it again |
+| Clean copies, far counters | 2% | 0.09 | 2 × 10⁻¹¹ | The frame is kept, and a second one settles it |
+| Candidates from repair | 70% | 3.15 | 2 × 10⁻¹² | Candidates are not tried: the worst ranks go first, and likely ones last |
+| `plain` | 20% | | 9 × 10⁻⁷, once | The frame is kept |
+
+These cost no trial: a candidate whose address has no meter, and a long shot whose counter bits are
+not among the 32 nearest the expected one. The fold gives a wrong candidate random counter bits, so
+seven in eight end there. The solver is told the expected counters, which involve no key, and leaves
+most of those out by itself.

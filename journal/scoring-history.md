@@ -24,3 +24,43 @@ fleet, were being timed as repair: 81 µs against the old score's 58 on the same
 
 **Leaks.** With a leak in every lost reading, the models learn leaks from those recovered. Before the predictor allowed for
 leaks, `lean` scored 80 that way and 72 with a model that had seen none. Now it is 82 and 80, the second with the sender given.
+
+## Results at commit 9cc7ee9
+
+The commands are in `docs/recovery.md`. Cells are normal / storm. The machine was fully loaded, which about doubles the times.
+
+| logs | profile | bytes on air | recovered, % | airtime per reading | failed tag trials per reading | mean µs | longest µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bytes` | `lean` | 55 | 90.9 / 94.1 | 0.964 / 0.688 | 0.34 / 1.50 | 99 / 72 | 1251 / 1042 |
+|  | `spread` | 55 | 98.3 / 98.9 | 0.961 / 0.677 | 0.03 / 0.15 | 44 / 37 | 1173 / 1167 |
+|  | `strong` | 64 | 97.4 / 98.4 | 1.087 / 0.763 | 0.01 / 0.04 | 83 / 70 | 1104 / 979 |
+| `symbols` | `lean` | 55 | 96.1 / 97.6 | 0.962 / 0.678 | 0.14 / 0.66 | 75 / 57 | 1265 / 1478 |
+|  | `spread` | 55 | 99.6 / 99.8 | 0.961 / 0.673 | 0.01 / 0.03 | 34 / 28 | 1212 / 993 |
+|  | `strong` | 64 | 99.5 / 99.7 | 1.085 / 0.760 | 0.00 / 0.01 | 60 / 53 | 938 / 863 |
+| `lost-tail` | `lean` | 55 | 34.8 / 42.1 | 0.986 / 0.830 | 1.37 / 6.17 | 247 / 316 | 1849 / 1703 |
+|  | `spread` | 55 | 93.7 / 95.7 | 0.963 / 0.683 | 0.06 / 0.34 | 58 / 48 | 1282 / 1197 |
+|  | `strong` | 64 | 77.0 / 83.6 | 1.095 / 0.803 | 0.18 / 1.06 | 173 / 172 | 1547 / 1486 |
+| `bytes`, a leak | `lean` | 55 | 82.1 / 88.1 | 0.968 / 0.701 | 0.24 / 1.27 | 226 / 158 | 2082 / 1461 |
+|  | `spread` | 55 | 88.0 / 91.7 | 0.965 / 0.693 | 0.20 / 1.33 | 242 / 219 | 1652 / 1713 |
+|  | `strong` | 64 | 93.1 / 95.4 | 1.088 / 0.771 | 0.01 / 0.03 | 135 / 91 | 1421 / 1036 |
+| `bytes`, an alarm | `lean` | 55 | 83.1 / 88.4 | 0.967 / 0.701 | 0.42 / 1.79 | 297 / 206 | 2134 / 1442 |
+|  | `spread` | 55 | 87.8 / 92.0 | 0.965 / 0.692 | 0.24 / 1.45 | 260 / 197 | 2064 / 1522 |
+|  | `strong` | 64 | 91.9 / 94.7 | 1.089 / 0.773 | 0.01 / 0.05 | 194 / 158 | 1619 / 1111 |
+| `bytes`, random payloads | `lean` | 55 | 50.3 / 66.8 | 0.980 / 0.756 | 1.04 / 2.14 | 88 / 56 | 702 / 442 |
+|  | `spread` | 55 | 50.3 / 66.8 | 0.980 / 0.756 | 1.04 / 2.14 | 91 / 65 | 726 / 438 |
+|  | `strong` | 64 | 83.4 / 89.4 | 1.092 / 0.787 | 0.02 / 0.08 | 57 / 32 | 599 / 318 |
+
+| damage model | `lean` | `spread` | `strong` |
+| --- | --- | --- | --- |
+| `agreeing` | 94 / 95 | 99 / 99 | 99 / 99 |
+| `bytes` | 91 / 94 | 98 / 99 | 97 / 98 |
+| `collision` | 87 / 91 | 95 / 97 | 86 / 91 |
+| `fading` | 80 / 87 | 85 / 91 | 86 / 92 |
+| `long-bursts` | 76 / 82 | 87 / 92 | 86 / 91 |
+| `lost-tail` | 36 / 42 | 93 / 96 | 77 / 84 |
+| `mixed` | 83 / 89 | 97 / 99 | 93 / 96 |
+| `neighbour-bins` | 96 / 98 | 98 / 99 | 89 / 93 |
+| `pulses` | 99 / 99 | 99 / 99 | 99 / 99 |
+| `scattered` | 96 / 97 | 96 / 98 | 93 / 96 |
+| `symbols` | 96 / 97 | 99 / 100 | 99 / 100 |
+| `symbols-aligned` | 96 / 97 | 100 / 100 | 99 / 100 |

@@ -36,3 +36,21 @@ penalties for lying near the address, for width and for overlap moved recovery b
 
 Not tried: moving a silent meter's entries on as its readings fall due. It would give large, lossy fleets the
 last row, but needs each meter's clock.
+
+## Measured
+
+Each meter has three entries, usually two for its next counter and one for the counter after. If meters
+often go unheard they get up to ten, as far as 540 MB allows.
+
+| | |
+|---|---|
+| Senders found by an undamaged cipher text, among 27M | 99.6% |
+| False hits, a look-up | 0.009 |
+| Look up | 0.6 µs |
+| Enter a reading | 2 µs |
+| Push a reading into its trace | 70 ns |
+| Learn, fits included, at 30,000 readings a second | 0.3 µs |
+| Predict every bit of a reading | 3 µs |
+
+These are from `go test -bench 'Reading|Index' ./internal/core/history -meters 27000000` (with `-benchtime 18000000x`
+for learning), on one core of a busy AMD EPYC.

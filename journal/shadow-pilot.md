@@ -89,3 +89,10 @@ that no word matches is counted as a lost reading of its own; and a shorter log 
 
 Real damage, and so survivorship. Retries saved, beyond a unit test, since simulated meters do not listen for acknowledgements. A cluster
 of 27M meters, where a damaged address usually hits another meter's: only the sampling was run at that size, on a made-up feed.
+
+## Large fleets
+
+A pilot reads about `--reports` reports (20 million) and as many readings. Beyond 3 million it takes up to 24 windows of time,
+evenly spaced by traffic. It keeps 400,000 readings and the payloads of 20,000 meters, and replays about 20,000 lost readings.
+Sampling a made-up week of 27M meters' reports took 3.5 minutes and 1.7 GB, without the network
+(`go test -bench Largest ./internal/ops/pilot`, on a busy machine).

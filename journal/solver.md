@@ -93,3 +93,78 @@ five points in silence. Now Quick uses what all share, and Full what 95% share.
   `pulses` played no part in any choice.
 
 Later work on the list of candidates, which replaces the limits above, is in `counters-and-habits.md`.
+
+## What the blind searches reach
+
+| search | finds | `lean` | `strong` |
+|---|---|---|---|
+| Splice | unmarked chunks from different copies, fewest votes overruled first | yes | yes |
+| Swaps | any choice among the copies, by run, byte or bit | about 30 choices | about 85 |
+| Swaps and a burst | that, and one place where the copies overlap or agree on a wrong value | about 28 bits | about 78 bits |
+| One burst | a run of bits, or of LoRa symbols; a lost tail | about 34 bits | about 88 bits |
+| Two bursts | | two symbols or bytes | about 80 bits in all |
+| Scattered bits | | 4 | 4, and often up to 10 |
+
+Symbol searches undo LoRa's interleaver at the copy's spreading factor and coding rate 4/5, with and
+without the offset of an explicit header.
+
+Solutions are ranked by the chance that one tag trial on them succeeds. That depends on how likely their
+damage is, and on what the registry says:
+
+- **The counter.** A wrong solution has a random counter, so only those near the next counter of a meter
+  at the address go on. That is worth four more equations, and up to eight in a fleet that seldom skips one.
+- **The address.** If a copy shows an address with no meter, long shots must change the address.
+
+A solution that is probably right is tried whatever the registry says. Marks and signal quality decide
+which copy is tried first and which loses a tied vote. Nothing is assumed of a reading's content.
+
+**Noise.** Three bits of the prefix are sent in the clear, at the frame's end. A copy that has them
+wrong, with no burst there to explain it, is not searched alone, but may still join a group. That
+dismisses 76% of foreign frames of `lean`'s length and 87% of `strong`'s, in under a microsecond each.
+
+## What changes the results
+
+These tables are for the blind search. They come from `go run ./experiments/layouts hints lengths splits --seed 5`, with 20,000 transmissions
+with no clean copy behind each figure, so each is good to about ±0.7. Cells are points of recovery on
+the `bytes` model, normal / storm, against the default.
+
+### The fleet's addresses
+
+Each prefix bit that the meters have in common is one more equation. Reweave works them out from the
+registry. If the odd meters are under a twentieth of the fleet, they get only the Quick search, and
+cost the others next to nothing. Keep a fleet under one 7-bit prefix if you can.
+
+| top address bits in common | `lean` | `strong` |
+|---|---|---|
+| 5 | −2.5 / −1.8 | −0.9 / −0.6 |
+| 3 | −5.1 / −3.7 | −2.0 / −1.4 |
+| 0 | −8.5 / −6.5 | −3.1 / −2.2 |
+
+Noise is dismissed only by those of the top three bits that *every* meter shares.
+
+### Reading length
+
+| bytes | `lean` | `strong` |
+|---|---|---|
+| 8 | +6.3 / +1.9 | +6.0 / +3.8 |
+| 20 | +3.5 / +0.1 | +2.8 / +2.2 |
+| 100 | −3.0 / −1.8 | −5.3 / −2.6 |
+| 231 | −5.1 / −3.1 | −10.4 / −6.0 |
+
+The solver has tables for each length in use, which it builds at the first damaged frame. For `lean` or `spread` and
+for `strong` they take 5 and 13 MB at 40 bytes, 20 and 36 MB at 100, and 69 and 116 MB at 231.
+
+### What the marks buy
+
+Against the same frame with the chunk checks' bits given to the checksum:
+
+| | `bytes` | `symbols` |
+|---|---|---|
+| `lean` | −1.1 / −0.8 | −0.3 / −0.2 |
+| `strong` | +4.4 / +2.7 | +6.0 / +3.8 |
+
+In `strong`, marks narrow the search for two bursts enough to fit its time limit. `lean` runs out of
+equations before it runs out of time, so there they cost up to a point.
+
+Without one, a lone `lean` copy with several bursts, or one of over 40 bits, is beyond its equations. In a storm on
+  the `bytes` model that is 27 of the 35 points that are not recovered (`go run ./experiments/layouts misses`).

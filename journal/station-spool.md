@@ -59,3 +59,10 @@ binary keeps growing, the real remedy is a small one for the agent alone.
 
 It did grow, to 48 MB with Kafka and backups. With metrics served, the test then peaked at 33.0 MB, 21 of them the
 binary's pages. The same code built alone, as `reweave-station`, peaks at 20.6 MB.
+
+## Footprint
+
+A report takes about 125 bytes, or 145 with GPS, so the default holds 1.6 million: 9 hours at 50 a second.
+
+At 50 frames a second for 2 minutes, the agent wrote 0.13 MB to disk, or 0.77 MB with the cluster down. It used 6% of a core,
+and answered `PUSH_DATA` within 3.3 ms at the 99th percentile.

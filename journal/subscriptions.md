@@ -10,7 +10,7 @@ stream fails as a whole and does not say which shard failed. One leaderless shar
 breaking its neighbours' stream, and each break puts all their unconfirmed readings in doubt.
 Getting round that needs code to split and merge streams. A stream for each shard, on one connection
 for each node, needs none. The shared form was not built, since this one is fast enough: see the
-figures in `docs/api.md`.
+figures in [station-client.md](station-client.md#the-go-client-measured).
 
 ## A paused node
 

@@ -28,10 +28,17 @@ The fixed wording does not mention it.
 | Ignore it, and start at nibble 0 (`symbols-aligned`) | What another generator may well do from the same wording |
 
 Both of the last two are kept. A solver that fitted only one would show it as a gap between their
-rows in `docs/recovery.md`.
+rows in [fair-rivals.md](fair-rivals.md#full-results).
 
 ## Signal quality
 
 On real links a damaged copy tends to have a lower SNR. Any link between the two in the simulator
 would be our invention, and a solver could learn it. So there is none, and a test checks that. The
 price is that nothing here can show what signal quality is worth in the field.
+
+## The interleaver as modelled
+
+The symbol models follow LoRa's interleaver. A block is five symbols and holds SF nibbles (SF-2 at
+SF11 and SF12), low nibble first. Symbol k holds bit k of each nibble, and the fifth is parity. The
+radio's header block comes first, and carries the frame's first SF-7 nibbles. It is never damaged:
+its stronger code corrects one wrong symbol, and more usually lose the packet altogether.
