@@ -40,6 +40,10 @@ func TestKillDuringARestart(t *testing.T) {
 	run(t, setup{}, func(r *rig) {
 		_, restarting, lost := r.three()
 		r.kill(restarting)
+		restarting.loseMemory() // so that its marks are of a later boot than its peers first knew
+		restarting.start()
+		r.awaitReady(r.nodes...)
+		r.kill(restarting)
 		time.Sleep(2 * time.Second)
 		r.withoutMajority(func() {
 			r.kill(lost)
