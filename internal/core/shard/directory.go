@@ -48,7 +48,7 @@ func (s *State) listingRows(eui uint64) []row {
 }
 
 // roll is a meter's listings, each part oldest first. They are stored in this order,
-// with a divider, a listing of no address and no id, before any that are pending.
+// with a divider, a listing of no address and id 1, before any that are pending.
 //
 // A pending session is one that a network server has offered in a join, and has yet
 // to see used. The meter may send under it or under the current one, so neither
@@ -59,7 +59,8 @@ type roll struct {
 	pending []listing // the last has replaced the others
 }
 
-func dividerOf(eui uint64) listing { return listingOf(&control.SessionRef{DevEui: eui}) }
+// dividerOf is never all zeros, which is a free row.
+func dividerOf(eui uint64) listing { return listingOf(&control.SessionRef{DevEui: eui, ShortId: 1}) }
 
 // rollOf returns a roll whose memory lasts until the next call.
 func (s *State) rollOf(eui uint64) (r roll) {

@@ -1,0 +1,257 @@
+package shard
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// follower is a replica with feeds of its own.
+type follower struct {
+	*State
+	readings, verdicts, kept memoryFeed
+}
+
+func (f *follower) reset() *follower {
+	f.State = New(frame.Default(), &f.readings, &f.verdicts)
+	f.KeepIn(&f.kept)
+	return f
+}
+
+// medley does all that can be done to a shard, in any order, with entries under way meanwhile.
+// Its few meters share addresses, keys and rows.
+type medley struct {
+	*rig
+	random     *rand.Rand
+	unapplied  [][]byte
+	steady     *follower // has only ever applied the log
+	restarted  *follower // goes through checkpoints and snapshots
+	followed   int       // entries
+	dir        string
+	tables     *ledger.Ledger
+	registered map[[3]uint64]meter
+	counters   map[frame.Key]uint32
+	keys       map[uint64]frame.Key // by session, and no two addresses have the same
+}
+
+func (w *medley) chance(in int) bool { return w.random.IntN(in) == 0 }
+
+func oneOf[T any](w *medley, of ...T) T { return of[w.random.IntN(len(of))] }
+
+// meter returns a session as it was last registered, or with new settings.
+func (w *medley) meter(changed bool) meter {
+	name := [3]uint64{w.random.Uint64N(2), w.random.Uint64N(2), w.random.Uint64N(2)}
+	m, known := w.registered[name]
+	if known && !changed {
+		return m
+	}
+	m = newMeter(name[0], oneOf(w, frame.Plain, frame.Lean, frame.Strong), 0)
+	m.session.Addr, m.session.AppSKey = 0x26000001+frame.DevAddr(name[1]), frame.Key{2}
+	m.session.NwkSKey = frame.Key{byte(name[1]), byte(name[2])}
+	if w.firstLevel { // which delivers the same frame for each twin
+		m.session.NwkSKey[2] = byte(name[0])
+	} else {
+		m.Type, m.ReadingBytes = new(oneOf(w, "", "gas", "water")), oneOf[uint32](w, 0, 0, 10, 60)
+	}
+	m.session.Usual.Confirmed = name[2] == 1
+	m.DevAddr, m.NwkSKey, m.AppSKey, m.Confirmed = uint32(m.session.Addr), m.session.NwkSKey[:], m.session.AppSKey[:], name[2] == 1
+	m.NextFcnt, m.CounterUnknown = oneOf(w, 0, w.counters[m.session.NwkSKey]), w.chance(8)
+	w.registered[name], w.keys[SessionID(m.Meter)] = m, m.session.NwkSKey
+	return m
+}
+
+func (w *medley) command() {
+	m := w.meter(false)
+	command := &control.Command{}
+	switch refs := m.refs(); w.random.IntN(12) {
+	case 0, 1:
+		command.Op = &control.Command_End{End: refs}
+	case 2:
+		command.Op = &control.Command_Supersede{Supersede: refs}
+	case 3, 4:
+		refs.Refs[0].Pending = w.chance(2)
+		command.Op = &control.Command_Enrol{Enrol: refs}
+	case 5:
+		command.Op = &control.Command_Unlist{Unlist: refs}
+	case 6:
+		command.Op = &control.Command_Strike{Strike: &control.Meters{DevEuis: []uint64{m.DevEui}}}
+	default:
+		command.Op = &control.Command_Put{Put: &control.Put{
+			Meters: []*api.Meter{w.meter(true).Meter}, Replaces: []bool{w.chance(2)}, KeepType: []bool{w.chance(2)},
+		}}
+	}
+	encoded, err := command.MarshalVT()
+	w.must(err)
+	w.leader.Execute(encoded, func(*control.Result) {})
+}
+
+func readingOf(fcnt uint32, length int) []byte {
+	return bytes.Repeat(le.AppendUint32(nil, fcnt), length)[:length]
+}
+
+// transmit has one frame heard by a few stations, whole, damaged or both.
+func (w *medley) transmit() {
+	m := w.meter(false)
+	next := w.counters[m.session.NwkSKey]
+	fcnt := oneOf(w, next, next, next, next+w.random.Uint32N(20), next+w.random.Uint32N(400), w.random.Uint32N(next+1), next-min(next, 2))
+	w.counters[m.session.NwkSKey] = max(next, fcnt+1)
+	format, lengths := frame.Default(), frame.Lengths(nil)
+	if m.ReadingBytes != 0 {
+		format = frame.LayoutOf(frame.Lean, int(m.ReadingBytes)+frame.LeanSpec().Overhead).Format()
+	}
+	if !w.firstLevel {
+		lengths = frame.Lengths{10, frame.DefaultReadingLen, 60}
+	}
+	data, profile, err := format.Encode(nil, &m.session, frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: readingOf(fcnt, format.ReadingLen())})
+	w.must(err)
+	for range 1 + w.random.IntN(3) {
+		w.reports++
+		report, broken := &api.Report{Id: w.reports, Frame: slices.Clone(data), DataRate: 9, RssiDbm: -w.random.Int32N(140)}, w.chance(2)
+		if broken {
+			report.Frame[w.random.IntN(len(data))] ^= 0x5a
+		}
+		if profile == frame.Plain {
+			report.Crc = map[bool]api.RadioCRC{false: api.RadioCRC_RADIO_CRC_GOOD, true: oneOf(w, api.RadioCRC_RADIO_CRC_BAD, api.RadioCRC_RADIO_CRC_GOOD)}[broken]
+		}
+		if w.chance(20) {
+			report.Frame = report.Frame[:1+w.random.IntN(len(data))]
+		}
+		if !w.firstLevel && w.chance(4) {
+			report.Radio = []byte{8, 1}
+		}
+		stored := KindOf(frame.Default(), lengths, report).AppendReport(nil, report, w.random.Uint64N(3), w.now.Milliseconds())
+		w.leader.Admit(w.now, stored, func(bool, []Refused) {})
+		if broken && w.chance(2) {
+			request := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true}}}
+			if w.chance(2) {
+				request.Expected, request.ExpectedFrom = readingOf(fcnt, format.ReadingLen()), m.DevAddr
+			}
+			w.leader.Try(w.now, request, func(*Finding) {})
+		}
+	}
+}
+
+func (w *medley) flush() {
+	for entry := w.leader.Flush(w.now); entry != nil; entry = w.leader.Flush(w.now) {
+		w.unapplied = append(w.unapplied, entry)
+	}
+}
+
+// apply commits some of the entries that are under way.
+func (w *medley) apply(count int) {
+	for range count {
+		entry := pop(&w.unapplied)
+		w.log, w.appliedAt = append(w.log, entry), w.now
+		w.must(w.state.Apply(entry, w.leader))
+	}
+}
+
+func (w *medley) follow() {
+	for _, entry := range w.log[w.followed:] {
+		w.must(w.steady.Apply(entry, nil))
+		w.must(w.restarted.Apply(entry, nil))
+	}
+	w.followed = len(w.log)
+}
+
+func (w *medley) step() {
+	switch n := w.random.IntN(100); {
+	case n < 45:
+		w.transmit()
+	case n < 57:
+		w.command()
+	case n < 88:
+		w.now += oneOf(w, 0, 20*time.Millisecond, 100*time.Millisecond, time.Second)
+		w.flush()
+		w.apply(oneOf(w, len(w.unapplied), w.random.IntN(len(w.unapplied)+1)))
+	case n < 91:
+		w.now += oneOf(w, HoldFor, time.Hour, Grace, KeepEnded)
+	case n < 93: // what was under way is lost
+		w.unapplied = nil
+		w.elect()
+	case n < 94:
+		w.firstLevel = false
+		w.leader.Raise()
+	case n < 95:
+		w.follow()
+		snapshot := imageBytes(w.t, w.steady.State)
+		w.must(w.restarted.reset().Read(bytes.NewReader(snapshot)))
+	default:
+		w.follow()
+		checkpoint := (&rig{t: w.t, state: w.restarted.State}).save(w.tables)
+		if w.chance(2) {
+			w.tables = ledger.New(vfs.System, w.dir)
+			w.must(w.restarted.reset().Load(bytes.NewReader(checkpoint), w.tables))
+		}
+	}
+}
+
+func (w *medley) checkReplicas() {
+	w.follow()
+	same := func(a, b memoryFeed) bool { return slices.EqualFunc(a, b, bytes.Equal) }
+	for name, f := range map[string]*follower{"steady": w.steady, "restarted": w.restarted} {
+		if !same(f.readings, w.readings) || !same(f.verdicts, w.verdicts) || !same(f.kept, w.kept) {
+			w.t.Fatalf("the %s follower has other feeds", name)
+		}
+		if !bytes.Equal(imageBytes(w.t, f.State), imageBytes(w.t, w.state)) || !proto.Equal(f.Totals(), w.state.Totals()) || f.prefixes != w.state.prefixes {
+			w.t.Fatalf("the %s follower has another state", name)
+		}
+	}
+}
+
+func (w *medley) checkReadings() {
+	type transmission struct {
+		key  frame.Key
+		fcnt uint32
+	}
+	seen := map[transmission]bool{}
+	for _, reading := range w.delivered() {
+		name := transmission{w.keys[reading.Session], reading.Fcnt}
+		if seen[name] {
+			w.t.Fatalf("%v was delivered twice", reading)
+		}
+		seen[name] = true
+		if !bytes.Equal(reading.Payload, readingOf(reading.Fcnt, len(reading.Payload))) {
+			w.t.Fatalf("%v is wrong", reading)
+		}
+	}
+	if w.state.totals.held > 0 {
+		w.t.Fatalf("%d copies have no verdict", w.state.totals.held)
+	}
+}
+
+var medleys = flag.Uint64("medleys", 9, "how many seeds the replicas must agree on")
+
+func TestReplicasAgreeWhateverIsDoneInAnyOrder(t *testing.T) {
+	for seed := range *medleys {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := &medley{
+				rig: (&rig{t: t, firstLevel: seed%3 == 0}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+				steady: new(follower).reset(), restarted: new(follower).reset(),
+				registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
+			}
+			w.tables = ledger.New(vfs.System, w.dir)
+			for range 600 {
+				w.step()
+			}
+			w.flush()
+			w.apply(len(w.unapplied))
+			w.wait(holdAtMost)
+			w.checkReplicas()
+			w.checkReadings()
+		})
+	}
+}
