@@ -38,12 +38,17 @@ func (s *State) owes(r row, fcnt uint32) bool {
 
 // deliverOwed needs owes to be true.
 func (s *State) deliverOwed(p proof, layout *frame.Layout, r Report) {
-	a, m := s.kept.arrears[p.session], session(s.sessions.at(p.session))
-	a.from = p.fcnt + 1
-	s.kept.arrears[p.session] = a
-	keys := m.keys(p.usual)
+	s.kept.paid(p.session, p.fcnt)
+	keys := session(s.sessions.at(p.session)).keys(p.usual)
 	s.phy = layout.AppendPHYPayload(s.phy[:0], r.Frame(), &keys, p.fcnt)
 	s.appendReading(p.session, layout, r.Frame(), &keys, p.fcnt, r, false)
+}
+
+// paid closes an owed counter, and those below it.
+func (k *kept) paid(r row, fcnt uint32) {
+	a := k.arrears[r]
+	a.from = fcnt + 1
+	k.arrears[r] = a
 }
 
 func (k *kept) forgetArrears(clock time.Duration) {

@@ -32,13 +32,27 @@ func (s *State) Close(d Delivery) {
 	if !known {
 		r = s.addRow(meter, d.Session)
 	}
-	if s.counter(r, d.FCnt) != counterOpen {
+	s.closeCounter(r, d.FCnt)
+	// The backup may have the session under an EUI that was corrected later.
+	for twin := range s.sessions.find(uint64(d.Addr)) {
+		m := session(s.sessions.at(twin))
+		if twin != r && m.live() && d.Session == SessionID(&api.Meter{DevEui: d.EUI, DevAddr: d.Addr, NwkSKey: m.nwkSKey()}) {
+			s.closeCounter(twin, d.FCnt)
+		}
+	}
+}
+
+func (s *State) closeCounter(r row, fcnt uint32) {
+	if s.owes(r, fcnt) {
+		s.kept.paid(r, fcnt)
+	}
+	if s.counter(r, fcnt) != counterOpen {
 		return
 	}
-	s.countPassed(r, d.FCnt) // a later reading takes such a loss back
+	s.countPassed(r, fcnt) // a later reading takes such a loss back
 	var unknownFrame [16]byte
-	s.useCounter(r, d.FCnt, unknownFrame[:], false)
-	s.digests.forget(r, s.sessions.at(r), d.FCnt)
+	s.useCounter(r, fcnt, unknownFrame[:], false)
+	s.digests.forget(r, s.sessions.at(r), fcnt)
 }
 
 // Rejoin makes the feeds go on from a consumer's cursor, even one of an era that

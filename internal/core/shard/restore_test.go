@@ -4,11 +4,13 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 )
 
 func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
@@ -21,7 +23,7 @@ func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
 		used, want := counters.Draw(t, "used"), map[uint32]bool{}
 		r.state.Reopen()
 		for _, fcnt := range used {
-			r.state.Close(Delivery{EUI: m.DevEui, Session: SessionID(m.Meter), Addr: m.DevAddr, FCnt: fcnt})
+			r.state.Close(deliveryOf(m, fcnt))
 		}
 		r.lead()
 		r.put(m)
@@ -44,4 +46,35 @@ func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
 			t.Fatalf("%d readings count as lost", lost)
 		}
 	})
+}
+
+func deliveryOf(m meter, fcnt uint32) Delivery {
+	return Delivery{EUI: m.DevEui, Session: SessionID(m.Meter), Addr: m.DevAddr, FCnt: fcnt}
+}
+
+func TestARestoreClosesWhatWasDeliveredUnderACorrectedEUI(t *testing.T) {
+	r := newRig(t)
+	typo, right := twins()
+	r.put(typo)
+	r.state.Reopen()
+	r.state.Close(deliveryOf(right, 11))
+	r.lead()
+	if got := r.send(typo, 11, 12); !slices.Equal(got, [][2]uint64{{typo.DevEui, 12}}) {
+		t.Fatalf("delivered %v", got)
+	}
+}
+
+func TestARestoreClosesTheKeptFramesThatWereOwed(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 4)
+	for fcnt := range uint32(4) {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	r.wait(holdAtMost)
+	r.state.put(&control.Put{Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}})
+	r.state.Reopen()
+	r.state.Close(deliveryOf(m, 0))
+	r.state.Close(deliveryOf(m, 1))
+	r.lead()
+	r.run(time.Second)
+	r.wantCounters(m, 2, 3)
 }
