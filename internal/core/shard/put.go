@@ -55,7 +55,7 @@ func (s *State) put(put *control.Put) *control.Result {
 		if !live && s.modern() {
 			s.takeOver(r, endedTwins)
 		}
-		if buried {
+		if buried && !live { // a live one has had these counters since its twin ended
 			s.closeAs(r, tombstone(s.tombstones.at(grave)).asSession())
 			s.tombstones.remove(grave)
 		}

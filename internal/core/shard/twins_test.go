@@ -3,7 +3,9 @@ package shard
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 )
@@ -101,5 +103,34 @@ func TestATwinThatEndedBeforeTheUpgradeHandsItsCountersOn(t *testing.T) {
 	r.elect()
 	if got := r.send(right, 10, 11, 12, 13); !slices.Equal(got, [][2]uint64{{2, 11}, {2, 13}}) {
 		t.Fatalf("delivered %v", got)
+	}
+}
+
+func TestATwinsBurialLeavesTheLiveSessionItsGaps(t *testing.T) {
+	r := newRig(t)
+	typo, right := twins()
+	r.put(typo)
+	r.remove(typo)
+	r.put(right)
+	r.send(right, 10, 200)
+	r.wait(KeepEnded)
+	r.put(right) // as each sync does
+	if got := r.send(right, 10, 11); !slices.Equal(got, [][2]uint64{{2, 11}}) {
+		t.Fatalf("delivered %v", got)
+	}
+}
+
+func TestAnIntactFrameThatWaitsForATwinToGoIsClean(t *testing.T) {
+	r := newFirstLevelRig(t)
+	typo, right := twins()
+	r.put(typo)
+	r.put(right)
+	r.leader.Raise()
+	report := r.heard(right, 10, 0)
+	r.offer(report)
+	r.remove(typo)
+	r.run(time.Second)
+	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || len(r.suspects) > 0 {
+		t.Fatalf("after %d searches the verdict is %v", len(r.suspects), v)
 	}
 }
