@@ -4,7 +4,7 @@
 nodes killed, eight cores have 22 µs for each. 62d01fb recovered 40% of random payloads, against 64% at 30,000.
 
 Figures are single runs of 14 to 16 s on a 32-core machine that ran nothing else (`lean`, 9M meters, 3 x 4 cores, every
-audit clean). Each run had another host, and other work landed between them. A short run flatters the share, since the
+audit clean but the last). Each run had another host, and other work landed between them. A short run flatters the share, since the
 search may run 7 s behind and catches up when the load ends.
 
 | commit | added | water | random | refused, of 5 to 5.7M: water, random |
@@ -13,9 +13,11 @@ search may run 7 s behind and catches up when the load ends.
 | 88559fa | The table of arrivals; the collector's headroom; the grace for a rush | 80.4% | 63.5% | 6,500, 45,000 |
 | fa541b1 | The long pulse. Its host was short of CPU during the water run | 51.6% | 63.9% | 213,000, 41,000 |
 | 622d128 | The first trace in one allocation | 89.1% | 64.0% | 3,400, 21,000 |
+| 74eacd5 | Receipts 200 ms apart under strain. A node crashed after the load had ended, so this audit failed | 90.9% | | 0 |
 
-Water at 30,000 recovered 93.9% (2M meters). So random payloads hold their share, water is 5 points short, and both are
-still refused around the kill. Two nodes are saturated, and a rebuilt reading can be 8 s late.
+Water at 30,000 recovered 93.9% (2M meters). So random payloads hold their share, water is 3 to 5 points short, and most runs
+still refuse some. Two nodes are saturated, and a rebuilt reading can be 8 s late. The crash needed a search that far behind:
+one worker forgot a group's last copy while another was identifying it. An empty group is now never searched.
 
 ## What the profiles said
 
@@ -33,7 +35,8 @@ still refused around the kill. Two nodes are saturated, and a rebuilt reading ca
 - **Judging noise at once**, if neither its address nor its prefix is a meter's. In 870,000 reports the auditor found 1,247
   real copies given up early. It is held like any other, and only its search is spared.
 - **Leaving the pressed state at a quarter of the workers' time.** A kill tipped the usual storm into it for good, and the
-  delivery p99 was 576 ms. It now ends at a half.
+  delivery p99 was 576 ms. It now ends at a half. The usual storm leaves it some 6 s after a kill, but with 25% noise as
+  well it stays, at 534 ms.
 - **Receipts 90 ms apart** gave a p99 of 141 ms, since a report that just missed one waited for five pulses. Timing them from
   the first report read gives 123 ms.
 - **Fewer receipts saved less than I expected.** With nothing to ride on, TCP answered each read with a packet of its own,

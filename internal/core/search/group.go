@@ -37,6 +37,9 @@ func (g *group) known() []byte {
 
 // worthSearching reports whether a search may find the group's transmission.
 func (g *group) worthSearching() bool {
+	if len(g.copies) == 0 { // they were forgotten during a search
+		return false
+	}
 	return (g.worthBlindSearch() || identified(g.match, g.referred()) || slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.unmatched })) && g.known() == nil
 }
 

@@ -1,0 +1,35 @@
+package search
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// A pool that is seconds behind can forget a copy on one worker while another identifies it.
+func TestACopyMayBeForgottenDuringItsSearch(t *testing.T) {
+	var now time.Duration
+	p := New(Config{
+		Format: frame.Default(), Shards: 1, Node: 1, Workers: 2, MaxBytes: usualBytes,
+		Now: func() time.Duration { return now }, Wake: func() {}, Busy: func() bool { return false }, Dropped: func() {},
+	})
+	data := make([]byte, frame.Default().Layout(frame.Lean).Size())
+	report := shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 1, 0)
+	p.Add(&Copy{Report: report, Referred: make([]infer.Sender, 1)})
+	slow, other := p.NewWorker(), p.NewWorker()
+	j, ok := slow.next(job{})
+	if !ok {
+		t.Fatal("the copy is not searched")
+	}
+	now += time.Minute
+	other.next(job{})
+	j.copy.group.match, j.match = &infer.Match{Likeness: history.Certain}, noMatch
+	if _, ok := slow.next(j); ok || len(j.copy.group.copies) > 0 {
+		t.Error("a group that has no copies is searched")
+	}
+}
