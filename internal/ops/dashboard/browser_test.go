@@ -94,7 +94,7 @@ func (b browser) until(expression string) {
 
 func (b browser) sees(selector, text string) {
 	b.Helper()
-	b.until(fmt.Sprintf("document.querySelector(%q).textContent.includes(%q)", selector, text))
+	b.until(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q) === true", selector, text))
 }
 
 func (b browser) counts(selector string, n int) {

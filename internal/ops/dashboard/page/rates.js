@@ -8,7 +8,7 @@ const gapMs = 6000; // a longer silence breaks the line
 
 export function showRates(history, totals) {
   const recent = history.slice(-smoothOver);
-  const lately = (key) => recent.reduce((sum, p) => sum + p[key], 0) / (recent.length || 1);
+  const lately = (key) => recent.reduce((sum, p) => sum + p[key], 0) / recent.length;
   const ofSent = (n) => `${percent(n / (totals.delivered + totals.lost || 1), 2)} of those sent`;
   const failed = Object.entries(totals.reports_unrecoverable ?? {}).filter(([reason]) => reason !== "noise").sort((a, b) => b[1] - a[1]);
   const cards = {
@@ -21,7 +21,7 @@ export function showRates(history, totals) {
   for (const [key, [total, note]] of Object.entries(cards)) {
     const isShare = key === "airtime_saved", format = isShare ? (share) => percent(share, 1) : short;
     fill($(`#${key} b`), format(total));
-    fill($(`#${key} .figure span`), isShare ? "at most" : `${count(lately(key))} a second now`);
+    fill($(`#${key} .figure span`), isShare ? "at most" : `${recent.length ? count(lately(key)) : "–"} a second now`);
     fill($(`#${key} .note`), note);
     chart($(`#${key} canvas`), history.map((p) => [p.unix_ms, p[key]]), format);
   }
