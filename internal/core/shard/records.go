@@ -56,11 +56,10 @@ func ParseVerdict(record []byte) (Report, Finding, error) {
 
 // verdict reads a whole record of the verdict feed.
 func (c *cursor) verdict() (record []byte, reason api.Reason) {
-	const identity = 20 // the EUI, session and counter
 	record = c.data
 	c.report()
 	reason = c.reason()
-	c.take(identity)
+	c.take(identityBytes)
 	c.small()
 	c.small()
 	return record[:len(record)-len(c.data)], reason

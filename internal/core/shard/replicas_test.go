@@ -38,6 +38,7 @@ type medley struct {
 	unapplied  [][]byte
 	steady     *follower // has only ever applied the log
 	restarted  *follower // goes through checkpoints and snapshots
+	oldOnes    int       // readings of the first level, which gave a frame to each twin in turn
 	followed   int       // entries
 	dir        string
 	tables     *ledger.Ledger
@@ -60,9 +61,13 @@ func (w *medley) meter(changed bool) meter {
 	m = newMeter(name[0], oneOf(w, frame.Plain, frame.Lean, frame.Strong), 0)
 	m.session.Addr, m.session.AppSKey = 0x26000001+frame.DevAddr(name[1]), frame.Key{2}
 	m.session.NwkSKey = frame.Key{byte(name[1]), byte(name[2])}
-	if w.firstLevel { // which delivers the same frame for each twin
-		m.session.NwkSKey[2] = byte(name[0])
-	} else {
+	if !w.firstLevel {
+		if w.chance(4) {
+			m.session.Profile, m.Profile = frame.Spread, api.Profile_PROFILE_SPREAD
+		}
+		if w.chance(4) {
+			m.OtherFormats = []*api.UplinkFormat{{ReadingBytes: 20, Fport: 7, Confirmed: name[2] == 1}}
+		}
 		m.Type, m.ReadingBytes = new(oneOf(w, "", "gas", "water")), oneOf[uint32](w, 0, 0, 10, 60)
 	}
 	m.session.Usual.Confirmed = name[2] == 1
@@ -92,6 +97,19 @@ func (w *medley) command() {
 			Meters: []*api.Meter{w.meter(true).Meter}, Replaces: []bool{w.chance(2)}, KeepType: []bool{w.chance(2)},
 		}}
 	}
+	w.propose(command)
+}
+
+// crowd adds so many meters that the tables grow, and the digests shrink.
+func (w *medley) crowd() {
+	put := &control.Put{}
+	for eui := range uint64(digestsInShard / windowBits) {
+		put.Meters = append(put.Meters, newMeter(100+eui, frame.Lean, 0).Meter)
+	}
+	w.propose(&control.Command{Op: &control.Command_Put{Put: put}})
+}
+
+func (w *medley) propose(command *control.Command) {
 	encoded, err := command.MarshalVT()
 	w.must(err)
 	w.leader.Execute(encoded, func(*control.Result) {})
@@ -108,11 +126,13 @@ func (w *medley) transmit() {
 	fcnt := oneOf(w, next, next, next, next+w.random.Uint32N(20), next+w.random.Uint32N(400), w.random.Uint32N(next+1), next-min(next, 2))
 	w.counters[m.session.NwkSKey] = max(next, fcnt+1)
 	format, lengths := frame.Default(), frame.Lengths(nil)
-	if m.ReadingBytes != 0 {
-		format = frame.LayoutOf(frame.Lean, int(m.ReadingBytes)+frame.LeanSpec().Overhead).Format()
+	if len(m.OtherFormats) > 0 && w.chance(2) {
+		format = frame.FormatOf(20)
+	} else if m.ReadingBytes != 0 {
+		format = frame.FormatOf(int(m.ReadingBytes))
 	}
 	if !w.firstLevel {
-		lengths = frame.Lengths{10, frame.DefaultReadingLen, 60}
+		lengths = frame.Lengths{10, 20, frame.DefaultReadingLen, 60}
 	}
 	data, profile, err := format.Encode(nil, &m.session, frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: readingOf(fcnt, format.ReadingLen())})
 	w.must(err)
@@ -155,6 +175,9 @@ func (w *medley) apply(count int) {
 		entry := pop(&w.unapplied)
 		w.log, w.appliedAt = append(w.log, entry), w.now
 		w.must(w.state.Apply(entry, w.leader))
+		if !w.state.modern() {
+			w.oldOnes = len(w.readings)
+		}
 	}
 }
 
@@ -217,9 +240,9 @@ func (w *medley) checkReadings() {
 		fcnt uint32
 	}
 	seen := map[transmission]bool{}
-	for _, reading := range w.delivered() {
+	for i, reading := range w.delivered() {
 		name := transmission{w.keys[reading.Session], reading.Fcnt}
-		if seen[name] {
+		if seen[name] && i >= w.oldOnes {
 			w.t.Fatalf("%v was delivered twice", reading)
 		}
 		seen[name] = true
@@ -227,8 +250,22 @@ func (w *medley) checkReadings() {
 			w.t.Fatalf("%v is wrong", reading)
 		}
 	}
+	packedSize(w.t, ReadingPacking, w.readings)
+	packedSize(w.t, VerdictPacking, w.verdicts)
 	if w.state.totals.held > 0 {
 		w.t.Fatalf("%d copies have no verdict", w.state.totals.held)
+	}
+}
+
+func (w *medley) checkAccounts() {
+	for _, b := range []*book{&w.state.accounts.types, &w.state.accounts.stations} {
+		var delivered, rescued, lost uint64
+		b.since(0, func(a account) {
+			delivered, rescued, lost = delivered+a.get(deliveredAt), rescued+a.get(rescuedAt), lost+a.get(lostAt)
+		})
+		if want := w.state.Totals().Tally(); w.state.modern() && (delivered != want.Delivered || rescued != want.Rescued || lost != want.Lost) {
+			w.t.Fatalf("a book has %d delivered, %d rescued and %d lost, want %v", delivered, rescued, lost, want)
+		}
 	}
 }
 
@@ -244,14 +281,19 @@ func TestReplicasAgreeWhateverIsDoneInAnyOrder(t *testing.T) {
 				registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
 			}
 			w.tables = ledger.New(vfs.System, w.dir)
-			for range 600 {
+			for i := range 600 {
 				w.step()
+				w.state.Totals() // which a node asks for at any moment
+				if i == 300 && seed%4 == 1 {
+					w.crowd()
+				}
 			}
 			w.flush()
 			w.apply(len(w.unapplied))
 			w.wait(holdAtMost)
 			w.checkReplicas()
 			w.checkReadings()
+			w.checkAccounts()
 		})
 	}
 }
