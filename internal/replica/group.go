@@ -116,7 +116,7 @@ func (g *Group) Status() Status {
 	expired := g.process.Awake()-time.Duration(g.statusAt.Load()) > timing.StatusLasts
 	s := *g.status.Load()
 	if expired && len(s.Voters) > 0 {
-		s.Leader, s.Leading, s.Current, s.Ready = 0, false, false, false
+		s.Leader, s.Outgoing, s.Leading, s.Current, s.Ready = 0, 0, false, false, false
 		s.Waiting = "blocked: this replica has done nothing for over a second, as when its disk takes no writes"
 	}
 	return s

@@ -60,6 +60,7 @@ type Assessment struct {
 type Judge struct {
 	last     time.Duration
 	started  bool
+	grace    time.Duration // how much longer a shard may lack a leader, as one that changes hands does
 	door     door
 	disk     slowness
 	distance distance
@@ -72,7 +73,13 @@ type Judge struct {
 func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	passed := min(now-j.last, timing.Watch*3/2) // one late look is not a lasting trouble
 	j.last = now
-	ready := o.ReplicasReady && o.Unreachable == 0
+	j.grace -= passed
+	if !o.ReplicasReady {
+		j.grace = 0
+	} else if o.Unreachable == 0 {
+		j.grace = timing.ChangeOfLeader
+	}
+	ready := j.grace > 0
 	j.started = j.started || ready
 	j.peers = judgePeers(j.peers, o, passed)
 

@@ -107,6 +107,20 @@ func TestANodeHandsOverOnlyOnceStartedAndToAFitPeer(t *testing.T) {
 	}
 }
 
+func TestReadinessOutlastsAChangeOfLeaderButNotItsLoss(t *testing.T) {
+	r := newRig()
+	r.Unreachable = 1
+	if r.look().Ready {
+		t.Error("ready before it has reached every shard")
+	}
+	r.Unreachable = 0
+	r.look()
+	r.Unreachable = 1
+	if !r.after(timing.ChangeOfLeader-timing.Watch).Ready || r.look().Ready {
+		t.Error("readiness does not last for just a change of leader")
+	}
+}
+
 func TestAPeersFitnessChangesSlowlyUnlessItSaysSo(t *testing.T) {
 	r := newRig()
 	if r.after(timing.PeerFit - timing.Watch).Peers[2].Fit || !r.look().Peers[2].Fit {

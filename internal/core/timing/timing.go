@@ -33,6 +33,8 @@ const (
 	DiskStalled = 2 * time.Second
 	// Behind is how long a current follower may take to apply what is committed.
 	Behind = 2 * time.Second
+	// ChangeOfLeader is how long a planned one may take before it shows as trouble.
+	ChangeOfLeader = time.Second
 	// StatusLasts is how long a replica's status holds without a turn.
 	StatusLasts = time.Second
 	// Patience replaces Lease, Election and Abdicate for a node that is late rather than silent.

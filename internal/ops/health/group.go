@@ -71,6 +71,9 @@ func groupsOf(status *api.ClusterStatus) []Group {
 	}
 	for i := range groups {
 		g := &groups[i]
+		if g.Leader == 0 && len(g.Ready) == len(g.Placed) {
+			g.Leader = g.Furthest.GetLeader() // it changed hands between two nodes' answers
+		}
 		if g.Leader != 0 && !g.Metadata {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
 			roomyFollower := slices.ContainsFunc(g.Placed, func(node uint32) bool { return node != g.Leader && roomy[node] })

@@ -44,6 +44,9 @@ func TestAssess(t *testing.T) {
 	}{
 		{"sound", func(*api.ClusterStatus) {}, Healthy, 0,
 			[]string{"3 of 3 nodes", "4 of 4 shards", "4,000 clean", "8 too damaged", "billing?[2J", "400 readings behind"}},
+		{"a shard changes hands between two answers", func(s *api.ClusterStatus) {
+			s.Nodes[0].Replicas[1].Leader, s.Nodes[0].Replicas[1].Term = 2, 3
+		}, Healthy, 0, []string{"4 of 4 shards"}},
 		{"a follower is dead", func(s *api.ClusterStatus) { kill(s, 3) }, Degraded, 1,
 			[]string{"Node 3 (127.0.0.1:1) does not answer", "4,000 clean"}},
 		{"followers still name a dead leader", func(s *api.ClusterStatus) { kill(s, 1) }, Unavailable, 2,

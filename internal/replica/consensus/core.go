@@ -62,6 +62,7 @@ const (
 	laggingAfter     = ticks(timing.DiskLagging / TickInterval)
 	stalledAfter     = ticks(timing.DiskStalled / TickInterval)
 	behindAfter      = ticks(timing.Behind / TickInterval)
+	changeOfLeader   = ticks(timing.ChangeOfLeader / TickInterval)
 	demoteSilent     = ticks(timing.DemoteSilent / TickInterval)
 	demoteAfter      = ticks(timing.Demote / TickInterval)
 	retainEntriesFor = ticks(timing.RetainEntries / TickInterval)
@@ -150,6 +151,7 @@ type Core struct {
 	writes
 	election
 	reign
+	succession
 	forcing
 	vouching
 	memory

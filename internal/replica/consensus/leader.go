@@ -233,6 +233,7 @@ func (c *Core) handOver() {
 	done, late := c.applied.Index == last || c.deferring && c.commit == last, c.now >= c.handoverEnds
 	switch {
 	case to == c.opts.ID && (done || late || !c.members.majority(c.answering)):
+		c.noteSuccession()
 		c.restartRaft()
 		c.quietUntil = c.now + leaseFor
 		c.step(to, &Message{Kind: TimeoutNow, Term: c.Term})
@@ -241,6 +242,7 @@ func (c *Core) handOver() {
 		c.stir().Tick() // the successor learns of the last commit
 		c.drain()
 		c.send(to, Message{Kind: TimeoutNow, Term: c.Term})
+		c.noteSuccession()
 		c.restartRaft()
 		c.quietUntil = c.now + leaseFor
 	case late:

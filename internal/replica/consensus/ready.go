@@ -51,6 +51,9 @@ func (c *Core) drain() {
 		rd := c.raft.Ready()
 		before := c.Promises
 		if rd.HardState != nil {
+			if rd.GetTerm() > c.Term {
+				c.noteSuccession()
+			}
 			c.Term, c.Vote, c.commit = rd.GetTerm(), NodeID(rd.GetVote()), rd.GetCommit()
 		}
 		if rd.SoftState != nil {

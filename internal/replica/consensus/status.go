@@ -23,6 +23,8 @@ type Status struct {
 	Current bool
 	// Ready means Current, and voting if it is placed to. Another member may then be stopped.
 	Ready bool
+	// Outgoing is the last leader known, while only a planned change of leader keeps the replica from being Ready.
+	Outgoing NodeID
 	// Removed means that the group has dropped this replica, and the placement lacks it too.
 	Removed bool
 	// Waiting says what the replica waits for and from whom, unless it is Ready.
@@ -57,6 +59,9 @@ func (c *Core) Status() Status {
 		s.Current, s.Waiting = true, c.waitingForVote()
 	}
 	s.Ready = s.Waiting == ""
+	if !s.Ready && !s.Removed && c.changingHands() {
+		s.Outgoing = c.lastLeader
+	}
 	return s
 }
 

@@ -74,6 +74,15 @@ func usage() (cpuSeconds float64, resident uint64) {
 	return cpuSeconds, memory[0].Value.Uint64() - memory[1].Value.Uint64()
 }
 
+// reported is the replica's status as operators see it, in which a planned change of leader is no trouble.
+func (h *hosted) reported() replica.Status {
+	s := h.group.Status()
+	if s.Outgoing != 0 {
+		s.Leader, s.Ready, s.Waiting = s.Outgoing, true, ""
+	}
+	return s
+}
+
 func (h *hosted) status() *api.ReplicaStatus {
 	numbers := func(ids []replica.NodeID) (out []uint32) {
 		for _, id := range ids {
@@ -81,7 +90,7 @@ func (h *hosted) status() *api.ReplicaStatus {
 		}
 		return out
 	}
-	g := h.group.Status()
+	g := h.reported()
 	s := &api.ReplicaStatus{
 		Group: uint32(h.number), Leader: uint32(g.Leader), Term: g.Term, Applied: g.Applied, Ready: g.Ready, Waiting: g.Waiting,
 		Voters: numbers(g.Voters), Learners: numbers(g.Learners), LastTerm: g.LastTerm, LastIndex: g.LastIndex, Vouchable: g.Vouchable,

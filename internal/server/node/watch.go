@@ -113,7 +113,7 @@ func (n *Node) replicasReady(top *api.Topology) bool {
 		if h == nil {
 			return false
 		}
-		if s := h.group.Status(); !s.Ready || !slices.Contains(s.Voters, replica.NodeID(n.ID)) {
+		if s := h.reported(); !s.Ready || !slices.Contains(s.Voters, replica.NodeID(n.ID)) {
 			return false
 		}
 	}

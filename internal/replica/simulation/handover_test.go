@@ -1,0 +1,48 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+func TestReplicasTellAPlannedHandoverFromTrouble(t *testing.T) {
+	scenario(t, func(w *world) {
+		heir := w.follower()
+		w.place(heir.id, trio...)
+		w.until(20*time.Second, func() bool {
+			for _, n := range w.nodes {
+				if s := n.status(); !s.Ready && s.Outgoing == 0 {
+					w.fail("node %d reports trouble: %s", n.id, s.Waiting)
+				}
+			}
+			return w.settled()
+		})
+		w.settle()
+		heir.kill()
+		w.until(2*time.Second, func() bool {
+			for _, n := range w.nodes {
+				if n.status().Outgoing != 0 {
+					w.fail("node %d takes a failure for a handover", n.id)
+				}
+			}
+			return false
+		})
+	})
+}
+
+func TestAHandoverThatFailsIsTrouble(t *testing.T) {
+	scenario(t, func(w *world) {
+		old := w.leader()
+		old.shedding = true
+		if !w.until(20*time.Second, func() bool { return old.status().Outgoing == old.id }) {
+			w.fail("node %d does not hand over", old.id)
+		}
+		w.isolate(old.id, true, true)
+		w.wait(timing.ChangeOfLeader + 4*timing.Tick)
+		if s := old.status(); s.Ready || s.Outgoing != 0 {
+			w.fail("cut off, it says %+v", s)
+		}
+	})
+}
