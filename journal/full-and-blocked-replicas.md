@@ -51,3 +51,11 @@ which was the test's own consumer: it waited for a commit after each batch, and 
 
 While a shard's unconfirmed readings exceed the small disk, its snapshot is begun and broken off again and again. That
 wastes work and harms nothing else.
+
+## Not fixed: a stolen reserve on a disk that the tables half fill
+
+`TestStalledConsumerFillsOneDisk/to-the-last-byte` lets another program take the reserve. It was written with 300,000 meters on a
+128 MB disk, failed once tables grew, and runs with 100,000. At 300,000 the node does not rejoin until that program lets go. After
+trimming it holds 82 of its 97 MB (ledgers 59, log 10, feeds' tails 10, checkpoints 3), and a snapshot or a compaction first writes a
+second whole ledger of 18 to 20 MB. No threshold helps. Ledgers would have to be rewritten in pieces, which is a new format. The
+other nodes serve meanwhile, and the audit is clean.

@@ -21,6 +21,11 @@ peaked at 6.80 GB. The heap profile showed 245 MB of keys and index, and 215 MB 
 doubling. So one table is now indexed by session row, tables grow by a fiftieth, and keyed tables serve only long readings
 and second formats. The price is that a fleet with few updated meters pays 65 bytes for every meter.
 
+Later a node peaked at 8.2 GB with 6.0 live. The collector's headroom had been made five times the scannable heap, for surges,
+and an ordinary storm has 250 MB of that. Counting only what exceeds it gave 6.83 GB, all reached while history was loading: the
+runtime keeps a tenth more than its goal, and tables that grow leave holes. A large node now also sets a memory limit just above
+its goal, and the index is three quarters full where it was two thirds.
+
 ## Models and the index are the node's, not the shard's
 
 A shard sees a 48th of a type's readings, and a pilot of 500 meters would never teach 48 models. Fitting takes 0.15 s, and

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -26,31 +27,53 @@ type heap struct {
 
 // headroom is small beside a large node's heap. Nearly all of that is the meter
 // table, which holds no pointers and is almost free to collect, so Go's default of
-// doubling it would waste gigabytes. It grows with the copies that wait in a storm,
+// doubling it would waste gigabytes. It grows with the copies that wait in a surge,
 // which are dear to collect. And a node with few meters, whose tables leave much
 // of its memory unused, spends some on collecting less often.
 func (h heap) headroom(memory uint64) uint64 {
 	const least, most, seconds, roomy = 256 << 20, 2 << 30, 5, 5 << 30
+	const usualScanned = 256 << 20 // what an ordinary storm comes to
 	unused := max(min(memory/3, roomy), h.live) - h.live
-	return min(max(least, min(5*h.scanned, memory/8), min(seconds*h.churn, unused, most/2)), most)
+	surge := 5 * (max(h.scanned, usualScanned) - usualScanned)
+	return min(max(least, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused)), most)
 }
 
-// paceCollector keeps to that headroom, unless GOGC is set.
+// limit is the most that the runtime should hold of the system's memory, given what
+// it needs beside the heap. Without one it keeps a tenth more than the heap can
+// use, which for a large fleet is over half a gigabyte. It aims 3% under a limit.
+func (h heap) limit(headroom, beside uint64) int64 {
+	const large = 4 << 30
+	if h.live < large {
+		return math.MaxInt64
+	}
+	return int64(h.live + h.live/64 + headroom + beside)
+}
+
+// paceCollector keeps to that headroom and limit, unless the environment sets its own.
 func paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
+	limited := os.Getenv("GOMEMLIMIT") != ""
 	const each = 5 // second
 	var h heap
 	var last, allocated uint64
 	machine := memory()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
 	loop.Every(ctx, loop.System, time.Second/each, func() {
 		metrics.Read(samples)
 		total := samples[2].Value.Uint64()
 		h = heap{samples[0].Value.Uint64(), samples[1].Value.Uint64(), h.churn - h.churn/each + total - allocated}
 		allocated = total
-		percent := min(max(100*h.headroom(machine)/(1+h.live), 4), 400)
+		headroom := h.headroom(machine)
+		if !limited {
+			beside := samples[3].Value.Uint64() - samples[4].Value.Uint64() - samples[5].Value.Uint64() - samples[6].Value.Uint64()
+			debug.SetMemoryLimit(h.limit(headroom, beside))
+		}
+		percent := min(max(100*headroom/(1+h.live), 4), 400)
 		if percent != last {
 			last = percent
 			debug.SetGCPercent(int(percent))

@@ -41,9 +41,9 @@ const (
 	bucketWords, bucketEntries = 16, 14
 	addrBits, checkBits        = 32 - frame.PrefixBits, 11
 
-	// metersPerBucket, at leastProbes each, leaves the table two thirds full.
-	metersPerBucket = 3.2
-	// roomyEntries, which take 540 MB, is how far the table grows for more probes than that.
+	// metersPerBucket, at leastProbes each, leaves the table three quarters full.
+	metersPerBucket = 3.6
+	// roomyEntries, which take 480 MB, is how far the table grows for more probes than that.
 	roomyEntries = 27_000_000 * leastProbes
 	leastMeters  = 1 << 16
 	// maskLife is for how many readings of each meter an unused mask is still looked up.

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxLessons may wait in a queue: 6 s of a shard's readings at 30,000 a second.
-	maxLessons = 4096
+	// maxLessons may wait in a queue: 3 s of a shard's readings at 30,000 a second.
+	maxLessons = 2048
 	// recallAtOnce traces hold up a shard for about 100 µs.
 	recallAtOnce = 1024
 )
