@@ -58,3 +58,19 @@ with no tuning. Peers and gRPC clients go round it.
 A damaged copy was first held for 5 s, and up to 8 across elections. Verdicts then took up to 9.5 s in
 single-fault tests. The search keeps a copy after its verdict, so a shorter hold costs no recovery: it
 is now 4 s, and 6 at most.
+
+## As built
+
+| limit | value | refusal |
+|---|---|---|
+| A station's rate | `--station-rate`, 5,000 a second live and as much backlog. One frame repeated over 32 times in a row: 20 a second | `STATION_LIMIT` |
+| Reports in flight at a node | What it lately acknowledged in 0.5 s (up to 2 s if round trips are long), from 2,048 to 262,144, and at least 32,768 for the first 0.3 s of a rush. Backlog is refused at half of that, stations above an equal share at all of it, and everyone at twice | `OVERLOADED` |
+| Reports in flight to one shard | Four times its share of that, at least 2,048, and for at most 2 s. The second half is kept for streams that ask little | `SHARD_UNAVAILABLE` |
+| A leader's oldest uncommitted entry | 1 s | `SHARD_UNAVAILABLE` |
+| Damaged copies of the last 4 s | What would fill a sixteenth of the memory, at most 1 GB, in equal parts for a node's shards. The search has as much again. Only damaged reports are refused, and the heaviest stations' first. Once a quarter is taken, intact frames of no known session are judged at once | `SHARD_UNAVAILABLE` |
+| Free disk | An eighth of the disk, at most 2 GiB, on the leader or on both followers | `DISK_FULL` |
+| Failed tag checks | The risk budget | `RISK_BUDGET` |
+
+The load is judged by the median shard, so one in trouble does not count against the rest. A stream
+that was told to hold back is not read for half the retry time. Stations' TLS handshakes are paced, and
+slow down when the node is busy. A node that is cut off, stopping, crowded or on a slow network asks its stations to move.

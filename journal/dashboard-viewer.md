@@ -57,3 +57,9 @@ The dashboard counts each such reading as a retry saved. In the demo it showed 1
 where the simulator, which knows the truth, gave 7% for the whole run. So the figure is labelled
 "at most". Taking back a recovery when its clean copy comes would need a mark for each counter in
 replicated state, and was not built.
+
+## Cost
+
+Each running dashboard asks for one detailed status a second, however many pages are open.
+At 18,000 stations it spends about 50 ms of a core on each, and sends the page 2.1 MB
+(`go test ./internal/ops/dashboard -bench Poll`, on a shared x86-64 machine).

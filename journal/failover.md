@@ -142,3 +142,25 @@ so handshakes are the smaller part. Yielding in place of the turnstile's sleep g
 
 With 1,800 stations, two thirds of a station's CPU is TLS and the system calls under it, once for each message.
 Sending in step with the nodes' pulse would save few messages at 50 reports a second, by arithmetic, and needs a right clock.
+
+## In the replicas' simulation
+
+The longest wait for an acknowledgement after each fault, over 1,000 simulated runs with a 1 ms
+round trip and a 2 ms fsync (`-run 'TestFailover' -seeds 30000 -v`). About 100 ms of each figure is
+the simulated clients' own pace.
+
+| the leader is | median | worst |
+|---|---|---|
+| stopping by plan | 106 ms | 169 ms |
+| killed, perhaps returning on an empty disk | 119 ms | 303 ms |
+| paused, without power, cut off, or unable to send | 631 ms | 715 ms |
+| restarted before anyone notices | 232 ms | 785 ms |
+| unable to receive | 839 ms | 1,013 ms |
+
+## A bad network, as built
+
+| a node finds | it does |
+|---|---|
+| Its link to a leader silent for 350 ms, while another node reaches every leader | Sends reports and candidates by way of that node. No station moves. Commands take no detour, and neither end is ready while the cut lasts |
+| No peer | Asks its stations to move, and refuses their reports 0.6 s later |
+| Round trips over 80 ms to the nearer half of its peers, and four times those of a peer whose own are under 50 ms; over 1 s, of any peer | Gives up its shards and stations within 3 s, with an alert in `status`. It takes them back after 5 s of good round trips; each relapse doubles that, up to 160 s |

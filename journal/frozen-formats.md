@@ -20,3 +20,13 @@ Nine changes were planted, one at a time, each in the writer and the reader alik
 bytes of a session's row, two totals in a checkpoint, two operation codes, the checksums of the log, the
 feeds and the spool, the numbers of nodes' requests, and the station protocol's name. The tests failed on
 each. For the spool and the requests, the only sign was a wait that never ended.
+
+## What the archives hold
+
+Each archive is a cluster of three nodes that were killed at once. It has meters of each profile, re-keyed
+and removed ones, clean and recovered readings, held copies, consumers with readings in doubt, and
+revocations. Half of that is in checkpoints and sealed feed blocks, and half only in the log. Beside it are
+a station's spool, a cursors file, credentials, and what the API answered before the kill.
+
+**Its keys are test keys, and public.** Its certificates last 250 years. The test moves the cluster to free
+ports by changing the addresses in the `topology` files and credentials.

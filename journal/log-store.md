@@ -65,3 +65,21 @@ The lever is the number of entries: a longer pulse, or fewer shards.
 
 One saving was kept. Raft sends each follower an empty append whenever the commit index moves, and
 gets a reply. Those are dropped, which halves the messages; the next entry or heartbeat tells the same.
+
+## As built
+
+A node runs its waiting groups in a round, on one thread, and then makes one write to each peer and one
+fdatasync, at most one a millisecond. More threads join a round that lasts over a millisecond. Five spare
+segments are filled with zeros in advance, so that a sync need not go through the file system's journal.
+
+The group that needs the oldest record
+is checkpointed next, one at a time, evenly spread and past the page cache. That keeps the log near
+the largest of 128 MB, 8 s of writes, and half the size of all checkpoints (up to all of it under
+heavy load), and under an eighth of the disk.
+
+For a member heard from in the last 90 s, a leader keeps up to 2 GB more, within a quarter of the
+disk. A member further behind gets a snapshot, of which a node sends two and receives four at a
+time. It holds all unconfirmed readings, and no more history than the receiver keeps. A group is not checkpointed while its snapshot is in transit, so a long one lets the log grow.
+
+A 1 KB entry costs each replica 28 to 36 µs of CPU, and an 8 KB one 33 to 44, without the network
+(`go test ./internal/replica -run - -bench Pulse`, on 4 cores of a shared AMD EPYC virtual machine).

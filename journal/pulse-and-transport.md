@@ -101,3 +101,18 @@ at a p99 (114 ms) that is still below JetStream's (132 to 408). The default keep
 I worked through two more ideas and built neither. Writing a receipt in the same pass as the next read would find the
 connection warm, but adds 12 ms. Stations that send in step with the pulse would hide their linger, but only on a network
 with no jitter, which real uplinks are not.
+
+## As built
+
+A station offers about 50 reports a second, so a message holds one or two, and waking a goroutine for
+each would cost more than all the other work. A node therefore works once a pulse (`--pulse`, 20 ms),
+in three phases:
+
+1. It reads every station's socket, and sends each shard's reports to its leader in one message.
+2. When all living nodes have done so, its leaders each propose one entry. They share one sync, and
+   one write to each peer.
+3. When all the shards have answered, it sends the receipts that are due. Nobody waits for an acknowledgement, so a
+   station's are gathered for 75 ms, unless it is idle, busy or behind. Refusals go at once.
+
+Pulses begin by the wall clock, which keeps nodes in step for free. No phase waits more than half a
+pulse for a straggler, so a wrong clock costs at most one pulse. While reports queue for over 125 ms anyway, the pulse is 60 ms.

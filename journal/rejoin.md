@@ -88,3 +88,73 @@ etcd draws its election timeout from `crypto/rand`, so a seed could not repeat a
 Raft only for heartbeats, and keeps the election, lease and quorum timers itself. That also lets
 voters campaign in a fixed order, 100 ms apart. Stepping down, raising the commit index and taking a
 snapshot are all done by building a new `RawNode` on the same log.
+
+## The rules as built
+
+A replica's Raft id is its node's id. At each start it draws a random *boot* number. Every message
+carries the sender's boot and its standing:
+
+| standing | from | it may |
+|---|---|---|
+| suspect | its start | vote, but the vote counts only if everyone votes alike |
+| fenced | the first message of a leader whose campaign began after it knew this boot | also take entries |
+| trusted | an entry of that term or later is on its disk | also vote as part of a majority |
+
+| rule | reason |
+|---|---|
+| A vote or pre-vote is won by a majority of trusted voters, or by all voters, in each half of a joint membership. | Either set meets every earlier majority in a replica that has forgotten nothing. |
+| An intact replica's vote counts as a trusted one's. It is fenced like any other. | It has forgotten nothing. |
+| A leader that hears of a new boot lets its proposals finish, and has itself elected again. | That ends any term the replica has forgotten, and the leader's stale record of its log. It takes two round trips and two fsyncs. |
+| A voter grants one request a term, and the grant names the candidate's boot. | A candidate on an old disk must not win the same term twice. |
+| A replica that is asked for a pre-vote first stores the candidate's present term. | No vote that a bad disk forgot can then be for a term above that of the election that fences it. |
+| Voters change only through joint memberships, and each record holds the commit index. | An election under an outdated membership still needs a replica that knows better. |
+| Replicas with no leader tell each other of the last change that they applied. | The best log may lie with one that never heard of its promotion. |
+| A sole voter that restarts does not campaign if the group should have more. | Nobody could tell it that its disk is old. |
+| A dropped replica leaves a tombstone with the end of its log, and never votes for less. | Emptied nodes must not elect one that was left behind. |
+| An election counts at most one *blank* vote, from a replica with no log and no tombstone. A new replica stores the last membership change before it is made a voter, and one whose checkpoint is lost stores what it had committed. | Former members that were wiped must not elect it either. |
+| A node starts any group that asks for its vote, wherever the topology has placed it. | A group moves only once it has a leader. |
+
+To move a group, the leader adds the new node as a learner, waits until it is within a second of
+the commit index, swaps it for the old voter, and removes that one. A leader that is to leave, is
+being stopped, or whose disk has been stalled for 2 s, hands over first.
+
+Time is counted in ticks of 50 ms that the process really receives, so a pause or a shortage of
+CPU is not blamed on a peer. Heartbeats never wait for a disk. A group's timeouts count only once the whole node has been silent,
+for 0.5 s and for 2.5 times its longest gap of the last 5 to 10 s. So an overloaded node keeps its groups. Of two candidates that
+grant each other a pre-vote, one gives way, so long round trips split no votes.
+
+A replica serves consumers only while it is *current*: trusted, in touch with a leader, and less than 256 entries
+and 2 s behind. Its status expires after a second without a turn, whatever has blocked it. Its streams end a
+second later, or when one read has waited 3 s for the disk, and consumers go on at another replica.
+
+| timer | value |
+|---|---|
+| heartbeat | 100 ms |
+| a follower refuses pre-votes, after hearing its leader | 400 ms |
+| first campaign after the leader falls silent; the next voter's | 600 ms; 100 ms later |
+| first campaign after the leader's process is known to be gone | at once |
+| a leader that hears from no majority steps down | 800 ms; 2 s if its commits were already slow |
+| any of these, for a node that is late rather than silent | 2 s |
+
+### Accepting loss
+
+1. The reachable replicas compare logs for a second. Nothing happens if any of them has a leader.
+   An empty replica goes on only if every placed member answers and is empty too.
+2. The one with the best log becomes the only voter, under a new *lineage* (the high half of the term).
+3. Every other replica, whenever it hears of that, saves a snapshot of itself in `set-aside/`,
+   empties itself and is rebuilt. The node raises an alert until the operator deletes those files. No command reads them.
+4. The group acknowledges again once it has a second voter. A shard's first entry then is a *fork*, after which
+   its offsets jump past any that were lost.
+
+### How it is checked
+
+A random run is 20 s of crashes that drop unsynced writes, with the marks or without, power cuts, pauses, one-way partitions,
+stalled, slow and full disks, moves, and old, empty and damaged disks, some timed just after a vote or a change.
+It fails if a term has two leaders, replicas differ, an acknowledged reading or verdict is missing,
+a reading is delivered twice, or the group does not heal unaided. Runs that also accept loss at
+random make the same checks within each lineage, and may lose only what that lineage's survivor lacked.
+The runs must catch six planted bugs: an acknowledgement before fsync, a vote before catching up, a mark that is never renewed, a vouch
+for a bad disk, dedup outside the log, and a survivor that drops the end of its log.
+
+A long run (`-seeds 9000 -first 8100000`) broke no promise in 9,000 random runs on a toy machine, 6,000 on the real shard, 3,000 that also
+accept loss at random, 4,500 that vouch at random, and 18,000 rollbacks across membership changes. It fails on one verdict of 8.0003 s, in a test that allows 8 s.

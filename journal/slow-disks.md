@@ -106,3 +106,24 @@ Slowing all intake to its pace would make a slow node worse than a dead one. It 
 | Rest between background writes | Under overload syncs look slow too, and feeds that fall behind stop their group. One at a time still uses the whole disk |
 
 No rule about who may vote, win or commit changed: only when things are tried.
+
+## As built
+
+| a disk is | when | then |
+|---|---|---|
+| lagging | a write has waited 200 ms | Its replica campaigns last. If its vote is needed, nobody begins a new round of the election. For the first 10 s in which it is needed, the leader begins no handover and demotes nobody. |
+| slow | syncs take 150 ms | Feeds write one at a time, in larger pieces. Checkpoints wait until the log is twice its target. The log pauses 25 ms after each sync, so that the next step of an election joins the next one. |
+| outpaced | it is slow, and its node has given up leading | The log goes first. Other writes wait while it is 0.7 s behind, and for 8 s after a change of leader. A replica whose feeds are full goes on storing and voting, and applies later. The log stretches its segment and may fill a quarter of the disk, and its spare files are kept for elections. |
+| stalled | no sync has finished for 2 s | A leader hands over. After 10 s the replica is demoted. |
+
+A leader still has itself elected again for a restarted node, which takes one sync and usually ends the need
+for the slow disk. Reports are refused while commits take over a second.
+
+In the simulation, disks turn slow and stay so, and before or after that any node is killed, loses power, is
+paused or is cut off, for up to 16 s. Each row is 900 runs (`-run TestSlowDisks -seeds 9000 -first 8100000 -v`).
+
+| slow disks | a sync takes | slowest verdict | slowest return to ready |
+|---|---|---|---|
+| one | 0.5 s | 7.7 s | 3.5 s |
+| one | 1 s | 9.97 s | 6.4 s |
+| all three | 0.5 s | 8.5 s | 4.3 s |
