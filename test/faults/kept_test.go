@@ -83,11 +83,10 @@ func TestLateLengthsAndDamagedKeptFrames(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, checkpointing, func(r *rig) {
 				s := r.handStation()
-				var fleet []*household
 				var rows []*api.Meter
 				for range 3000 {
 					h := r.newHousehold("", r.dice, nil)
-					fleet, rows = append(fleet, h), append(rows, h.row())
+					rows = append(rows, h.row())
 					for _, c := range h.next(8, early) {
 						s.hear(c)
 					}
