@@ -2,6 +2,7 @@ package formats
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -35,7 +36,7 @@ const (
 )
 
 // versions are the directories of golden files.
-var versions = []string{"testdata/v1", "testdata/v2"}
+var versions = []string{"testdata/v1", "testdata/v2", "testdata/v3"}
 
 func inEachVersion(t *testing.T, test func(t *testing.T, golden string)) {
 	t.Parallel()
@@ -53,7 +54,8 @@ func must[T any](v T, err error) T {
 
 // session is one join of a test meter.
 type session struct {
-	eui uint64
+	eui    uint64
+	length int // of its readings, if not the cluster's
 	frame.Session
 }
 
@@ -79,15 +81,17 @@ func (s session) meter() *api.Meter {
 	return &api.Meter{
 		DevEui: s.eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:],
 		Profile: api.Profile(s.Profile) + api.Profile_PROFILE_PLAIN, Fport: uint32(s.Usual.Port), Confirmed: s.Usual.Confirmed, Adr: s.Usual.ADR,
+		ReadingBytes: uint32(s.length),
 	}
 }
 
 func (s session) payload(fcnt uint32) []byte {
-	return fmt.Appendf(nil, "reading %10d of the meter %v", fcnt, s.Addr)
+	text := fmt.Appendf(nil, "reading %10d of the meter %v", fcnt, s.Addr)
+	return text[len(text)-cmp.Or(s.length, len(text)):]
 }
 
 func (s session) report(fcnt uint32) *api.Report {
-	air, profile, err := frame.Default().Encode(nil, &s.Session, frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: s.payload(fcnt)})
+	air, profile, err := frame.FormatOf(len(s.payload(fcnt))).Encode(nil, &s.Session, frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: s.payload(fcnt)})
 	r := &api.Report{Id: uint64(s.Addr)<<16 | uint64(fcnt), Frame: must(air, err), FrequencyHz: 868_100_000, DataRate: 9, RssiDbm: -110, SnrQuarterDb: -14, Tmst: fcnt}
 	if profile == frame.Plain {
 		r.Crc = api.RadioCRC_RADIO_CRC_GOOD
@@ -119,7 +123,7 @@ func start(t *testing.T, config localcluster.Config) *site {
 	// The stored verdicts grow older than any default history.
 	config.ServeFlags = func(uint32) []string { return []string{"--history=2000000h"} }
 	s := &site{T: t, Cluster: clustertest.Start(t, config)}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	s.ctx, s.admin = ctx, must(client.New(s.Admin, client.Options{}))
 	t.Cleanup(s.admin.Close)

@@ -49,12 +49,14 @@ func TestFreeze(t *testing.T) {
 	// Round 0 is only in checkpoints and feeds, and round 1 only in the log.
 	s.live(0)
 	s.tail()
+	s.fillFiles()
 	s.fillLog()
 	await.Until(s, "round 0 is resolved", func() bool { return held(s.totals()) == 0 })
 	s.live(1)
 	totals := s.totals()
 	s.check(os.Mkdir(s.path("answers"), 0o700))
 	answers := s.answers(totals)
+	s.laterAnswers(answers)
 	for shard, t := range totals {
 		answers[fmt.Sprint("totals-", shard)] = t
 	}
@@ -118,6 +120,7 @@ func (s *site) issueForCenturies() {
 
 // live leaves something of every kind in the cluster's state.
 func (s *site) live(round int) {
+	s.liveLater(round)
 	sessions := sessionsOf(round)
 	s.put(sessions[:metersPerRound]...)
 	s.put(sessions[metersPerRound])
@@ -143,7 +146,7 @@ func (s *site) live(round int) {
 	s.offer(newSession(9, 0, 0).report(0), &api.Report{Id: 1, Frame: []byte("noise")})
 	await.Until(s, "the damaged copies are repaired", func() bool {
 		totals := s.totals()
-		return held(totals) == 0 && delivered(totals) == (round+1)*len(reports)
+		return held(totals) == 0 && delivered(totals) == (round+1)*(laterReadings+len(reports))
 	})
 	must(s.admin.RemoveMeters(s.ctx, sessions[removed].eui))
 	must(s.admin.ChangeTopology(s.ctx, &api.TopologyChange{Change: &api.TopologyChange_Revoke{

@@ -85,7 +85,11 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 	await.Until(s, "the cluster takes up the new formats", func() bool {
 		return must(s.admin.Topology(s.ctx)).Level == topology.Level
 	})
-	for name, got := range s.answers(before) {
+	answers := s.answers(before)
+	if hasLaterMeters(golden) {
+		s.laterAnswers(answers)
+	}
+	for name, got := range answers {
 		want := got.ProtoReflect().New().Interface()
 		s.storedAnswer(name, want)
 		if top, ok := want.(*api.Topology); ok {
@@ -104,6 +108,9 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 		want := before[shard]
 		want.Unrecoverable[api.Reason_REASON_TOO_DAMAGED] += want.Held
 		want.Verdicts, want.Held = want.Verdicts+want.Held, 0
+		if got.KeptOldestS >= want.KeptOldestS { // time has passed, and the disk is another
+			want.KeptOldestS, want.KeptRoomUsed = got.KeptOldestS, got.KeptRoomUsed
+		}
 		if !proto.Equal(got, want) {
 			t.Errorf("shard %d's totals:\n got %v\nwant %v", shard, got, want)
 		}
@@ -158,7 +165,11 @@ func noDeliveredCounterReopens(t *testing.T, golden string) {
 	want[string(spooled().payload(nextCounter+1))] = true
 	s.agent()
 	await.Until(s, "the spool empties", func() bool { return len(must(filepath.Glob(s.path("spool/*.spool*")))) == 0 })
+	s.wantNewReadings(before, want)
+}
 
+// wantNewReadings requires just these payloads after the stored readings.
+func (s *site) wantNewReadings(before []*api.ShardTotals, want map[string]bool) {
 	await.Until(s, "the fresh readings come", func() bool { return delivered(s.totals()) >= delivered(before)+len(want) })
 	for shard, t := range s.totals() {
 		for _, r := range s.readings(shard, t.ReadingsClean+t.ReadingsRecovered)[delivered(before[shard:shard+1]):] {
@@ -169,6 +180,6 @@ func noDeliveredCounterReopens(t *testing.T, golden string) {
 		}
 	}
 	if len(want) > 0 {
-		t.Errorf("not delivered: %v", want)
+		s.Errorf("not delivered: %v", want)
 	}
 }
