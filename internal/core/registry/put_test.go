@@ -12,7 +12,6 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
@@ -94,9 +93,9 @@ func (c *cluster) pass(t *testing.T, d time.Duration) {
 	const steps = 4
 	for range steps {
 		c.now += d / steps
-		for number, l := range c.leaders {
-			l.Execute(nil, func(*control.Result) {})
-			if err := c.states[number].Apply(l.Flush(c.now), l); err != nil {
+		for _, l := range c.leaders {
+			l.Execute(shard.Nobody, nil)
+			if _, err := l.RunAlone(c.now); err != nil {
 				t.Fatal(err)
 			}
 		}

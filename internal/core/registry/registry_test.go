@@ -37,7 +37,7 @@ func newCluster(shards int) (*cluster, Registry) {
 	return c, Registry{Shards: control.Shards{Count: shards, Execute: c.execute}}
 }
 
-func (c *cluster) execute(_ context.Context, number int, command *control.Command) (result *control.Result, err error) {
+func (c *cluster) execute(_ context.Context, number int, command *control.Command) (*control.Result, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.left == 0 {
@@ -52,9 +52,12 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 	if refusal := c.orders[number].Admit(c.clock, encoded); refusal != nil {
 		return nil, errors.New(refusal.Error)
 	}
-	c.leaders[number].Execute(encoded, func(r *control.Result) { result = r })
-	err = c.states[number].Apply(c.leaders[number].Flush(c.now), c.leaders[number])
-	return result, err
+	c.leaders[number].Execute(1, encoded)
+	out, err := c.leaders[number].RunAlone(c.now)
+	if err != nil {
+		return nil, err
+	}
+	return out.Answers[0].Result, nil
 }
 
 func joined(eui uint64, join uint32) *api.Meter {

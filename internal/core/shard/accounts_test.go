@@ -17,7 +17,7 @@ const dayMs = 24 * 3600 * 1000
 
 // bring stores a clean copy that a station heard on a day.
 func (r *rig) bring(m meter, fcnt uint32, station uint64, day int64) {
-	r.leader.Admit(r.now, AppendReport(nil, r.heard(m, fcnt, 0), station, day*dayMs), func(bool, []Refused) {})
+	r.leader.Admit(r.now, Nobody, AppendReport(nil, r.heard(m, fcnt, 0), station, day*dayMs))
 	r.commit()
 }
 
@@ -25,7 +25,7 @@ func (r *rig) bring(m meter, fcnt uint32, station uint64, day int64) {
 func (r *rig) rebuild(m meter, fcnt uint32, station uint64, day int64) {
 	sent := r.heard(m, fcnt, 0).Frame
 	reports := AppendReport(nil, damaged(r.heard(m, fcnt, 0)), station, day*dayMs)
-	if !r.leader.Try(r.now, &control.Candidates{Reports: reports, Candidates: []*control.Candidate{{Frame: sent, Likely: true}}}, func(*Finding) {}) {
+	if !r.leader.Try(r.now, Nobody, &control.Candidates{Reports: reports, Candidates: []*control.Candidate{{Frame: sent, Likely: true}}}) {
 		r.t.Fatalf("counter %d was not verified", fcnt)
 	}
 	r.commit()

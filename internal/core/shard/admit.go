@@ -30,9 +30,9 @@ type unknown struct {
 	row       row     // of likeliest
 }
 
-// Admit takes reports that lie end to end. It calls done once those that it
-// did not refuse are stored, or with false if the term ends first.
-func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool, refused []Refused)) {
+// Admit takes reports that lie end to end. It answers once those that it
+// did not refuse are stored.
+func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
 	var refused []Refused
 	count := 0
 	l.unknown, l.addrs = l.unknown[:0], l.addrs[:0]
@@ -61,10 +61,10 @@ func (l *Leader) Admit(now time.Duration, reports []byte, done func(stored bool,
 	}
 	clear(l.unknown)
 	if len(refused) == count {
-		done(true, refused)
+		l.answer(Answer{To: id, Refused: refused})
 		return
 	}
-	l.waiting = append(l.waiting, func(stored bool) { done(stored, refused) })
+	l.waiting = append(l.waiting, Answer{To: id, Refused: refused})
 }
 
 // sort deals with a report, unless that needs the meter table.

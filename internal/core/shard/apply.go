@@ -61,16 +61,20 @@ func (p proof) append(dst []byte) []byte {
 
 func (c *cursor) proof() proof { return proof{row(c.u32()), c.u32(), usual(c.take(2))} }
 
-// Apply runs one committed entry. On the leading replica, pass the Leader that
-// wrote it; elsewhere nil. An error means an entry that this release cannot
-// read, after which the replica must not go on.
-func (s *State) Apply(entry []byte, l *Leader) error {
+// Apply runs one committed entry. The events are valid until the next call. An error
+// means an entry that this release cannot read, after which the replica must not go on.
+func (s *State) Apply(entry []byte) (*Events, error) {
+	s.events.reset()
+	return &s.events, s.apply(entry)
+}
+
+func (s *State) apply(entry []byte) error {
 	c := cursor{data: entry}
 	version := c.u8()
 	switch version {
 	case entryVersion:
 	case forkEntryVersion:
-		return s.applyFork(&c, l)
+		return s.applyFork(&c)
 	case modernEntryVersion:
 		s.raise()
 	default:
@@ -82,26 +86,23 @@ func (s *State) Apply(entry []byte, l *Leader) error {
 	s.kept.expire(s.clock)
 	ok := true
 	if version == entryVersion {
-		ok = s.applyOps(c.data, l)
+		ok = s.applyOps(c.data)
 	} else {
 		for e := s.vocabulary.expand(&c); len(c.data) > 0 && ok; {
-			ok = s.applyOps(e.next(), l)
+			ok = s.applyOps(e.next())
 		}
 	}
 	if !ok || c.short {
 		return fmt.Errorf("log entry: %w", ErrMalformed)
 	}
-	if l != nil {
-		l.entryApplied()
-	}
 	return nil
 }
 
-func (s *State) applyOps(all []byte, l *Leader) (ok bool) {
+func (s *State) applyOps(all []byte) (ok bool) {
 	c := cursor{data: all}
 	for len(c.data) > 0 {
-		for ops := (cursor{data: s.warmOps(&c, l)}); len(ops.data) > 0; {
-			if !s.applyOp(&ops, l) {
+		for ops := (cursor{data: s.warmOps(&c)}); len(ops.data) > 0; {
+			if !s.applyOp(&ops) {
 				return false
 			}
 		}
@@ -109,7 +110,7 @@ func (s *State) applyOps(all []byte, l *Leader) (ok bool) {
 	return !c.short
 }
 
-func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
+func (s *State) applyOp(c *cursor) (ok bool) {
 	s.expected = nil
 	switch c.u8() {
 	case opClean:
@@ -118,7 +119,7 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 		if c.short || !s.fits(p, layout) {
 			return false
 		}
-		f := s.deliver(p, layout, r.Frame(), r, false, l)
+		f := s.deliver(p, layout, r.Frame(), r, false)
 		f.Frame = nil
 		s.judge(r, &f)
 	case opCleanHeld:
@@ -127,9 +128,9 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 			if c.short || !s.fits(p, layout) {
 				return false
 			}
-			f := s.deliver(p, layout, h.Report.Frame(), h.Report, false, l)
+			f := s.deliver(p, layout, h.Report.Frame(), h.Report, false)
 			f.Frame = nil
-			s.release(h, &f, l)
+			s.release(h, &f)
 		}
 	case opInferred:
 		s.expected = c.small()
@@ -140,10 +141,8 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 		if c.short || !s.fits(p, layout) {
 			return false
 		}
-		f := s.deliver(p, layout, rebuilt, reports, true, l)
-		if l != nil {
-			l.recovered(f)
-		}
+		f := s.deliver(p, layout, rebuilt, reports, true)
+		s.events.addFinding(eventRecovered, &f)
 	case opJudged:
 		if record, reason := c.verdict(); !c.short {
 			s.appendVerdict(record, reason)
@@ -153,28 +152,24 @@ func (s *State) applyOp(c *cursor, l *Leader) (ok bool) {
 		h.Report = slices.Clone(c.report())
 		s.held = append(s.held, h)
 		s.totals.held++
-		if l != nil {
-			l.watch(h)
-		}
+		s.events.add(eventHeld).held = h
 	case opResolve:
 		number, f := c.u64(), c.finding()
 		if h := s.heldCopy(number); h != nil {
-			s.release(h, &f, l)
+			s.release(h, &f)
 		}
 	case opGiveUp:
 		for before := c.u64(); len(s.held) > 0 && s.firstHeld < before; {
-			s.release(s.held[0], &Finding{Reason: s.held[0].reason}, l)
+			s.release(s.held[0], &Finding{Reason: s.held[0].reason})
 		}
 	case opKept:
-		return s.applyKept(c.large(), l)
+		return s.applyKept(c.large())
 	case opCommand:
 		var command control.Command
 		if command.UnmarshalVT(c.large()) != nil {
 			return false
 		}
-		if result := s.executeInOffsets(&command); l != nil {
-			l.executed(result)
-		}
+		s.events.add(eventExecuted).result = s.executeInOffsets(&command)
 	default:
 		return false
 	}
@@ -200,7 +195,7 @@ func (s *State) fits(p proof, layout *frame.Layout) bool {
 // deliver checks a verified frame's counter, marks it and appends the reading.
 // Being one step of the log, this is what makes a delivery happen at most once.
 // The finding is valid until the next call.
-func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, rebuilt bool, l *Leader) Finding {
+func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, rebuilt bool) Finding {
 	m := session(s.sessions.at(p.session))
 	switch {
 	case m.is(flagEnded):
@@ -234,9 +229,8 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 	if state != counterOpen {
 		f.Repeat = confirmed
 	}
-	if l != nil {
-		l.verified(m, f, confirmed, state == counterOpen)
-	}
+	verified := s.events.addFinding(eventVerified, &f)
+	verified.addr, verified.confirmed, verified.delivered = m.addr().NwkAddr(), s.events.copyOf(confirmed), state == counterOpen
 	if rebuilt { // the search keeps this finding for later copies, a retransmission's among them
 		f.Repeat = confirmed
 	}
@@ -284,7 +278,7 @@ func (s *State) heldCopy(number uint64) *Held {
 	return s.held[number-s.firstHeld]
 }
 
-func (s *State) release(h *Held, f *Finding, l *Leader) {
+func (s *State) release(h *Held, f *Finding) {
 	s.judge(h.Report, f)
 	s.held[h.Number-s.firstHeld] = nil
 	s.totals.held--
@@ -292,9 +286,7 @@ func (s *State) release(h *Held, f *Finding, l *Leader) {
 		s.held = s.held[1:]
 		s.firstHeld++
 	}
-	if l != nil {
-		l.released(h)
-	}
+	s.events.add(eventReleased).held = h
 }
 
 func (s *State) execute(command *control.Command) *control.Result {

@@ -64,11 +64,15 @@ func BenchmarkCleanReports(b *testing.B) {
 				b.StartTimer()
 				for _, reports := range batches {
 					now += time.Millisecond
-					leader.Admit(now, reports, func(bool, []Refused) {})
+					leader.Admit(now, Nobody, reports)
+					leader.Tick(now)
 					entry := leader.Flush(now)
-					rig.must(replicas[0].Apply(entry, leader))
-					rig.must(replicas[1].Apply(entry, nil))
-					rig.must(replicas[2].Apply(entry, nil))
+					events, err := replicas[0].Apply(entry)
+					rig.must(err)
+					leader.Applied(events)
+					leader.Output()
+					rig.must(applyAsFollower(replicas[1], entry))
+					rig.must(applyAsFollower(replicas[2], entry))
 					leader.Recycle(entry)
 				}
 			}

@@ -111,7 +111,7 @@ func TestAnEntryThatFollowsALostOneIsRefused(t *testing.T) {
 	r.admit(r.heard(m, 0, 0))
 	r.leader.Flush(r.now)
 	r.admit(r.heard(m, 0, 0))
-	if err := r.state.Apply(r.leader.Flush(r.now), nil); !errors.Is(err, ErrMalformed) || len(r.verdicts) > 0 {
+	if err := applyAsFollower(r.state, r.leader.Flush(r.now)); !errors.Is(err, ErrMalformed) || len(r.verdicts) > 0 {
 		t.Errorf("got %v, and %d verdicts", err, len(r.verdicts))
 	}
 }

@@ -37,12 +37,9 @@ func (l *Leader) Fork(base uint64) []byte {
 	return le.AppendUint64([]byte{forkEntryVersion}, base)
 }
 
-func (s *State) applyFork(c *cursor, l *Leader) error {
+func (s *State) applyFork(c *cursor) error {
 	if base := c.u64(); base > s.readingForks.Last().Base {
 		s.addFork(base, s.readingsEnd(), s.totals.verdicts)
-	}
-	if l != nil {
-		l.entryApplied()
 	}
 	return c.err()
 }

@@ -24,7 +24,7 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 	if r.leader.Fork(0) != nil || imageBytes(t, r.state)[0] != wholeVersion {
 		t.Error("a shard that has accepted no loss stores something new")
 	}
-	r.must(r.state.Apply(r.leader.Fork(base), r.leader))
+	r.applyEntry(r.leader.Fork(base))
 	r.offer(r.heard(m, 1, 0))
 	r.elect()
 	if r.leader.Fork(base) != nil {

@@ -22,7 +22,7 @@ func (r *rig) heardAt(m meter, readingLen int, fcnt uint32) *api.Report {
 func (r *rig) offerAmong(lengths frame.Lengths, report *api.Report) {
 	r.reports++
 	report.Id = r.reports
-	r.leader.Admit(r.now, KindOf(frame.Default(), lengths, report).AppendReport(nil, report, 1, 0), func(bool, []Refused) {})
+	r.leader.Admit(r.now, Nobody, KindOf(frame.Default(), lengths, report).AppendReport(nil, report, 1, 0))
 	r.commit()
 }
 
@@ -34,7 +34,7 @@ func TestAFrameIsReadInTheProfileThatVerifiedIt(t *testing.T) {
 		// The change is in the log ahead of the frame, and is not applied yet when the tag is checked.
 		change, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{after.Meter}}}}).MarshalVT()
 		r.must(err)
-		r.leader.Execute(change, func(*control.Result) {})
+		r.leader.Execute(Nobody, change)
 		r.offer(r.heard(before, 3, 9))
 		if got := r.delivered(); len(got) != 1 || !bytes.Equal(got[0].Payload, payload(3, 9)) || got[0].Profile != before.Profile {
 			t.Errorf("from %v to %v: %v", profiles[0], profiles[1], got)

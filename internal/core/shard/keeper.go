@@ -15,8 +15,6 @@ type KeepSettings struct {
 	// InFleet reports whether an address lies in a range that the cluster's meters
 	// use, or there are no meters yet.
 	InFleet func(frame.DevAddr) bool
-	// Gather is given each Retry. Someone must pass it to KeptIndex.Gather, on any goroutine.
-	Gather func(*Retry)
 	// RetryRate is the work that kept frames may take, in tag trials a second.
 	RetryRate float64
 }
@@ -147,7 +145,7 @@ func (l *Leader) lastChance(now time.Duration, h *Held) {
 	}
 }
 
-// Retrying reports whether kept frames need Flush to be called soon.
+// Retrying reports whether kept frames need Tick to be called soon.
 func (l *Leader) Retrying() bool {
 	k := &l.keeper
 	return k.retry != nil || k.taken < l.state.kept.dueEnd() || len(k.searches.turns) > 0

@@ -265,11 +265,11 @@ const (
 	followsRetry
 )
 
-func (s *State) applyKept(body []byte, l *Leader) (ok bool) {
+func (s *State) applyKept(body []byte) (ok bool) {
 	k, c := &s.kept, cursor{data: body}
 	switch c.u8() {
 	case keptAdd:
-		return s.addKept(&c, l)
+		return s.addKept(&c)
 	case keptDrop:
 		k.Dropped++
 	case keptMove:
@@ -293,7 +293,7 @@ func (s *State) applyKept(body []byte, l *Leader) (ok bool) {
 		case s.owes(p.session, p.fcnt):
 			s.deliverOwed(p, layout, r)
 		default:
-			s.deliver(p, layout, r.Frame(), r, false, l)
+			s.deliver(p, layout, r.Frame(), r, false)
 		}
 		k.settle(offset)
 		k.Delivered += s.readingsEnd() - before
@@ -315,7 +315,7 @@ func (s *State) applyKept(body []byte, l *Leader) (ok bool) {
 	return !c.short
 }
 
-func (s *State) addKept(c *cursor, l *Leader) (ok bool) {
+func (s *State) addKept(c *cursor) (ok bool) {
 	next, changes, r := follows(c.u8()), c.u32(), c.report()
 	layout := r.Layout(s.format)
 	if c.short || layout == nil {
@@ -331,9 +331,7 @@ func (s *State) addKept(c *cursor, l *Leader) (ok bool) {
 	case next == followsSearch:
 		s.kept.retry(dueAddr(addr) | dueInHand)
 	}
-	if l != nil {
-		l.keeper.unapplied -= keptBytes(r)
-	}
+	s.events.add(eventKept).keptBytes = keptBytes(r)
 	return true
 }
 

@@ -28,11 +28,9 @@ func (f *memoryFeed) read(offset uint64) (iter.Seq2[uint64, []byte], error) {
 }
 
 func (r *rig) keepSettings() KeepSettings {
-	index := new(KeptIndex)
 	return KeepSettings{
 		KeptRoom: 1 << 30, RetryRate: 60_000,
 		InFleet: func(frame.DevAddr) bool { return r.state.totals.sessions == 0 },
-		Gather:  func(retry *Retry) { r.must(index.Gather(retry, r.kept.read, 0)) },
 	}
 }
 
@@ -47,11 +45,7 @@ func (r *rig) run(d time.Duration) {
 func (r *rig) offerFrom(station uint64, report *api.Report) {
 	r.reports++
 	report.Id = r.reports
-	r.leader.Admit(r.now, AppendReport(nil, report, station, 0), func(_ bool, refused []Refused) {
-		if len(refused) > 0 {
-			r.t.Fatalf("report %d was refused: %v", report.Id, refused)
-		}
-	})
+	r.leader.Admit(r.now, mustTake, AppendReport(nil, report, station, 0))
 	r.commit()
 }
 
@@ -82,7 +76,7 @@ func (r *rig) checkFollower() {
 	follower := New(frame.Default(), &readings, new(memoryFeed))
 	follower.KeepIn(&kept)
 	for _, entry := range r.log {
-		r.must(follower.Apply(entry, nil))
+		r.must(applyAsFollower(follower, entry))
 	}
 	if !bytes.Equal(imageBytes(r.t, follower), imageBytes(r.t, r.state)) || !slices.EqualFunc(kept, r.kept, bytes.Equal) || !slices.EqualFunc(readings, r.readings, bytes.Equal) {
 		r.t.Fatal("a follower differs")
@@ -132,7 +126,7 @@ func TestARekeyThatIsAheadInTheLogIsNotMissed(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	command, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}}).MarshalVT()
 	r.must(err)
-	r.leader.Execute(command, func(*control.Result) {})
+	r.leader.Execute(Nobody, command)
 	r.admit(r.heard(m, 0, 0))
 	r.run(time.Second)
 	r.wantCounters(m, 0)
@@ -205,7 +199,7 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 		send := func(m meter) {
 			for station := range rapid.Uint64Range(1, 3).Draw(t, "copies") {
 				r.reports++
-				r.leader.Admit(r.now, AppendReport(nil, r.heard(m, first[m.DevEui]+sent[m.DevEui], 0), station, 0), func(bool, []Refused) {})
+				r.leader.Admit(r.now, Nobody, AppendReport(nil, r.heard(m, first[m.DevEui]+sent[m.DevEui], 0), station, 0))
 			}
 			sent[m.DevEui]++
 		}
@@ -216,9 +210,9 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 			"wait":     func(t *rapid.T) { r.run(time.Duration(rapid.IntRange(1, 300).Draw(t, "ms")) * time.Millisecond) },
 			"election": func(*rapid.T) { r.commit(); r.elect() },
 			"bad read": func(*rapid.T) {
-				gather := r.leader.Gather
-				r.leader.Gather = func(retry *Retry) {
-					r.leader.Gather = gather
+				gather := r.gather
+				r.gather = func(retry *Retry) {
+					r.gather = gather
 					_ = new(KeptIndex).Gather(retry, func(uint64) (iter.Seq2[uint64, []byte], error) { return nil, errors.ErrUnsupported }, 0)
 				}
 			},

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -27,19 +26,15 @@ type Settings struct {
 	Noise func(Report, *frame.Layout) bool
 	// Models predict readings. Without them, no Suspect has Senders.
 	Models *history.Models
-	// Search is given each held copy that no recent frame explains.
-	Search func(*Suspect)
 	// Pressed, if it is set, reports whether the search is short of CPU.
 	Pressed func() bool
-	// Released hears how long each held copy waited.
-	Released func(time.Duration)
 	KeepSettings
 }
 
 // Leader turns requests into log entries for one term of leadership. The
-// caller proposes each entry that Flush returns, in order, passes each to State.Apply
-// once it commits, and calls Resign when the term ends. Times are readings of
-// the node's monotonic clock.
+// caller calls Tick often, and proposes each entry that Flush returns, in order. Once one
+// commits, it passes the events of State.Apply to Applied. After these steps it does
+// what Output says. Times are readings of the node's monotonic clock.
 type Leader struct {
 	Settings
 	state *State
@@ -56,11 +51,12 @@ type Leader struct {
 	spare   []byte // memory for the next entry
 	room    room
 	holding int // opHolds that are not applied yet
-	// Callbacks wait in the order of their operations.
-	waiting    []func(stored bool)   // on entry
-	inFlight   [][]func(stored bool) // on each entry that Flush returned
-	recoveries []func(*Finding)
-	commands   []func(*control.Result)
+	// Requests wait in the order of their operations.
+	waiting    []Answer   // on entry
+	inFlight   [][]Answer // on each entry that Flush returned
+	recoveries []RequestID
+	commands   []RequestID
+	out, given Output
 
 	givenUp   uint64 // the last opGiveUp's number
 	recent    recent
@@ -148,9 +144,9 @@ func (l *Leader) proof(result verify.Result) proof {
 }
 
 // Try checks repair's candidates in order, and delivers the first whose tag
-// holds. It reports false at once if none does. Otherwise it calls done when
-// the outcome is stored, or with nil if the term ends first.
-func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*Finding)) bool {
+// holds. It reports false at once if none does. Otherwise it answers when
+// the outcome is stored.
+func (l *Leader) Try(now time.Duration, id RequestID, request *control.Candidates) bool {
 	var newest Report
 	for r := range Reports(request.Reports) {
 		newest = r
@@ -176,7 +172,7 @@ func (l *Leader) Try(now time.Duration, request *control.Candidates, done func(*
 		}
 		if result := l.Budget.Candidate(now, newest.Station(), layout, c.Frame, meters, c.Likely, i); result.OK {
 			l.entry = appendLarge(appendSmall(l.proof(result).append(l.recoveryOp(request, l.addrs[i])), c.Frame), request.Reports)
-			l.recoveries = append(l.recoveries, done)
+			l.recoveries = append(l.recoveries, id)
 			return true
 		}
 	}
@@ -191,36 +187,35 @@ func (l *Leader) recoveryOp(request *control.Candidates, addr uint64) []byte {
 	return l.op(opRecovered)
 }
 
-func (l *Leader) recovered(f Finding) { pop(&l.recoveries)(&f) }
-
-// Execute runs an encoded control.Command. It calls done with the result, or
-// with nil if the term ends first.
-func (l *Leader) Execute(command []byte, done func(*control.Result)) {
+// Execute runs an encoded control.Command.
+func (l *Leader) Execute(id RequestID, command []byte) {
 	if len(command) > MaxCommand {
-		done(failure(codes.InvalidArgument, "the request is too large"))
+		l.answer(Answer{To: id, Result: failure(codes.InvalidArgument, "the request is too large")})
 		return
 	}
 	if refusal := l.tooEarly(command); refusal != nil {
-		done(refusal)
+		l.answer(Answer{To: id, Result: refusal})
 		return
 	}
 	l.entry = appendLarge(l.op(opCommand), command)
-	l.commands = append(l.commands, done)
+	l.commands = append(l.commands, id)
 }
 
-func (l *Leader) executed(result *control.Result) { pop(&l.commands)(result) }
-
-// Flush returns the next entry, or nil if there is nothing to do. Call it
-// until then, and often, since it is also what gives up on held copies.
-func (l *Leader) Flush(now time.Duration) []byte {
+// Tick does what the passing of time calls for, such as giving up on held copies.
+// It is due every timing.ShardTick, and sooner while Retrying or Postponing.
+func (l *Leader) Tick(now time.Duration) {
 	clock := now + l.skew
 	l.tendKept(now)
 	l.resume(clock)
 	l.giveUp(clock)
 	l.buryDue(clock)
 	l.settleDue(clock)
+}
+
+// Flush returns the next entry, or nil if there is none. Call it until then.
+func (l *Leader) Flush(now time.Duration) []byte {
 	var entry []byte
-	var waiting []func(stored bool)
+	var waiting []Answer
 	switch {
 	case len(l.full) > 0:
 		entry = pop(&l.full)
@@ -230,7 +225,7 @@ func (l *Leader) Flush(now time.Duration) []byte {
 		return nil
 	}
 	entry[0] = entryVersion
-	le.PutUint64(entry[1:], uint64(clock))
+	le.PutUint64(entry[1:], uint64(now+l.skew))
 	l.inFlight = append(l.inFlight, waiting)
 	return l.stored(entry)
 }
@@ -243,25 +238,6 @@ func (l *Leader) Recycle(entry []byte) {
 		l.spareCompact = entry
 	default:
 		l.spare = entry
-	}
-}
-
-func (l *Leader) entryApplied() {
-	for _, done := range pop(&l.inFlight) {
-		done(true)
-	}
-}
-
-// Resign fails every request that waits. Some may still be stored.
-func (l *Leader) Resign() {
-	for _, done := range append(slices.Concat(l.inFlight...), l.waiting...) {
-		done(false)
-	}
-	for _, done := range l.recoveries {
-		done(nil)
-	}
-	for _, done := range l.commands {
-		done(nil)
 	}
 }
 

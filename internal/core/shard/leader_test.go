@@ -5,20 +5,25 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
 )
 
 // The log takes no entry over 4 MB, and one that it refuses blocks all that follow.
 func TestNoRequestMakesAnEntryTooLongForTheLog(t *testing.T) {
 	const count = 30_000
-	r, stored := newRig(t), false
+	r := newRig(t)
 	noise := AppendReport(nil, &api.Report{Frame: make([]byte, api.MaxFrameBytes), Crc: api.RadioCRC_RADIO_CRC_GOOD}, 1, 0)
-	r.leader.Admit(r.now, bytes.Repeat(noise, count), func(ok bool, _ []Refused) { stored = ok && len(r.verdicts) == count })
-	var result *control.Result
-	r.leader.Execute(make([]byte, MaxCommand+1), func(got *control.Result) { result = got })
-	r.commit()
-	if !stored || result.GetCode() == 0 {
-		t.Errorf("stored all before the answer: %v; the large command's result: %v", stored, result)
+	const reports, command RequestID = 7, 8
+	r.leader.Admit(r.now, reports, bytes.Repeat(noise, count))
+	r.leader.Execute(command, make([]byte, MaxCommand+1))
+	for entry := r.nextEntry(); entry != nil; entry = r.nextEntry() {
+		if len(r.answers) != 1 || r.answers[0].To != command || r.answers[0].Result.GetCode() == 0 {
+			t.Fatalf("before all is stored, the answers are %v", r.answers)
+		}
+		r.log = append(r.log, entry)
+		r.applyEntry(entry)
+	}
+	if len(r.answers) != 2 || r.answers[1].To != reports || len(r.verdicts) != count {
+		t.Errorf("%d verdicts, and the answers %v", len(r.verdicts), r.answers)
 	}
 	for _, entry := range r.log {
 		if len(entry) > entryTarget+MaxCommand {

@@ -42,7 +42,8 @@ func BenchmarkLedger(b *testing.B) {
 						m, sent := newMeter(uint64(i), frame.Lean, 0), fleet.Reading(1, uint32(i), round)
 						data, _, err := frame.Default().Encode(nil, &m.session, frame.Uplink{FCnt: sent.FCnt, Header: m.session.Usual, Payload: sent.Payload})
 						r.must(err)
-						r.state.deliver(proof{row(i), sent.FCnt, session(r.state.sessions.at(row(i))).usual()}, frame.Default().Layout(frame.Lean), data, zeros[:reportHeader], false, nil)
+						r.state.events.reset()
+						r.state.deliver(proof{row(i), sent.FCnt, session(r.state.sessions.at(row(i))).usual()}, frame.Default().Layout(frame.Lean), data, zeros[:reportHeader], false)
 					}
 					var checkpoint bytes.Buffer
 					image, before := r.state.Capture(), tables.Bytes()

@@ -116,9 +116,10 @@ func TestTheLastFrameOfABurstAfterAJumpDoesNotWait(t *testing.T) {
 		for fcnt := range frames {
 			r.admit(r.heard(m, 1000+2*fcnt, 0)) // which is judged before the last step's deliveries are applied
 			r.now += 30 * time.Millisecond
-			entry := r.leader.Flush(r.now)
-			r.must(r.state.Apply(entry, r.leader))
+			entry := r.nextEntry()
+			r.applyEntry(entry)
 			r.leader.tendKept(r.now)
+			r.carryOut()
 		}
 		r.run(time.Second)
 		if got := r.countersOf(m); len(got) != 1+int(frames) {

@@ -10,8 +10,8 @@ import (
 // SiblingsCome is when nine in ten of a copy's siblings have come, if they will.
 const SiblingsCome = 400 * time.Millisecond
 
-// mostResumed bounds the postponed copies of one Flush, to a few milliseconds.
-const mostResumed = 1024
+// mostResumed bounds the postponed copies of one Tick, to a few milliseconds.
+const mostResumed = 2048
 
 // While the search is pressed, a held copy waits for its siblings before anything
 // is looked up for it. By then a clean one has explained many, and the rest go to
@@ -28,7 +28,7 @@ func (l *Leader) want(s *Suspect) {
 	}
 }
 
-// Postponing reports whether some copies wait for a later Flush to be searched.
+// Postponing reports whether some copies wait for a later Tick to be searched.
 func (l *Leader) Postponing() bool { return len(l.postponed) > 0 }
 
 // resume passes on the copies that have waited, each with the others at its address.
@@ -96,7 +96,7 @@ func (l *Leader) search(s, neighbour *Suspect) {
 	if !s.Foreign {
 		s.Counters = l.countersAt(layout, s.addr)
 	}
-	l.Search(s)
+	l.out.Suspects = append(l.out.Suspects, s)
 }
 
 // showsPrefix reports whether the bits of an address prefix that only damage at a

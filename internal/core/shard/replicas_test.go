@@ -112,7 +112,7 @@ func (w *medley) crowd() {
 func (w *medley) propose(command *control.Command) {
 	encoded, err := command.MarshalVT()
 	w.must(err)
-	w.leader.Execute(encoded, func(*control.Result) {})
+	w.leader.Execute(Nobody, encoded)
 }
 
 func readingOf(fcnt uint32, length int) []byte {
@@ -152,19 +152,19 @@ func (w *medley) transmit() {
 			report.Radio = []byte{8, 1}
 		}
 		stored := KindOf(frame.Default(), lengths, report).AppendReport(nil, report, w.random.Uint64N(3), w.now.Milliseconds())
-		w.leader.Admit(w.now, stored, func(bool, []Refused) {})
+		w.leader.Admit(w.now, Nobody, stored)
 		if broken && w.chance(2) {
 			request := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true}}}
 			if w.chance(2) {
 				request.Expected, request.ExpectedFrom = readingOf(fcnt, format.ReadingLen()), m.DevAddr
 			}
-			w.leader.Try(w.now, request, func(*Finding) {})
+			w.leader.Try(w.now, Nobody, request)
 		}
 	}
 }
 
 func (w *medley) flush() {
-	for entry := w.leader.Flush(w.now); entry != nil; entry = w.leader.Flush(w.now) {
+	for entry := w.nextEntry(); entry != nil; entry = w.nextEntry() {
 		w.unapplied = append(w.unapplied, entry)
 	}
 }
@@ -174,7 +174,7 @@ func (w *medley) apply(count int) {
 	for range count {
 		entry := pop(&w.unapplied)
 		w.log, w.appliedAt = append(w.log, entry), w.now
-		w.must(w.state.Apply(entry, w.leader))
+		w.applyEntry(entry)
 		if !w.state.modern() {
 			w.oldOnes = len(w.readings)
 		}
@@ -183,8 +183,8 @@ func (w *medley) apply(count int) {
 
 func (w *medley) follow() {
 	for _, entry := range w.log[w.followed:] {
-		w.must(w.steady.Apply(entry, nil))
-		w.must(w.restarted.Apply(entry, nil))
+		w.must(applyAsFollower(w.steady.State, entry))
+		w.must(applyAsFollower(w.restarted.State, entry))
 	}
 	w.followed = len(w.log)
 }

@@ -14,7 +14,7 @@ import (
 
 // Retry is one round of trying kept frames again. The leader names addresses,
 // a KeptIndex gathers their frames from the disk, and the leader then settles
-// one address after another, a little at each Flush.
+// one address after another, a little at each Tick.
 type Retry struct {
 	addrs      []frame.DevAddr
 	tidy       bool // it wants the oldest frames, whatever their addresses
@@ -123,8 +123,7 @@ func (l *Leader) beginRetry(now time.Duration) {
 func (l *Leader) gather(r *Retry) {
 	kept := &l.state.kept
 	r.first, r.end, r.settled = kept.first, kept.end, bitmap{kept.settled.base, slices.Clone(kept.settled.words)}
-	l.keeper.retry = r
-	l.Gather(r)
+	l.keeper.retry, l.out.Retry = r, r
 }
 
 func (l *Leader) endRetry(now time.Duration) {

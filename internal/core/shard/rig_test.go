@@ -27,6 +27,8 @@ type rig struct {
 	log                [][]byte
 	now, appliedAt     time.Duration
 	suspects           []*Suspect
+	answers            []Answer
+	gather             func(*Retry)
 	reports            uint64
 	firstLevel         bool // its leaders do not raise the shard
 }
@@ -51,9 +53,6 @@ func (r *rig) must(err error) {
 
 // elect starts a new term, on a state that has been through an image.
 func (r *rig) elect() {
-	if r.leader != nil {
-		r.leader.Resign()
-	}
 	image := imageBytes(r.t, r.state)
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
 	r.state.KeepIn(&r.kept)
@@ -64,10 +63,12 @@ func (r *rig) elect() {
 func (r *rig) lead() {
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
 		KeepSettings: r.keepSettings(),
-		Budget:       verify.NewBudget(r.now, 1000), MaxHeld: 1000, Released: func(time.Duration) {},
-		Noise:  func(Report, *frame.Layout) bool { return false },
-		Search: func(s *Suspect) { r.suspects = append(r.suspects, s) },
+		Budget:       verify.NewBudget(r.now, 1000), MaxHeld: 1000,
+		Noise: func(Report, *frame.Layout) bool { return false },
 	})
+	index := new(KeptIndex)
+	r.gather = func(retry *Retry) { r.must(index.Gather(retry, r.kept.read, 0)) }
+	r.carryOut()
 	if !r.firstLevel {
 		r.leader.Raise()
 	}
@@ -83,10 +84,54 @@ func imageBytes(t rapid.TB, s *State) []byte {
 	return buf.Bytes()
 }
 
+// mustTake is the id of a request of which no report may be refused.
+const mustTake RequestID = 1
+
+func (r *rig) carryOut() {
+	out := r.leader.Output()
+	r.suspects = append(r.suspects, out.Suspects...)
+	for _, a := range out.Answers {
+		if a.To != mustTake {
+			r.answers = append(r.answers, a)
+		} else if len(a.Refused) > 0 {
+			r.t.Fatalf("a report was refused: %v", a.Refused)
+		}
+	}
+	if out.Retry != nil {
+		r.gather(out.Retry)
+	}
+}
+
+// nextEntry ticks and flushes.
+func (r *rig) nextEntry() []byte {
+	r.leader.Tick(r.now)
+	r.carryOut()
+	return r.leader.Flush(r.now)
+}
+
+func (r *rig) applyEntry(entry []byte) {
+	events, err := r.state.Apply(entry)
+	r.must(err)
+	r.leader.Applied(events)
+	r.carryOut()
+}
+
+func applyAsFollower(s *State, entry []byte) error {
+	_, err := s.Apply(entry)
+	return err
+}
+
+// refusals stores reports, and returns how many were refused.
+func (r *rig) refusals(reports []byte) int {
+	r.leader.Admit(r.now, mustTake+1, reports)
+	r.commit()
+	return len(pop(&r.answers).Refused)
+}
+
 func (r *rig) commit() {
-	for entry := r.leader.Flush(r.now); entry != nil; entry = r.leader.Flush(r.now) {
+	for entry := r.nextEntry(); entry != nil; entry = r.nextEntry() {
 		r.log, r.appliedAt = append(r.log, entry), r.now
-		r.must(r.state.Apply(entry, r.leader))
+		r.applyEntry(entry)
 	}
 }
 
@@ -98,7 +143,7 @@ func (r *rig) wait(d time.Duration) {
 func (r *rig) execute(command *control.Command) {
 	encoded, err := command.MarshalVT()
 	r.must(err)
-	r.leader.Execute(encoded, func(*control.Result) {})
+	r.leader.Execute(Nobody, encoded)
 	r.commit()
 }
 
@@ -150,11 +195,7 @@ func damaged(report *api.Report) *api.Report {
 func (r *rig) admit(report *api.Report) {
 	r.reports++
 	report.Id = r.reports
-	r.leader.Admit(r.now, AppendReport(nil, report, 1, 0), func(_ bool, refused []Refused) {
-		if len(refused) > 0 {
-			r.t.Fatalf("report %d was refused: %v", report.Id, refused)
-		}
-	})
+	r.leader.Admit(r.now, mustTake, AppendReport(nil, report, 1, 0))
 }
 
 // offer stores a report, and returns its verdict if it has one yet.

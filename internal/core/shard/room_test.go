@@ -9,7 +9,7 @@ import (
 )
 
 func TestRefusalsDoNotDependOnWhatBecameOfEarlierCopies(t *testing.T) {
-	refusals := func(explained bool) (n int) {
+	refusals := func(explained bool) int {
 		r, m := newRig(t), newMeter(1, frame.Lean, 0)
 		r.put(m)
 		for fcnt := range uint32(20) {
@@ -20,9 +20,7 @@ func TestRefusalsDoNotDependOnWhatBecameOfEarlierCopies(t *testing.T) {
 			r.offer(damaged(r.heard(m, fcnt, 0)))
 		}
 		flood := bytes.Repeat(AppendReport(nil, damaged(r.heard(m, 99, 0)), 1, 0), r.leader.MaxHeld)
-		r.leader.Admit(r.now, flood, func(_ bool, refused []Refused) { n = len(refused) })
-		r.commit()
-		return n
+		return r.refusals(flood)
 	}
 	if a, b := refusals(true), refusals(false); a != b || a == 0 {
 		t.Errorf("%d are refused after copies that were explained, and %d after others", a, b)

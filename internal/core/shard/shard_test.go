@@ -67,7 +67,7 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 		var readings, verdicts memoryFeed
 		follower := New(frame.Default(), &readings, &verdicts)
 		for _, entry := range r.log {
-			r.must(follower.Apply(entry, nil))
+			r.must(applyAsFollower(follower, entry))
 		}
 		if !reflect.DeepEqual(readings, r.readings) || !reflect.DeepEqual(verdicts, r.verdicts) || !bytes.Equal(imageBytes(t, follower), imageBytes(t, r.state)) {
 			t.Fatal("a follower that applied the same log differs")
@@ -126,10 +126,8 @@ func TestOneStationCannotTakeAllTheRoomForHeldCopies(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	report := damaged(r.heard(m, 1, 0))
-	refusals := func(station uint64, reports int) (n int) {
-		r.leader.Admit(r.now, bytes.Repeat(AppendReport(nil, report, station, 0), reports), func(_ bool, refused []Refused) { n = len(refused) })
-		r.commit()
-		return n
+	refusals := func(station uint64, reports int) int {
+		return r.refusals(bytes.Repeat(AppendReport(nil, report, station, 0), reports))
 	}
 	if flood, other := refusals(1, 2*r.leader.MaxHeld), refusals(2, 10); flood == 0 || other != 0 {
 		t.Fatalf("the flooder had %d refusals, and another station %d", flood, other)
@@ -173,12 +171,12 @@ func TestOnlyACandidateWhoseTagHoldsIsDelivered(t *testing.T) {
 	forger := m
 	forger.session.NwkSKey[5]++
 	request := &control.Candidates{Reports: r.suspects[1].Report, Candidates: []*control.Candidate{{Frame: r.heard(forger, 3, 0).Frame}}}
-	if r.leader.Try(r.now, request, nil) {
+	if r.leader.Try(r.now, Nobody, request) {
 		t.Fatal("a frame with another key's tag was taken")
 	}
 	request.Candidates = append(request.Candidates, &control.Candidate{Frame: r.heard(m, 3, 0).Frame})
 	for range 2 {
-		if !r.leader.Try(r.now, request, func(*Finding) {}) {
+		if !r.leader.Try(r.now, Nobody, request) {
 			t.Fatal("the true frame was not taken")
 		}
 	}
@@ -276,7 +274,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		r := seeded(t)
 		r.state.vocabulary = newVocabulary()
-		if r.state.Apply(entry, nil) == nil && r.state.totals.verdicts != uint64(len(r.verdicts)) {
+		if applyAsFollower(r.state, entry) == nil && r.state.totals.verdicts != uint64(len(r.verdicts)) {
 			t.Fatal("the count of verdicts is not the feed's")
 		}
 	})

@@ -3,8 +3,8 @@
 //
 // State is a deterministic machine with no I/O and no clock: the same entries
 // give the same state and the same feeds on every replica. Leader runs beside
-// one of them, checks tags, and writes the entries. It has no I/O either, and
-// is told the time.
+// one of them, checks tags, and writes the entries. It is told the time, and
+// returns its work for the caller to do.
 package shard
 
 import (
@@ -58,6 +58,8 @@ type State struct {
 	expected []byte  // the reading that history expected, during an opInferred
 
 	readingForks, verdictForks numbering.Forks
+
+	events Events // of the last entry
 
 	listed               []listing // scratch
 	listedRows           []row     // scratch

@@ -88,8 +88,7 @@ func (l *Leader) countersAt(layout *frame.Layout, addr frame.NwkAddr) repair.Cou
 
 // verified explains the copies that wait for a frame, and remembers it for
 // those to come. For them, a confirmed frame's standard form is a repeat.
-func (l *Leader) verified(m session, f Finding, confirmed []byte, delivered bool) {
-	addr := m.addr().NwkAddr()
+func (l *Leader) verified(addr frame.NwkAddr, f Finding, confirmed []byte, delivered bool) {
 	for s := *l.suspects.chain(addr); s != nil; s = s.next {
 		if s.addr != addr || s.Finding() != nil || s.intact() && !l.isOf(s.Held, &f) {
 			continue
@@ -143,7 +142,7 @@ func (l *Leader) isOf(h *Held, f *Finding) bool {
 }
 
 func (l *Leader) released(h *Held) {
-	l.Released(l.state.clock - h.Since)
+	l.out.Waits = append(l.out.Waits, l.state.clock-h.Since)
 	l.suspects.remove(l.addrOf(h), h)
 }
 

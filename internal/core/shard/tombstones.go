@@ -152,6 +152,6 @@ func (l *Leader) buryDue(clock time.Duration) {
 		return
 	}
 	if command, err := (&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Rows: due}}}).MarshalVT(); err == nil {
-		l.Execute(command, func(*control.Result) {})
+		l.Execute(Nobody, command)
 	}
 }

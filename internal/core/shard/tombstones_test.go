@@ -37,7 +37,7 @@ func TestRowsAreUsedAgainAndTheirCountersStayClosed(t *testing.T) {
 	var readings, verdicts memoryFeed
 	follower := New(frame.Default(), &readings, &verdicts)
 	for _, entry := range r.log {
-		r.must(follower.Apply(entry, nil))
+		r.must(applyAsFollower(follower, entry))
 	}
 	if !bytes.Equal(imageBytes(t, follower), imageBytes(t, r.state)) {
 		t.Fatal("a follower that applied the same log differs")

@@ -15,21 +15,20 @@ const warmBatch = 64
 
 // warmOps takes the next few operations off an entry, and returns them. At
 // one that it cannot measure it returns the rest, for applyOp to judge.
-func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
+func (s *State) warmOps(c *cursor) (ops []byte) {
 	var (
 		rowSpace  [warmBatch]row
 		heldSpace [warmBatch]*Held
-		addrSpace [warmBatch]frame.NwkAddr
 		keySpace  [warmBatch]uint64
 	)
-	rows, held, addrs, stations := rowSpace[:0], heldSpace[:0], addrSpace[:0], keySpace[:0]
+	rows, held, stations := rowSpace[:0], heldSpace[:0], keySpace[:0]
 	ops = c.data
 	for n := 0; n < warmBatch && len(c.data) > 0; n++ {
 		switch c.u8() {
 		case opClean:
 			rows = append(rows, c.proof().session)
 			r := c.report()
-			addrs, stations = l.appendAddr(addrs, r), append(stations, keyOfAccount(r.Station(), dayOf(r.unixMs())))
+			stations = append(stations, keyOfAccount(r.Station(), dayOf(r.unixMs())))
 		case opInferred:
 			c.small()
 			fallthrough
@@ -41,7 +40,7 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 			c.verdict()
 		case opHold:
 			c.reason()
-			addrs = l.appendAddr(addrs, c.report())
+			c.report()
 		case opResolve:
 			held = append(held, s.heldCopy(c.u64()))
 			c.finding()
@@ -66,6 +65,28 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 		}
 	}
 	sum += s.traces.warm(rows) + s.accounts.stations.warm(stations)
+	for _, h := range held {
+		if h != nil {
+			sum += h.Report[0] + h.Report[len(h.Report)-1]
+		}
+	}
+	s.warmed += sum
+	return ops
+}
+
+// warmEvents takes at most warmBatch.
+func (l *Leader) warmEvents(events []event) {
+	var space [warmBatch]frame.NwkAddr
+	addrs := space[:0]
+	for i := range events {
+		switch e := &events[i]; e.kind {
+		case eventVerified:
+			addrs = append(addrs, e.addr)
+		case eventHeld:
+			addrs = l.appendAddr(addrs, e.held.Report)
+		}
+	}
+	var sum byte
 	for _, addr := range addrs {
 		sum += byte(l.recent.bucket(addr)[0])
 		if *l.suspects.chain(addr) != nil {
@@ -77,20 +98,11 @@ func (s *State) warmOps(c *cursor, l *Leader) (ops []byte) {
 			sum += byte(first.addr)
 		}
 	}
-	for _, h := range held {
-		if h != nil {
-			sum += h.Report[0] + h.Report[len(h.Report)-1]
-		}
-	}
-	s.warmed += sum
-	return ops
+	l.state.warmed += sum
 }
 
-// appendAddr appends the address that a report shows, if it has one and there is a leader.
+// appendAddr appends the address that a report shows, if it has one.
 func (l *Leader) appendAddr(addrs []frame.NwkAddr, r Report) []frame.NwkAddr {
-	if l == nil {
-		return addrs
-	}
 	if layout := r.Layout(l.state.format); layout != nil {
 		return append(addrs, layout.NwkAddr(r.Frame()))
 	}

@@ -14,6 +14,8 @@ const (
 	Hold = 4 * time.Second
 	// HoldAtMost bounds that, when an election has interrupted it.
 	HoldAtMost = 6 * time.Second
+	// ShardTick is how often it looks at the time, though no request comes.
+	ShardTick = 100 * time.Millisecond
 	// CommitWait is the age of its oldest uncommitted entry at which it refuses reports.
 	CommitWait = time.Second
 )

@@ -44,7 +44,7 @@ func TestOrder(t *testing.T) {
 		{Election + Heartbeat, OutOfTouch, "a stream outlasts an election"},
 
 		{Hold + failover, HoldAtMost, "an election does not cut a search short"},
-		{HoldAtMost + CommitWait + failover, Deadline, "a verdict is in time across a failover"},
+		{HoldAtMost + ShardTick + CommitWait + failover, Deadline, "a verdict is in time across a failover"},
 		{HoldAtMost + StatusLasts + OutOfTouch, Deadline, "and when its consumer's replica is blocked"},
 		{HoldAtMost + max(Behind, DiskStalled) + OutOfTouch, Deadline, "or gets no entries"},
 		{HoldAtMost + DiskRead, Deadline, "or cannot read its disk"},

@@ -62,6 +62,7 @@ type realShard struct {
 	state      *shard.State
 	appliedAt  time.Duration
 	leader     *shard.Leader
+	requests   []func(shard.Answer)
 	registered bool
 	refused    []byte
 	// acked gives the entry of each report that was acknowledged, and is shared by all replicas.
@@ -100,23 +101,36 @@ func (s *realShard) onReading(record []byte) {
 
 func (s *realShard) apply(entry []byte) {
 	s.appliedAt = s.now
-	if err := s.state.Apply(entry, s.leader); err != nil {
-		panic(err)
+	events := must(s.state.Apply(entry))
+	if s.leader != nil {
+		s.leader.Applied(events)
+		s.answer()
+	}
+}
+
+// await names a request, whose answer goes to then.
+func (s *realShard) await(then func(shard.Answer)) shard.RequestID {
+	s.requests = append(s.requests, then)
+	return shard.RequestID(len(s.requests))
+}
+
+func (s *realShard) answer() {
+	for _, a := range s.leader.Output().Answers {
+		s.requests[a.To-1](a)
 	}
 }
 
 func (s *realShard) lead(quiet time.Duration) {
 	s.leader = shard.NewLeader(s.state, min(s.appliedAt, s.now-quiet), s.now, shard.Settings{
-		Budget: verify.NewBudget(s.now, 1000), MaxHeld: 1 << 20, Search: func(*shard.Suspect) {},
-		Noise: func(shard.Report, *frame.Layout) bool { return false }, Released: func(time.Duration) {},
+		Budget: verify.NewBudget(s.now, 1000), MaxHeld: 1 << 20,
+		Noise: func(shard.Report, *frame.Layout) bool { return false },
 	})
 	// Registering again in every term must not reopen a counter.
-	s.leader.Execute(registration(), func(result *control.Result) { s.registered = result != nil })
+	s.leader.Execute(s.await(func(shard.Answer) { s.registered = true }), registration())
 }
 
 func (s *realShard) follow() {
-	s.leader.Resign()
-	s.leader, s.registered, s.refused = nil, false, nil
+	s.leader, s.requests, s.registered, s.refused = nil, nil, false, nil
 }
 
 func (s *realShard) offer(r reading, ack func()) {
@@ -135,19 +149,20 @@ func (s *realShard) offer(r reading, ack func()) {
 		ack = func() {}
 	}
 	report := &api.Report{Id: s.Uint64(), Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 7}
-	s.leader.Admit(s.now, shard.AppendReport(nil, report, 1, 0), func(stored bool, refused []shard.Refused) {
-		if stored && len(refused) == 0 {
+	s.leader.Admit(s.now, s.await(func(a shard.Answer) {
+		if len(a.Refused) == 0 {
 			s.acked[report.Id] = s.applying
 			if !s.judged[report.Id] {
 				s.owed[report.Id] = s.now
 			}
 			ack()
 		}
-	})
+	}), shard.AppendReport(nil, report, 1, 0))
 }
 
 func (s *realShard) pulse(propose func([]byte) bool) {
 	if s.refused == nil {
+		s.leader.Tick(s.now)
 		s.refused = s.leader.Flush(s.now)
 	}
 	if s.refused != nil && propose(s.refused) {

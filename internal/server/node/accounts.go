@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -92,7 +93,7 @@ func (s *accountSum) add(part *api.Accounts) *accountSum {
 	return s
 }
 
-func inOrderOfKeys[K uint32 | uint64 | string, V any](m map[K]V) (values []V) {
+func inOrderOfKeys[K cmp.Ordered, V any](m map[K]V) (values []V) {
 	for _, key := range slices.Sorted(maps.Keys(m)) {
 		values = append(values, m[key])
 	}

@@ -100,9 +100,6 @@ func (h *hosted) place(members []replica.NodeID, preferred replica.NodeID) {
 		h.preferred = preferred
 		h.group.Place(members, preferred)
 	}
-	if h.group.Status().Leading {
-		h.wanted.Store(true) // to keep its claim current
-	}
 }
 
 // outSince reports whether the group has seemed settled elsewhere, under one
@@ -124,6 +121,13 @@ func (h *hosted) enqueue(r routing.Request) bool {
 	h.inbox, h.inboxBytes = append(h.inbox, r), h.inboxBytes+sizeOf(r)
 	h.wanted.Store(true)
 	return true
+}
+
+// tick gives a leader a turn though no request has come, for its deadlines and its claim.
+func (h *hosted) tick() {
+	if h.group.Status().Leading {
+		h.wanted.Store(true)
+	}
 }
 
 func (h *hosted) pulse() {

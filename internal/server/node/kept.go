@@ -30,22 +30,21 @@ func (n *Node) keptRoom() uint64 {
 	return max(1, room/uint64(max(1, len(n.hostedShards()))))
 }
 
-// keepSettings returns those of one term.
+func (s *shardService) gatherKept(index *shard.KeptIndex, retry *shard.Retry) {
+	reader := s.kept.NewReader()
+	err := index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
+		run, err := reader.Read(offset)
+		return run.All(), err
+	}, s.keptLostBefore.Load())
+	// The leader asks again. Frames that expired meanwhile are no fault, and damage is mended.
+	s.node.Logger.Debug("read kept frames", "shard", s.number, "error", err)
+}
+
 func (s *shardService) keepSettings() shard.KeepSettings {
-	n, index := s.node, new(shard.KeptIndex)
-	gather := func(retry *shard.Retry) {
-		reader := s.kept.NewReader()
-		err := index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
-			run, err := reader.Read(offset)
-			return run.All(), err
-		}, s.keptLostBefore.Load())
-		// The leader asks again. Frames that expired meanwhile are no fault, and damage is mended.
-		n.Logger.Debug("read kept frames", "shard", s.number, "error", err)
-	}
+	n := s.node
 	return shard.KeepSettings{
 		KeptRoom: n.keptRoom(), RetryRate: max(retryRate/float64(n.shards), leastRetryRate),
 		InFleet: func(addr frame.DevAddr) bool { return n.fleet.Load().covers(addr) },
-		Gather:  func(retry *shard.Retry) { n.Process.Go(func() { gather(retry) }) },
 	}
 }
 

@@ -33,10 +33,8 @@ func BenchmarkMeterHistory(b *testing.B) {
 	leader := shard.NewLeader(state, 0, 0, shard.Settings{Budget: verify.NewBudget(0, 1e6), MaxHeld: 1000, RecentBytes: 2 << 20})
 	commit := func() {
 		now += time.Second
-		for entry := leader.Flush(now); entry != nil; entry = leader.Flush(now) {
-			if err := state.Apply(entry, leader); err != nil {
-				b.Fatal(err)
-			}
+		if _, err := leader.RunAlone(now); err != nil {
+			b.Fatal(err)
 		}
 		readings.Publish()
 		verdicts.Publish()
@@ -52,7 +50,7 @@ func BenchmarkMeterHistory(b *testing.B) {
 			put.Meters = append(put.Meters, &api.Meter{DevEui: uint64(i + 1), DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: api.Profile_PROFILE_LEAN, Fport: 1})
 		}
 		command, _ := (&control.Command{Op: &control.Command_Put{Put: put}}).MarshalVT()
-		leader.Execute(command, func(*control.Result) {})
+		leader.Execute(shard.Nobody, command)
 		commit()
 	}
 	rounds, payload := int(4**searchedHours), make([]byte, frame.DefaultReadingLen)
@@ -65,7 +63,7 @@ func BenchmarkMeterHistory(b *testing.B) {
 			reports = shard.AppendReport(reports, &api.Report{Id: uint64(i), Frame: data, DataRate: 9, Tmst: random.Uint32()}, random.Uint64N(1800), int64(i))
 		}
 		for range 3 {
-			leader.Admit(now, reports, func(bool, []shard.Refused) {})
+			leader.Admit(now, shard.Nobody, reports)
 			commit()
 		}
 	}

@@ -153,7 +153,7 @@ func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	}
 	n.removeOrphanFeeds()
 	tasks = append(tasks, n.pulse.RunStations, n.pulse.RunLeaders, n.watch, n.place, n.survey, n.trimFeeds, n.followConfirmations, n.mend,
-		n.raiseLevel, n.followLengths, n.remind, n.historian.Run, n.countMetrics)
+		n.raiseLevel, n.followLengths, n.remind, n.historian.Run, n.countMetrics, n.tick)
 	for range n.SearchWorkers {
 		tasks = append(tasks, n.searcher.work)
 	}
@@ -201,6 +201,16 @@ func (n *Node) handOver(ctx context.Context) {
 		}
 		loop.Sleep(ctx, n.Process, 20*time.Millisecond)
 	}
+}
+
+func (n *Node) tick(ctx context.Context) {
+	loop.Every(ctx, n.Process, timing.ShardTick, func() {
+		for group := range n.hosted {
+			if h := n.hosted[group].Load(); h != nil {
+				h.tick()
+			}
+		}
+	})
 }
 
 func (n *Node) countMetrics(ctx context.Context) {

@@ -55,11 +55,14 @@ type shardService struct {
 	budget    *verify.Budget
 	reported  verify.Totals
 
-	leader   *shard.Leader
-	order    *registry.Order
-	unsent   [][]byte        // entries that the group has yet to take
-	sentAt   []time.Duration // of each entry that is not applied
-	diskFull bool
+	leader     *shard.Leader
+	order      *registry.Order
+	keptIndex  *shard.KeptIndex
+	unanswered map[shard.RequestID]routing.Request
+	lastID     shard.RequestID
+	unsent     [][]byte        // entries that the group has yet to take
+	sentAt     []time.Duration // of each entry that is not applied
+	diskFull   bool
 }
 
 // summary is what other goroutines may know of the state. It is up to a
@@ -127,7 +130,8 @@ func (s *shardService) summarize() {
 }
 
 func (s *shardService) Apply(entry []byte) {
-	if err := s.state.Apply(entry, s.leader); err != nil {
+	events, err := s.state.Apply(entry)
+	if err != nil {
 		panic(fmt.Sprintf("shard %d: %v", s.number, err))
 	}
 	s.renumber()
@@ -137,6 +141,8 @@ func (s *shardService) Apply(entry []byte) {
 	s.appliedAt = s.node.now()
 	if s.leader != nil {
 		s.sentAt = s.sentAt[1:]
+		s.leader.Applied(events)
+		s.carryOut(s.leader.Output())
 	}
 }
 
@@ -151,14 +157,12 @@ func (s *shardService) Lead() {
 	// it was applied, every held copy would wait out the election twice.
 	s.leader = shard.NewLeader(s.state, min(s.appliedAt, n.now()-s.group.Quiet()), n.now(), shard.Settings{
 		Budget: s.budget, MaxHeld: maxHeld(n.layout.get(), n.format, waitingRoom(n.Memory)), RecentBytes: cmp.Or(n.RecentBytes, recentBytes) / n.shards,
-		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(), Released: n.metrics.Resolved,
+		SparseBelow: sparseMeters / uint64(n.shards), Noise: n.pool.NoiseTest(),
 		Models: n.historian.Models, Pressed: n.pool.Pressed,
 		KeepSettings: s.keepSettings(),
-		Search: func(suspect *shard.Suspect) {
-			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.ID, Suspect: suspect})
-		},
 	})
-	s.order = registry.NewOrder(n.ID, n.ticketClock())
+	s.order, s.keptIndex, s.unanswered = registry.NewOrder(n.ID, n.ticketClock()), new(shard.KeptIndex), map[shard.RequestID]routing.Request{}
+	s.carryOut(s.leader.Output())
 	s.proposeFork()
 	s.summarize()
 	s.lead()
@@ -166,8 +170,10 @@ func (s *shardService) Lead() {
 
 func (s *shardService) Follow() {
 	s.follow()
-	s.leader.Resign()
-	s.leader, s.order, s.unsent, s.sentAt = nil, nil, nil, nil
+	for _, r := range inOrderOfKeys(s.unanswered) {
+		r.Decline()
+	}
+	s.leader, s.order, s.keptIndex, s.unanswered, s.unsent, s.sentAt = nil, nil, nil, nil, nil, nil
 }
 
 func (s *shardService) serve(r routing.Request) {
@@ -185,9 +191,7 @@ func (s *shardService) serve(r routing.Request) {
 	case len(s.unsent)+s.leader.Full() > maxUnsent:
 		r.Decline()
 	case r.Kind == routing.Store:
-		s.leader.Admit(now, r.Body, func(stored bool, refused []shard.Refused) {
-			r.Settle(stored, func() []byte { return routing.EncodeOutcome(intake.Outcome{Some: refused}) })
-		})
+		s.leader.Admit(now, s.await(r), r.Body)
 	case r.Kind == routing.Try:
 		s.try(now, r)
 	case r.Kind == routing.Resolve:
@@ -199,21 +203,54 @@ func (s *shardService) serve(r routing.Request) {
 			r.Reply(control.Encode(refusal))
 			return
 		}
-		s.leader.Execute(r.Body, func(result *control.Result) {
-			r.Settle(result != nil, func() []byte { return routing.EncodeResult(result) })
-		})
+		s.leader.Execute(s.await(r), r.Body)
 	default:
 		r.Decline()
+	}
+}
+
+// await names a request that the leader is to answer.
+func (s *shardService) await(r routing.Request) shard.RequestID {
+	s.lastID++
+	s.unanswered[s.lastID] = r
+	return s.lastID
+}
+
+func (s *shardService) answer(a shard.Answer) {
+	r := s.unanswered[a.To]
+	delete(s.unanswered, a.To)
+	switch r.Kind {
+	case routing.Store:
+		r.Reply(routing.EncodeOutcome(intake.Outcome{Some: a.Refused}))
+	case routing.Execute:
+		r.Reply(routing.EncodeResult(a.Result))
+	default:
+		r.Reply(a.Finding)
+	}
+}
+
+func (s *shardService) carryOut(out *shard.Output) {
+	n := s.node
+	for _, a := range out.Answers {
+		s.answer(a)
+	}
+	for _, suspect := range out.Suspects {
+		n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: n.ID, Suspect: suspect})
+	}
+	for _, wait := range out.Waits {
+		n.metrics.Resolved(wait)
+	}
+	if retry, index := out.Retry, s.keptIndex; retry != nil {
+		n.Process.Go(func() { s.gatherKept(index, retry) })
 	}
 }
 
 func (s *shardService) try(now time.Duration, r routing.Request) {
 	candidates := control.CandidatesFromVTPool()
 	defer candidates.ReturnToVTPool()
-	if candidates.UnmarshalVT(r.Body) != nil || !s.leader.Try(now, candidates, func(f *shard.Finding) {
-		r.Settle(f != nil, func() []byte { return f.Append(nil) })
-	}) {
-		r.Reply(nil)
+	id := s.await(r)
+	if candidates.UnmarshalVT(r.Body) != nil || !s.leader.Try(now, id, candidates) {
+		s.answer(shard.Answer{To: id})
 	}
 }
 
@@ -231,6 +268,8 @@ func (s *shardService) resolve(r routing.Request) {
 
 func (s *shardService) flush() bool {
 	now := s.node.now()
+	s.leader.Tick(now)
+	s.carryOut(s.leader.Output())
 	for entry := s.leader.Flush(now); entry != nil; entry = s.leader.Flush(now) {
 		s.unsent, s.sentAt = append(s.unsent, entry), append(s.sentAt, now)
 	}

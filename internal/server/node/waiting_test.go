@@ -28,17 +28,15 @@ func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
 		limit := maxHeld(&api.Topology{Shards: []*api.Placement{{Nodes: []uint32{1}}}}, format, maxHeldBytes)
 		before, state := liveHeap(), shard.New(format, noFeed{}, noFeed{})
 		leader := shard.NewLeader(state, 0, 0, shard.Settings{
-			Budget: verify.NewBudget(0, 0), MaxHeld: limit, Search: func(*shard.Suspect) {},
+			Budget: verify.NewBudget(0, 0), MaxHeld: limit,
 			Noise: func(shard.Report, *frame.Layout) bool { return true },
 		})
 		random, report := rand.NewChaCha8([32]byte{}), &api.Report{Frame: make([]byte, format.Layout(frame.Strong).Size()), Crc: api.RadioCRC_RADIO_CRC_ABSENT}
 		for i := range limit + 1000 {
 			_, _ = random.Read(report.Frame)
-			leader.Admit(0, shard.AppendReport(nil, report, uint64(i%1800), 0), func(bool, []shard.Refused) {})
-			for entry := leader.Flush(0); entry != nil; entry = leader.Flush(0) {
-				if err := state.Apply(entry, leader); err != nil {
-					t.Fatal(err)
-				}
+			leader.Admit(0, shard.Nobody, shard.AppendReport(nil, report, uint64(i%1800), 0))
+			if _, err := leader.RunAlone(0); err != nil {
+				t.Fatal(err)
 			}
 		}
 		if used := liveHeap() - before; used > maxHeldBytes || used < maxHeldBytes*3/4 || int(state.Totals().Held) != limit {

@@ -45,6 +45,10 @@ func (v *View) waysTo(group int) route.Ways {
 // passOn serves as a peer's go-between.
 func (r *Router) passOn(q Request, group int) {
 	r.post(group, call{q.Kind, q.Body, func(reply []byte, ok bool) {
-		q.Settle(ok, func() []byte { return reply })
+		if ok {
+			q.Reply(reply)
+		} else {
+			q.Decline()
+		}
 	}}, route.Policy{Direct: true}, timing.Store)
 }

@@ -194,15 +194,6 @@ func (q Request) Reply(body []byte) { q.answer(1, body) }
 // Decline says that this node does not lead, or stopped before it was done.
 func (q Request) Decline() { q.answer(0, nil) }
 
-// Settle replies if the request's entry was applied, and otherwise declines.
-func (q Request) Settle(applied bool, reply func() []byte) {
-	if applied {
-		q.Reply(reply())
-	} else {
-		q.Decline()
-	}
-}
-
 func (q Request) answer(served byte, body []byte) {
 	r := q.router
 	if q.From == r.self {
