@@ -142,11 +142,16 @@ func onAir(meter, fcnt uint32) []byte {
 	return fleet.AppendFrame(nil, &sim.Transmission{Meter: meter, FCnt: fcnt})
 }
 
-// load registers meters, and has them send in turn, at a rate a second. Stopping
-// it waits for every acknowledgement, and gives the number of readings.
+// load registers meters, and has them send.
 func (c *cluster) load(meters uint32, rate int) (stop func() int) {
-	const otherCopy = 1 << 32
 	c.register(meters)
+	return c.send(meters, rate)
+}
+
+// send has meters send in turn, at a rate a second. Stopping it waits for
+// every acknowledgement, and gives the number of readings.
+func (c *cluster) send(meters uint32, rate int) (stop func() int) {
+	const otherCopy = 1 << 32
 	stations := make([]*client.Station, 1+rate/100)
 	for i := range stations {
 		stations[i] = must(client.NewStation(must(c.Issue(pki.StationIdentity(uint64(1+i)))),

@@ -210,7 +210,7 @@ func TestAgentKeepsReportsThroughAnOutageAndItsOwnDeath(t *testing.T) {
 }
 
 // awaitPage waits for a probe's status code and text to hold want.
-func awaitPage(t *testing.T, address, path, want string) {
+func awaitPage(t testing.TB, address, path, want string) {
 	t.Helper()
 	await.Until(t, path+" to say "+want, func() bool {
 		response, err := http.Get("http://" + address + path)
