@@ -139,7 +139,12 @@ func (g *Group) checkpoint(putOff func() bool) error {
 			err = errStopped
 			return
 		}
-		if p, at, err = g.core.Checkpoint(); err == nil && p.Applied != g.checkpointed {
+		if p, at, err = g.core.Checkpoint(); err != nil {
+			return
+		}
+		_, head := g.host.log.Bounds()
+		g.restated.Store(head - uint64(at))
+		if p.Applied != g.checkpointed {
 			image = g.machine.Capture()
 		}
 	})

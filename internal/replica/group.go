@@ -49,6 +49,7 @@ type Group struct {
 	// needs is the oldest record that a restart would read, and retains the
 	// oldest that a lagging member could use. Both are log positions.
 	needs, retains  atomic.Uint64
+	restated        atomic.Uint64 // bytes of the log, by the last checkpoint
 	loaded          atomic.Bool
 	checkpointBytes atomic.Int64
 	checkpointed    consensus.EntryID // guarded by busy

@@ -35,7 +35,13 @@ func (h *Host) tickPace() {
 	hushed := outpaced && now < p.hushEnds
 	p.outpaced.Store(outpaced)
 	p.hushed.Store(hushed)
-	h.gate.Hold(hushed || outpaced && h.log.Stats().UnsyncedFor >= logFirstAfter)
+	// Nothing may wait for a log that is going nowhere: its disk is full, or the group that was to flush it waits itself.
+	log := h.log.Stats()
+	behind := log.UnsyncedFor >= logFirstAfter
+	if behind {
+		h.log.Flush()
+	}
+	h.gate.Hold(log.Stalled == nil && (hushed || outpaced && behind))
 }
 
 // Backlogger is a Machine whose Apply may wait for its own writes.

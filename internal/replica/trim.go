@@ -75,10 +75,19 @@ func (t *trimmer) lately(head uint64) uint64 {
 func (t *trimmer) checkpoint() {
 	for t.ctx.Err() == nil {
 		_, head := t.log.Bounds()
-		if !t.checkpointOldest(head, t.target(head)) {
+		if !t.checkpointOldest(head, t.target(head)+2*t.restated()) {
 			return
 		}
 	}
+}
+
+// restated is how much the groups' last checkpoints wrote to the log again, since it was not
+// applied yet. The next ones may have to as well, so it must not make them due.
+func (t *trimmer) restated() (total uint64) {
+	for _, g := range t.inOrder() {
+		total += g.restated.Load()
+	}
+	return total
 }
 
 // checkpointOldest says whether it made a checkpoint.
@@ -102,13 +111,13 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	}
 	pressing := oldest.needs.Load()+bearable <= head
 	putOff := func() bool { return !pressing && t.log.Slow() || t.pace.hushed.Load() }
-	if !overdue && head-t.turn < target/uint64(len(groups)) || putOff() || !loop.Try(oldest.busy) {
+	if !overdue && head < t.turn+target/uint64(len(groups)) || putOff() || !loop.Try(oldest.busy) {
 		return false
 	}
 	err := oldest.checkpoint(putOff)
 	oldest.busy.Release()
 	if err == nil {
-		t.turn, t.failing = head, false
+		t.turn, t.failing = head+oldest.restated.Load(), false
 		return true
 	}
 	if oldest.ctx.Err() == nil && !t.failing && !errors.Is(err, errPutOff) && !errors.Is(err, consensus.ErrDeferring) {

@@ -306,10 +306,10 @@ func (c *cluster) describe() (text string) {
 		text = b.String()
 	}()
 	fmt.Fprintf(&b, "owed: %+v\n", c.history.Pending())
+	if *trace { // with one seed, these are the run's tasks
+		_ = pprof.Lookup("goroutine").WriteTo(&b, 1) // a Builder never fails
+	}
 	if c.ctx.Err() != nil {
-		if *trace { // with one seed, these are the tasks that are left
-			_ = pprof.Lookup("goroutine").WriteTo(&b, 1) // a Builder never fails
-		}
 		return
 	}
 	for _, m := range c.machines {

@@ -36,6 +36,7 @@ type machine struct {
 
 	// A sync takes syncTime, and nothing happens on the disk before hungUntil.
 	syncTime, hungUntil time.Duration
+	syncs               int
 	// readOnly is a folder that takes no writes, if any.
 	readOnly string
 }
@@ -65,6 +66,7 @@ func (m *machine) delay(op fake.Op, _ int) time.Duration {
 	hung := max(0, m.hungUntil-m.c.Now())
 	switch op {
 	case fake.Sync:
+		m.syncs++
 		return hung + m.syncTime/2 + m.c.upTo(m.syncTime/2)
 	case fake.Read, fake.Write:
 		return hung
