@@ -40,13 +40,14 @@ func (h heap) headroom(memory uint64) uint64 {
 
 // limit is the most that the runtime should hold of the system's memory, given what
 // it needs beside the heap. Without one it keeps a tenth more than the heap can
-// use, which for a large fleet is over half a gigabyte. It aims 3% under a limit.
+// use, which for a large fleet is over half a gigabyte. It collects 3% under a
+// limit, which must not come out of the headroom: past 16 GB it would take it all.
 func (h heap) limit(headroom, beside uint64) int64 {
 	const large = 4 << 30
 	if h.live < large {
 		return math.MaxInt64
 	}
-	return int64(h.live + h.live/64 + headroom + beside)
+	return int64((h.live+headroom)*100/97 + beside)
 }
 
 // paceCollector keeps to that headroom and limit, unless the environment sets its own.

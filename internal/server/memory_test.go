@@ -20,3 +20,16 @@ func TestHeadroomGrowsOnlyWhereItPaysAndFits(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLimitLeavesTheHeadroomAtAnySize(t *testing.T) {
+	const mb, gb = 1 << 20, 1 << 30
+	const headroom, beside = 256 * mb, 100 * mb
+	for _, live := range []uint64{5 * gb, 14 * gb, 60 * gb} {
+		// This is memoryLimitHeapGoal in Go's runtime.
+		goal := uint64(heap{live: live}.limit(headroom, beside)) - beside
+		goal -= goal / 100 * 3
+		if left := int64(goal - live); left < headroom-mb || left > headroom+mb {
+			t.Errorf("%d GB are collected after %d MB of garbage", live/gb, left/mb)
+		}
+	}
+}

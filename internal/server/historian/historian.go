@@ -22,6 +22,8 @@ import (
 const (
 	studyEvery = 50 * time.Millisecond
 	fitEvery   = time.Second
+	// recallEvery paces a node's refill, at a million traces a second.
+	recallEvery = time.Millisecond
 )
 
 // Config connects a Historian to its node.
@@ -111,7 +113,7 @@ func (h *Historian) Run(ctx context.Context) {
 // study takes the lessons of one worker's share of the shards, in turn.
 func (h *Historian) study(ctx context.Context, worker, workers int) {
 	batch, taken := h.Index.NewBatch(), lessons{}
-	for loop.Sleep(ctx, h.cfg.Process, studyEvery) {
+	for loop.Sleep(ctx, h.cfg.Process, h.rest()) {
 		busy := h.cfg.Busy()
 		for queues, at := h.attached(), worker; at < len(queues); at += workers {
 			q := queues[at]
@@ -131,6 +133,15 @@ func (h *Historian) study(ctx context.Context, worker, workers int) {
 			h.learned.Add(uint64(len(taken.items)))
 		}
 	}
+}
+
+// rest returns the time between two rounds of study. Each round takes a few traces
+// of every replica, so a node with fewer and larger ones refills with more rounds.
+func (h *Historian) rest() time.Duration {
+	if !h.Indexing() {
+		return studyEvery
+	}
+	return min(max(time.Duration(len(h.attached()))*recallEvery, studyEvery/5), studyEvery)
 }
 
 // fit renews the models, and sizes the index.

@@ -75,3 +75,16 @@ func TestAFullQueueNeverWaitsAndAsksForARefill(t *testing.T) {
 		t.Errorf("%d lessons wait, and refilling is %v", len(q.waiting.items), q.refilling.Load())
 	}
 }
+
+func TestFewLargeReplicasRefillAsFastAsManySmall(t *testing.T) {
+	for _, replicas := range []int{12, 18, 48} {
+		h := New(Config{})
+		h.predicts.Store(true)
+		for range replicas {
+			h.Attach(NewQueue(nil))
+		}
+		if rate := float64(replicas*recallAtOnce) / h.rest().Seconds(); rate < 0.9e6 || rate > 1.1e6 {
+			t.Errorf("%d replicas give %.0f traces a second", replicas, rate)
+		}
+	}
+}
