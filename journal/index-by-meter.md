@@ -35,4 +35,4 @@ The filters' size is from `sim run --scenario normal --profile lean`. Making the
 ## Timed
 
 At 27M meters, searching six hours of
-traffic took 0.15 s from a local disk (`BenchmarkMeterHistory` in `internal/server/node`).
+traffic took 0.15 s from a local disk (`BenchmarkMeterHistory` in `internal/server/admin`).

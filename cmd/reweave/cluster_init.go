@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/provision"
-	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -21,7 +21,7 @@ type clusterInitCmd struct {
 
 func (c *clusterInitCmd) Run() error {
 	bootstrap := func(dir string, id uint32, genesis *api.Topology) error {
-		return node.Bootstrap(loop.System, vfs.System, dir, id, genesis)
+		return hosted.Bootstrap(loop.System, vfs.System, dir, id, genesis)
 	}
 	plan := provision.Plan{Nodes: parseNodes(c.Nodes), Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
 	dir := provision.Dir(c.Dir)

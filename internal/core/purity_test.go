@@ -16,6 +16,7 @@ func TestNoGoStatementOrBlockingSelect(t *testing.T) {
 	simulated := []string{
 		"replica", "store/feed", "store/ledger", "server/node", "server/routing", "server/pulse",
 		"server/mesh", "server/intake", "server/feedserver", "server/historian",
+		"server/layout", "server/peers", "server/searcher", "server/hosted", "server/steering", "server/admin",
 	}
 	for _, dir := range append(simulated, "core") {
 		files := token.NewFileSet()

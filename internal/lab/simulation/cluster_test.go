@@ -19,7 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/server/hosted"
 )
 
 var trace = flag.Bool("logs", false, "print every fault, and the nodes' logs")
@@ -255,7 +255,7 @@ func (c *cluster) begin() {
 	c.newest = must(topology.Genesis(nodes, c.shards, frame.DefaultReadingLen))
 	c.do("the first state", func() {
 		for _, m := range c.machines {
-			c.check(node.Bootstrap(c.clients, m.disk.Mount(c.clients), dataDir, m.id, c.newest))
+			c.check(hosted.Bootstrap(c.clients, m.disk.Mount(c.clients), dataDir, m.id, c.newest))
 			m.disk.Kill()
 		}
 	})

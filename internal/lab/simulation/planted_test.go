@@ -21,19 +21,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		name, caughtBy string
 		edits          []edit
 	}{
-		{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/node/place.go", "!belongs && !wanted", "!belongs && (wanted || true)"}}},
+		{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted", "!belongs && (wanted || true)"}}},
 		{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
-		{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/node/disk.go", "s.learnConfirmed(ctx)", "_ = s"}}},
+		{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
 		{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{
 			{"core/shard/keeper.go", "taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue", "taken: k.dueEnd(), ownFrom: k.dueEnd(), retried: k.dueEnd()"},
 		}},
 		{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/routing/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
-		{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/retention.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
-		{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/node/hosted.go", " && r.Term == h.claimed.GetTerm()", ""}}},
-		{"a full disk takes reports", "TestStalledConsumerFillsAllDisks", []edit{{"server/node/shardservice.go", "routing.Store && s.diskFull", "routing.Store && false"}}},
-		{"a leader that is behind takes reports", "TestLeaderWhoseCommitsAreLateRefusesAtOnce", []edit{{"server/node/shardservice.go", "routing.Store && behind", "routing.Store && behind && false"}}},
-		{"a leader queues without limit", "TestLeaderThatCannotCommitTakesFewCommands", []edit{{"server/node/shardservice.go", "> maxUnsent", "> maxUnsent<<20"}}},
-		{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/node/watch.go", "w.router.AbandonReports()", "_ = w.router"}}},
+		{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/hosted/upkeep.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
+		{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/hosted/group.go", " && r.Term == h.claimed.GetTerm()", ""}}},
+		{"a full disk takes reports", "TestStalledConsumerFillsAllDisks", []edit{{"server/hosted/term.go", "routing.Store && t.diskFull", "routing.Store && false"}}},
+		{"a leader that is behind takes reports", "TestLeaderWhoseCommitsAreLateRefusesAtOnce", []edit{{"server/hosted/term.go", "routing.Store && behind", "routing.Store && behind && false"}}},
+		{"a leader queues without limit", "TestLeaderThatCannotCommitTakesFewCommands", []edit{{"server/hosted/term.go", "> maxUnsent", "> maxUnsent<<20"}}},
+		{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/steering/watch.go", "w.Router.AbandonReports()", "_ = w.Router"}}},
 		{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
 		{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},
 	} {

@@ -23,7 +23,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
-	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -72,7 +72,7 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 	if len(places) == 0 {
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
-	r := &restorer{witnesses: witnesses, nodes: map[uint32]node.Restorer{}}
+	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}}
 	if r.Topology, err = topology.Restored(b.Topology, places, time.Now().Unix()); err != nil {
 		return Restored{}, err
 	}
@@ -109,14 +109,14 @@ func fillAtOnce(dir provision.Dir, fill func(provision.Dir) error) (err error) {
 type restorer struct {
 	Restored
 	witnesses []Witness
-	nodes     map[uint32]node.Restorer
+	nodes     map[uint32]hosted.Restorer
 }
 
 func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) error {
 	for _, n := range topology.Active(r.Topology) {
-		config := node.Config{ID: n.Id, FS: vfs.System, Process: loop.System, Logger: slog.Default()}
+		config := hosted.Config{ID: n.Id, FS: vfs.System, Process: loop.System, Logger: slog.Default()}
 		config.Dir = dir.NodeData(n.Id)
-		restorer, err := node.NewRestorer(config, r.Topology)
+		restorer, err := hosted.NewRestorer(config, r.Topology)
 		if err != nil {
 			return err
 		}
@@ -171,7 +171,7 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader)
 	return first.Save(ctx, era, salt)
 }
 
-func (r *restorer) receive(id uint32, number int, from io.Reader) (node.RestoredShard, error) {
+func (r *restorer) receive(id uint32, number int, from io.Reader) (hosted.RestoredShard, error) {
 	replica, err := r.nodes[id].Receive(number, from)
 	if err != nil {
 		return replica, err

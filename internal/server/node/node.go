@@ -1,6 +1,5 @@
-// Package node joins the parts of one server: it keeps the replicas that the
-// topology gives it, carries requests to shard leaders, and watches its own
-// health. It has the world only through its Config, so a simulation can run it.
+// Package node wires the parts of one server together, and starts and stops them.
+// It has the world only through its Config, so a simulation can run it.
 package node
 
 import (
@@ -9,24 +8,28 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/admin"
 	"fernmoor.example/reweave/internal/server/feedserver"
 	"fernmoor.example/reweave/internal/server/historian"
+	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/layout"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/metrics"
+	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/pulse"
 	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/server/searcher"
+	"fernmoor.example/reweave/internal/server/steering"
 )
 
 // Node is one running server.
@@ -35,57 +38,83 @@ type Node struct {
 	format *frame.Format
 	shards int // and so the number of the metadata group
 
-	layout    *layout
-	mesh      *mesh.Mesh
-	router    *routing.Router
-	pulse     *pulse.Pulse
-	searcher  *searcher
-	host      *replica.Host
-	intake    *intake.Intake
-	pool      *search.Pool
-	historian *historian.Historian
-	feeds     *feedserver.Server
-	metrics   *metrics.Node
-
-	// ticketBase keeps one start of a node from taking another's clock for its own.
-	ticketBase uint64
-
-	hosted    []atomic.Pointer[hosted] // by group; nil where there is no replica here
-	wanted    []atomic.Bool            // by group: it has asked for this node's vote, and does not run here
-	disk      atomic.Pointer[diskState]
-	measuring sync.Mutex // the disk
-	risk      riskTotals
-	// The address prefixes of the meters in its own shards, and in all.
-	ownPrefixes, fleet atomic.Pointer[prefixSet]
-
-	assessment atomic.Pointer[fitness.Assessment]
-	stopping   atomic.Bool
+	layout   *layout.Layout
+	metrics  *metrics.Node
+	mesh     *mesh.Mesh
+	router   *routing.Router
+	intake   *intake.Intake
+	searcher *searcher.Searcher
+	replicas *hosted.Set
+	feeds    *feedserver.Server
+	pulse    *pulse.Pulse
+	watcher  *steering.Watcher
+	admin    *admin.Node
+	tasks    []func(context.Context)
 }
 
-func (n *Node) now() time.Duration { return n.Process.Now() }
-
 // Join returns a node that knows its topology. If its disk has none, it waits for another node's.
-func Join(ctx context.Context, cfg Config) (n *Node, err error) {
-	n = &Node{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1}
-	n.assessment.Store(&fitness.Assessment{Unfit: "starting"})
-	if n.layout, err = openLayout(ctx, cfg); err != nil {
+func Join(ctx context.Context, cfg Config) (*Node, error) {
+	known, err := layout.Open(ctx, layout.Config{
+		Dir: cfg.Dir, Node: cfg.ID, Cluster: cfg.Cluster, Ask: cfg.Network.AskTopology, FS: cfg.FS, Process: cfg.Process, Logger: cfg.Logger,
+	})
+	if err != nil {
 		return nil, err
 	}
-	readingBytes := n.layout.get().ReadingBytes
-	n.format = frame.FormatOf(int(readingBytes))
+	top := known.Get()
+	n := &Node{Config: cfg, layout: known, format: frame.FormatOf(int(top.ReadingBytes)), shards: len(top.Shards)}
 	if n.format == nil {
-		return nil, fmt.Errorf("no frame holds the cluster's readings of %d bytes", readingBytes)
+		return nil, fmt.Errorf("no frame holds the cluster's readings of %d bytes", top.ReadingBytes)
 	}
 	return n, nil
 }
 
-// Open reads the node's log. If it succeeds, Run must follow.
+// Open builds the parts, each from those before it, and reads the node's log. If it succeeds, Run must follow.
 func (n *Node) Open() (err error) {
-	n.shards = len(n.layout.get().Shards)
-	n.hosted = make([]atomic.Pointer[hosted], n.shards+1)
-	n.wanted = make([]atomic.Bool, n.shards+1)
-	n.disk.Store(&diskState{})
-	n.metrics = metrics.New(func() *api.NodeStatus { return n.status(false) })
+	n.openFront()
+	others := &peers.Peers{Self: n.ID, Process: n.Process, Mesh: n.mesh, Router: n.router, Connect: n.Network.Peer}
+	models := historian.New(historian.Config{
+		FS: n.FS, Workers: n.SearchWorkers, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Busy: n.intake.Busy, Logger: n.Logger,
+	})
+	n.searcher = searcher.New(
+		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
+		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: space.WaitingRoom(n.Memory)})
+	n.replicas, err = hosted.Open(hosted.Config{
+		ID: n.ID, Dir: n.Dir, Shards: n.shards, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
+		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, Memory: n.Memory, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
+		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
+	}, replica.Config{Transport: transport{n.mesh, n.Network}, Marks: n.Marks, DiskBytes: n.LogSizedFor})
+	if err != nil {
+		return err
+	}
+	n.metrics.WatchWaiting(n.replicas.WaitingBytes)
+	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Replica: n.replicas.Feeds})
+	n.pulse = pulse.New(n.phases())
+
+	steered := steering.Node{
+		ID: n.ID, Shards: n.shards, Process: n.Process, Logger: n.Logger,
+		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
+	}
+	steered.UseLengths(n.layout.Get())
+	n.watcher = steering.NewWatcher(steered)
+	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
+	n.admin = &admin.Node{
+		ID: n.ID, Shards: n.shards, Format: n.format, Process: n.Process, Logger: n.Logger,
+		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
+		Assessment: n.watcher.Assessment, Describe: n.Network.Describe,
+	}
+	others.Own = admin.PeerService{Node: n.admin}
+
+	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.RunStations, n.pulse.RunLeaders, n.watcher.Run, placer.Run, steered.RaiseLevel, steered.FollowLengths,
+		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
+	for range n.SearchWorkers {
+		n.tasks = append(n.tasks, n.searcher.Work)
+	}
+	return nil
+}
+
+// openFront builds the way from the stations to the leaders. What it calls of later parts, it calls only once the node runs.
+func (n *Node) openFront() {
+	n.metrics = metrics.New(func() *api.NodeStatus { return n.admin.Status(false) })
 	n.mesh = mesh.New(mesh.Config{
 		Process: n.Process,
 		Dial: func(ctx context.Context, peer uint32) (net.Conn, error) {
@@ -94,26 +123,17 @@ func (n *Node) Open() (err error) {
 		Deliver: n.deliver,
 		Gone: func(peer uint32) {
 			n.router.Forget(peer)
-			n.host.PeerGone(replica.NodeID(peer))
+			n.replicas.Host().PeerGone(replica.NodeID(peer))
 		},
 	})
-	n.router = routing.New(routing.Config{Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1, Accept: n.accept})
-	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.get, Replica: n.feedsOf})
+	n.router = routing.New(routing.Config{
+		Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1,
+		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group) },
+	})
 	n.intake = intake.New(intake.Config{
 		Process: n.Process, Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.router.Store,
-		Servers: n.layout.servers, KeepsRadio: n.raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
+		Servers: n.layout.Servers, KeepsRadio: n.layout.Raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
-	n.historian = n.newHistorian()
-	n.searcher = &searcher{process: n.Process, mesh: n.mesh, router: n.router, intake: n.intake, historian: n.historian, metrics: n.metrics}
-	n.pool = n.searcher.open(search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: waitingRoom(n.Memory)})
-	n.pulse = pulse.New(n.phases())
-	n.useLengths(n.layout.get())
-	n.metrics.WatchWaiting(n.waitingBytes)
-	n.host, err = replica.Open(replica.Config{
-		ID: replica.NodeID(n.ID), Dir: replicaDir(n.Dir), Transport: transport{n}, Logger: n.Logger, SideBytes: n.tableBytes, Marks: n.Marks, DiskBytes: n.LogSizedFor,
-		FS: n.FS, Process: n.Process, Wanted: n.want, Grown: func() { _ = n.measureDisk() }, // survey reports a failure
-	})
-	return err
 }
 
 func (n *Node) phases() pulse.Config {
@@ -126,37 +146,22 @@ func (n *Node) phases() pulse.Config {
 		},
 		Propose: func() {
 			n.router.Pulse()
-			for group := range n.hosted {
-				if h := n.hosted[group].Load(); h != nil {
-					h.pulse()
-				}
-			}
+			n.replicas.Pulse()
 		},
 		Answer: func() {
 			n.intake.Answer()
-			n.pool.Pulse() // after the receipts, being less urgent
+			n.searcher.Pool().Pulse() // after the receipts, being less urgent
 		},
 	}
 }
-
-func replicaDir(dir string) string { return filepath.Join(dir, "replicas") }
 
 // Run serves until ctx ends, then hands its work to the other nodes. The caller's
 // own tasks run beside the node's, and must return when the context given to them ends.
 func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	for _, group := range n.host.Stored() {
-		if int(group) <= n.shards {
-			n.startGroup(int(group))
-		}
-	}
-	n.removeOrphanFeeds()
-	tasks = append(tasks, n.pulse.RunStations, n.pulse.RunLeaders, n.watch, n.place, n.survey, n.trimFeeds, n.followConfirmations, n.mend,
-		n.raiseLevel, n.followLengths, n.remind, n.historian.Run, n.countMetrics, n.tick)
-	for range n.SearchWorkers {
-		tasks = append(tasks, n.searcher.work)
-	}
+	n.replicas.StartStored()
+	tasks = append(tasks, n.tasks...)
 	running := loop.NewGroup(n.Process)
 	for _, task := range tasks {
 		running.Go(func() { task(life) })
@@ -164,55 +169,24 @@ func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 
 	failure := n.awaitFailure(ctx)
 	if failure == nil {
-		n.handOver(life)
+		n.watcher.HandOver(life)
 	}
 	end()
-	for group := range n.hosted {
-		if h := n.hosted[group].Load(); h != nil {
-			h.close()
-		}
-	}
+	n.replicas.CloseFeeds()
 	_ = running.Wait()   // none of them fails
 	n.mesh.SetPeers(nil) // after the placer, which would set them again
 	n.Logger.Info("stopped")
-	return errors.Join(failure, n.host.Close())
+	return errors.Join(failure, n.replicas.Host().Close())
 }
 
 // awaitFailure returns why a group cannot run at all, or nil when ctx ends.
 func (n *Node) awaitFailure(ctx context.Context) error {
 	for loop.Sleep(ctx, n.Process, timing.Watch) {
 		select {
-		case err := <-n.host.Failed():
+		case err := <-n.replicas.Host().Failed():
 			return err
 		default:
 		}
 	}
 	return nil
-}
-
-// handOver waits, for a bounded time, until this node leads nothing and its
-// stations have left.
-func (n *Node) handOver(ctx context.Context) {
-	n.Logger.Info("handing over")
-	n.stopping.Store(true)
-	for deadline := n.now() + timing.HandOver; n.now() < deadline && fitness.AnyFit(n.router.Alive()); {
-		if len(n.router.Claims()) == 0 && n.intake.Streams() == 0 {
-			return
-		}
-		loop.Sleep(ctx, n.Process, 20*time.Millisecond)
-	}
-}
-
-func (n *Node) tick(ctx context.Context) {
-	loop.Every(ctx, n.Process, timing.ShardTick, func() {
-		for group := range n.hosted {
-			if h := n.hosted[group].Load(); h != nil {
-				h.tick()
-			}
-		}
-	})
-}
-
-func (n *Node) countMetrics(ctx context.Context) {
-	loop.Every(ctx, n.Process, time.Second, n.metrics.Look)
 }

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/admin"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/metrics"
@@ -17,18 +18,21 @@ import (
 
 // Register adds the node's gRPC services to a server, which must check who calls.
 func (n *Node) Register(server grpc.ServiceRegistrar) {
-	api.RegisterStationServer(server, stationService{n: n})
+	api.RegisterStationServer(server, stationService{intake: n.intake})
 	api.RegisterFeedServer(server, n.feeds)
-	api.RegisterAdminServer(server, adminService{n: n})
-	control.RegisterPeerServer(server, peerService{n: n})
+	api.RegisterAdminServer(server, admin.Service{Node: n.admin})
+	control.RegisterPeerServer(server, admin.PeerService{Node: n.admin})
 }
+
+// Backup returns the service that gives out whole shards, keys and all.
+func (n *Node) Backup() control.BackupServer { return admin.BackupService{Node: n.admin} }
 
 // ServePeer serves a connection that another node's Network has dialled, until it ends.
 func (n *Node) ServePeer(from uint32, protocol string, conn net.Conn) error {
 	if protocol == mesh.Protocol {
 		return n.mesh.Serve(from, conn)
 	}
-	n.host.ServeStream(replica.NodeID(from), conn)
+	n.replicas.Host().ServeStream(replica.NodeID(from), conn)
 	return nil
 }
 
@@ -39,14 +43,14 @@ func (n *Node) Intake() *intake.Intake { return n.intake }
 func (n *Node) Metrics() *metrics.Node { return n.metrics }
 
 // Ready reports whether another node may be stopped.
-func (n *Node) Ready() bool { return n.assessment.Load().Ready }
+func (n *Node) Ready() bool { return n.watcher.Assessment().Ready }
 
 // Topology returns the newest that the node has heard of.
-func (n *Node) Topology() *api.Topology { return n.layout.get() }
+func (n *Node) Topology() *api.Topology { return n.layout.Get() }
 
 type stationService struct {
 	api.UnimplementedStationServer
-	n *Node
+	intake *intake.Intake
 }
 
 func (s stationService) Offer(stream api.Station_OfferServer) error {
@@ -54,18 +58,21 @@ func (s stationService) Offer(stream api.Station_OfferServer) error {
 	if err != nil {
 		return err
 	}
-	return s.n.intake.ServeGRPC(id.StationEUI(), stream)
+	return s.intake.ServeGRPC(id.StationEUI(), stream)
 }
 
 // transport is the replica layer's way to its peers.
-type transport struct{ n *Node }
-
-func (t transport) Queue(to replica.NodeID, msg []byte) {
-	t.n.mesh.Queue(uint32(to), mesh.Replica, msg)
+type transport struct {
+	mesh    *mesh.Mesh
+	network Network
 }
 
-func (t transport) Flush() { t.n.mesh.Flush() }
+func (t transport) Queue(to replica.NodeID, msg []byte) {
+	t.mesh.Queue(uint32(to), mesh.Replica, msg)
+}
+
+func (t transport) Flush() { t.mesh.Flush() }
 
 func (t transport) Dial(ctx context.Context, to replica.NodeID) (net.Conn, error) {
-	return t.n.Network.Dial(ctx, uint32(to), SnapshotProtocol)
+	return t.network.Dial(ctx, uint32(to), SnapshotProtocol)
 }

@@ -1,0 +1,87 @@
+// Package space divides a node's disk and memory among their uses.
+package space
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"fernmoor.example/reweave/internal/control"
+)
+
+// Disk is how much room the data directory has. The zero value has not been measured.
+type Disk struct {
+	// Free leaves out the reserve, which serves checkpoints and consumers' confirmations.
+	Free, Total uint64
+	// While Filling, history is cut short. When Full, this node's leaders refuse reports.
+	Filling, Full bool
+	// From when nothing is free until it is no longer full, its replicas take only what their groups need them to.
+	Exhausted bool
+	// History is how much of that the disk has room for.
+	History uint64
+}
+
+const (
+	// History may take a quarter of the disk, up to assuredHistory, whatever else is on it.
+	assuredHistory = 16 << 30
+	// copiedHistory keeps a rebuild short, unless the operator has said how much history there is.
+	copiedHistory = 6 << 30
+)
+
+func reserveOf(total uint64) uint64 { return min(total/16, 1<<30) }
+
+// Next returns what follows from a new measurement. It sets no limit to History.
+func (d *Disk) Next(available, total uint64) *Disk {
+	reserve := reserveOf(total)
+	next := &Disk{Free: available - min(available, reserve), Total: total, Filling: available < 4*reserve, Full: available < 2*reserve, History: math.MaxUint64}
+	next.Exhausted = next.Free == 0 || d.Exhausted && next.Full
+	return next
+}
+
+// LimitHistory sets History, given the sizes of the feeds.
+func (d *Disk) LimitHistory(readings, verdicts uint64) {
+	d.History = roomForHistory(d.Free+reserveOf(d.Total), d.Total, readings, verdicts)
+}
+
+// roomForHistory returns what the feeds, of the given sizes, may grow or must shrink to.
+// It leaves a quarter of the disk free, and twice that at which it counts as filling.
+func roomForHistory(available, total, readings, verdicts uint64) uint64 {
+	room := available + readings + verdicts
+	room -= min(room, max(total/4, 8*reserveOf(total)))
+	// Readings that are not confirmed may take more than their half.
+	return max(min(room, 2*(room-min(room, readings))), min(total/4, assuredHistory))
+}
+
+// HistoryRoom returns the bytes of history that the node keeps, of readings and of verdicts.
+// chosen is the operator's figure for both, or 0.
+func (d *Disk) HistoryRoom(chosen uint64) (readings, verdicts uint64) {
+	return d.split(cmp.Or(chosen, d.History))
+}
+
+// CopiedHistoryRoom is HistoryRoom for what a new replica takes from its peers.
+func (d *Disk) CopiedHistoryRoom(chosen uint64) (readings, verdicts uint64) {
+	return d.split(cmp.Or(chosen, min(d.History, d.Total/4, copiedHistory)))
+}
+
+func (d *Disk) split(room uint64) (readings, verdicts uint64) {
+	switch {
+	case d.Total == 0:
+		room = math.MaxUint64
+	case d.Filling:
+		return 0, min(room, d.Total/16, 1<<30)
+	}
+	return room / 2, room - room/2
+}
+
+// KeptRoom returns the bytes that kept frames may take. chosen is the operator's figure, or 0.
+func (d *Disk) KeptRoom(chosen uint64) uint64 {
+	const unmeasured = 1 << 30
+	return cmp.Or(chosen, min(d.Total/8, 64<<30), unmeasured)
+}
+
+// FullFor reports whether a group that this node leads lacks the room for a majority.
+// followers are the beacons of those that answer. One full follower only falls behind.
+func (d *Disk) FullFor(followers []*control.Beacon) bool {
+	roomy := slices.ContainsFunc(followers, func(b *control.Beacon) bool { return !b.DiskLow })
+	return d.Full || len(followers) > 0 && !roomy
+}

@@ -1,0 +1,47 @@
+package space
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+type noFeed struct{}
+
+func (noFeed) Append([]byte) {}
+
+func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
+	maxHeldBytes := WaitingRoom(0)
+	liveHeap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	for _, readingLen := range []int{40, frame.MaxReadingLen} {
+		format, _ := frame.NewFormat(readingLen)
+		limit := MaxHeld(&api.Topology{Shards: []*api.Placement{{Nodes: []uint32{1}}}}, format, maxHeldBytes)
+		before, state := liveHeap(), shard.New(format, noFeed{}, noFeed{})
+		leader := shard.NewLeader(state, 0, 0, shard.Settings{
+			Budget: verify.NewBudget(0, 0), MaxHeld: limit,
+			Noise: func(shard.Report, *frame.Layout) bool { return true },
+		})
+		random, report := rand.NewChaCha8([32]byte{}), &api.Report{Frame: make([]byte, format.Layout(frame.Strong).Size()), Crc: api.RadioCRC_RADIO_CRC_ABSENT}
+		for i := range limit + 1000 {
+			_, _ = random.Read(report.Frame)
+			leader.Admit(0, shard.Nobody, shard.AppendReport(nil, report, uint64(i%1800), 0))
+			if _, err := leader.RunAlone(0); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if used := liveHeap() - before; used > maxHeldBytes || used < maxHeldBytes*3/4 || int(state.Totals().Held) != limit {
+			t.Errorf("%d-byte readings: %d copies of %d take %d bytes", readingLen, state.Totals().Held, limit, used)
+		}
+		runtime.KeepAlive(leader)
+	}
+}

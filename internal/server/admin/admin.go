@@ -1,0 +1,80 @@
+// Package admin has a node's services for operators, and those by which the nodes help one another answer.
+package admin
+
+import (
+	"context"
+	"log/slog"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/historian"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/server/mesh"
+	"fernmoor.example/reweave/internal/server/peers"
+	"fernmoor.example/reweave/internal/server/routing"
+)
+
+// Node is the parts of a node that its services use.
+type Node struct {
+	ID      uint32
+	Shards  int // and so the number of the metadata group
+	Format  *frame.Format
+	Process loop.Process
+	Logger  *slog.Logger
+
+	Layout    *layout.Layout
+	Mesh      *mesh.Mesh
+	Router    *routing.Router
+	Peers     *peers.Peers
+	Intake    *intake.Intake
+	Historian *historian.Historian
+	Replicas  *hosted.Set
+	// Assessment returns the node's latest judgement of itself.
+	Assessment func() *fitness.Assessment
+	// Describe adds what there is to say of credentials to the node's status.
+	Describe func(*api.NodeStatus)
+}
+
+// Service answers operators, for the whole cluster.
+type Service struct {
+	api.UnimplementedAdminServer
+	*Node
+}
+
+// PeerService answers the other nodes, for this one.
+type PeerService struct {
+	control.UnimplementedPeerServer
+	*Node
+}
+
+// BackupService gives out whole shards, keys and all.
+type BackupService struct {
+	control.UnimplementedBackupServer
+	*Node
+}
+
+// GetBlocks implements control.PeerServer.
+func (p PeerService) GetBlocks(_ context.Context, r *control.BlocksRequest) (*control.Blocks, error) {
+	return hosted.Blocks(p.Replicas, r)
+}
+
+// GetNeeded implements control.PeerServer.
+func (p PeerService) GetNeeded(_ context.Context, r *control.Replica) (*control.Needed, error) {
+	return hosted.Needed(p.Replicas, r)
+}
+
+// GetModels implements control.PeerServer.
+func (p PeerService) GetModels(context.Context, *control.GetModelsRequest) (*control.Models, error) {
+	saved, err := p.Historian.Models.MarshalBinary()
+	return &control.Models{Saved: saved}, err
+}
+
+// GetTopology implements control.PeerServer.
+func (p PeerService) GetTopology(context.Context, *api.GetTopologyRequest) (*api.Topology, error) {
+	return p.Layout.Get(), nil
+}

@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/peers"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+const (
+	// searchFor bounds a search of one feed, which may have long stretches with no filter.
+	searchFor = 3 * time.Second
+	// mostInHistory readings, and as many failures, are given of a meter: 50 days' at one in 15 minutes.
+	mostInHistory = 5000
+)
+
+// GetMeterHistory implements api.AdminServer.
+func (s Service) GetMeterHistory(ctx context.Context, r *api.MeterHistoryRequest) (*api.MeterHistory, error) {
+	meter, err := s.GetMeter(ctx, &api.GetMeterRequest{DevEui: r.DevEui})
+	if err != nil {
+		return nil, err
+	}
+	byShard := map[uint32]*control.HistoryRequest{}
+	for _, session := range meter.Sessions {
+		if byShard[session.Shard] == nil {
+			byShard[session.Shard] = &control.HistoryRequest{Shard: session.Shard, Of: r}
+		}
+		byShard[session.Shard].DevAddrs = append(byShard[session.Shard].DevAddrs, session.DevAddr)
+	}
+	parts, calls := make([]*api.MeterHistory, len(byShard)), loop.NewGroup(s.Process)
+	for i, request := range inOrderOfKeys(byShard) {
+		calls.Try(func() (err error) {
+			parts[i], err = peers.AskLeader(ctx, s.Peers, request.Shard, control.PeerClient.SearchHistory, request)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	all := &api.MeterHistory{Meter: meter, Complete: true}
+	for _, part := range parts {
+		all.Readings, all.Failures = append(all.Readings, part.Readings...), append(all.Failures, part.Failures...)
+		all.ReadingsFromUnixMs = max(all.ReadingsFromUnixMs, part.ReadingsFromUnixMs)
+		all.FailuresFromUnixMs = max(all.FailuresFromUnixMs, part.FailuresFromUnixMs)
+		all.Complete = all.Complete && part.Complete
+	}
+	all.Complete = all.Complete && len(all.Readings) <= mostInHistory && len(all.Failures) <= mostInHistory
+	all.Readings, all.Failures = latest(all.Readings), latest(all.Failures)
+	return all, nil
+}
+
+// latest cuts a list to mostInHistory.
+func latest[T interface{ GetTimeUnixMs() int64 }](all []T) []T {
+	slices.SortStableFunc(all, func(a, b T) int { return cmp.Compare(a.GetTimeUnixMs(), b.GetTimeUnixMs()) })
+	return all[max(0, len(all)-mostInHistory):]
+}
+
+// SearchHistory implements control.PeerServer.
+func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryRequest) (*api.MeterHistory, error) {
+	s, err := p.Replicas.Current(r.Shard)
+	if err != nil {
+		return nil, err
+	}
+	eui, sinceMs := r.Of.GetDevEui(), r.Of.GetSinceUnixMs()
+	found, since := &api.MeterHistory{}, time.UnixMilli(sinceMs)
+	var readingsDone, failuresDone bool
+	searches := loop.NewGroup(p.Process)
+	searches.Try(func() (err error) {
+		found.Readings, readingsDone, err = p.searchReadings(ctx, s, feed.Query{
+			Keys: []uint64{shard.ReadingKey(eui)}, Since: since, Earlier: 1, Most: mostInHistory,
+			Match: func(record []byte) bool { return shard.ReadingEUI(record) == eui },
+		})
+		found.ReadingsFromUnixMs = keptFrom(s.Readings, shard.ReadingTime)
+		return err
+	})
+	searches.Try(func() (err error) {
+		keys, keyed := []uint64{shard.FailureKey(eui)}, shard.KeyedVerdicts{Packing: shard.VerdictPacking, Format: p.Format}
+		for _, addr := range r.DevAddrs {
+			keys = append(keys, shard.StrayKey(frame.DevAddr(addr).NwkAddr()))
+		}
+		found.Failures, failuresDone, err = p.searchVerdicts(ctx, s, feed.Query{
+			Keys: keys, Since: since, Most: mostInHistory,
+			Match: func(record []byte) bool {
+				return slices.Contains(keys, keyed.Key(record)) && shard.VerdictTime(record) >= sinceMs
+			},
+		})
+		found.FailuresFromUnixMs = keptFrom(s.Verdicts, shard.VerdictTime)
+		return err
+	})
+	if err := searches.Wait(); err != nil {
+		return nil, err
+	}
+	found.Complete = readingsDone && failuresDone && len(found.Readings) <= mostInHistory && len(found.Failures) <= mostInHistory
+	found.Readings, found.Failures = latest(found.Readings), latest(found.Failures)
+	return found, nil
+}
+
+func (p PeerService) search(ctx context.Context, s *hosted.Shard, f *feed.Feed, q feed.Query) ([]feed.Record, bool, error) {
+	ctx, cancel := p.Process.WithTimeout(ctx, searchFor)
+	defer cancel()
+	generation := s.Generation()
+	found, complete, err := f.Search(ctx, q)
+	if err == nil && generation != s.Generation() {
+		err = errors.New("the replica was emptied")
+	}
+	if err != nil {
+		return nil, false, status.Errorf(codes.Unavailable, "shard %d: %v", s.Number(), err)
+	}
+	return found, complete, nil
+}
+
+func (p PeerService) searchReadings(ctx context.Context, s *hosted.Shard, q feed.Query) (readings []*api.Reading, complete bool, err error) {
+	found, complete, err := p.search(ctx, s, s.Readings, q)
+	var decoder shard.Decoder
+	for _, record := range found {
+		if reading, err := decoder.Reading(record.Offset, record.Data); err == nil {
+			readings = append(readings, reading)
+		}
+	}
+	return readings, complete, err
+}
+
+func (p PeerService) searchVerdicts(ctx context.Context, s *hosted.Shard, q feed.Query) (verdicts []*api.Verdict, complete bool, err error) {
+	found, complete, err := p.search(ctx, s, s.Verdicts, q)
+	var decoder shard.Decoder
+	for _, record := range found {
+		if report, finding, err := shard.ParseVerdict(record.Data); err == nil {
+			decoder.Verdict(record.Offset, report, &finding)
+		}
+	}
+	return decoder.Verdicts(), complete, err
+}
+
+// keptFrom returns the time of a feed's oldest records, or 0 unless it has deleted some.
+// It takes the latest in a block, since a station's backlog bears earlier times.
+func keptFrom(f *feed.Feed, timeOf func(record []byte) int64) (unixMs int64) {
+	oldest, err := f.Oldest()
+	if err != nil || oldest == 0 {
+		return 0
+	}
+	run, _ := f.NewReader().Read(oldest) // the search has met any error
+	for _, record := range run.All() {
+		unixMs = max(unixMs, timeOf(record))
+	}
+	return unixMs
+}

@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/replica"
+)
+
+// ChangeTopology implements api.AdminServer.
+func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
+	command := &control.Command{Op: &control.Command_Change{Change: change}}
+	if change.GetReplace() != nil && s.survivesAlone() {
+		return s.changeAlone(command)
+	}
+	result, err := s.Router.Execute(ctx, s.Shards, command)
+	if err != nil {
+		return nil, err
+	}
+	s.Layout.Adopt(result.Topology)
+	return result.Topology, nil
+}
+
+// survivesAlone reports whether accepting loss has left this node the metadata
+// group's only voter, with no other node of its placement in reach.
+func (s Service) survivesAlone() bool {
+	h := s.Replicas.Get(s.Shards)
+	if h == nil || slices.ContainsFunc(s.Layout.Get().Metadata.Nodes, func(id uint32) bool { return id != s.ID && s.Mesh.Alive(id) }) {
+		return false
+	}
+	g, self := h.Replica.Status(), replica.NodeID(s.ID)
+	return g.Leader == self && !g.Leading && slices.Equal(g.Voters, []replica.NodeID{self})
+}
+
+// changeAlone changes the topology outside the log. A lone voter commits nothing
+// until it has a second, and could otherwise never name one. No other node can
+// be changing the topology, and the next entry carries this change with it.
+func (s Service) changeAlone(command *control.Command) (*api.Topology, error) {
+	code := codes.Unavailable
+	next, err := s.Layout.Rewrite(func(now *api.Topology) (*api.Topology, error) {
+		next, err := topology.Next(now, control.Encode(command))
+		if err != nil {
+			code = codes.FailedPrecondition
+		}
+		return next, err
+	})
+	if err != nil {
+		return nil, status.Error(code, err.Error())
+	}
+	return next, nil
+}
+
+// AcceptLoss forces each named group that no reachable node knows a leader of.
+func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+	for _, group := range r.Groups {
+		if uint64(group) > uint64(s.Shards) {
+			return nil, status.Errorf(codes.InvalidArgument, "there is no group %d", group)
+		}
+	}
+	cluster, response := s.clusterStatus(ctx, &api.StatusRequest{}), &api.AcceptLossResponse{}
+	for _, group := range r.Groups {
+		node := topology.BestSurvivor(cluster, group)
+		if node == 0 {
+			continue
+		}
+		peer, err := s.Peers.Client(node)
+		if err == nil {
+			_, err = peer.Force(ctx, &api.AcceptLossRequest{Groups: []uint32{group}})
+		}
+		if err != nil {
+			return nil, err
+		}
+		response.Forced = append(response.Forced, group)
+	}
+	return response, nil
+}
+
+// Force implements control.PeerServer.
+func (p PeerService) Force(_ context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
+	for group := range p.Shards + 1 {
+		if h := p.Replicas.Get(group); h != nil && slices.Contains(r.Groups, uint32(group)) {
+			p.Logger.Warn("an operator accepts the loss of data", "group", group)
+			h.Replica.Force()
+		}
+	}
+	return &api.AcceptLossResponse{}, nil
+}
+
+// Vouch passes the operator's word to each node that it is about, once all of them answer.
+func (s Service) Vouch(ctx context.Context, r *api.VouchRequest) (*api.VouchResponse, error) {
+	clients := map[uint32]control.PeerClient{}
+	for _, id := range r.Nodes {
+		if topology.Find(s.Layout.Get(), id) == nil {
+			return nil, status.Errorf(codes.InvalidArgument, "there is no node %d", id)
+		}
+		peer, err := s.Peers.Client(id)
+		if err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "node %d: %s", id, status.Convert(err).Message())
+		}
+		clients[id] = peer
+	}
+	for _, id := range r.Nodes {
+		if _, err := clients[id].Vouch(ctx, &api.VouchRequest{}); err != nil {
+			return nil, status.Errorf(codes.FailedPrecondition, "node %d: %s", id, status.Convert(err).Message())
+		}
+	}
+	return &api.VouchResponse{}, nil
+}
+
+// Vouch implements control.PeerServer.
+func (p PeerService) Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error) {
+	p.Logger.Warn("an operator says that this node's disk has lost nothing")
+	for h := range p.Replicas.All() {
+		h.Replica.Vouch()
+	}
+	return &api.VouchResponse{}, nil
+}

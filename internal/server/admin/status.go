@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
+)
+
+var version = sync.OnceValue(func() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+})
+
+func usage() (cpuSeconds float64, resident uint64) {
+	var used syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &used) == nil {
+		cpuSeconds = time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds()
+	}
+	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(memory)
+	return cpuSeconds, memory[0].Value.Uint64() - memory[1].Value.Uint64()
+}
+
+// GetStatus implements control.PeerServer.
+func (p PeerService) GetStatus(_ context.Context, r *api.StatusRequest) (*api.NodeStatus, error) {
+	return p.Status(r.Detail), nil
+}
+
+// GetStatus implements api.AdminServer.
+func (s Service) GetStatus(ctx context.Context, r *api.StatusRequest) (*api.ClusterStatus, error) {
+	return s.clusterStatus(ctx, r), nil
+}
+
+func (s Service) clusterStatus(ctx context.Context, r *api.StatusRequest) *api.ClusterStatus {
+	ctx, cancel := s.Process.WithTimeout(ctx, time.Second)
+	defer cancel()
+	cluster := &api.ClusterStatus{Topology: s.Layout.Get()}
+	nodes := slices.DeleteFunc(slices.Clone(cluster.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
+	cluster.Nodes = make([]*api.NodeStatus, len(nodes))
+	calls := loop.NewGroup(s.Process)
+	for i, node := range nodes {
+		calls.Go(func() {
+			peer, err := s.Peers.Client(node.Id)
+			if err == nil {
+				cluster.Nodes[i], err = peer.GetStatus(ctx, r)
+			}
+			if err != nil {
+				cluster.Nodes[i] = &api.NodeStatus{Id: node.Id, Error: status.Convert(err).Message()}
+			}
+		})
+	}
+	_ = calls.Wait() // none of them fails
+	return cluster
+}
+
+// Status describes this node.
+func (n *Node) Status(detail bool) *api.NodeStatus {
+	d := n.Replicas.Disk()
+	s := &api.NodeStatus{
+		Id: n.ID, Ready: n.Assessment().Ready, Version: version(), UptimeS: n.Process.Now().Seconds(),
+		DiskFreeBytes: d.Free, DiskTotalBytes: d.Total, DiskFull: d.Full, Alerts: slices.Concat(hosted.Alerts(n.Replicas), n.notices()),
+		StationConnections: uint32(n.Intake.Streams()),
+	}
+	n.Describe(s)
+	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()
+	s.FailedTagTrials, s.ExpectedWrong = n.Replicas.Risk()
+	s.CpuS, s.ResidentBytes = usage()
+	s.HistoryIndexing = n.Historian.Indexing()
+	for h := range n.Replicas.All() {
+		s.Replicas = append(s.Replicas, h.Status())
+	}
+	if detail {
+		n.addDetail(s)
+	}
+	return s
+}
+
+func (n *Node) addDetail(s *api.NodeStatus) {
+	const most = 20
+	s.Stations = n.Intake.Stations()
+	for _, led := range n.Replicas.Shards() {
+		if led.Replica.Status().Leading {
+			s.WorstMeters = append(s.WorstMeters, led.Worst()...)
+			s.RecentRecoveries = append(s.RecentRecoveries, recentRecoveries(led)...)
+		}
+	}
+	slices.SortFunc(s.WorstMeters, api.WorstFirst)
+	slices.SortFunc(s.RecentRecoveries, func(a, b *api.Reading) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
+	s.WorstMeters = s.WorstMeters[:min(shard.WorstListed, len(s.WorstMeters))]
+	s.RecentRecoveries = s.RecentRecoveries[:min(most, len(s.RecentRecoveries))]
+}
+
+// Remind logs the notices, for an operator who runs neither status nor
+// Prometheus.
+func (n *Node) Remind(ctx context.Context) {
+	loop.Every(ctx, n.Process, time.Hour, func() {
+		for _, notice := range n.notices() {
+			n.Logger.Warn(notice)
+		}
+	})
+}
+
+// notices are the alerts about what harms nothing yet.
+func (n *Node) notices() (alerts []string) {
+	if n.Assessment().Far {
+		alerts = append(alerts, "Its network is much slower than the other nodes', so they have taken its shards and stations. "+
+			"It takes them back when its round trips recover.")
+	}
+	return append(alerts, hosted.SetAsideNotice(n.Replicas)...)
+}
+
+// recentRecoveries returns the recovered readings among the shard's last few.
+func recentRecoveries(s *hosted.Shard) (recovered []*api.Reading) {
+	const last = 100
+	reader, end := s.Readings.NewReader(), s.Readings.End()
+	for at := end - min(end, last); at < end; {
+		run, err := reader.Read(at)
+		if err != nil || run.End <= at {
+			break
+		}
+		for offset, record := range run.All() {
+			if reading, err := new(shard.Decoder).Reading(s.Readings.Numbered().Forks().Offset(offset), bytes.Clone(record)); err == nil && reading.Recovered {
+				recovered = append(recovered, reading)
+			}
+		}
+		at = run.End
+	}
+	return recovered
+}

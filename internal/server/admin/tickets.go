@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/registry"
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// GetClock implements control.PeerServer.
+func (p PeerService) GetClock(context.Context, *api.GetTicketRequest) (*control.Clock, error) {
+	return &control.Clock{Now: p.Replicas.TicketClock()}, nil
+}
+
+// newTicket leaves out a node that does not answer, whose shards then refuse the call.
+func (s Service) newTicket(ctx context.Context) *control.Ticket {
+	ctx, cancel := s.Process.WithTimeout(ctx, time.Second)
+	defer cancel()
+	ticket := &control.Ticket{Clocks: map[uint32]uint64{}}
+	calls := loop.NewGroup(s.Process)
+	var mu sync.Mutex
+	for _, node := range s.Layout.Get().Nodes {
+		if peer, err := s.Peers.Client(node.Id); err == nil {
+			calls.Go(func() {
+				if clock, err := peer.GetClock(ctx, &api.GetTicketRequest{}); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					ticket.Clocks[node.Id] = clock.Now
+				}
+			})
+		}
+	}
+	_ = calls.Wait() // none of them fails
+	return ticket
+}
+
+// GetTicket implements api.AdminServer.
+func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
+	return &api.Ticket{Ticket: control.Encode(s.newTicket(ctx))}, nil
+}
+
+// underTicket makes a call on meters under its caller's ticket, or else one taken now.
+func underTicket[Response any](ctx context.Context, s Service, given []byte, call func(registry.Registry) (*Response, error)) (*Response, error) {
+	const maxTicket = 64 << 10
+	ticket := &control.Ticket{}
+	if len(given) == 0 {
+		ticket = s.newTicket(ctx)
+	} else if len(given) > maxTicket || ticket.UnmarshalVT(given) != nil {
+		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
+	}
+	response, err := call(registry.Registry{Shards: s.Router.Shards().Under(ticket)})
+	if len(given) == 0 && status.Code(err) == codes.Aborted {
+		err = status.Error(codes.Unavailable, "another call or a new leader came between this call's steps: try again")
+	}
+	return response, err
+}

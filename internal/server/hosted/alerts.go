@@ -1,0 +1,148 @@
+package hosted
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+const (
+	// leastDiskPerShard leaves room beside the segments in which its feeds end.
+	leastDiskPerShard = 20 << 20
+	// warnBefore is how long the alert comes before a kept frame expires.
+	warnBefore = 24 * time.Hour
+	// tellDropsFor is how long the alert outlasts the last frame that found no room.
+	tellDropsFor = time.Hour
+)
+
+// Alerts says what is wrong with a node's replicas.
+func Alerts(set *Set) []string {
+	return slices.Concat(diskAlerts(set), damageAlerts(set), keptAlerts(set), twinAlerts(set))
+}
+
+// diskAlerts says what is wrong with the disk, and who is the cause.
+func diskAlerts(set *Set) (alerts []string) {
+	d, shards := set.env.disk.Load(), set.Shards()
+	var kept uint64 // about, of unconfirmed readings
+	behind, stuck := map[string]uint64{}, set.env.Host.Health().Stalled
+	for _, s := range shards {
+		sum, end := s.summary.Load(), s.Readings.End()
+		kept += min(s.Readings.Bytes(), (end-min(sum.needed, end))*256)
+		for _, lag := range sum.lags {
+			behind[lag.Name] += end - min(lag.OldestNeeded, end)
+		}
+		stuck = cmp.Or(stuck, s.Readings.Err(), s.Verdicts.Err(), s.kept.Err())
+	}
+	if stuck != nil {
+		alerts = append(alerts, fmt.Sprintf("Writes to the disk are failing: %v.", stuck))
+	}
+	if !d.Filling && kept <= d.Free {
+		return alerts
+	}
+	alert := fmt.Sprintf("The disk is filling: %d MB of %d MB are free.", d.Free>>20, d.Total>>20)
+	if d.Full {
+		alert = fmt.Sprintf("The disk is full, so this node takes no reports for the shards that it leads: %d MB of %d MB are free.", d.Free>>20, d.Total>>20)
+	}
+	if d.Exhausted {
+		alert += " Its replicas stop copying wherever the other two suffice, and go on by themselves when there is room."
+	}
+	if least := uint64(len(shards)) * leastDiskPerShard; d.Total < least {
+		alert += fmt.Sprintf(" It is too small: %d shards need %d MB, in files that cannot be trimmed.", len(shards), least>>20)
+	}
+	if kept < (d.Total-d.Free)/100 {
+		return append(alerts, alert+" Unconfirmed readings are not the cause.")
+	}
+	if len(behind) == 0 {
+		return append(alerts, alert+" No consumer is registered, so no reading may be deleted.")
+	}
+	laggard := slices.MaxFunc(slices.Sorted(maps.Keys(behind)), func(a, b string) int { return cmp.Compare(behind[a], behind[b]) })
+	return append(alerts, fmt.Sprintf("%s Consumer %q is furthest behind, by %d readings.", alert, laggard, behind[laggard]))
+}
+
+func damageAlerts(set *Set) []string {
+	var numbers []int
+	for _, s := range set.Shards() {
+		if s.damaged() {
+			numbers = append(numbers, s.number)
+		}
+	}
+	if numbers == nil {
+		return nil
+	}
+	return []string{fmt.Sprintf("Feed files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers)}
+}
+
+// keptAlerts warns, for the shards that this node leads, before any kept frame is lost.
+func keptAlerts(set *Set) (alerts []string) {
+	var oldest, fullest shard.Kept
+	dropping, room := false, set.env.keptRoom()
+	for _, s := range set.Shards() {
+		if sum := s.summary.Load(); s.Replica.Status().Leading {
+			if sum.kept.Oldest > oldest.Oldest {
+				oldest = sum.kept
+			}
+			if sum.kept.Claimed() > fullest.Claimed() {
+				fullest = sum.kept
+			}
+			dropping = dropping || sum.droppedAt > 0 && set.env.Process.Now()-sum.droppedAt < tellDropsFor
+		}
+	}
+	const remedy = "Import the missing meters, or raise --kept-bytes."
+	if dropping {
+		alerts = append(alerts, "Frames that wait for their meters' keys have been dropped in the last hour, for want of room. "+remedy)
+	}
+	if fullest.Claimed() > room/2 {
+		alerts = append(alerts, fmt.Sprintf("Frames that wait for their meters' keys take %s of a shard's %s, most of all station %s's, whose next ones are dropped first. %s",
+			humanize.Bytes(fullest.Bytes), humanize.Bytes(room), frame.EUI64(fullest.Heaviest), remedy))
+	}
+	if oldest.Oldest > shard.KeepFor-warnBefore {
+		alerts = append(alerts, fmt.Sprintf("Frames have waited %.0f hours for their meters' keys, and are dropped after %.0f. If they are the fleet's, import the missing meters.",
+			oldest.Oldest.Hours(), shard.KeepFor.Hours()))
+	}
+	return alerts
+}
+
+// twinAlerts tells of meters that the first release stored with one address and
+// network key. Each shard's leader tells of its own.
+func twinAlerts(set *Set) []string {
+	var sessions uint64
+	var example *api.KeyConflict
+	for _, s := range set.Shards() {
+		if totals := s.summary.Load().totals; totals.GetKeyConflicts() > 0 && s.Replica.Status().Leading {
+			sessions, example = sessions+totals.KeyConflicts, totals.KeyConflict
+		}
+	}
+	if sessions == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("%d meters share an address and network key with another, and deliver nothing. "+
+		"One pair is %s and %s. Remove the one whose EUI is wrong, with `reweave meters remove`.",
+		sessions, frame.EUI64(example.DevEui), frame.EUI64(example.OtherDevEui))}
+}
+
+// SetAsideNotice tells of the replicas that accepting loss has overruled on this node.
+// They may be the only copy of lost readings, so only the operator deletes them.
+func SetAsideNotice(set *Set) []string {
+	dir := filepath.Join(LogDir(set.env.Dir), "set-aside")
+	names, _ := set.env.FS.List(dir) // there is seldom such a directory
+	var files, bytes int64
+	for _, name := range names {
+		if info, err := set.env.FS.Stat(filepath.Join(dir, name)); err == nil {
+			files, bytes = files+1, bytes+info.Size
+		}
+	}
+	if files == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Accepting loss overruled %d of its replicas. Their data, %d MB with meters' keys and perhaps lost readings, "+
+		"is in %s. Move it or delete it.", files, (bytes+1<<20-1)>>20, dir)}
+}

@@ -1,0 +1,125 @@
+package hosted
+
+import (
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/historian"
+	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/server/metrics"
+	"fernmoor.example/reweave/internal/server/peers"
+	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// Config is what the replicas need of their node.
+type Config struct {
+	ID     uint32
+	Dir    string
+	Shards int // and so the number of the metadata group
+	Format *frame.Format
+
+	// These are as in node.Config.
+	History                         time.Duration
+	HistoryBytes, KeptBytes, Memory uint64
+	FeedSegmentBlocks               uint64
+	RecentBytes                     int
+
+	FS      vfs.FS
+	Process loop.Process
+	Logger  *slog.Logger
+
+	Layout    *layout.Layout
+	Router    *routing.Router
+	Peers     *peers.Peers
+	Pool      *search.Pool
+	Arrivals  *shard.Arrivals
+	Historian *historian.Historian
+	Metrics   *metrics.Node
+}
+
+// env is what all of a node's replicas share. None knows of another.
+type env struct {
+	Config
+	Host *replica.Host
+	// ticketBase keeps one start of a node from taking another's clock for its own.
+	ticketBase uint64
+
+	shardsHere atomic.Int32
+	disk       atomic.Pointer[space.Disk]
+	fleet      fleet
+	risk       riskTotals
+}
+
+// LogDir returns where a data directory has its log and checkpoints.
+func LogDir(dir string) string { return filepath.Join(dir, "replicas") }
+
+// MembersOf returns the replicas of a placement.
+func MembersOf(p *api.Placement) []replica.NodeID {
+	ids := make([]replica.NodeID, len(p.Nodes))
+	for i, id := range p.Nodes {
+		ids[i] = replica.NodeID(id)
+	}
+	return ids
+}
+
+func (env *env) feedDir(shard int) string {
+	return filepath.Join(env.Dir, "feeds", strconv.Itoa(shard))
+}
+
+func (env *env) tablesDir(shard int) string {
+	return filepath.Join(env.Dir, "tables", strconv.Itoa(shard))
+}
+
+// ticketClock is the clock that orders calls on meters: see registry.Order.
+func (env *env) ticketClock() uint64 { return env.ticketBase + uint64(env.Process.Now()) }
+
+// shardsPart returns what one shard has of something that the node's shards share.
+func (env *env) shardsPart(all uint64) uint64 { return all / uint64(max(1, env.shardsHere.Load())) }
+
+// keptRoom returns the disk that each shard's kept frames may take.
+func (env *env) keptRoom() uint64 {
+	return max(1, env.shardsPart(env.disk.Load().KeptRoom(env.KeptBytes)))
+}
+
+func (env *env) maxHeld() int {
+	return space.MaxHeld(env.Layout.Get(), env.Format, space.WaitingRoom(env.Memory))
+}
+
+// diskFullFor is for a group that this node leads.
+func (env *env) diskFullFor(members []replica.NodeID) bool {
+	var followers []*control.Beacon
+	alive := env.Router.Alive()
+	for _, id := range members {
+		if peer := alive[uint32(id)]; peer != nil {
+			followers = append(followers, peer)
+		}
+	}
+	return env.disk.Load().FullFor(followers)
+}
+
+// riskTotals adds up the failed tag trials of this node's shards.
+type riskTotals struct {
+	mu     sync.Mutex
+	trials uint64
+	risk   float64
+}
+
+func (r *riskTotals) add(trials uint64, risk float64) (uint64, float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.trials, r.risk = r.trials+trials, r.risk+risk
+	return r.trials, r.risk
+}

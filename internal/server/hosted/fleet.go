@@ -1,0 +1,38 @@
+package hosted
+
+import (
+	"sync/atomic"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+)
+
+// prefixSet has a bit for each address prefix. Beacons carry those of each node's shards.
+type prefixSet [1 << frame.PrefixBits / 8]byte
+
+// covers is true of any address while there are no meters.
+func (set *prefixSet) covers(addr frame.DevAddr) bool {
+	return set == nil || *set == prefixSet{} || set[addr.Prefix()/8]>>(addr.Prefix()%8)&1 == 1
+}
+
+// fleet is the address prefixes of the meters in this node's shards, and in all.
+type fleet struct{ own, all atomic.Pointer[prefixSet] }
+
+// learn notes the prefixes of this node's shards, and adds those of the other nodes'.
+func (f *fleet) learn(prefixes *repair.Prefixes, alive map[uint32]*control.Beacon) {
+	var own prefixSet
+	for prefix, sessions := range prefixes {
+		if sessions > 0 {
+			own[prefix/8] |= 1 << (prefix % 8)
+		}
+	}
+	all := own
+	for _, peer := range alive {
+		for i, bits := range peer.Prefixes[:min(len(peer.Prefixes), len(all))] {
+			all[i] |= bits
+		}
+	}
+	f.own.Store(&own)
+	f.all.Store(&all)
+}

@@ -1,0 +1,180 @@
+package hosted
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+// shardImage is a shard at one entry. Saved or sent, it is the reading feed,
+// the verdict feed the state, and then the feed of kept frames if it has had any. A checkpoint keeps the state's tables in a ledger.
+type shardImage struct {
+	service            *Shard
+	readings, verdicts feed.Image
+	state              *shard.Image
+	needed             uint64
+	kept               feed.Image
+	keptState          shard.Kept
+}
+
+// Capture implements replica.Machine.
+func (s *Shard) Capture() replica.Image {
+	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), s.state.Capture(), s.state.Needed(), s.kept.Capture(), s.state.Kept()}
+}
+
+// inOrder runs steps until one fails.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// onlyIf makes a step of inOrder depend on what the earlier ones did.
+func onlyIf(needed func() bool, step func() error) func() error {
+	return func() error {
+		if !needed() {
+			return nil
+		}
+		return step()
+	}
+}
+
+func (im *shardImage) hasKept() bool { return im.keptState.End > 0 }
+
+func (im *shardImage) Save(w io.Writer) error {
+	return inOrder(
+		func() error { return im.readings.Save(w) },
+		func() error { return im.verdicts.Save(w) },
+		func() error { return im.state.Save(w, im.service.tables) },
+		onlyIf(im.hasKept, func() error { return im.kept.Save(w) }))
+}
+
+// Load implements replica.Machine.
+func (s *Shard) Load(r io.Reader) error {
+	s.appliedAt = s.env.Process.Now()
+	defer s.renumber()
+	return inOrder(
+		func() error { return s.Readings.Load(r) },
+		func() error { return s.Verdicts.Load(r) },
+		func() error { return s.state.Load(r, s.tables) },
+		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
+		s.removeLeftovers)
+}
+
+func (s *Shard) removeLeftovers() error {
+	if err := errors.Join(s.Readings.RemoveLeftovers(), s.Verdicts.RemoveLeftovers(), s.kept.RemoveLeftovers()); err != nil {
+		s.env.Logger.Warn("cannot delete what a failed snapshot left", "shard", s.number, "error", err)
+	}
+	return nil
+}
+
+// holding is what a replica tells the sender of a snapshot, little-endian. An
+// older release sends, and reads, only the counts of blocks.
+type holding struct {
+	ReadingBlocks, VerdictBlocks uint64
+	// The history that it keeps, in bytes. More might not fit its disk.
+	ReadingsRoom, VerdictsRoom uint64
+	KeptBlocks                 uint64
+}
+
+// Have implements replica.Machine.
+func (s *Shard) Have() []byte {
+	readings, verdicts := s.env.disk.Load().CopiedHistoryRoom(s.env.HistoryBytes)
+	have, _ := binary.Append(nil, binary.LittleEndian, holding{s.Readings.Have(), s.Verdicts.Have(), s.env.shardsPart(readings), s.env.shardsPart(verdicts), s.kept.Have()}) // its size is fixed
+	return have
+}
+
+func parseHolding(have []byte) (h holding) {
+	full, _ := binary.Append(nil, binary.LittleEndian, holding{ReadingsRoom: math.MaxUint64, VerdictsRoom: math.MaxUint64})
+	copy(full, have)
+	_, _ = binary.Decode(full, binary.LittleEndian, &h) // its size is fixed
+	return h
+}
+
+func (im *shardImage) Send(w io.Writer, have []byte) error {
+	h := parseHolding(have)
+	return inOrder(
+		func() error {
+			return im.readings.Send(w, max(h.ReadingBlocks, im.readings.Start(feed.Retention{Needed: im.needed, MaxBytes: h.ReadingsRoom})))
+		},
+		func() error {
+			return im.verdicts.Send(w, max(h.VerdictBlocks, im.verdicts.Start(feed.Retention{Needed: math.MaxUint64, MaxBytes: h.VerdictsRoom})))
+		},
+		func() error { return im.state.Write(w) },
+		onlyIf(im.hasKept, func() error {
+			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
+		}))
+}
+
+// Receive implements replica.Machine.
+func (s *Shard) Receive(r io.Reader) (func(), error) {
+	install, err := s.receive(r)
+	return func() {
+		install()
+		s.summarize()
+	}, err
+}
+
+func (s *Shard) receive(r io.Reader) (install func(), err error) {
+	var installReadings, installVerdicts func()
+	state, installKept := s.newState(), func() {}
+	err = inOrder(
+		func() (err error) { installReadings, err = s.Readings.Receive(r); return err },
+		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
+		func() error { return state.Read(r) },
+		onlyIf(state.HasKept, func() (err error) { installKept, err = s.kept.Receive(r); return err }))
+	if err != nil {
+		return nil, errors.Join(err, s.removeLeftovers())
+	}
+	return func() {
+		s.state, s.appliedAt = state, s.env.Process.Now()
+		s.renumber()
+		installReadings()
+		installVerdicts()
+		installKept()
+	}, nil
+}
+
+func (im *shardImage) Release(saved bool) {
+	im.state.Release()
+	if !saved {
+		return
+	}
+	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.tables.Prune()); err != nil {
+		im.service.env.Logger.Warn("cannot delete files that only old checkpoints need", "shard", im.service.number, "error", err)
+	}
+}
+
+// Reset implements replica.Machine.
+func (s *Shard) Reset() error {
+	s.generation.Add(1)
+	s.lostBefore.Store(0)
+	s.keptLostBefore.Store(0)
+	s.state, s.appliedAt = s.newState(), s.env.Process.Now()
+	s.summary.Store(&summary{})
+	defer s.renumber()
+	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.tables.Reset())
+}
+
+// Exportable reports whether this replica is sure to have all that was acknowledged.
+func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.lacksReadings() }
+
+// Export writes a snapshot with no history.
+func (s *Shard) Export(ctx context.Context, w *bufio.Writer) error {
+	noHistory, _ := binary.Append(nil, binary.LittleEndian, holding{ReadingsRoom: 1, VerdictsRoom: 1}) // its size is fixed
+	return inOrder(
+		func() error {
+			return s.Replica.Copy(ctx, func(im replica.Image) error { return im.Send(w, noHistory) })
+		},
+		w.Flush)
+}

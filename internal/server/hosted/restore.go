@@ -1,0 +1,97 @@
+package hosted
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// Bootstrap writes a node's share of a new cluster to an empty directory.
+func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api.Topology) error {
+	_, err := bootstrap(Config{ID: id, Dir: dir, FS: files, Process: p}, genesis, 0)
+	return err
+}
+
+// bootstrap leaves out the groups before the first.
+func bootstrap(cfg Config, top *api.Topology, first int) (*layout.Layout, error) {
+	groups := map[replica.GroupID][]replica.NodeID{}
+	for group, placement := range topology.Groups(top) {
+		if group >= first && slices.Contains(placement.Nodes, cfg.ID) {
+			groups[replica.GroupID(group)] = MembersOf(placement)
+		}
+	}
+	if err := replica.Bootstrap(idleLog(cfg), groups); err != nil {
+		return nil, err
+	}
+	return layout.Create(layout.Config{FS: cfg.FS, Dir: cfg.Dir, Node: cfg.ID}, top)
+}
+
+func idleLog(cfg Config) replica.Config {
+	return replica.Config{FS: cfg.FS, Process: cfg.Process, Logger: cfg.Logger, Dir: LogDir(cfg.Dir)}
+}
+
+// Restorer fills the empty data directory of a node that is not running.
+type Restorer struct{ env *env }
+
+// NewRestorer is Bootstrap without the shards, which Receive adds. Of cfg it needs
+// the directory, id, logger, file system and process.
+func NewRestorer(cfg Config, top *api.Topology) (r Restorer, err error) {
+	env := &env{Config: cfg}
+	env.Format = frame.FormatOf(int(top.ReadingBytes))
+	if env.Format == nil {
+		return r, fmt.Errorf("no frame holds readings of %d bytes", top.ReadingBytes)
+	}
+	env.Layout, err = bootstrap(cfg, top, len(top.Shards))
+	if err == nil {
+		env.Host, err = replica.OpenIdle(idleLog(cfg))
+	}
+	return Restorer{env}, err
+}
+
+// Close makes all that was saved durable.
+func (r Restorer) Close() error { return r.env.Host.Close() }
+
+// RestoredShard is a replica whose state may be changed until it is saved.
+type RestoredShard struct{ s *Shard }
+
+// Receive reads a shard's snapshot. The caller closes the result.
+func (r Restorer) Receive(number int, snapshot io.Reader) (RestoredShard, error) {
+	s := newShard(&Group{env: r.env, number: number})
+	install, err := s.receive(snapshot)
+	if err != nil {
+		RestoredShard{s}.Close()
+		return RestoredShard{}, err
+	}
+	install()
+	return RestoredShard{s}, nil
+}
+
+// State returns the shard's.
+func (r RestoredShard) State() *shard.State { return r.s.state }
+
+// Send writes a snapshot for another node's Receive.
+func (r RestoredShard) Send(w io.Writer) error {
+	image := r.s.Capture()
+	defer image.Release(false)
+	return image.Send(w, nil)
+}
+
+// Save stores the replica. Its feeds' offsets will go on in an era, which all replicas must be given alike.
+func (r RestoredShard) Save(ctx context.Context, era, salt uint64) error {
+	env := r.s.env
+	seed := replica.Seed{Voters: MembersOf(env.Layout.Get().Shards[r.s.number]), Era: era, Salt: salt}
+	return env.Host.Plant(ctx, replica.GroupID(r.s.number), seed, r.s.Capture())
+}
+
+// Close ends the replica's use.
+func (r RestoredShard) Close() { r.s.closeFeeds() }

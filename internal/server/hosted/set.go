@@ -1,0 +1,171 @@
+// Package hosted runs a node's replicas. A Set has a Group for each, which gathers
+// requests and serves them once a pulse. Its state machine is a Shard, which has a
+// term while it leads, or else the metadata. Upkeep tends their disk.
+package hosted
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/feedserver"
+	"fernmoor.example/reweave/internal/server/routing"
+)
+
+// Set is the replicas that a node has.
+type Set struct {
+	env       *env
+	groups    []atomic.Pointer[Group] // nil where there is no replica here
+	wanted    []atomic.Bool           // by group: it has asked for this node's vote, and does not run here
+	measuring sync.Mutex              // the disk
+}
+
+// Open reads the node's log. Of log it needs only what cfg does not say.
+func Open(cfg Config, log replica.Config) (set *Set, err error) {
+	set = &Set{
+		env:    &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1},
+		groups: make([]atomic.Pointer[Group], cfg.Shards+1), wanted: make([]atomic.Bool, cfg.Shards+1),
+	}
+	set.env.disk.Store(&space.Disk{})
+	log.ID, log.Dir, log.FS, log.Process, log.Logger = replica.NodeID(cfg.ID), LogDir(cfg.Dir), cfg.FS, cfg.Process, cfg.Logger
+	log.Wanted, log.SideBytes = set.want, func() int64 { return tableBytes(set) }
+	log.Grown = func() { _ = measureDisk(set) } // survey reports a failure
+	set.env.Host, err = replica.Open(log)
+	return set, err
+}
+
+// Host returns the log that the replicas share.
+func (set *Set) Host() *replica.Host { return set.env.Host }
+
+// StartStored starts the groups that the log has.
+func (set *Set) StartStored() {
+	for _, group := range set.env.Host.Stored() {
+		if int(group) <= set.env.Shards {
+			set.Start(int(group))
+		}
+	}
+	removeOrphanFeeds(set)
+}
+
+// Start adds a replica.
+func (set *Set) Start(number int) *Group {
+	h := &Group{env: set.env, number: number}
+	if number == set.env.Shards {
+		h.service = &metadataService{Group: h}
+	} else {
+		h.Shard = newShard(h)
+		h.service = h.Shard
+	}
+	h.members.Store(&[]replica.NodeID{})
+	set.env.Host.Start(replica.GroupID(number), func(g *replica.Group) replica.Machine {
+		h.Replica = g
+		return h.service
+	})
+	if h.Shard != nil {
+		set.env.Historian.Attach(h.Shard.lessons)
+		set.env.shardsHere.Add(1)
+	}
+	set.groups[number].Store(h)
+	return h
+}
+
+// Drop deletes one.
+func (set *Set) Drop(h *Group) {
+	set.groups[h.number].Store(nil)
+	if h.Shard != nil {
+		set.env.shardsHere.Add(-1)
+	}
+	h.close()
+	err := set.env.Host.Drop(replica.GroupID(h.number))
+	set.env.Logger.Info("dropped a replica that has moved", "group", h.number, "error", err)
+}
+
+// CloseFeeds ends what reads or writes them. The caller then closes the Host.
+func (set *Set) CloseFeeds() {
+	for h := range set.All() {
+		h.close()
+	}
+}
+
+// Get returns nil if a group has no replica here.
+func (set *Set) Get(group int) *Group { return set.groups[group].Load() }
+
+// All yields every replica.
+func (set *Set) All() iter.Seq[*Group] {
+	return func(yield func(*Group) bool) {
+		for group := range set.groups {
+			if h := set.Get(group); h != nil && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// Shards leaves out the metadata group.
+func (set *Set) Shards() (shards []*Shard) {
+	for h := range set.All() {
+		if h.Shard != nil {
+			shards = append(shards, h.Shard)
+		}
+	}
+	return shards
+}
+
+// want has the placer start a group whose membership names this node. The topology
+// may have moved it away, but only a leader can follow, and electing one may take this vote.
+func (set *Set) want(group replica.GroupID) {
+	if uint64(group) < uint64(len(set.wanted)) {
+		set.wanted[group].Store(true)
+	}
+}
+
+// TakeWanted reports whether a group has asked for this node's vote since the last call.
+func (set *Set) TakeWanted(group int) bool { return set.wanted[group].Swap(false) }
+
+// Accept reports false unless a replica here has taken the request.
+func (set *Set) Accept(r routing.Request, group int) bool {
+	h := set.groups[group].Load()
+	return h != nil && h.enqueue(r)
+}
+
+// Current returns this node's replica of a shard, if it is fit to answer.
+func (set *Set) Current(number uint32) (*Shard, error) {
+	if uint64(number) < uint64(set.env.Shards) {
+		if h := set.groups[number].Load(); h != nil && h.Replica.Status().Current {
+			return h.Shard, nil
+		}
+	}
+	return nil, status.Errorf(codes.Unavailable, "node %d has no current replica of shard %d", set.env.ID, number)
+}
+
+// Feeds is Current for consumers.
+func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
+	s, err := set.Current(number)
+	if err != nil {
+		return nil, err
+	}
+	generation := s.generation.Load()
+	if _, err := set.Current(number); err != nil { // again: it may have been emptied just before
+		return nil, err
+	}
+	return &feedserver.Replica{
+		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.lacksReadings,
+		InTouch:  func() bool { return s.Replica.Status().Current },
+		Replaced: func() bool { return generation != s.generation.Load() || set.groups[number].Load() != s.Group },
+	}, nil
+}
+
+// Pulse gives a turn to each group that wants one.
+func (set *Set) Pulse() {
+	for h := range set.All() {
+		h.pulse()
+	}
+}
+
+// TicketClock is the clock that orders calls on meters.
+func (set *Set) TicketClock() uint64 { return set.env.ticketClock() }

@@ -1,0 +1,155 @@
+package hosted
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/server/historian"
+	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/store/feed"
+	"fernmoor.example/reweave/internal/store/ledger"
+)
+
+const (
+	// recentBytes over all shards remember 40 s of frames at 30,000 a second.
+	recentBytes = 96 << 20
+	// sparseMeters take one address in 64.
+	sparseMeters = 1 << (32 - frame.PrefixBits) / 64
+	// Kept frames may take retryRate tag trials a second in the cluster, or
+	// leastRetryRate in each shard. That is about a core of each node.
+	retryRate, leastRetryRate = 3e6, 6e4
+)
+
+// Shard runs one shard's state machine and feeds, and its leader.
+// Unless marked, fields belong to the group's goroutine.
+type Shard struct {
+	*Group
+	Readings, Verdicts, kept *feed.Feed // safe for concurrent use
+	// generation changes whenever the feeds are emptied, which ends their streams.
+	generation     atomic.Uint64
+	summary        atomic.Pointer[summary]
+	lostBefore     atomic.Uint64 // no replica has the readings before this position, though they are needed
+	keptLostBefore atomic.Uint64 // the same for the kept frames
+
+	tables    *ledger.Ledger // also used by the one image
+	state     *shard.State
+	lessons   *historian.Queue // safe for concurrent use
+	appliedAt time.Duration
+	budget    *verify.Budget
+	reported  verify.Totals
+
+	term *term // nil unless it leads
+}
+
+func newShard(h *Group) *Shard {
+	env := h.env
+	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks}
+	s := &Shard{Group: h, kept: feed.New(filepath.Join(dir, "kept"), on)}
+	on.Packs, on.Packing = env.Layout.Raised, shard.KeyedReadings{Packing: shard.ReadingPacking}
+	s.Readings = feed.New(filepath.Join(dir, "readings"), on)
+	on.Packing = shard.KeyedVerdicts{Packing: shard.VerdictPacking, Format: env.Format}
+	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
+	s.lessons = historian.NewQueue(s.Visit)
+	s.state, s.tables = s.newState(), ledger.New(env.FS, env.tablesDir(h.number))
+	s.budget = verify.NewBudget(h.env.Process.Now(), 0)
+	s.summary.Store(&summary{})
+	return s
+}
+
+func (s *Shard) newState() *shard.State {
+	state := shard.New(s.env.Format, s.Readings, s.Verdicts)
+	state.KeepIn(s.kept)
+	state.SetLearner(s.lessons)
+	state.SetArrivals(s.env.Arrivals)
+	return state
+}
+
+// Apply implements replica.Machine.
+func (s *Shard) Apply(entry []byte) {
+	events, err := s.state.Apply(entry)
+	if err != nil {
+		panic(fmt.Sprintf("shard %d: %v", s.number, err))
+	}
+	s.renumber()
+	s.Readings.Publish()
+	s.Verdicts.Publish()
+	s.kept.Publish()
+	s.appliedAt = s.env.Process.Now()
+	if s.term != nil {
+		s.term.applied(events)
+	}
+}
+
+// Backlogged implements replica.Backlogger.
+func (s *Shard) Backlogged() bool {
+	return s.Readings.Backlogged() || s.Verdicts.Backlogged() || s.kept.Backlogged()
+}
+
+// Lead implements replica.Machine.
+func (s *Shard) Lead() {
+	env, index := s.env, new(shard.KeptIndex)
+	// The shard's clock runs on from when the last entry arrived. Counted from when
+	// it was applied, every held copy would wait out the election twice.
+	now := env.Process.Now()
+	leader := shard.NewLeader(s.state, min(s.appliedAt, now-s.Replica.Quiet()), now, shard.Settings{
+		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: cmp.Or(env.RecentBytes, recentBytes) / env.Shards,
+		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(),
+		Models: env.Historian.Models, Pressed: env.Pool.Pressed,
+		KeepSettings: shard.KeepSettings{
+			KeptRoom: env.keptRoom(), RetryRate: max(retryRate/float64(env.Shards), leastRetryRate),
+			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
+		},
+	})
+	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leader}
+	s.term.gather = func(retry *shard.Retry) { env.Process.Go(func() { s.gatherKept(index, retry) }) }
+	s.term.begin()
+	s.summarize()
+	s.lead()
+}
+
+// Follow implements replica.Machine.
+func (s *Shard) Follow() {
+	s.follow()
+	s.term.end()
+	s.term = nil
+}
+
+func (s *Shard) serve(r routing.Request) { s.term.serve(r) }
+func (s *Shard) flush() bool             { return s.term.flush() }
+
+func (s *Shard) closeFeeds() {
+	s.Readings.Close()
+	s.Verdicts.Close()
+	s.kept.Close()
+}
+
+// Generation changes whenever the feeds are emptied.
+func (s *Shard) Generation() uint64 { return s.generation.Load() }
+
+// Visit has the group's goroutine run read, and reports false if it is too busy to.
+func (s *Shard) Visit(read func(*shard.State)) bool { return s.Replica.Do(func() { read(s.state) }) }
+
+// renumber gives the feeds the state's forks, and must come before they show its records.
+func (s *Shard) renumber() {
+	if readings, verdicts := s.state.Forks(); readings.Last() != s.Readings.Numbered().Forks().Last() {
+		s.Readings.Renumber(readings)
+		s.Verdicts.Renumber(verdicts)
+	}
+}
+
+func (s *Shard) gatherKept(index *shard.KeptIndex, retry *shard.Retry) {
+	reader := s.kept.NewReader()
+	err := index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
+		run, err := reader.Read(offset)
+		return run.All(), err
+	}, s.keptLostBefore.Load())
+	// The leader asks again. Frames that expired meanwhile are no fault, and damage is mended.
+	s.env.Logger.Debug("read kept frames", "shard", s.number, "error", err)
+}

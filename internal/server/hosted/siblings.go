@@ -1,0 +1,175 @@
+package hosted
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/server/peers"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+// A replica with a damaged feed goes on voting and leading, since its meters and
+// counters are still good. It fetches the bad blocks from the shard's other replicas.
+
+func (s *Shard) damaged() bool {
+	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.summary.Load().current && (s.lacksReadings() || s.lacksKept())
+}
+
+// lacks reports whether records that are needed are missing from the start of a
+// feed, and another replica may have them.
+func lacks(f *feed.Feed, needed uint64, lostBefore *atomic.Uint64) bool {
+	oldest, err := f.Oldest()
+	return err == nil && oldest > needed && oldest != lostBefore.Load()
+}
+
+func (s *Shard) lacksReadings() bool {
+	return lacks(s.Readings, s.summary.Load().needed, &s.lostBefore)
+}
+
+func (s *Shard) lacksKept() bool {
+	return lacks(s.kept, s.summary.Load().kept.First, &s.keptLostBefore)
+}
+
+func (s *Shard) mend(ctx context.Context) error {
+	readings, verdicts, kept := s.fetcher(ctx, s.Readings), s.fetcher(ctx, s.Verdicts), s.fetcher(ctx, s.kept)
+	return errors.Join(s.Readings.Mend(readings), s.Verdicts.Mend(verdicts), s.kept.Mend(kept),
+		s.extend(s.Readings, readings, s.lacksReadings, &s.lostBefore), s.extend(s.kept, kept, s.lacksKept, &s.keptLostBefore))
+}
+
+// extend fetches what a feed lacks at its start.
+func (s *Shard) extend(f *feed.Feed, fetch feed.Fetch, lacking func() bool, lostBefore *atomic.Uint64) error {
+	for s.summary.Load().current && lacking() {
+		err := f.Extend(fetch)
+		if errors.Is(err, feed.ErrExpired) {
+			oldest, _ := f.Oldest() // 0 gives up on nothing
+			lostBefore.Store(oldest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetcher asks each of the other replicas in turn.
+func (s *Shard) fetcher(ctx context.Context, of *feed.Feed) feed.Fetch {
+	return func(first uint64, most int) ([]byte, error) {
+		self, others := s.siblings()
+		request := &control.BlocksRequest{Replica: self, Verdicts: of == s.Verdicts, Kept: of == s.kept, First: first, Most: uint32(most)}
+		failure, trimmed := errors.New("no other replica has answered"), 0
+		for _, id := range others {
+			blocks, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetBlocks, request)
+			switch status.Code(err) {
+			case codes.OK:
+				return blocks.Data, nil
+			case codes.OutOfRange:
+				trimmed++
+			case codes.DataLoss:
+				failure = fmt.Errorf("%w on node %d too, at block %d", feed.ErrCorrupt, id, first)
+			}
+		}
+		if trimmed > 0 && trimmed == len(others) {
+			return nil, feed.ErrExpired
+		}
+		return nil, failure
+	}
+}
+
+// siblings names this replica's history, and lists the other nodes that hold the shard or are about to.
+func (s *Shard) siblings() (self *control.Replica, others []uint32) {
+	g := s.Replica.Status()
+	if len(g.Voters) == 0 { // it does not know its lineage yet
+		return nil, nil
+	}
+	for _, id := range slices.Concat(g.Voters, g.Learners, *s.members.Load()) {
+		if uint32(id) != s.env.ID && !slices.Contains(others, uint32(id)) {
+			others = append(others, uint32(id))
+		}
+	}
+	return &control.Replica{Shard: uint32(s.number), Lineage: g.Lineage}, others
+}
+
+// onSibling runs read on this node's replica of a shard, and fails unless that
+// had the caller's history throughout. It need not be current.
+func onSibling(set *Set, of *control.Replica, read func(*Shard) error) error {
+	refusal := status.Errorf(codes.Unavailable, "node %d has no replica of shard %d with that history", set.env.ID, of.GetShard())
+	if of == nil || uint64(of.Shard) >= uint64(set.env.Shards) {
+		return refusal
+	}
+	h := set.Get(int(of.Shard))
+	if h == nil {
+		return refusal
+	}
+	generation := h.Shard.generation.Load()
+	if self, _ := h.Shard.siblings(); self == nil || self.Lineage != of.Lineage {
+		return refusal
+	}
+	err := read(h.Shard)
+	if generation != h.Shard.generation.Load() {
+		return refusal
+	}
+	return err
+}
+
+// Blocks answers a sibling that mends its feed.
+func Blocks(set *Set, r *control.BlocksRequest) (*control.Blocks, error) {
+	blocks := &control.Blocks{}
+	err := onSibling(set, r.Replica, func(s *Shard) (err error) {
+		from := s.Readings
+		if r.Verdicts {
+			from = s.Verdicts
+		} else if r.Kept {
+			from = s.kept
+		}
+		blocks.Data, err = from.Blocks(r.First, int(r.Most))
+		return err
+	})
+	switch {
+	case errors.Is(err, feed.ErrExpired):
+		return nil, status.Error(codes.OutOfRange, err.Error())
+	case errors.Is(err, feed.ErrCorrupt):
+		return nil, status.Error(codes.DataLoss, err.Error())
+	}
+	return blocks, err
+}
+
+// learnConfirmed lets a replica that is behind trim the readings that consumers have
+// confirmed since. The entries that say so may lie behind more readings than its disk can hold.
+func (s *Shard) learnConfirmed(ctx context.Context) {
+	generation := s.generation.Load()
+	self, others := s.siblings()
+	for _, id := range others {
+		if theirs, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetNeeded, self); err == nil {
+			s.raiseNeeded(theirs.Position, generation)
+		}
+	}
+}
+
+// raiseNeeded does nothing if the replica has been emptied since generation.
+func (s *Shard) raiseNeeded(to, generation uint64) {
+	for {
+		was := s.summary.Load()
+		raised := *was
+		// Past its own end, a loss that is accepted later may put other readings.
+		raised.needed = min(to, s.Readings.End())
+		if raised.needed <= was.needed || s.generation.Load() != generation || s.summary.CompareAndSwap(was, &raised) {
+			return
+		}
+	}
+}
+
+// Needed answers a sibling that is behind.
+func Needed(set *Set, r *control.Replica) (*control.Needed, error) {
+	needed := &control.Needed{}
+	return needed, onSibling(set, r, func(s *Shard) error {
+		needed.Position = s.summary.Load().needed
+		return nil
+	})
+}

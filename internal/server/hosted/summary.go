@@ -1,0 +1,99 @@
+package hosted
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+// The risk budget is that of the registered meters, each sending this often,
+// of leastTraffic transmissions a second in the cluster, or of half the readings
+// being delivered, whichever is most. Stations can inflate none of them.
+const (
+	readingEvery = 15 * time.Minute
+	leastTraffic = 30_000
+)
+
+// summary is what other goroutines may know of the state. It is up to a
+// fraction of a second old.
+type summary struct {
+	at        time.Duration
+	delivered uint64
+	totals    *api.ShardTotals
+	lags      []*api.ConsumerLag
+	worst     []*api.MeterTrouble
+	needed    uint64 // it never falls, and may be ahead of the state
+	current   bool
+	prefixes  repair.Prefixes
+	kept      shard.Kept
+	droppedAt time.Duration // when its leader last had no room for a frame
+}
+
+// summarize refreshes the summary, and what else changes slowly.
+func (s *Shard) summarize() {
+	env := s.env
+	now := &summary{at: env.Process.Now(), delivered: s.Readings.End(), totals: s.state.Totals(), lags: s.state.Lags(), needed: s.state.Needed(), prefixes: s.state.Prefixes()}
+	now.needed, now.current = max(now.needed, s.summary.Load().needed), s.Replica.Status().Current
+	// A node that has just begun to lead may be counting from before a replay.
+	var delivering float64
+	if was := s.summary.Load(); s.leading && now.at > was.at {
+		delivering = float64(now.delivered-was.delivered) / (now.at - was.at).Seconds()
+	}
+	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
+	if s.term != nil {
+		now.worst, s.term.leader.MaxHeld = s.term.leader.Worst(), env.maxHeld()
+		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic/float64(env.Shards), delivering/2)
+		s.term.order.Forget(env.ticketClock())
+		s.term.diskFull = env.diskFullFor(*s.members.Load())
+	}
+	s.summarizeKept(now)
+	s.summary.Store(now)
+	s.budget.SetRate(env.Process.Now(), rate)
+	totals := s.budget.Totals()
+	env.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
+	env.Metrics.PlainTrialsFailed(int(totals.PlainFailedTrials - s.reported.PlainFailedTrials))
+	s.reported = totals
+}
+
+// summarizeKept fills in a new summary, and tells the leader its room.
+func (s *Shard) summarizeKept(now *summary) {
+	was, room := s.summary.Load(), s.env.keptRoom()
+	now.kept, now.droppedAt = s.state.Kept(), was.droppedAt
+	now.totals.KeptOldestS, now.totals.KeptRoomUsed = now.kept.Oldest.Seconds(), float64(now.kept.Claimed())/float64(room)
+	if s.term != nil {
+		s.term.leader.KeptRoom = room
+	}
+	if s.leading && now.kept.Dropped > was.kept.Dropped {
+		now.droppedAt = now.at
+	}
+}
+
+// Worst returns its worst-served meters, if it leads.
+func (s *Shard) Worst() []*api.MeterTrouble { return s.summary.Load().worst }
+
+// Disk returns the last measurement.
+func (set *Set) Disk() *space.Disk { return set.env.disk.Load() }
+
+// Risk returns the failed tag trials of this node's leaders, and the wrong deliveries to be expected of them.
+func (set *Set) Risk() (trials uint64, risk float64) { return set.env.risk.add(0, 0) }
+
+// Prefixes has a bit for each address prefix in this node's shards.
+func (set *Set) Prefixes() []byte {
+	if own := set.env.fleet.own.Load(); own != nil {
+		return own[:]
+	}
+	return nil
+}
+
+// WaitingBytes returns a bound on the memory of the copies that wait here now.
+func (set *Set) WaitingBytes() int {
+	bytes := set.env.Pool.Bytes()
+	for _, s := range set.Shards() {
+		bytes += int(s.summary.Load().totals.GetHeld()) * space.HeldBytes(topology.LongestFormat(set.env.Layout.Get()))
+	}
+	return bytes
+}

@@ -1,0 +1,188 @@
+package hosted
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/registry"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/store/numbering"
+)
+
+// A leader declines requests while this many entries wait for the group.
+const maxUnsent = 64
+
+// term connects a shard.Leader to the requests, the log and the search, for as long as it leads.
+type term struct {
+	env    *env
+	number int
+	group  *replica.Group
+	leader *shard.Leader
+	order  *registry.Order
+	gather func(*shard.Retry)
+
+	unanswered map[shard.RequestID]routing.Request
+	lastID     shard.RequestID
+	unsent     [][]byte        // entries that the group has yet to take
+	sentAt     []time.Duration // of each entry that is not applied
+	diskFull   bool
+}
+
+func (t *term) begin() {
+	t.order, t.unanswered = registry.NewOrder(t.env.ID, t.env.ticketClock()), map[shard.RequestID]routing.Request{}
+	t.carryOut(t.leader.Output())
+	t.proposeFork()
+}
+
+func (t *term) applied(events *shard.Events) {
+	t.sentAt = t.sentAt[1:]
+	t.leader.Applied(events)
+	t.carryOut(t.leader.Output())
+}
+
+// end declines every request that waits. Some may still be stored.
+func (t *term) end() {
+	for _, id := range slices.Sorted(maps.Keys(t.unanswered)) {
+		t.unanswered[id].Decline()
+	}
+}
+
+func (t *term) serve(r routing.Request) {
+	if t.env.Layout.Raised() {
+		t.leader.Raise()
+	}
+	now := t.env.Process.Now()
+	// A report that is taken while commits are late might be resolved too late.
+	behind := len(t.sentAt) > 0 && now-t.sentAt[0] > timing.CommitWait
+	switch {
+	case r.Kind == routing.Store && t.diskFull:
+		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
+	case r.Kind == routing.Store && behind:
+		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE}))
+	case len(t.unsent)+t.leader.Full() > maxUnsent:
+		r.Decline()
+	case r.Kind == routing.Store:
+		t.leader.Admit(now, t.await(r), r.Body)
+	case r.Kind == routing.Try:
+		t.try(now, r)
+	case r.Kind == routing.Resolve:
+		t.resolve(r)
+	case r.Kind == routing.Refer:
+		t.consider(r)
+	case r.Kind == routing.Execute:
+		if refusal := t.order.Admit(t.env.ticketClock(), r.Body); refusal != nil {
+			r.Reply(control.Encode(refusal))
+			return
+		}
+		t.leader.Execute(t.await(r), r.Body)
+	default:
+		r.Decline()
+	}
+}
+
+// await names a request that the leader is to answer.
+func (t *term) await(r routing.Request) shard.RequestID {
+	t.lastID++
+	t.unanswered[t.lastID] = r
+	return t.lastID
+}
+
+func (t *term) answer(a shard.Answer) {
+	r := t.unanswered[a.To]
+	delete(t.unanswered, a.To)
+	switch r.Kind {
+	case routing.Store:
+		r.Reply(routing.EncodeOutcome(intake.Outcome{Some: a.Refused}))
+	case routing.Execute:
+		r.Reply(routing.EncodeResult(a.Result))
+	default:
+		r.Reply(a.Finding)
+	}
+}
+
+func (t *term) carryOut(out *shard.Output) {
+	env := t.env
+	for _, a := range out.Answers {
+		t.answer(a)
+	}
+	for _, suspect := range out.Suspects {
+		env.Pool.Add(&search.Copy{Shard: t.number, Number: suspect.Number, Report: suspect.Report, Origin: env.ID, Suspect: suspect})
+	}
+	for _, wait := range out.Waits {
+		env.Metrics.Resolved(wait)
+	}
+	if out.Retry != nil {
+		t.gather(out.Retry)
+	}
+}
+
+func (t *term) try(now time.Duration, r routing.Request) {
+	candidates := control.CandidatesFromVTPool()
+	defer candidates.ReturnToVTPool()
+	id := t.await(r)
+	if candidates.UnmarshalVT(r.Body) != nil || !t.leader.Try(now, id, candidates) {
+		t.answer(shard.Answer{To: id})
+	}
+}
+
+func (t *term) resolve(r routing.Request) {
+	var resolution control.Resolution
+	if resolution.UnmarshalVT(r.Body) == nil {
+		if finding, err := shard.ParseFinding(resolution.Finding); err == nil {
+			for _, number := range resolution.Held {
+				t.leader.Resolve(number, &finding)
+			}
+		}
+	}
+	r.Reply(nil)
+}
+
+// consider serves a referral.
+func (t *term) consider(r routing.Request) {
+	defer r.Reply(nil)
+	var stray control.Stray
+	if stray.UnmarshalVT(r.Body) != nil || int(stray.Shard) >= t.env.Shards {
+		return
+	}
+	for report := range shard.Reports(stray.Report) {
+		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
+		if finding != nil {
+			t.env.Router.Resolve(int(stray.Shard), &control.Resolution{Held: []uint64{stray.Held}, Finding: finding.Append(nil)})
+		} else if len(senders) > 0 {
+			t.env.Pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: r.From, Referred: senders})
+		}
+	}
+}
+
+func (t *term) flush() bool {
+	now := t.env.Process.Now()
+	t.leader.Tick(now)
+	t.carryOut(t.leader.Output())
+	for entry := t.leader.Flush(now); entry != nil; entry = t.leader.Flush(now) {
+		t.unsent, t.sentAt = append(t.unsent, entry), append(t.sentAt, now)
+	}
+	for len(t.unsent) > 0 && t.group.Propose(t.unsent[0]) {
+		t.leader.Recycle(t.unsent[0])
+		t.unsent[0], t.unsent = nil, t.unsent[1:]
+	}
+	return len(t.sentAt) > 0 || t.leader.Retrying() || t.leader.Postponing()
+}
+
+// proposeFork begins a term. If the group has accepted a loss and its feeds have
+// not forked since, they do so before anything else is stored. Every leader
+// checks, because the first one's entry may not have been committed.
+func (t *term) proposeFork() {
+	if entry := t.leader.Fork(numbering.Base(consensus.Era(t.group.Status().Lineage))); entry != nil {
+		t.unsent, t.sentAt = append(t.unsent, entry), append(t.sentAt, t.env.Process.Now())
+	}
+}

@@ -1,0 +1,171 @@
+package hosted
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+const (
+	diskEvery = 200 * time.Millisecond
+	mendEvery = 200 * time.Millisecond
+	// mendRetry follows an attempt that left something damaged.
+	mendRetry = 2 * time.Second
+)
+
+// Upkeep returns the tasks that must run beside a Set.
+func Upkeep(set *Set) (tasks []func(context.Context)) {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds} {
+		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
+	}
+	return tasks
+}
+
+func tickLeaders(ctx context.Context, set *Set) {
+	loop.Every(ctx, set.env.Process, timing.ShardTick, func() {
+		for h := range set.All() {
+			h.tick()
+		}
+	})
+}
+
+// measureDisk counts as used what waits to be written, and the copy of a shard's tables that a
+// checkpoint may need. That is on top of the reserve, which a replica that catches up may overrun.
+func measureDisk(set *Set) error {
+	set.measuring.Lock()
+	defer set.measuring.Unlock()
+	owed, tables := set.env.Host.Health().UnsyncedBytes, uint64(0)
+	for _, s := range set.Shards() {
+		tables = max(tables, uint64(s.tables.Bytes()))
+		owed += s.Readings.Unwritten() + s.Verdicts.Unwritten()
+	}
+	available, total, err := set.env.FS.Space(set.env.Dir)
+	if err != nil {
+		return err
+	}
+	was := set.env.disk.Load()
+	d := was.Next(available-min(available, owed+tables), total)
+	limitHistory(d, set.Shards())
+	set.env.disk.Store(d)
+	set.env.Host.Full(d.Exhausted)
+	if d.Full != was.Full {
+		set.env.Logger.Warn("disk space changed what the node accepts", "full", d.Full, "free_bytes", d.Free)
+	}
+	return nil
+}
+
+// limitHistory sets no limit while some shard has yet to load its feeds, whose size is then unknown.
+func limitHistory(d *space.Disk, shards []*Shard) {
+	var readings, verdicts uint64
+	for _, s := range shards {
+		if s.summary.Load().at == 0 {
+			return
+		}
+		readings, verdicts = readings+s.Readings.Bytes(), verdicts+s.Verdicts.Bytes()
+	}
+	d.LimitHistory(readings, verdicts)
+}
+
+// survey refreshes what changes slowly: the free space, and the shards' summaries.
+func survey(ctx context.Context, set *Set) {
+	loop.Every(ctx, set.env.Process, diskEvery, func() {
+		if err := measureDisk(set); err != nil {
+			set.env.Logger.Warn("cannot measure the disk", "error", err)
+		}
+		var prefixes repair.Prefixes
+		for _, s := range set.Shards() {
+			s.Replica.Do(s.summarize) // if it is busy, next time
+			prefixes.Add(&s.summary.Load().prefixes)
+		}
+		set.env.fleet.learn(&prefixes, set.env.Router.Alive())
+		set.env.Pool.SetHints(repair.HintsFor(&prefixes))
+	})
+}
+
+func followConfirmations(ctx context.Context, set *Set) {
+	loop.Every(ctx, set.env.Process, time.Second, func() {
+		for _, s := range set.Shards() {
+			if set.env.disk.Load().Filling && !s.Replica.Status().Current {
+				s.learnConfirmed(ctx)
+			}
+		}
+	})
+}
+
+// trimFeeds deletes what need not be kept.
+func trimFeeds(ctx context.Context, set *Set) {
+	loop.Every(ctx, set.env.Process, time.Second, func() {
+		for _, s := range set.Shards() {
+			generation := s.generation.Load()
+			if err := s.trim(); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
+				set.env.Logger.Warn("cannot trim a feed", "shard", s.number, "error", err)
+			}
+		}
+	})
+}
+
+func mendFeeds(ctx context.Context, set *Set) {
+	failedAt := map[int]time.Duration{} // by shard
+	loop.Every(ctx, set.env.Process, mendEvery, func() {
+		for _, s := range set.Shards() {
+			at, failed := failedAt[s.number]
+			if !s.damaged() {
+				delete(failedAt, s.number)
+				continue
+			}
+			if failed && set.env.Process.Now()-at < mendRetry {
+				continue
+			}
+			if err := s.mend(ctx); err == nil {
+				set.env.Logger.Warn("a feed was corrupt or missing, and has been mended from the other replicas", "shard", s.number)
+			} else {
+				failedAt[s.number] = set.env.Process.Now()
+				if !failed {
+					set.env.Logger.Error("a feed is corrupt or missing, and cannot be mended yet", "shard", s.number, "error", err)
+				}
+			}
+		}
+	})
+}
+
+// tableBytes sets the length of the log, as the checkpoints' own size does. Only a quarter
+// counts, since a byte of compact entries takes far longer to replay than one of a table to load.
+func tableBytes(set *Set) (total int64) {
+	for _, s := range set.Shards() {
+		total += s.tables.Bytes() / 4
+	}
+	return total
+}
+
+// removeOrphanFeeds finishes the dropping of replicas that a crash cut short.
+// It runs once the stored groups have started, and before the placer.
+func removeOrphanFeeds(set *Set) {
+	for number, placement := range set.env.Layout.Get().Shards {
+		if set.groups[number].Load() != nil || slices.Contains(placement.Nodes, set.env.ID) {
+			continue
+		}
+		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number))); err != nil {
+			set.env.Logger.Warn("cannot delete the feeds of a replica that has moved", "shard", number, "error", err)
+		}
+	}
+}
+
+// trim gives this shard an equal part of the node's history. Readings that a
+// consumer has not confirmed are never history.
+func (s *Shard) trim() error {
+	env := s.env
+	readings, verdicts := env.disk.Load().HistoryRoom(env.HistoryBytes)
+	since, exhausted := env.Process.Wall().Add(-env.History), env.disk.Load().Exhausted
+	return errors.Join(
+		s.Readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Since: since, MaxBytes: env.shardsPart(readings), PastCheckpoint: exhausted}),
+		s.kept.Trim(feed.Retention{Needed: s.summary.Load().kept.First, PastCheckpoint: exhausted}),
+		s.Verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Since: since, MaxBytes: env.shardsPart(verdicts), PastCheckpoint: exhausted}))
+}

@@ -1,0 +1,173 @@
+// Package layout keeps a node's copy of the topology.
+package layout
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// Layout is the newest topology that this node has heard of. It is kept in a
+// file, so that a node starts without the metadata group:
+//
+//	| CRC-32 of the rest (4) | version (1) | node id (4) | cluster's length (1) | cluster | api.Topology |
+//
+// The cluster is the key id of its first authority, and is empty before the first start.
+type Layout struct {
+	cfg  Config
+	path string
+
+	writing loop.Lock // the file
+	top     atomic.Pointer[api.Topology]
+}
+
+const version = 1
+
+// Config says whose layout it is, and where.
+type Config struct {
+	Dir     string
+	Node    uint32
+	Cluster []byte
+	// Ask returns the newest topology that some node gives, or an empty one.
+	Ask func(context.Context) *api.Topology
+
+	FS      vfs.FS
+	Process loop.Process
+	Logger  *slog.Logger
+}
+
+func newLayout(cfg Config) *Layout {
+	return &Layout{cfg: cfg, path: filepath.Join(cfg.Dir, "topology"), writing: loop.NewLock(1)}
+}
+
+// Create stores a new node's first topology.
+func Create(cfg Config, top *api.Topology) (*Layout, error) {
+	l := newLayout(cfg)
+	l.top.Store(top)
+	return l, l.save(top)
+}
+
+// Open reads the topology from disk. If it is missing or corrupt, it
+// asks the other nodes, until one lists this node.
+func Open(ctx context.Context, cfg Config) (*Layout, error) {
+	l := newLayout(cfg)
+	if err := vfs.MakeDir(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
+	top, err := l.load()
+	for attempt := 0; err == nil && topology.Find(top, l.cfg.Node) == nil; attempt++ {
+		if attempt%50 == 0 {
+			l.cfg.Logger.Info("no topology on disk lists this node: asking the nodes that its credential names")
+		}
+		top = cfg.Ask(ctx)
+		loop.Sleep(ctx, l.cfg.Process, 100*time.Millisecond)
+		err = ctx.Err()
+	}
+	if err == nil {
+		l.Adopt(top)
+	}
+	return l, err
+}
+
+// load returns an empty topology if the file is missing or corrupt.
+func (l *Layout) load() (*api.Topology, error) {
+	const head = 10
+	top := &api.Topology{}
+	data, err := vfs.ReadFile(l.cfg.FS, l.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return top, nil
+	case err != nil:
+		return nil, err
+	case len(data) < head || len(data) < head+int(data[9]) || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]):
+		l.cfg.Logger.Warn("the stored topology is corrupt", "path", l.path)
+		return top, nil
+	case data[4] != version:
+		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", l.path, data[4], version)
+	}
+	node, cluster := binary.LittleEndian.Uint32(data[5:]), data[head:head+int(data[9])]
+	if len(cluster) > 0 && !bytes.Equal(cluster, l.cfg.Cluster) {
+		return nil, fmt.Errorf("%s belongs to another cluster than the credential", filepath.Dir(l.path))
+	}
+	if node != l.cfg.Node {
+		return nil, fmt.Errorf("%s belongs to node %d, and the credential to node %d", filepath.Dir(l.path), node, l.cfg.Node)
+	}
+	return top, top.UnmarshalVT(data[head+len(cluster):])
+}
+
+func (l *Layout) save(top *api.Topology) error {
+	body, err := top.MarshalVT()
+	if err != nil {
+		return err
+	}
+	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, version}, l.cfg.Node)
+	data = slices.Concat(data, []byte{byte(len(l.cfg.Cluster))}, l.cfg.Cluster, body)
+	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
+	return vfs.WriteFile(l.cfg.FS, l.path, data)
+}
+
+// Get returns the topology, which must not be changed.
+func (l *Layout) Get() *api.Topology { return l.top.Load() }
+
+// Adopt takes a topology if it is newer, and stores it in the background.
+func (l *Layout) Adopt(top *api.Topology) {
+	for {
+		old := l.Get()
+		if top.Version <= old.GetVersion() {
+			return
+		}
+		if l.top.CompareAndSwap(old, top) {
+			break
+		}
+	}
+	l.cfg.Process.Go(func() {
+		loop.Await(l.cfg.Process, l.writing)
+		defer l.writing.Release()
+		if err := l.save(l.Get()); err != nil {
+			l.cfg.Logger.Warn("cannot store the topology; peers will supply it after a restart", "error", err)
+		}
+	})
+}
+
+// Servers returns the addresses that stations should use.
+func (l *Layout) Servers() []string {
+	var addresses []string
+	for _, n := range l.Get().Nodes {
+		if n.State == api.NodeState_NODE_STATE_ACTIVE {
+			addresses = append(addresses, n.Address)
+		}
+	}
+	return addresses
+}
+
+// Raised reports whether the whole cluster knows this release's formats.
+func (l *Layout) Raised() bool { return l.Get().Level >= topology.Level }
+
+// Rewrite changes the topology on this node alone, and takes the result only once it is stored.
+func (l *Layout) Rewrite(change func(*api.Topology) (*api.Topology, error)) (*api.Topology, error) {
+	loop.Await(l.cfg.Process, l.writing)
+	defer l.writing.Release()
+	next, err := change(l.Get())
+	if err != nil {
+		return nil, err
+	}
+	if err := l.save(next); err != nil {
+		return nil, err
+	}
+	l.Adopt(next)
+	return next, nil
+}

@@ -1,0 +1,101 @@
+// Package peers calls the control service of any node, this one included.
+package peers
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/mesh"
+	"fernmoor.example/reweave/internal/server/routing"
+)
+
+// Peers is a node's way to call the others.
+type Peers struct {
+	Self    uint32
+	Process loop.Process
+	Mesh    *mesh.Mesh
+	Router  *routing.Router
+	// Connect returns a peer's service. epoch changes when the mesh has had to connect again.
+	Connect func(peer, epoch uint32) (control.PeerClient, error)
+	// Own is this node's service.
+	Own control.PeerServer
+}
+
+// Client returns a node's service, which may be this node's own.
+func (p *Peers) Client(id uint32) (control.PeerClient, error) {
+	if id == p.Self {
+		return control.NewPeerClient(direct{server: p.Own}), nil
+	}
+	if !p.Mesh.Alive(id) {
+		return nil, status.Errorf(codes.Unavailable, "node %d gets no answer from it", p.Self)
+	}
+	return p.Connect(id, p.Mesh.Epoch(id))
+}
+
+// Method is one of control.PeerClient's.
+type Method[Request, Reply any] = func(control.PeerClient, context.Context, Request, ...grpc.CallOption) (*Reply, error)
+
+// Ask calls a node, for a bounded time.
+func Ask[Request, Reply any](ctx context.Context, p *Peers, id uint32, method Method[Request, Reply], request Request) (*Reply, error) {
+	const patience = 5 * time.Second
+	peer, err := p.Client(id)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := p.Process.WithTimeout(ctx, patience)
+	defer cancel()
+	return method(peer, ctx, request)
+}
+
+// AskLeader calls the leader of a shard.
+func AskLeader[Request, Reply any](ctx context.Context, p *Peers, number uint32, method Method[Request, Reply], request Request) (*Reply, error) {
+	if uint64(number) >= uint64(p.Router.Shards().Count) {
+		return nil, status.Errorf(codes.InvalidArgument, "there is no shard %d", number)
+	}
+	leader := p.Router.Leader(int(number)).Node
+	if leader == 0 {
+		return nil, status.Errorf(codes.Unavailable, "shard %d has no leader", number)
+	}
+	peer, err := p.Client(leader)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := method(peer, ctx, request)
+	if status.Code(err) == codes.Unimplemented {
+		return nil, status.Errorf(codes.FailedPrecondition, "node %d has yet to be upgraded", leader)
+	}
+	return reply, err
+}
+
+// FullestModels returns the fullest models that a peer has.
+func (p *Peers) FullestModels(ctx context.Context) (fullest []byte, err error) {
+	const ask = 2
+	ctx, cancel := p.Process.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	answers := 0
+	for _, id := range slices.Sorted(maps.Keys(p.Router.Alive())) {
+		peer, err := p.Client(id)
+		if err != nil || answers == ask {
+			continue
+		}
+		if models, err := peer.GetModels(ctx, &control.GetModelsRequest{}); err == nil {
+			answers++
+			if len(models.Saved) > len(fullest) {
+				fullest = models.Saved
+			}
+		}
+	}
+	if answers == 0 {
+		return nil, errors.New("no peer has given its models")
+	}
+	return fullest, nil
+}

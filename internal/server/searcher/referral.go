@@ -1,0 +1,35 @@
+package searcher
+
+import (
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/server/mesh"
+)
+
+// Seek looks a copy up in this node's index of senders, and refers it to the
+// shard of each meter that may have sent it.
+func (s *Searcher) Seek(stray *control.Stray) {
+	lengths := s.node.Intake.Lengths()
+	for r := range shard.Reports(stray.Report) {
+		for _, addr := range search.Addresses(s.node.Historian.Index, lengths, r.Frame()) {
+			stray.Sender = uint32(addr)
+			s.refer(stray)
+		}
+	}
+}
+
+func (s *Searcher) refer(stray *control.Stray) {
+	s.node.Router.Refer(shard.OfAddr(frame.NwkAddr(stray.Sender), s.cfg.Shards), stray)
+}
+
+// seekElsewhere asks the peers to seek, unless this node's index covers every shard.
+func (s *Searcher) seekElsewhere(stray *control.Stray) {
+	if s.node.Historian.Predicts() && s.node.Historian.Indexed() < s.cfg.Shards {
+		body := control.Encode(stray)
+		for _, peer := range s.node.Router.Living() {
+			s.node.Mesh.Queue(peer, mesh.Seek, body) // it goes with the next pulse
+		}
+	}
+}

@@ -1,0 +1,99 @@
+// Package searcher runs a search.Pool, and connects it to the shards and the other nodes.
+package searcher
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/historian"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/mesh"
+	"fernmoor.example/reweave/internal/server/metrics"
+	"fernmoor.example/reweave/internal/server/routing"
+)
+
+// A search worker lets other goroutines have its core after this long.
+const yieldEvery = 200 * time.Microsecond
+
+// Node is the parts of a node that the search uses.
+type Node struct {
+	Process   loop.Process
+	Mesh      *mesh.Mesh
+	Router    *routing.Router
+	Intake    *intake.Intake
+	Historian *historian.Historian
+	Metrics   *metrics.Node
+}
+
+// Searcher is one node's.
+type Searcher struct {
+	node         Node
+	cfg          search.Config
+	pool         *search.Pool
+	due          chan struct{}
+	straysQueued atomic.Bool
+}
+
+// New fills in the functions that cfg lacks.
+func New(node Node, cfg search.Config) *Searcher {
+	s := &Searcher{node: node, due: loop.NewBell()}
+	cfg.Now, cfg.Wake, cfg.Busy = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Busy
+	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
+	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, shard.NewArrivals()
+	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
+	s.cfg, s.pool = cfg, search.New(cfg)
+	return s
+}
+
+// Pool returns the copies that wait.
+func (s *Searcher) Pool() *search.Pool { return s.pool }
+
+// Arrivals returns where the node's replicas note the frames that they deliver.
+func (s *Searcher) Arrivals() *shard.Arrivals { return s.cfg.Arrivals }
+
+// Work runs one of the pool's workers.
+func (s *Searcher) Work(ctx context.Context) {
+	p, worker := s.node.Process, s.pool.NewWorker()
+	for yieldedAt := p.Now(); ctx.Err() == nil; {
+		if !worker.Step() {
+			if s.straysQueued.Swap(false) { // or else they go with the next pulse
+				s.node.Mesh.Flush()
+			}
+			p.Wait(ctx, s.due, loop.Forever)
+			yieldedAt = p.Now()
+		} else if p.Now()-yieldedAt > yieldEvery {
+			loop.Sleep(ctx, p, 0)
+			yieldedAt = p.Now()
+		}
+	}
+}
+
+func (s *Searcher) try(number int, candidates *control.Candidates, found func(finding []byte)) {
+	s.node.Router.Try(number, candidates, func(finding []byte, ok bool) {
+		if !ok {
+			s.node.Metrics.SearchDropped()
+		} else if len(finding) > 0 {
+			found(finding)
+		}
+	})
+}
+
+func (s *Searcher) sendStray(to uint32, stray *control.Stray) {
+	s.node.Mesh.Queue(to, mesh.Stray, control.Encode(stray))
+	s.straysQueued.Store(true)
+}
+
+// Gather takes another node's stray.
+func (s *Searcher) Gather(from uint32, stray *control.Stray) {
+	for r := range shard.Reports(stray.Report) {
+		if l := r.Layout(s.cfg.Format); l != nil && l.Profile() != frame.Plain {
+			s.pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: r, Origin: from})
+		}
+	}
+}

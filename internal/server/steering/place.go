@@ -1,0 +1,123 @@
+package steering
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/hosted"
+)
+
+const placeEvery = 100 * time.Millisecond
+
+// Placer makes this node's replicas and leaderships follow the topology.
+type Placer struct {
+	Node
+	Watcher   *Watcher
+	DeadAfter time.Duration
+	// TopologyChanged is called for each new one.
+	TopologyChanged func()
+
+	top     *api.Topology
+	fit     []uint32 // the nodes that leaders was computed for
+	leaders []uint32
+	marking loop.Lock // held while a node's state is being changed
+}
+
+// Run places until ctx ends.
+func (p *Placer) Run(ctx context.Context) {
+	p.marking = loop.NewLock(1)
+	loop.Every(ctx, p.Process, placeEvery, func() { p.Step(ctx) })
+}
+
+// Step is one round of Run.
+func (p *Placer) Step(ctx context.Context) {
+	top, alive := p.Layout.Get(), p.Router.Alive()
+	changed := top != p.top
+	p.top = top
+	if changed {
+		p.meetPeers()
+		p.TopologyChanged()
+		p.Intake.SetBarred(topology.Barred(top))
+	}
+	fit := p.followFitness(ctx, alive)
+	if len(fit) == 0 && p.Replicas.Disk().Full { // if all are full, they share the work
+		fit = append(slices.Sorted(maps.Keys(alive)), p.ID)
+	}
+	if changed || !slices.Equal(fit, p.fit) {
+		p.fit, p.leaders = fit, topology.Leaders(top, func(node uint32) bool { return slices.Contains(fit, node) })
+	}
+	for group, placement := range topology.Groups(top) {
+		p.placeGroup(group, placement, alive)
+	}
+}
+
+func (p *Placer) meetPeers() {
+	for _, node := range p.top.Nodes {
+		if node.State == api.NodeState_NODE_STATE_REMOVED {
+			p.Router.Forget(node.Id)
+		}
+	}
+	p.Mesh.SetPeers(topology.Peers(p.top, p.ID))
+}
+
+// followFitness marks nodes dead or active, and returns those that are fit to lead.
+func (p *Placer) followFitness(ctx context.Context, alive map[uint32]*control.Beacon) (fit []uint32) {
+	a := p.Watcher.Assessment()
+	for _, node := range p.top.Nodes {
+		peer, self := a.Peers[node.Id], node.Id == p.ID
+		if self || alive[node.Id] != nil {
+			p.mark(ctx, node, api.NodeState_NODE_STATE_DEAD, api.NodeState_NODE_STATE_ACTIVE)
+		} else if peer.Silent >= p.DeadAfter {
+			p.mark(ctx, node, api.NodeState_NODE_STATE_ACTIVE, api.NodeState_NODE_STATE_DEAD)
+		}
+		if peer.Lost() && alive[node.Id] == nil {
+			p.Router.Forget(node.Id)
+		}
+		if peer.Fit || self && a.Unfit == "" {
+			fit = append(fit, node.Id)
+		}
+	}
+	return fit
+}
+
+// mark changes a node's state, if this node leads the metadata group.
+func (p *Placer) mark(ctx context.Context, node *api.Node, from, to api.NodeState) {
+	if node.State != from || p.Router.Leader(p.Shards).Node != p.ID {
+		return
+	}
+	if !loop.Try(p.marking) {
+		return
+	}
+	p.Process.Go(func() {
+		defer p.marking.Release()
+		_, err := p.Router.Execute(ctx, p.Shards, &control.Command{Op: &control.Command_Mark{Mark: &api.Node{Id: node.Id, State: to}}})
+		p.Logger.Warn("marking a node", "peer", node.Id, "state", to.String(), "error", err)
+	})
+}
+
+func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint32]*control.Beacon) {
+	h, belongs := p.Replicas.Get(group), slices.Contains(placement.Nodes, p.ID)
+	wanted := p.Replicas.TakeWanted(group)
+	switch leader := p.Router.Leader(group); {
+	case h == nil && !belongs && !wanted:
+		return
+	case h == nil:
+		h = p.Replicas.Start(group)
+	case !belongs && leader.Settled && alive[leader.Node].GetTopologyVersion() == p.top.Version && h.OutSince(p.top, p.Process.Now()):
+		p.Replicas.Drop(h)
+		return
+	}
+	// Nodes that disagree on who is fit would pass a group back and forth.
+	preferred := p.leaders[group]
+	if p.Process.Now()-h.LedSince() < 500*time.Millisecond && !p.Watcher.stopping.Load() {
+		preferred = 0
+	}
+	h.Place(hosted.MembersOf(placement), replica.NodeID(preferred))
+}

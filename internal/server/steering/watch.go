@@ -1,0 +1,172 @@
+// Package steering has the loops that bring a node into line with its own health and
+// the topology. Packages fitness and topology decide, and this one acts.
+package steering
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/server/mesh"
+	"fernmoor.example/reweave/internal/server/metrics"
+	"fernmoor.example/reweave/internal/server/routing"
+)
+
+// Node is the parts of a node that are steered.
+type Node struct {
+	ID      uint32
+	Shards  int // and so the number of the metadata group
+	Process loop.Process
+	Logger  *slog.Logger
+
+	Layout   *layout.Layout
+	Mesh     *mesh.Mesh
+	Router   *routing.Router
+	Intake   *intake.Intake
+	Pool     *search.Pool
+	Replicas *hosted.Set
+	Metrics  *metrics.Node
+}
+
+// Watcher shows a fitness.Judge what the node sees, acts on its assessment, and tells the others.
+type Watcher struct {
+	Node
+	assessment atomic.Pointer[fitness.Assessment]
+	stopping   atomic.Bool
+
+	judge    fitness.Judge
+	beacon   control.Beacon
+	lastTick time.Duration
+}
+
+// NewWatcher returns one that holds the node unfit until it runs.
+func NewWatcher(n Node) *Watcher {
+	w := &Watcher{Node: n, beacon: control.Beacon{Level: topology.Level}}
+	w.assessment.Store(&fitness.Assessment{Unfit: "starting"})
+	return w
+}
+
+// Assessment returns the latest.
+func (w *Watcher) Assessment() *fitness.Assessment { return w.assessment.Load() }
+
+// Run judges until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	w.lastTick = w.Process.Now()
+	ticker := loop.NewTicker(w.Process, timing.Watch)
+	for w.tick(ctx); ctx.Err() == nil; {
+		w.beacon.Leads = w.Router.Claims()
+		w.Mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon))
+		if ticker.Wait(ctx, w.Router.Changed()) {
+			w.tick(ctx)
+		} else {
+			loop.Sleep(ctx, w.Process, time.Millisecond) // groups change hands in flocks
+		}
+	}
+}
+
+func (w *Watcher) tick(ctx context.Context) {
+	held := w.timeTick(ctx)
+	top := w.Layout.Get()
+	o := w.observe(top, held)
+	a := w.judge.Assess(o, w.Process.Awake())
+	was := w.assessment.Swap(a)
+
+	b := &w.beacon
+	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
+	b.FsyncUs, b.RoundTripUs = uint32(a.Fsync.Microseconds()), uint32(a.RoundTrip.Microseconds())
+	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
+	b.Prefixes = w.Replicas.Prefixes()
+
+	w.Intake.SetDoor(a.Door)
+	w.Intake.SetRoundTrip(a.LeastRoundTrip)
+	w.Intake.Move(a.MoveStations)
+	if a.Door == fitness.Shut {
+		w.Router.AbandonReports()
+	}
+	w.Replicas.Host().Shed(a.Shed)
+	w.Metrics.SetFsync(o.Disk.Fsync)
+
+	if a.Started && !was.Started {
+		w.Logger.Info("ready", "after", w.Process.Now().Round(time.Millisecond).String())
+	}
+	if a.Door != was.Door {
+		w.Logger.Info("the door to stations has changed", "door", a.Door.String(), "peers_heard", len(o.Alive), "unreachable_shards", o.Unreachable)
+	}
+	if a.Unfit != was.Unfit {
+		w.Logger.Info("fitness to lead has changed", "fit", !b.Unfit, "cause", a.Unfit, "fsync_us", b.FsyncUs, "round_trip_us", b.RoundTripUs)
+	}
+}
+
+// timeTick returns how long this process is being held up: by how much the tick
+// is late, and the wait for a turn behind the goroutines that are ready to run.
+func (w *Watcher) timeTick(ctx context.Context) (held time.Duration) {
+	loop.Sleep(ctx, w.Process, 0)
+	now := w.Process.Now()
+	held, w.lastTick = max(0, now-w.lastTick-timing.Watch), now
+	return held
+}
+
+func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observations {
+	health, alive := w.Replicas.Host().Health(), w.Router.Alive()
+	w.beacon.GoBetween = w.Router.FindGoBetween(topology.Peers(top, w.ID), alive)
+	o := &fitness.Observations{
+		State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
+		Busy: w.Intake.Busy(), Stations: w.Intake.Streams(),
+		Shards: uint32(w.Shards), Detour: w.Router.HasDetour(), ReplicasReady: w.replicasReady(top),
+		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil, Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
+		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
+	}
+	for group := range w.Shards {
+		if !w.Router.Reachable(group) {
+			o.Unreachable++
+		}
+	}
+	for _, peer := range o.Peers {
+		if trip, known := w.Mesh.RoundTrip(peer); known {
+			o.RoundTrips[peer] = trip
+		}
+	}
+	return o
+}
+
+func (w *Watcher) replicasReady(top *api.Topology) bool {
+	for group, placement := range topology.Groups(top) {
+		if !slices.Contains(placement.Nodes, w.ID) {
+			continue
+		}
+		h := w.Replicas.Get(group)
+		if h == nil {
+			return false
+		}
+		if s := h.Reported(); !s.Ready || !slices.Contains(s.Voters, replica.NodeID(w.ID)) {
+			return false
+		}
+	}
+	return true
+}
+
+// HandOver waits, for a bounded time, until this node leads nothing and its
+// stations have left.
+func (w *Watcher) HandOver(ctx context.Context) {
+	w.Logger.Info("handing over")
+	w.stopping.Store(true)
+	for deadline := w.Process.Now() + timing.HandOver; w.Process.Now() < deadline && fitness.AnyFit(w.Router.Alive()); {
+		if len(w.Router.Claims()) == 0 && w.Intake.Streams() == 0 {
+			return
+		}
+		loop.Sleep(ctx, w.Process, 20*time.Millisecond)
+	}
+}
