@@ -13,7 +13,7 @@ const (
 	// Hold is how long a damaged copy waits for its siblings and its search.
 	Hold = 4 * time.Second
 	// HoldAtMost bounds that, when an election has interrupted it.
-	HoldAtMost = 6 * time.Second
+	HoldAtMost = 5200 * time.Millisecond
 	// ShardTick is how often it looks at the time, though no request comes.
 	ShardTick = 100 * time.Millisecond
 	// CommitWait is the age of its oldest uncommitted entry at which it refuses reports.

@@ -43,11 +43,11 @@ func (c *Core) tickElection() {
 	c.maybeCampaign()
 }
 
-// greetFollowers lets them know this boot, to which they may have to be witnesses.
+// greetFollowers lets them know this boot, to which they may have to be witnesses. Their answers show who is in touch.
 func (c *Core) greetFollowers() {
 	for _, id := range c.members.all {
 		if id != c.opts.ID && id != c.leader {
-			c.hello(id, flagAnswer)
+			c.hello(id, 0)
 		}
 	}
 }

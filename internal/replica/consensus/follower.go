@@ -12,13 +12,15 @@ type peer struct {
 	heard    ticks
 	lagged   ticks // when it last said that its disk lags
 	gone     bool
-	// blank and full are as of its last reply to this replica as its leader.
-	blank, full bool
+	// blank, full and bridge are as of its last reply to this replica as its leader.
+	blank, full, bridge bool
 
 	// last and led come from its latest Hello, at greeted.
 	greeted ticks
 	last    EntryID
 	led     bool
+	// echoed is when it last answered one.
+	echoed ticks
 
 	// fence is its boot as known when this replica last became a candidate.
 	fence uint64
@@ -133,7 +135,9 @@ func (c *Core) onHello(from NodeID, m *Message) {
 		c.leaderLost()
 		c.drain()
 	}
-	if !m.has(flagAnswer) {
+	if m.has(flagAnswer) {
+		p.echoed = c.now
+	} else {
 		c.hello(from, flagAnswer)
 	}
 	if c.leader != 0 {

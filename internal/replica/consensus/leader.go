@@ -13,7 +13,7 @@ import (
 const (
 	settleFor = second / 2 // before a leader hands over merely by preference
 	// If commits take slowCommit, it waits for the verdicts that its own election held up.
-	slowCommit, settleSlowlyFor = 3, ticks(timing.HoldAtMost / TickInterval)
+	slowCommit, settleSlowlyFor = 3, ticks((timing.HoldAtMost + timing.CommitWait) / TickInterval)
 	handoverTimeout             = 6
 	handoverPause               = 2 * second // after one that timed out
 )
@@ -66,7 +66,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 	if p := c.peer(from); led && m.Term == c.Term {
 		p.answered, p.blank = c.now, m.has(flagBlank)
 		if m.Kind == HeartbeatReply {
-			p.full = m.has(flagFull)
+			p.full, p.bridge = m.has(flagFull), m.has(flagBridge)
 		}
 		if !m.has(flagStalled) {
 			p.worked = c.now

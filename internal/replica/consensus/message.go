@@ -64,6 +64,7 @@ const (
 	flagLagging                    // a write has been waiting for the sender's disk; to a leader, also that one would
 
 	flagBlank  = flagOutsider // a reply from a replica that remembers nothing of the group
+	flagBridge = flagForce    // a HeartbeatReply from a replica that is in touch with the other voters too
 	flagFull   = flagLed      // a HeartbeatReply from a replica whose disk is full
 	flagSpared = flagAnswer   // a Heartbeat to such a replica, while the group can do without it
 )

@@ -119,6 +119,9 @@ func (c *Core) forward(r *pb.Message) {
 		if c.full {
 			m.Flags |= flagFull
 		}
+		if c.bridges(to) {
+			m.Flags |= flagBridge
+		}
 	case m.Kind == Append && len(m.Entries) == 0 && c.mute:
 		return
 	}

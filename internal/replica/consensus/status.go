@@ -77,7 +77,7 @@ func (c *Core) waitingForLog() string {
 		return "receiving a snapshot"
 	case c.leader == 0:
 		return c.waitingForLeader()
-	case c.deferring && (c.role == raft.StateLeader || c.behind()):
+	case c.deferring && (c.role == raft.StateLeader || c.shedding || c.behind()):
 		return "waiting for this node's slow disk to take the feeds"
 	case c.role == raft.StateLeader && c.applied.Term == c.Term && !c.leading:
 		return "waiting for a second copy on " + nodes(c.acquaintances(), "or")

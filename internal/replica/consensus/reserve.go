@@ -1,0 +1,24 @@
+package consensus
+
+import "slices"
+
+// Once a voter is demoted, the group cannot lose either of the other two. So one that
+// does not follow keeps its vote for as long as it could still be half of a majority.
+
+// inTouchFor outlasts one lost greeting.
+const inTouchFor = 5 * second / 2
+
+// bridges says whether every voter but the leader answers this follower, with a disk that takes writes.
+func (c *Core) bridges(leader NodeID) bool {
+	return !slices.ContainsFunc(c.members.voters, func(id NodeID) bool {
+		p := c.peer(id)
+		return id != leader && id != c.opts.ID && (p.gone || c.now-p.echoed >= inTouchFor || p.flags&flagStalled != 0)
+	})
+}
+
+// inReserve says whether a voter only spares its full disk, or only its link to this leader is cut.
+func (c *Core) inReserve(id NodeID) bool {
+	p := c.peer(id)
+	sparing := p.full && c.now-p.answered < inTouchFor && c.now-p.lagged >= slowFor
+	return sparing || slices.ContainsFunc(c.members.voters, func(other NodeID) bool { return other != id && c.peer(other).bridge })
+}
