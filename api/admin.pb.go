@@ -1208,7 +1208,11 @@ type ListMetersRequest struct {
 	// 0, or the last page's next.
 	From uint32 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	// If set, only the sessions that are worse served than this.
-	WorseThan     *MeterTrouble `protobuf:"bytes,3,opt,name=worse_than,json=worseThan,proto3" json:"worse_than,omitempty"`
+	WorseThan *MeterTrouble `protobuf:"bytes,3,opt,name=worse_than,json=worseThan,proto3" json:"worse_than,omitempty"`
+	// If set, only the current sessions that have had a reading, but none from this day on.
+	SilentSinceDay uint32 `protobuf:"varint,4,opt,name=silent_since_day,json=silentSinceDay,proto3" json:"silent_since_day,omitempty"`
+	// Count the sessions, and list none.
+	CountOnly     bool `protobuf:"varint,5,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,11 +1268,26 @@ func (x *ListMetersRequest) GetWorseThan() *MeterTrouble {
 	return nil
 }
 
+func (x *ListMetersRequest) GetSilentSinceDay() uint32 {
+	if x != nil {
+		return x.SilentSinceDay
+	}
+	return 0
+}
+
+func (x *ListMetersRequest) GetCountOnly() bool {
+	if x != nil {
+		return x.CountOnly
+	}
+	return false
+}
+
 type MeterPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []*ListedSession       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// 0 after the last page.
 	Next          uint32 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,11 +1336,20 @@ func (x *MeterPage) GetNext() uint32 {
 	return 0
 }
 
+func (x *MeterPage) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type ListedSession struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its state is current or superseded. Only GetMeter tells a pending one from the current.
-	Info          *SessionInfo  `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Trouble       *MeterTrouble `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Info    *SessionInfo  `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Trouble *MeterTrouble `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Of its latest reading, in days from 1970; 0 if none is known.
+	LastDay       uint32 `protobuf:"varint,3,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1396,13 @@ func (x *ListedSession) GetTrouble() *MeterTrouble {
 		return x.Trouble
 	}
 	return nil
+}
+
+func (x *ListedSession) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
 }
 
 type StatusRequest struct {
@@ -2845,18 +2880,23 @@ const file_admin_proto_rawDesc = "" +
 	"\bfailures\x18\x03 \x03(\v2\x13.reweave.v1.VerdictR\bfailures\x121\n" +
 	"\x15readings_from_unix_ms\x18\x04 \x01(\x03R\x12readingsFromUnixMs\x121\n" +
 	"\x15failures_from_unix_ms\x18\x05 \x01(\x03R\x12failuresFromUnixMs\x12\x1a\n" +
-	"\bcomplete\x18\x06 \x01(\bR\bcomplete\"v\n" +
+	"\bcomplete\x18\x06 \x01(\bR\bcomplete\"\xbf\x01\n" +
 	"\x11ListMetersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
 	"\n" +
-	"worse_than\x18\x03 \x01(\v2\x18.reweave.v1.MeterTroubleR\tworseThan\"V\n" +
+	"worse_than\x18\x03 \x01(\v2\x18.reweave.v1.MeterTroubleR\tworseThan\x12(\n" +
+	"\x10silent_since_day\x18\x04 \x01(\rR\x0esilentSinceDay\x12\x1d\n" +
+	"\n" +
+	"count_only\x18\x05 \x01(\bR\tcountOnly\"l\n" +
 	"\tMeterPage\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.reweave.v1.ListedSessionR\bsessions\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"p\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x8b\x01\n" +
 	"\rListedSession\x12+\n" +
 	"\x04info\x18\x01 \x01(\v2\x17.reweave.v1.SessionInfoR\x04info\x122\n" +
-	"\atrouble\x18\x02 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\"'\n" +
+	"\atrouble\x18\x02 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x12\x19\n" +
+	"\blast_day\x18\x03 \x01(\rR\alastDay\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\"o\n" +
 	"\rClusterStatus\x120\n" +

@@ -32,6 +32,20 @@ A property test delivers in any order, over 600 counters, and compares with the 
 Left inexact: if more than 2,048 sessions of a shard begin with a gap, and get readings from before their first after 128 later ones,
 those take back losses of others. The total never falls below zero.
 
+## What no gap shows yet
+
+A gap needs a later reading. So a dead meter, a wrong key and a network that had stopped all left `lost` at zero, beside a banner.
+
+| option | why not, or why |
+|---|---|
+| Add an estimate to `lost` | It would no longer equal the holes in the feed, and every late reading would have to find its estimate to take back |
+| Learn each meter's period, and count the readings that it owes | 6 bytes a meter, a sweep in the state machine, and nothing for a meter whose key was wrong from the start |
+| A bit for "heard today", outside the state | Forgotten at each restart, and so different on each replica |
+| The day of the last reading in the session's row | Chosen for single meters: 2 bytes each, or 54 MB of a node, written once a day. `report` counts those with no reading yesterday or today |
+| `overdue`, worked out by `status` from what it has | Chosen for the minutes after a fault: the kept frames while a registry alert stands, and the mean rate over a silence |
+
+`overdue` does not estimate what a part of the stations miss, since their meters may be heard by others.
+
 ## By day, type and station
 
 Every shard hears every station, so a day of 1,800 stations is 48 x 1,800 rows, or 6 MB of a node. A year would be 2 GB. The full cross of day, type and station

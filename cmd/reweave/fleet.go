@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -29,11 +30,18 @@ func (c *metersHistoryCmd) Run(ctx context.Context) error {
 	})
 }
 
-type metersExportCmd struct{ connection }
+type metersExportCmd struct {
+	connection
+	Silent bool `help:"Only the meters that have had a reading, but none yesterday or today."`
+}
 
 func (c *metersExportCmd) Run(ctx context.Context) error {
+	request := new(api.ListMetersRequest)
+	if c.Silent {
+		request = report.Silent(time.Now())
+	}
 	return c.with(func(admin *client.Client) error {
-		sessions, err := report.Export(ctx, admin, os.Stdout)
+		sessions, err := report.Export(ctx, admin, request, os.Stdout)
 		if err != nil {
 			return fmt.Errorf("the list is cut short, after %d sessions: %w", sessions, err)
 		}

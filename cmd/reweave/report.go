@@ -47,14 +47,13 @@ type reportCmd struct {
 
 func (c *reportCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
-		request := report.Request(c.Since.time)
-		accounts, err := admin.GetAccounts(ctx, request)
+		r, err := report.Ask(ctx, admin, c.Since.time, time.Now())
 		if err != nil {
 			return err
 		}
 		if c.HTML {
-			return report.New(request, accounts).WritePage(os.Stdout)
+			return r.WritePage(os.Stdout)
 		}
-		return c.print(report.New(request, accounts))
+		return c.print(r)
 	})
 }

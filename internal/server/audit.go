@@ -19,9 +19,9 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 )
 
-// polled are the calls that a dashboard or a reader makes every second.
+// polled are the calls that a dashboard or a reader makes every second, or for each page of a list.
 var polled = map[string]bool{
-	api.Admin_GetStatus_FullMethodName: true, api.Admin_GetTicket_FullMethodName: true,
+	api.Admin_GetStatus_FullMethodName: true, api.Admin_GetTicket_FullMethodName: true, api.Admin_ListMeters_FullMethodName: true,
 	api.Feed_GetTopology_FullMethodName: true, api.Feed_Confirm_FullMethodName: true,
 }
 

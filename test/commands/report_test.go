@@ -138,3 +138,19 @@ func TestReportAgreesWithTheSimulator(t *testing.T) {
 	}
 	s.awaitFigures(want)
 }
+
+func TestAMeterThatHasGoneSilentIsCountedAndListed(t *testing.T) {
+	s := newSite(t)
+	fleet, station := s.register(3), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	heard := time.Now().Add(-60 * time.Hour)
+	s.check(station.Offer(fleet[0].report(0), heard))
+	s.transmit(station, 0, fleet[1])
+	s.delivered(2)
+	s.run("report", "no reading yesterday or today: 1.")
+	if list := s.run("meters export --silent", fmt.Sprintf("%016x", fleet[0].eui), heard.UTC().Format(time.DateOnly)); strings.Count(list, "\n") != 2 {
+		t.Errorf("the silent meters are\n%s", list)
+	}
+	s.transmit(station, 9, fleet[0])
+	s.awaitFigures(figures{3, 0, 8})
+	s.run("report --json", `"silent_meters":0`)
+}

@@ -119,9 +119,11 @@ type site struct {
 	admin *client.Client
 }
 
+// The stored verdicts grow older than any default history.
+const longHistory = "--history=2000000h"
+
 func start(t *testing.T, config localcluster.Config) *site {
-	// The stored verdicts grow older than any default history.
-	config.ServeFlags = func(uint32) []string { return []string{"--history=2000000h"} }
+	config.ServeFlags = func(uint32) []string { return []string{longHistory} }
 	s := &site{T: t, Cluster: clustertest.Start(t, config)}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
@@ -168,11 +170,20 @@ func (s *site) tail() []byte {
 	return must(cmd.Output())
 }
 
+// reweave runs a command that must succeed.
+func (s *site) reweave(args ...string) {
+	cmd := exec.CommandContext(s.ctx, clustertest.Binary(s), args...)
+	cmd.Env = append(os.Environ(), "REWEAVE_PASSPHRASE=TEST KEY of the backup")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		s.Fatalf("%v: %v\n%s", args, err, out)
+	}
+}
+
 // agent starts a station agent on the spool, and returns its address.
-func (s *site) agent() (*localcluster.Process, string) {
+func (s *site) agent(networkServer string) (*localcluster.Process, string) {
 	address := must(localcluster.FreeAddress())
 	p := &localcluster.Process{Log: s.path("agent.log"), Argv: []string{
-		clustertest.Binary(s), "station", "--credential", s.path("station.pem"), "--spool", s.path("spool"), "--listen", address, "--network-server", "none",
+		clustertest.Binary(s), "station", "--credential", s.path("station.pem"), "--spool", s.path("spool"), "--listen", address, "--network-server", networkServer,
 	}}
 	s.check(p.Start())
 	s.Cleanup(p.Kill)
@@ -257,6 +268,9 @@ func consumerOf(round int) string { return fmt.Sprint("billing/", round) }
 
 // spooled is the session whose next two readings wait in the stored spool.
 func spooled() session { return newSession(0, 5, 0) }
+
+// forTheServer is the frame that waits in the spool for the network server, from v3 on. It has been delivered.
+func forTheServer() []byte { return newSession(0, 3, 0).report(0).Frame }
 
 func (s *site) answerPath(name string) string { return s.path("answers/" + name + ".json") }
 

@@ -52,6 +52,7 @@ func TestFreeze(t *testing.T) {
 	s.fillFiles()
 	s.fillLog()
 	await.Until(s, "round 0 is resolved", func() bool { return held(s.totals()) == 0 })
+	s.reweave("backup", s.path("backup"), "--credential", s.Dir.Admin())
 	s.live(1)
 	totals := s.totals()
 	s.check(os.Mkdir(s.path("answers"), 0o700))
@@ -197,14 +198,18 @@ func (s *site) fillLog() {
 	}
 }
 
-// spool runs an agent while the cluster is down.
+// spool runs an agent while the cluster and the network server are down.
 func (s *site) spool() {
-	agent, address := s.agent()
+	agent, address := s.agent(semtechtest.Listen(s).LocalAddr().String())
 	forwarder := semtechtest.NewGateway(s, gateway, address)
 	forwarder.Pull()
 	for fcnt := range uint32(2) {
 		forwarder.Push(semtechtest.Heard(spooled().report(nextCounter+fcnt).Frame, 0, fcnt, 868.1))
 	}
+	forwarder.Push(semtechtest.Heard(forTheServer(), 1, 2, 868.1))
+	await.Until(s, "the network server's frame is spooled", func() bool {
+		return slices.ContainsFunc(must(filepath.Glob(s.path("spool/network-server/*.spool*"))), func(path string) bool { return must(os.Stat(path)).Size() > 0 })
+	})
 	s.check(agent.Stop(s.ctx))
 }
 

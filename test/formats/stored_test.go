@@ -23,6 +23,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
 // openStored starts this release on a copy of the stored cluster, whose three
@@ -163,7 +164,13 @@ func noDeliveredCounterReopens(t *testing.T, golden string) {
 
 	// The spool repeats one of the fresh readings, and adds the next.
 	want[string(spooled().payload(nextCounter+1))] = true
-	s.agent()
+	server := semtechtest.NewNetworkServer(t)
+	s.agent(server.Address())
+	if hasLaterMeters(golden) {
+		await.Until(s, "the network server gets its frame", func() bool {
+			return slices.ContainsFunc(server.Record().Uplinks, func(u semtechtest.Uplink) bool { return bytes.Equal(u.Data, forTheServer()) })
+		})
+	}
 	await.Until(s, "the spool empties", func() bool { return len(must(filepath.Glob(s.path("spool/*.spool*")))) == 0 })
 	s.wantNewReadings(before, want)
 }

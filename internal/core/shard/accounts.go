@@ -115,6 +115,9 @@ func (s *State) countReading(r row, fcnt uint32, first Report, air airtimes, reb
 	}
 	as, m := &s.accounts, session(s.sessions.at(r))
 	o := s.originOf(m, first)
+	if o.day > m.lastDay() {
+		le.PutUint16(s.sessions.editVolatile(r)[lastDayAt:], uint16(o.day))
+	}
 	for _, a := range as.open(o) {
 		a.add(deliveredAt, 1)
 		a.add(airtimeAt, air.spent)

@@ -179,3 +179,22 @@ func TestTheWorstServedAreCutInTheOrderShown(t *testing.T) {
 		t.Errorf("%d are worse than the sixth", len(page.Sessions))
 	}
 }
+
+func TestAMeterIsSilentUntilItsNextReading(t *testing.T) {
+	r, stopped, working := newRig(t), newMeter(1, frame.Strong, 0), newMeter(2, frame.Strong, 0)
+	r.put(stopped)
+	r.put(working)
+	r.put(newMeter(3, frame.Strong, 0))
+	r.bring(stopped, 0, 1, 100)
+	r.bring(working, 1, 1, 101)
+	r.bring(working, 0, 1, 99) // from a spool
+	r.elect()
+	request := &api.ListMetersRequest{SilentSinceDay: 101}
+	if got := r.state.ListSessions(request).Sessions; len(got) != 1 || got[0].Trouble.DevEui != stopped.DevEui || got[0].LastDay != 100 {
+		t.Errorf("the silent are %v", got)
+	}
+	r.bring(stopped, 200, 1, 102)
+	if got := r.state.ListSessions(request); got.Count > 0 {
+		t.Errorf("after its return, the silent are %v", got)
+	}
+}

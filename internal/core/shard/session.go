@@ -18,6 +18,7 @@ import (
 //	                                           78 digests of counters 0, 1 (2)
 //	                                           80 kind (2)
 //	                                           82 accounted (2)
+//	                                           84 last reading's day (2)
 //
 // The first level stores only the first 80 bytes.
 //
@@ -28,7 +29,7 @@ import (
 type session []byte
 
 const (
-	sessionBytes = 84
+	sessionBytes = 86
 	windowBits   = 128
 
 	flagEnded      = 1 << 0
@@ -42,12 +43,12 @@ const (
 	// flagTwin says that another live session has its address and network key.
 	flagTwin = 1 << 7
 
-	kindAt, accountedAt = 80, 82
+	kindAt, accountedAt, lastDayAt = 80, 82, 84
 
 	profileAt, flagsAt, usualAt, trackedAt, recoveriesAt, digestsAt = 72, 73, 74, 76, 77, 78
 )
 
-// A reading changes the next counter, the window, and the bytes from the flags to the kind.
+// A reading changes the next counter, the window, and the bytes from the flags on.
 var (
 	sessionShape      = newShape(sessionBytes, stretch{4, 8}, stretch{24, 40}, stretch{flagsAt, sessionBytes})
 	firstSessionShape = newShape(kindAt, stretch{4, 8}, stretch{24, 40}, stretch{flagsAt, kindAt})
@@ -60,6 +61,7 @@ func (s session) next() uint32        { return le.Uint32(s[4:]) }
 func (s session) eui() uint64         { return le.Uint64(s[8:]) }
 func (s session) id() uint64          { return le.Uint64(s[16:]) }
 func (s session) kind() uint16        { return le.Uint16(s[kindAt:]) }
+func (s session) lastDay() day        { return day(le.Uint16(s[lastDayAt:])) }
 func (s session) nwkSKey() []byte     { return s[40:56] }
 func (s session) is(flag byte) bool   { return s[flagsAt]&flag != 0 }
 

@@ -35,6 +35,10 @@ func (s session) lost() int {
 
 func (s session) live() bool { return !s.is(flagEnded) && !isFree(s) }
 
+func (s session) silentSince(first uint32) bool {
+	return !s.is(flagSuperseded) && s.lastDay() > 0 && uint32(s.lastDay()) < first
+}
+
 func (s session) describeTrouble(t *api.MeterTrouble) *api.MeterTrouble {
 	t.DevEui, t.DevAddr, t.Profile = s.eui(), uint32(s.addr()), apiProfile(s.profile())
 	t.Recovered, t.Lost = uint32(s[recoveriesAt]), uint32(s.lost())
@@ -78,10 +82,15 @@ func (s *State) ListSessions(request *api.ListMetersRequest) *api.MeterPage {
 			break
 		}
 		m := session(s.sessions.at(r))
-		if m.describeTrouble(one); m.live() && (request.WorseThan == nil || api.WorstFirst(one, request.WorseThan) < 0) {
+		if !m.live() || request.SilentSinceDay > 0 && !m.silentSince(request.SilentSinceDay) ||
+			request.WorseThan != nil && api.WorstFirst(m.describeTrouble(one), request.WorseThan) >= 0 {
+			continue
+		}
+		page.Count++
+		if !request.CountOnly {
 			info := s.info(m)
 			info.Shard = request.Shard
-			page.Sessions = append(page.Sessions, &api.ListedSession{Info: info, Trouble: m.describeTrouble(new(api.MeterTrouble))})
+			page.Sessions = append(page.Sessions, &api.ListedSession{Info: info, Trouble: m.describeTrouble(new(api.MeterTrouble)), LastDay: uint32(m.lastDay())})
 		}
 	}
 	return page

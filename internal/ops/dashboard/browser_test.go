@@ -268,3 +268,12 @@ func TestBrowserNeedsTheToken(t *testing.T) {
 	b.do(chromedp.Evaluate[chromedp.Void](fmt.Sprintf("location = %q", v.Link())))
 	b.sees("#state", "healthy")
 }
+
+func TestBrowserShowsALossWhenEveryStationStops(t *testing.T) {
+	c := newFakeCluster(t, 30, 0)
+	c.silentFor = time.Minute
+	b := open(t, serve(t, c).Link())
+	b.sees("#problems", "No station has reported")
+	b.sees("#lost", "overdue")
+	b.sees("#accounts", "no reading yesterday or today: 24")
+}

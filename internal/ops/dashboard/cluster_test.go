@@ -36,6 +36,8 @@ type fakeCluster struct {
 
 	mu   sync.Mutex
 	down []uint32
+	// silentFor is how long ago the stations last reported.
+	silentFor time.Duration
 	// paused holds up every status while it is locked.
 	paused sync.RWMutex
 }
@@ -104,7 +106,7 @@ func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
 				r.Leader, r.Ready, r.Waiting = up[int(group)%len(up)], true, ""
 			}
 			if group < fakeShards {
-				r.Totals = &api.ShardTotals{Sessions: 1000, ReadingsClean: grown(1000), ReadingsRecovered: grown(50),
+				r.Totals = &api.ShardTotals{Sessions: 1000, Verdicts: grown(3000), ReadingsClean: grown(1000), ReadingsRecovered: grown(50),
 					Unrecoverable: []uint64{0, grown(10), grown(700)},
 					AirtimeUs:     grown(1000), AirtimeAsPlainUs: grown(1000), AirtimeRetriesUs: grown(250),
 					Rescues: grown(30), RescuesTakenBack: grown(10), Losses: grown(5)}
@@ -118,7 +120,7 @@ func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
 			}
 			damage := map[bool]float64{false: 0.12, true: 0.6}[c.stormy[i]]
 			n.Stations = append(n.Stations, &api.StationStatus{Station: uint64(i), Connected: true,
-				Position: &api.Position{Latitude: site.Lat, Longitude: site.Lon}, LastReportUnixMs: time.Now().UnixMilli(),
+				Position: &api.Position{Latitude: site.Lat, Longitude: site.Lon}, LastReportUnixMs: time.Now().Add(-c.silentFor).UnixMilli(),
 				Reports: grown(50), Damaged: grown(50 * damage)})
 		}
 		s.Nodes = append(s.Nodes, n)
@@ -150,7 +152,7 @@ func (c *fakeCluster) Explain(_ context.Context, r *api.ExplainRequest) (*api.Ex
 func (c *fakeCluster) Topology(context.Context) (*api.Topology, error) { return c.at(0).Topology, nil }
 
 func (c *fakeCluster) ListMeters(_ context.Context, r *api.ListMetersRequest) (*api.MeterPage, error) {
-	return &api.MeterPage{Sessions: []*api.ListedSession{
+	return &api.MeterPage{Count: 1, Sessions: []*api.ListedSession{
 		{Info: &api.SessionInfo{Type: formula}, Trouble: &api.MeterTrouble{DevEui: fakeMeter + uint64(r.Shard), Lost: 3}},
 	}}, nil
 }

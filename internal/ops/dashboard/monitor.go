@@ -85,7 +85,7 @@ func (m *monitor) observe(cluster *api.ClusterStatus, now time.Time) {
 		Stations: m.stations.update(cluster, now), WorstMeters: worstMeters(cluster), Recoveries: recoveries(lengths, cluster)}
 	var p point
 	var known bool
-	p, v.Loads, known = m.rates.update(cluster, assessed.Groups, now)
+	p, v.Loads, known = m.rates.update(cluster, assessed, now)
 	if known {
 		v.History = slices.Concat(v.History[max(0, len(v.History)-keptPoints+1):], []point{p})
 	}

@@ -70,12 +70,7 @@ func (v *Viewer) report(ctx context.Context, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	request := report.Request(since)
-	accounts, err := v.source.GetAccounts(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return report.New(request, accounts), nil
+	return report.Ask(ctx, v.source, since, time.Now())
 }
 
 func (v *Viewer) worst(ctx context.Context, _ url.Values) (any, error) {

@@ -12,7 +12,7 @@ import (
 type point struct {
 	UnixMs    int64   `json:"unix_ms"`
 	Delivered float64 `json:"delivered"`
-	// Rescued and Lost are negative while late copies take back more than is added.
+	// Rescued and Lost are negative while late copies take back more than is added. Lost includes the overdue.
 	Rescued float64 `json:"rescued"`
 	Lost    float64 `json:"lost"`
 	// Failed counts reports that gave no reading, but for noise.
@@ -33,6 +33,9 @@ type load struct {
 type rates struct {
 	shards map[uint32]sighting
 	nodes  map[uint32]*api.NodeStatus
+	// overdue readings at the last poll, and its time
+	overdue uint64
+	at      time.Time
 }
 
 type sighting struct {
@@ -41,14 +44,14 @@ type sighting struct {
 }
 
 // update reports false at the first poll, which has nothing to compare with.
-func (r *rates) update(cluster *api.ClusterStatus, groups []health.Group, now time.Time) (point, map[uint32]load, bool) {
+func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now time.Time) (point, map[uint32]load, bool) {
 	known := r.shards != nil
 	if !known {
 		r.shards = map[uint32]sighting{}
 	}
 	p := point{UnixMs: now.UnixMilli()}
 	var airtime api.Tally // of a second
-	for _, g := range groups {
+	for _, g := range assessed.Groups {
 		is := g.Furthest.GetTotals()
 		if is == nil || len(g.Ready) == 0 { // a replica that catches up races through old counts
 			continue
@@ -67,6 +70,10 @@ func (r *rates) update(cluster *api.ClusterStatus, groups []health.Group, now ti
 		airtime.AirtimeUs += uint64(rate(before.AirtimeUs, after.AirtimeUs, seconds))
 		airtime.AirtimeWithoutUs += uint64(rate(before.AirtimeWithoutUs, after.AirtimeWithoutUs, seconds))
 	}
+	if overdue := assessed.Totals.Overdue; known && r.overdue > 0 { // its first estimate is of many seconds
+		p.Lost += rate(r.overdue, overdue, now.Sub(r.at).Seconds())
+	}
+	r.overdue, r.at = assessed.Totals.Overdue, now
 	p.AirtimeSaved = report.FiguresOf(&airtime).AirtimeSavedShare
 
 	loads, nodes := map[uint32]load{}, map[uint32]*api.NodeStatus{}

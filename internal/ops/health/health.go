@@ -91,7 +91,8 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	}
 	slices.SortFunc(r.Consumers, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
 
-	r.Problems = append(problemsOf(r, status, now), trafficProblems(status, now)...)
+	traffic, overdue := trafficProblems(status, r.Totals, now)
+	r.Problems, r.Totals.Overdue = append(problemsOf(r, status, now), traffic...), overdue
 	r.judge()
 	return r
 }

@@ -54,6 +54,9 @@ func (r Report) String() string {
 	}
 	t := r.Totals
 	fmt.Fprintf(w, "\nReadings\t%s\n", t.Summary())
+	if t.Overdue > 0 {
+		fmt.Fprintf(w, "Overdue readings\tabout %s, which are lost unless they come later\n", count(t.Overdue))
+	}
 	fmt.Fprintf(w, "Meters' sessions\t%s\n", count(t.Sessions))
 	if len(r.ReadingBytes) > 1 {
 		fmt.Fprintf(w, "Reading lengths\t%s bytes\n", explain.Lengths(r.ReadingBytes))

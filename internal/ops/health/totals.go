@@ -12,7 +12,10 @@ import (
 // A shard none of whose replicas answered is left out.
 type Totals struct {
 	report.Figures
-	tally *api.Tally
+	tally    *api.Tally
+	verdicts uint64
+	// Overdue estimates the readings that are missing, though no gap in a counter shows them yet. They may still come.
+	Overdue uint64 `json:"overdue"`
 
 	Sessions  uint64 `json:"sessions"`
 	Held      uint64 `json:"held_copies"`
@@ -36,6 +39,7 @@ func (t *Totals) add(shard *api.ShardTotals) {
 	t.tally = cmp.Or(t.tally, new(api.Tally))
 	t.tally.Add(shard.Tally())
 	t.Figures = report.FiguresOf(t.tally)
+	t.verdicts += shard.GetVerdicts()
 	t.Sessions += shard.GetSessions()
 	t.Held += shard.GetHeld()
 	t.Kept.Waiting += shard.GetKeptWaiting()

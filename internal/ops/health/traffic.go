@@ -37,13 +37,19 @@ var remedies = map[api.Reason]string{
 }
 
 // trafficProblems are those of meters, stations and consumers, which sound nodes may well have.
-func trafficProblems(status *api.ClusterStatus, now time.Time) []Problem {
+// overdue is the readings that they are keeping from consumers.
+func trafficProblems(status *api.ClusterStatus, totals Totals, now time.Time) (problems []Problem, overdue uint64) {
 	trends := longestTrends(status)
-	problems := slices.Concat(stationsSilent(status, now), stationsGone(status, now), readingsMissed(trends), consumersStalled(trends))
+	silent, overdue := stationsSilent(status, totals, now)
+	missed, misregistered := readingsMissed(trends)
+	if misregistered { // or else the kept frames are likely a neighbour's
+		overdue += totals.Kept.Waiting
+	}
+	problems = slices.Concat(silent, stationsGone(status, now), missed, consumersStalled(trends))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
 	}
-	return problems
+	return problems, overdue
 }
 
 // longestTrends has each shard once, as told by the replica that has watched it longest.
@@ -59,7 +65,7 @@ func longestTrends(status *api.ClusterStatus) map[uint32]*api.Trend {
 	return trends
 }
 
-func readingsMissed(trends map[uint32]*api.Trend) (problems []Problem) {
+func readingsMissed(trends map[uint32]*api.Trend) (problems []Problem, misregistered bool) {
 	var verdicts, delivered, lost uint64
 	var seconds float64
 	unrecoverable := map[api.Reason]uint64{}
@@ -88,10 +94,10 @@ func readingsMissed(trends map[uint32]*api.Trend) (problems []Problem) {
 			if reason == api.Reason_REASON_COUNTER_RESET {
 				p.Risk, p.Data = Losing, "Those meters' readings are being lost."
 			}
-			problems = append(problems, p)
+			problems, misregistered = append(problems, p), true
 		}
 	}
-	return problems
+	return problems, misregistered
 }
 
 func inSeconds(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }
@@ -116,7 +122,7 @@ func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
 
 // stationsSilent tells of a network that has stopped reporting, connected or not. A
 // meter's counter shows a loss only when it is next heard, so the mean rate stands in.
-func stationsSilent(status *api.ClusterStatus, now time.Time) []Problem {
+func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
 	const leastDue = 100
 	var lastMs int64
 	var reports uint64
@@ -130,12 +136,13 @@ func stationsSilent(status *api.ClusterStatus, now time.Time) []Problem {
 	silence := now.Sub(time.UnixMilli(lastMs)).Truncate(time.Second)
 	due := float64(reports) / max(uptime-silence.Seconds(), 1) * silence.Seconds()
 	if lastMs == 0 || silence < goneAfter || due < leastDue {
-		return nil
+		return nil, 0
 	}
+	readings = uint64(due * float64(totals.Delivered) / float64(max(totals.verdicts, 1)))
 	return []Problem{{
 		What: fmt.Sprintf("No station has reported for %v. About %s reports are missing, at the earlier rate.", silence, count(uint64(due))),
 		Risk: Losing, Data: "Readings are being lost, unless the stations still listen and keep their reports.",
-		Do: "Check the stations' agents, packet forwarders and backhaul."}}
+		Do: "Check the stations' agents, packet forwarders and backhaul."}}, readings
 }
 
 func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {

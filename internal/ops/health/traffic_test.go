@@ -72,3 +72,30 @@ func TestTrafficProblems(t *testing.T) {
 		}
 	}
 }
+
+func TestReadingsAreOverdueBeforeAnyCounterShowsAGap(t *testing.T) {
+	wrongKey := &api.Trend{Seconds: 60, Verdicts: 1200, Unrecoverable: make([]uint64, api.Reason_REASON_BAD_TAG+1)}
+	wrongKey.Unrecoverable[api.Reason_REASON_BAD_TAG] = 1200
+	for name, c := range map[string]struct {
+		trend   *api.Trend
+		silence time.Duration
+		want    uint64
+	}{
+		"a neighbour's frames are kept": {nil, 0, 0},
+		"a wrong key":                   {wrongKey, 0, 700},
+		"every station stops":           {nil, time.Minute, 600}, // 30 reports a second, and three for a reading
+	} {
+		status := sound()
+		status.Nodes[0].UptimeS = 1000 + c.silence.Seconds()
+		status.Nodes[0].Stations = []*api.StationStatus{{Connected: true, Reports: 30_000, LastReportUnixMs: now.Add(-c.silence).UnixMilli()}}
+		for _, n := range status.Nodes {
+			for _, r := range n.Replicas {
+				r.Totals = nil
+			}
+			n.Replicas[0].Totals, n.Replicas[0].Trend = &api.ShardTotals{Verdicts: 30_000, ReadingsClean: 10_000, KeptWaiting: 700}, c.trend
+		}
+		if r := Assess(status, now); r.Totals.Overdue != c.want || strings.Contains(r.String(), "Overdue") != (c.want > 0) {
+			t.Errorf("%s: want %d overdue, got\n%v", name, c.want, r)
+		}
+	}
+}

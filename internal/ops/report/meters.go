@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -21,25 +22,46 @@ type Registry interface {
 	ListMeters(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
 }
 
-// eachPage visits every shard's pages. Each has only the sessions that are worse served than what bound gives then.
-func eachPage(ctx context.Context, from Registry, top *api.Topology, bound func() *api.MeterTrouble, visit func([]*api.ListedSession) error) error {
+// eachPage visits every shard's pages. visit may narrow the request for the later ones.
+func eachPage(ctx context.Context, from Registry, top *api.Topology, request *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
 	for shard := range top.Shards {
-		for next, more := uint32(0), true; more; more = next != 0 {
-			page, err := from.ListMeters(ctx, &api.ListMetersRequest{Shard: uint32(shard), From: next, WorseThan: bound()})
+		request.Shard = uint32(shard)
+		for more := true; more; more = request.From != 0 {
+			page, err := from.ListMeters(ctx, request)
 			if err == nil {
-				err = visit(page.Sessions)
+				err = visit(page)
 			}
 			if err != nil {
 				return err
 			}
-			next = page.Next
+			request.From = page.Next
 		}
 	}
 	return nil
 }
 
-// Export writes a CSV row for each live session, in no order, and returns how many.
-func Export(ctx context.Context, from Registry, w io.Writer) (sessions int, err error) {
+// Silent asks for the meters that have had a reading, but none yesterday or today.
+// No gap in their counters shows what they have lost.
+func Silent(now time.Time) *api.ListMetersRequest {
+	return &api.ListMetersRequest{SilentSinceDay: uint32(now.Unix()/daySeconds - 1)}
+}
+
+func countSilent(ctx context.Context, from Registry, now time.Time) (meters uint64, err error) {
+	top, err := from.Topology(ctx)
+	if err != nil {
+		return 0, err
+	}
+	request := Silent(now)
+	request.CountOnly = true
+	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
+		meters += uint64(page.Count)
+		return nil
+	})
+	return meters, err
+}
+
+// Export writes a CSV row for each live session that a request asks for, in no order, and returns how many.
+func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, w io.Writer) (sessions int, err error) {
 	top, err := from.Topology(ctx)
 	if err != nil {
 		return 0, err
@@ -47,18 +69,21 @@ func Export(ctx context.Context, from Registry, w io.Writer) (sessions int, err 
 	out := csv.NewWriter(w)
 	_ = out.Write([]string{ // Error gives any
 		"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
-		"reading_bytes", "other_formats", "next_fcnt", "counter_reset",
+		"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading",
 	})
-	err = eachPage(ctx, from, top, func() *api.MeterTrouble { return nil }, func(page []*api.ListedSession) error {
-		for _, listed := range page {
-			info, s := listed.Info, sessionOf(listed.Info)
+	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
+		for _, listed := range page.Sessions {
+			info, s, lastDay := listed.Info, sessionOf(listed.Info), ""
+			if listed.LastDay > 0 {
+				lastDay = dayName(listed.LastDay)
+			}
 			_ = out.Write([]string{
 				frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, fmt.Sprint(info.State == api.SessionState_SESSION_STATE_SUPERSEDED),
 				inert(s.Type), s.Profile, fmt.Sprint(info.Fport), fmt.Sprint(info.Confirmed), fmt.Sprint(info.Adr),
-				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset),
+				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset), lastDay,
 			})
 		}
-		sessions += len(page)
+		sessions += len(page.Sessions)
 		out.Flush()
 		return out.Error()
 	})
@@ -89,15 +114,15 @@ func FindWorst(ctx context.Context, from Registry, limit int) (Worst, error) {
 	if err != nil {
 		return Worst{}, err
 	}
-	meters, bound := []WorstMeter{}, &api.MeterTrouble{}
+	meters, request := []WorstMeter{}, &api.ListMetersRequest{WorseThan: &api.MeterTrouble{}}
 	cut := func() {
 		slices.SortFunc(meters, func(a, b WorstMeter) int { return api.WorstFirst(a.trouble(), b.trouble()) })
 		if limit > 0 && len(meters) >= limit {
-			meters, bound = meters[:limit], meters[limit-1].trouble()
+			meters, request.WorseThan = meters[:limit], meters[limit-1].trouble()
 		}
 	}
-	err = eachPage(ctx, from, top, func() *api.MeterTrouble { return bound }, func(page []*api.ListedSession) error {
-		for _, s := range page {
+	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
+		for _, s := range page.Sessions {
 			t := s.Trouble
 			meters = append(meters, WorstMeter{frame.EUI64(t.GetDevEui()), explain.ProfileName(t.GetProfile()), s.Info.GetType(), t.GetLost(), t.GetRecovered()})
 		}

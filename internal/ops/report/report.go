@@ -4,6 +4,7 @@ package report
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -52,6 +53,8 @@ type Report struct {
 	Since         string `json:"since,omitempty"`
 	StationsSince string `json:"stations_since,omitempty"`
 	Figures
+	// Silent counts the meters that have stopped, whose losses no counter shows yet.
+	Silent uint64 `json:"silent_meters"`
 	// Days are in order. The first is named "earlier" if it has readings whose day is no longer known.
 	Days []Row `json:"days"`
 	// Types and Stations have those with the most lost readings first. A name is empty for none.
@@ -61,9 +64,22 @@ type Report struct {
 
 const daySeconds = 24 * 3600
 
-// Request asks for the accounts from the day of a time on, or all for the zero time.
-func Request(since time.Time) *api.AccountsRequest {
-	return &api.AccountsRequest{SinceDay: uint32(max(since.Unix()/daySeconds, 0))}
+// Source has what a report needs. A client.Client is one.
+type Source interface {
+	Registry
+	GetAccounts(context.Context, *api.AccountsRequest) (*api.Accounts, error)
+}
+
+// Ask makes a report from the day of a time on, or of all for the zero time.
+func Ask(ctx context.Context, from Source, since, now time.Time) (r Report, err error) {
+	request := &api.AccountsRequest{SinceDay: uint32(max(since.Unix()/daySeconds, 0))}
+	accounts, err := from.GetAccounts(ctx, request)
+	if err != nil {
+		return r, err
+	}
+	r = New(request, accounts)
+	r.Silent, err = countSilent(ctx, from, now)
+	return r, err
 }
 
 func dayName(day uint32) string {

@@ -90,7 +90,7 @@ func TestTheWorstAreThoseOfTheWholeFleet(t *testing.T) {
 			t.Errorf("the worst %d: %v, %v", limit, worst.Meters, err)
 		}
 	}
-	if sessions, err := Export(t.Context(), shards, new(strings.Builder)); sessions != 300 || err != nil {
+	if sessions, err := Export(t.Context(), shards, new(api.ListMetersRequest), new(strings.Builder)); sessions != 300 || err != nil {
 		t.Errorf("exported %d: %v", sessions, err)
 	}
 }

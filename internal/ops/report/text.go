@@ -25,6 +25,9 @@ func (r Row) label() string { return cmp.Or(Printable(r.Name), "(none)") }
 func (r Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s.\nAirtime saved: %s.\n", r.period(), r.Summary(), r.saved())
+	if r.Silent > 0 {
+		fmt.Fprintf(&b, "Meters with no reading yesterday or today: %s. `reweave meters export --silent` lists them.\n", count(r.Silent))
+	}
 	for _, d := range r.divisions() {
 		rows := d.Rows
 		if d.By != "day" {

@@ -13,7 +13,9 @@ export function showRates(history, totals) {
   const failed = Object.entries(totals.reports_unrecoverable ?? {}).filter(([reason]) => reason !== "noise").sort((a, b) => b[1] - a[1]);
   const cards = {
     rescued: [totals.rescued, `${ofSent(totals.rescued)}: rebuilt, and no clean copy came`],
-    lost: [totals.lost, `${ofSent(totals.lost)}: gaps in meters' counters`],
+    lost: [totals.lost + totals.overdue, totals.overdue ?
+      `${short(totals.lost)} gaps in meters' counters, and about ${short(totals.overdue)} overdue, which may yet come` :
+      `${ofSent(totals.lost)}: gaps in meters' counters`],
     failed: [failed.reduce((sum, [, n]) => sum + n, 0), failed.map(([reason, n]) => `${short(n)} ${reason.replaceAll("_", " ")}`).join(", ")],
     delivered: [totals.delivered, `${short(totals.readings_recovered)} of them rebuilt from damaged copies`],
     airtime_saved: [totals.airtime_saved_share, "against plain frames, with a retry for each rescue"],

@@ -15,7 +15,8 @@ function describe(report) {
     element("p", "note", rows.length > listed ? `The first ${listed} of ${count(rows.length)}.` : ""));
   return [
     element("p", "", element("b", "", `${count(report.rescued)} rescued, ${count(report.lost)} lost, ${count(report.delivered)} delivered`),
-      ` since ${report.since ? `${report.since} (UTC)` : "the cluster was made"}, as of ${new Date().toLocaleTimeString()}.`),
+      ` since ${report.since ? `${report.since} (UTC)` : "the cluster was made"}, as of ${new Date().toLocaleTimeString()}.`,
+      report.silent_meters ? ` Meters with no reading yesterday or today: ${count(report.silent_meters)}.` : ""),
     element("div", "divisions", division("Day", report.days.toReversed()), division("Type", report.types),
       division(report.stations_since === report.since ? "Station" : `Station, since ${report.stations_since}`, report.stations,
         (station) => link({ station }, "mono", station))),
