@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
@@ -19,23 +20,13 @@ type station struct {
 	streams []*stream // under Intake.mu
 
 	mu            sync.Mutex
-	live, backlog bucket
+	live, backlog admit.Bucket
 	lastFrame     uint64 // its hash
 	repeats       int    // of that frame, in a row
 	position      *api.Position
 
 	reports, damaged, refused uint64
 	lastReportMs              int64
-}
-
-// bucket is a token bucket that holds one second's worth.
-type bucket struct {
-	spent float64
-	at    time.Duration
-}
-
-func (b *bucket) refill(now time.Duration, rate float64) {
-	b.spent, b.at = max(0, b.spent-(now-b.at).Seconds()*rate), now
 }
 
 var frameSeed = maphash.MakeSeed()
@@ -74,8 +65,8 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	if backlog {
 		allowance = &st.backlog
 	}
-	allowance.refill(now, rate)
-	defer func(before uint64) { in.gauge.load.Add(int64(st.reports - before)) }(st.reports)
+	allowance.Refill(now, rate)
+	defer func(before uint64) { in.gauge.Add(int64(st.reports - before)) }(st.reports)
 	for _, r := range batch.Reports {
 		reason := busy
 		var kind shard.Kind
@@ -86,11 +77,14 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 		}
 		if reason == taken {
 			kind = shard.KindOf(in.cfg.Format, in.lengths.Load().Lengths, r)
-			if cost := st.cost(r, rate); allowance.spent+cost > rate {
-				reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
-			} else if reason = in.queue(s, ahead, kind, r, heardAt); reason == taken {
+			cost := st.cost(r, rate)
+			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
+			if allowance.Has(cost) {
+				reason = in.queue(s, ahead, kind, r, heardAt)
+			}
+			if reason == taken {
 				ahead++
-				allowance.spent += cost
+				allowance.Spend(cost)
 			}
 		}
 		if reason != taken {
@@ -113,8 +107,8 @@ func (in *Intake) queue(s *stream, ahead int, kind shard.Kind, r *api.Report, he
 	box := &in.outboxes[kind.Shard(r, len(in.outboxes))]
 	box.mu.Lock()
 	defer box.mu.Unlock()
-	// The second half of a shard's room is for the streams that ask little.
-	if limit := in.shardLimit(); box.inFlight >= limit || box.inFlight >= limit/2 && ahead >= limit/8 {
+	// All of the stream's reports count, since which of them are this shard's is not known.
+	if room := (admit.Quota[int]{Limit: in.shardLimit(), Used: box.inFlight}); !room.Allows(ahead) {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	if len(r.Radio) > 0 && !in.cfg.KeepsRadio() {

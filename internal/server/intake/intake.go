@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
@@ -56,7 +57,8 @@ type Intake struct {
 	pollers  pollers
 	answered chan struct{}
 
-	gauge          gauge
+	gauge          admit.Gauge
+	depths         []int // by shard; scratch for Gather
 	acked, refused atomic.Uint64
 	door           atomic.Uint32 // a fitness.Door
 	lengths        atomic.Pointer[lengths]
@@ -89,8 +91,8 @@ func New(cfg Config) *Intake {
 	in.streams.Store(&[]*stream{})
 	in.lengths.Store(new(lengths))
 	in.barred.Store(new([]*api.Revocation))
-	in.gauge.depths = make([]int, cfg.Shards)
-	in.gauge.limit.Store(rushLimit)
+	in.depths = make([]int, cfg.Shards)
+	in.gauge.Begin()
 	return in
 }
 
@@ -146,7 +148,7 @@ func (in *Intake) Gather() {
 		box := &in.outboxes[number]
 		box.mu.Lock()
 		reports, senders := box.reports, box.senders
-		in.gauge.depths[number] = box.inFlight
+		in.depths[number] = box.inFlight
 		if len(senders) > 0 {
 			box.reports, box.senders = make([]byte, 0, len(reports)*3/2), make([]sender, 0, len(senders)*3/2)
 		}
@@ -164,7 +166,7 @@ func (in *Intake) Gather() {
 			reports = reports[size:]
 		}
 	}
-	in.gauge.update(now, in.acked.Load())
+	in.gauge.Update(now, in.depths, in.acked.Load())
 }
 
 // Answered signals that shards have answered all that one Gather sent them.

@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard"
 )
@@ -112,7 +113,7 @@ func TestAStuckShardHoldsUpNoOther(t *testing.T) {
 			t.Fatalf("%v, and %d were for healthy shards", answers, healthy)
 		}
 	}
-	if load := r.outboxes[0].inFlight; load > 4*highestLimit/testShards {
+	if load := r.outboxes[0].inFlight; load > 4*262_144/testShards { // of the highest limit
 		t.Fatalf("the stuck shard holds %d reports", load)
 	}
 }
@@ -122,8 +123,8 @@ func TestOverloadRefusesBacklogThenTheGreedyThenAll(t *testing.T) {
 	r.stuck = func(int) bool { return true }
 	greedy, modest := r.connect(1), r.connect(2)
 	refusal := func(s *stream, load int64, waitedMs uint32) api.RefusalReason {
-		r.gauge.load.Store(load)
-		r.gauge.limit.Store(lowestLimit)
+		r.gauge = admit.Gauge{}
+		r.gauge.Update(time.Minute, []int{int(load)}, 0)
 		for reason, reports := range r.offer(s, r.batch(1, waitedMs)) {
 			if reports > 0 {
 				return reason
@@ -131,7 +132,7 @@ func TestOverloadRefusesBacklogThenTheGreedyThenAll(t *testing.T) {
 		}
 		return taken
 	}
-	const overloaded = api.RefusalReason_REFUSAL_REASON_OVERLOADED
+	const overloaded, lowestLimit = api.RefusalReason_REFUSAL_REASON_OVERLOADED, 2048
 	for _, step := range []struct {
 		load int64
 		want []api.RefusalReason // for backlog, the greedy station and the modest one
@@ -149,38 +150,6 @@ func TestOverloadRefusesBacklogThenTheGreedyThenAll(t *testing.T) {
 }
 
 const aMinuteMs = 60_000
-
-func TestARushAfterACalmIsGivenTimeToShowTheNodesRate(t *testing.T) {
-	g, now := &gauge{depths: make([]int, 1)}, time.Minute
-	g.limit.Store(rushLimit)
-	limitAfter := func(d time.Duration, load int) int64 {
-		for end := now + d; now < end; now += 20 * time.Millisecond {
-			g.depths[0] = load
-			g.update(now, 0)
-		}
-		return g.limit.Load()
-	}
-	got := []int64{limitAfter(time.Second, 0), limitAfter(graceFor/2, 9000), limitAfter(graceFor, 9000), limitAfter(fullLasts/2, 0), limitAfter(fullLasts, 0)}
-	if want := []int64{rushLimit, rushLimit, lowestLimit, lowestLimit, rushLimit}; !slices.Equal(got, want) {
-		t.Errorf("the limits of a node that acknowledges nothing are %v, want %v", got, want)
-	}
-}
-
-func TestAHiccupIsNoStrain(t *testing.T) {
-	g, now := &gauge{depths: make([]int, 1)}, time.Minute
-	strainedAfter := func(d time.Duration, load int) bool {
-		for end := now + d; now < end; now += 20 * time.Millisecond {
-			g.depths[0] = load
-			g.update(now, 0)
-		}
-		return g.strained.Load()
-	}
-	const ms = time.Millisecond
-	got := []bool{strainedAfter(100*ms, 0), strainedAfter(100*ms, 1000), strainedAfter(200*ms, 1000), strainedAfter(500*ms, 0), strainedAfter(600*ms, 0)}
-	if want := []bool{false, false, true, true, false}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
 
 func TestALoopingStationIsSlowedAndNoOther(t *testing.T) {
 	r := newRig(t, 5000)
@@ -282,7 +251,7 @@ func FuzzDecodeAgreesWithProtobuf(f *testing.F) {
 
 func TestABurstForOneShardGoesInMessagesThatTheMeshCarries(t *testing.T) {
 	r := newRig(t, 1e9)
-	r.gauge.limit.Store(highestLimit)
+	r.gauge.Update(time.Second, []int{0}, 1e9) // the highest limit
 	var stored []uint64
 	r.cfg.Store = func(_ int, reports []byte, done func(Outcome)) {
 		before := len(stored)
