@@ -219,7 +219,8 @@ func (s *Station) greet(ctx context.Context, server string) (_ *link, err error)
 	l.roundTrip = roundTrip
 	// Closing the socket itself never blocks, as a TLS goodbye could.
 	context.AfterFunc(l.ctx, func() { conn.Close() })
-	if l.wire, err = s.options.Transport.open(l.ctx, conn, s.credential); err != nil {
+	l.wire, err = s.options.Transport.open(l.ctx, conn, s.credential)
+	if err != nil {
 		return nil, err
 	}
 	if err := nextReceipt(l.wire, &l.hello); err != nil {

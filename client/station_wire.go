@@ -58,14 +58,16 @@ type framedWire struct {
 
 func (w *framedWire) send(batch encoded) (err error) {
 	w.batch = batch
-	if w.out, err = api.AppendFramed(w.out[:0], &w.batch); err == nil {
+	w.out, err = api.AppendFramed(w.out[:0], &w.batch)
+	if err == nil {
 		_, err = w.conn.Write(w.out)
 	}
 	return err
 }
 
 func (w *framedWire) receive(r *api.Receipt) (err error) {
-	if w.in, err = api.ReadFramed(w.conn, w.in); err != nil {
+	w.in, err = api.ReadFramed(w.conn, w.in)
+	if err != nil {
 		return err
 	}
 	return r.UnmarshalVT(w.in)

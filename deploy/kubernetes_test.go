@@ -26,7 +26,8 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 	t.Chdir(dir)
 	addresses := make([]string, 3)
 	for i := range addresses {
-		if addresses[i], err = localcluster.FreeAddress(); err != nil {
+		addresses[i], err = localcluster.FreeAddress()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

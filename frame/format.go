@@ -80,7 +80,8 @@ func NewCustomFormat(readingLen int, lean, strong Spec) (*Format, error) {
 	f.layouts[Plain].code = f.layouts[Plain]
 	var err error
 	for p, spec := range map[Profile]Spec{Lean: lean, Strong: strong} {
-		if f.layouts[p], err = newLayout(p, spec, readingLen); err != nil {
+		f.layouts[p], err = newLayout(p, spec, readingLen)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", p, err)
 		}
 	}

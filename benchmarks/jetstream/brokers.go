@@ -43,18 +43,22 @@ func leaderOf(stream int) int { return stream % servers }
 // start returns once every stream has its leader. The caller closes the brokers,
 // also after an error.
 func (b *brokers) start(ctx context.Context, cores, streams int) (err error) {
-	if b.dir, err = os.MkdirTemp("", "jetstream-"); err != nil {
+	b.dir, err = os.MkdirTemp("", "jetstream-")
+	if err != nil {
 		return err
 	}
-	if b.authority, err = pki.NewAuthority(); err != nil {
+	b.authority, err = pki.NewAuthority()
+	if err != nil {
 		return err
 	}
 	var routes [servers]string
 	for i := range servers {
-		if b.addresses[i], err = localcluster.FreeAddress(); err != nil {
+		b.addresses[i], err = localcluster.FreeAddress()
+		if err != nil {
 			return err
 		}
-		if routes[i], err = localcluster.FreeAddress(); err != nil {
+		routes[i], err = localcluster.FreeAddress()
+		if err != nil {
 			return err
 		}
 	}

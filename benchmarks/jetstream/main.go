@@ -104,7 +104,8 @@ func (c *runCmd) Run(ctx context.Context) error {
 	r.Streams, r.Direct, r.PlayerLateP99Ms = c.Streams, c.Direct, float64(late.ValueAtQuantile(99))/1000
 	r.ServerCPUSeconds, r.NodeRSSMaxMB = (after - before).Seconds(), float64(peak)/1e6
 	r.CPUMicrosPerReport = 1e6 * r.ServerCPUSeconds / float64(max(r.Acked, 1))
-	if r.Stored, err = brokers.stored(ctx); err != nil {
+	r.Stored, err = brokers.stored(ctx)
+	if err != nil {
 		return err
 	}
 	if err := json.NewEncoder(os.Stdout).Encode(r); err != nil {

@@ -83,7 +83,8 @@ func (c *cli) run(ctx context.Context) error {
 			defer done.Store(true)
 			ctx, cancel := context.WithDeadline(ctx, start.Add(limit))
 			defer cancel()
-			if r.RestartSeconds, err = c.rejoin(ctx, cluster.Node(1), false); err == nil {
+			r.RestartSeconds, err = c.rejoin(ctx, cluster.Node(1), false)
+			if err == nil {
 				r.RebuildSeconds, err = c.rejoin(ctx, cluster.Node(1), true)
 			}
 			return err

@@ -41,7 +41,8 @@ type consumersListCmd struct {
 func (c *consumersListCmd) Run(ctx context.Context) error {
 	return c.with(func(cluster *client.Client) (err error) {
 		if len(c.Names) == 0 {
-			if c.Names, err = cluster.ConsumerNames(ctx); err != nil {
+			c.Names, err = cluster.ConsumerNames(ctx)
+			if err != nil {
 				return err
 			}
 		}
@@ -135,7 +136,8 @@ func (c *consumersReplayCmd) Run(ctx context.Context) error {
 		}
 		printer := &tail.Printer{Out: os.Stdout}
 		for _, span := range spans {
-			if err = cluster.Replay(ctx, span, printer.Readings); err == nil && c.Settle {
+			err = cluster.Replay(ctx, span, printer.Readings)
+			if err == nil && c.Settle {
 				err = cluster.Settle(ctx, c.Name, span)
 			}
 			if err != nil {
@@ -160,7 +162,8 @@ func (c *consumersSettleCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err = cluster.Settle(ctx, c.Name, spans...); err == nil {
+		err = cluster.Settle(ctx, c.Name, spans...)
+		if err == nil {
 			fmt.Printf("Settled %s.\n", readings(readingsIn(spans)))
 		}
 		return err

@@ -35,7 +35,8 @@ func (c *pilotCmd) Run(ctx context.Context) error {
 	var log *renameio.PendingFile
 	if c.Log != "" {
 		var err error
-		if log, err = renameio.NewPendingFile(c.Log); err != nil {
+		log, err = renameio.NewPendingFile(c.Log)
+		if err != nil {
 			return err
 		}
 		defer func() { _ = log.Cleanup() }()

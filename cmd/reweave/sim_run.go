@@ -62,7 +62,8 @@ func (c *simRunCmd) Run(ctx context.Context) error {
 		if c.Dir == "" {
 			readingBytes = config.Traffic.ReadingBytes()
 		}
-		if config.Local, remove, err = c.Local.start(ctx, c.Dir, readingBytes); err == nil {
+		config.Local, remove, err = c.Local.start(ctx, c.Dir, readingBytes)
+		if err == nil {
 			defer remove()
 		}
 	}
@@ -147,7 +148,8 @@ func (c *simRunCmd) traffic() (play.Traffic, error) {
 
 func (c *simRunCmd) join(config *play.Config) (err error) {
 	cluster := &connection{cli.Access{Credential: c.Credential}}
-	if config.Admin, err = cluster.credential(); err != nil {
+	config.Admin, err = cluster.credential()
+	if err != nil {
 		return err
 	}
 	config.Authority, _, err = (&authorityFlag{c.Authority}).loadAuthority(cluster)
@@ -169,7 +171,8 @@ func (f localFlags) start(ctx context.Context, dir string, readingBytes int) (c 
 	config := localcluster.Config{Dir: dir, Nodes: f.Nodes, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
 	temporary := ""
 	if dir == "" {
-		if temporary, err = os.MkdirTemp("", "reweave-"); err != nil {
+		temporary, err = os.MkdirTemp("", "reweave-")
+		if err != nil {
 			return nil, nil, err
 		}
 		config.Dir = temporary
@@ -183,7 +186,8 @@ func (f localFlags) start(ctx context.Context, dir string, readingBytes int) (c 
 		}
 		return flags
 	}
-	if c, err = localcluster.Start(ctx, config); err != nil {
+	c, err = localcluster.Start(ctx, config)
+	if err != nil {
 		return nil, nil, errors.Join(err, os.RemoveAll(temporary))
 	}
 	say("Started %d nodes.", len(c.Nodes()))

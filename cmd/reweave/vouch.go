@@ -30,7 +30,8 @@ func (c *vouchCmd) Run(ctx context.Context) error {
 			return nil
 		}
 		if len(c.Nodes) == 0 {
-			if c.Nodes, err = answering(ctx, admin); err != nil {
+			c.Nodes, err = answering(ctx, admin)
+			if err != nil {
 				return err
 			}
 		}

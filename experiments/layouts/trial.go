@@ -47,8 +47,8 @@ type outcome struct {
 }
 
 func (t trial) run() (o outcome) {
-	// Strangers have their own stream, so that two solvers see the same damage.
-	r, strangers := rand.New(rand.NewPCG(t.seed, 1)), rand.New(rand.NewPCG(t.seed, 2))
+	// Other meters have their own stream, so that two solvers see the same damage.
+	r, others := rand.New(rand.NewPCG(t.seed, 1)), rand.New(rand.NewPCG(t.seed, 2))
 	solver, l := repair.NewSolver(t.format), t.format.Layout(t.profile)
 	for o.lost < t.lost {
 		o.sent++
@@ -61,7 +61,7 @@ func (t trial) run() (o outcome) {
 		meter := t.newMeter(r, prefix|frame.DevAddr(r.Uint32N(1<<25)))
 		u := frame.Uplink{FCnt: meter.Next + r.Uint32N(16), Payload: randomBytes(r, t.format.ReadingLen())}
 		sent, _, _ := t.format.Encode(nil, meter.Session, u)
-		copies, known := t.hear(r, sent, n, &o), registry{t, strangers, meter, map[frame.DevAddr][]verify.Meter{}}
+		copies, known := t.hear(r, sent, n, &o), registry{t, others, meter, map[frame.DevAddr][]verify.Meter{}}
 		for i, c := range copies {
 			copies[i].Counters = repair.NoMeters()
 			for _, m := range known.at(prefix | frame.DevAddr(l.NwkAddr(c.Frame))) {
@@ -129,7 +129,7 @@ func (t trial) hear(r *rand.Rand, sent []byte, n int, o *outcome) (copies []repa
 	return copies
 }
 
-// registry has the sender, and a dense fleet of strangers at every address of the prefix.
+// registry has the sender, and a dense fleet of other meters at every address of the prefix.
 type registry struct {
 	trial
 	r      *rand.Rand

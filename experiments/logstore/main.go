@@ -66,7 +66,8 @@ func measure(name string, size, kept int, length time.Duration) error {
 		return err
 	}
 	began := time.Now()
-	if s, err = stores[name](dir); err != nil {
+	s, err = stores[name](dir)
+	if err != nil {
 		return err
 	}
 	found, err := s.count()

@@ -18,7 +18,7 @@ import (
 )
 
 func TestStatusTellsWhatHasGoneWrongAroundTheCluster(t *testing.T) {
-	const meters, strangers = 400, 200
+	const meters, others = 400, 200
 	c, db := startCluster(t), startPostgres(t)
 	c.register(meters)
 	forwarder := c.forward("postgres", db.url)
@@ -50,7 +50,7 @@ func TestStatusTellsWhatHasGoneWrongAroundTheCluster(t *testing.T) {
 	awaitStatus("healthy")
 
 	forwarder.Kill()
-	send(meters+strangers, 3)
+	send(meters+others, 3)
 	stations[0].Close()
 	stations[1].Close()
 	awaitStatus("33% of readings (400) were lost")

@@ -25,12 +25,12 @@ func Replay(ctx context.Context, from Source, to Target) error {
 	var settled int64
 	for _, span := range consumer.InDoubt {
 		err := from.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
-			parcels := parcelsOf(b, true)
-			err := conn.Send(ctx, parcels)
+			items := itemsOf(b, true)
+			err := conn.Send(ctx, items)
 			if err == nil {
-				err = awaitAnswers(ctx, parcels)
+				err = awaitAnswers(ctx, items)
 			}
-			spans := deliveredSpans(parcels)
+			spans := deliveredSpans(items)
 			settled += count(spans)
 			return errors.Join(err, from.settle(ctx, spans))
 		})
@@ -45,14 +45,14 @@ func Replay(ctx context.Context, from Source, to Target) error {
 	return nil
 }
 
-// awaitAnswers returns once no parcel is under way, or with an error if none moves.
-func awaitAnswers(ctx context.Context, parcels []*Parcel) error {
+// awaitAnswers returns once no item is under way, or with an error if none moves.
+func awaitAnswers(ctx context.Context, items []*Item) error {
 	for movedAt := time.Now(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
-		switch first := slices.IndexFunc(parcels, func(p *Parcel) bool { return p.Fate().underWay() }); {
+		switch first := slices.IndexFunc(items, func(p *Item) bool { return p.Fate().underWay() }); {
 		case first < 0:
 			return nil
 		case first > 0:
-			parcels, movedAt = parcels[first:], time.Now()
+			items, movedAt = items[first:], time.Now()
 		case time.Since(movedAt) > stopGrace:
 			return errors.New("the target does not answer")
 		}

@@ -23,13 +23,13 @@ const (
 type settler struct {
 	Source
 	mu     sync.Mutex
-	listed []*Parcel
+	listed []*Item
 }
 
-func (s *settler) add(parcels []*Parcel) {
+func (s *settler) add(items []*Item) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.listed = append(s.listed, parcels...)
+	s.listed = append(s.listed, items...)
 }
 
 func (s *settler) run(ctx context.Context) {
@@ -46,9 +46,9 @@ func (s *settler) run(ctx context.Context) {
 func (s *settler) settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, stopGrace)
 	defer cancel()
-	delivered := map[uint32][]*Parcel{}
+	delivered := map[uint32][]*Item{}
 	s.mu.Lock()
-	s.listed = slices.DeleteFunc(s.listed, func(p *Parcel) bool {
+	s.listed = slices.DeleteFunc(s.listed, func(p *Item) bool {
 		fate := p.Fate()
 		if fate == Delivered {
 			delivered[p.Shard] = append(delivered[p.Shard], p)
@@ -57,13 +57,13 @@ func (s *settler) settle(ctx context.Context) {
 	})
 	s.mu.Unlock()
 	var shards errgroup.Group
-	for _, parcels := range delivered {
+	for _, items := range delivered {
 		shards.Go(func() error {
-			err := s.Source.settle(ctx, deliveredSpans(parcels))
+			err := s.Source.settle(ctx, deliveredSpans(items))
 			if passing := ctx.Err() != nil || status.Code(err) == codes.Unavailable; !passing {
 				return err
 			}
-			s.add(parcels)
+			s.add(items)
 			return nil
 		})
 	}
@@ -81,9 +81,9 @@ func (s Source) settle(ctx context.Context, spans []*api.Span) error {
 	return nil
 }
 
-// deliveredSpans names those of one shard's parcels that are delivered.
-func deliveredSpans(parcels []*Parcel) (spans []*api.Span) {
-	for _, p := range parcels {
+// deliveredSpans names those of one shard's items that are delivered.
+func deliveredSpans(items []*Item) (spans []*api.Span) {
+	for _, p := range items {
 		switch last, offset := len(spans)-1, p.Reading.Offset; {
 		case p.Fate() != Delivered:
 		case last >= 0 && spans[last].To == offset:

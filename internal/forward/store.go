@@ -93,7 +93,8 @@ func RunStore(ctx context.Context, from Source, store Store) error {
 	}
 	initial := cursorsOf(consumer)
 	for retrier := NewRetrier(f.Source); ; {
-		if err = f.session(ctx, initial); !errors.As(err, new(storeError)) || !retrier.Pause(ctx, err) {
+		err = f.session(ctx, initial)
+		if !errors.As(err, new(storeError)) || !retrier.Pause(ctx, err) {
 			break
 		}
 	}
@@ -137,7 +138,8 @@ func (f *storer) session(ctx context.Context, initial client.Cursors) error {
 		if err != nil {
 			return err
 		}
-		if conn, cursors, err = f.open(ctx, cursorsOf(consumer)); err != nil {
+		conn, cursors, err = f.open(ctx, cursorsOf(consumer))
+		if err != nil {
 			return storeError{err}
 		}
 	}

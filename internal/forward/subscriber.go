@@ -20,7 +20,7 @@ const (
 	// A stopping forwarder finishes the readings in hand, unless it gets nowhere
 	// for stopGrace.
 	stopGrace = 5 * time.Second
-	// pollEvery is how often the fates of parcels in a connection's care are looked at.
+	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
 )
 
@@ -65,14 +65,14 @@ type Subscriber struct {
 	conn      Conn
 	retrier   *Retrier
 	settler   *settler
-	unlisted  map[uint32][]*Parcel // left unconfirmed, until the shard is taken again
+	unlisted  map[uint32][]*Item // left unconfirmed, until the shard is taken again
 	doubtNote rate.Sometimes
 }
 
 // Run forwards until ctx ends, another forwarder takes the name, or the cluster
 // refuses for good. It waits for a failed target without end.
 func (s *Subscriber) Run(ctx context.Context) error {
-	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Parcel{}, time.Minute
+	s.retrier, s.unlisted, s.doubtNote.Interval = NewRetrier(s.Source), map[uint32][]*Item{}, time.Minute
 	defer s.disconnect()
 	if err := s.CheckNew(ctx, func() (err error) { s.conn, err = s.Target.Connect(ctx); return err }); err != nil {
 		return err
@@ -103,8 +103,8 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	s.disconnect()
 	abandon()
 	settling.Wait()
-	for _, parcels := range s.unlisted { // which the subscription has listed as it ended, if it could
-		s.settler.add(parcels)
+	for _, items := range s.unlisted { // which the subscription has listed as it ended, if it could
+		s.settler.add(items)
 	}
 	s.settler.settle(context.WithoutCancel(ctx))
 	s.Log.Info("stopped", "forwarded", s.Counts.forwarded.Load())
@@ -114,7 +114,8 @@ func (s *Subscriber) Run(ctx context.Context) error {
 func (s *Subscriber) connect(ctx context.Context) bool {
 	for s.conn == nil {
 		var err error
-		if s.conn, err = s.Target.Connect(ctx); err != nil && !s.retrier.Pause(ctx, err) {
+		s.conn, err = s.Target.Connect(ctx)
+		if err != nil && !s.retrier.Pause(ctx, err) {
 			return false
 		}
 	}
@@ -148,7 +149,7 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 			ended = err
 		}
 	}()
-	book := newLedger(subscription.Confirm, &s.Counts.forwarded)
+	book := newTracker(subscription.Confirm, &s.Counts.forwarded)
 	ticker := time.NewTicker(pollEvery)
 	defer ticker.Stop()
 	for arriving := received; work.Err() == nil && (arriving != nil || book.underWay()); {
@@ -184,8 +185,8 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 }
 
 // forward gives the target a group of batches.
-func (s *Subscriber) forward(ctx context.Context, book *ledger, group []*api.ReadingBatch, failed func()) {
-	var unsent []*Parcel
+func (s *Subscriber) forward(ctx context.Context, book *tracker, group []*api.ReadingBatch, failed func()) {
+	var unsent []*Item
 	for _, b := range group {
 		s.review(b)
 		unsent = append(unsent, book.add(b, time.Now())...)
@@ -198,7 +199,7 @@ func (s *Subscriber) forward(ctx context.Context, book *ledger, group []*api.Rea
 		failed()
 		book.confirmDelivered()
 		s.fail(ctx, err)
-		unsent = slices.DeleteFunc(unsent, func(p *Parcel) bool { return p.Fate() != Unsent })
+		unsent = slices.DeleteFunc(unsent, func(p *Item) bool { return p.Fate() != Unsent })
 	}
 	book.confirmDelivered()
 	for _, b := range group {
@@ -214,12 +215,12 @@ func (s *Subscriber) fail(ctx context.Context, cause error) {
 }
 
 // end tells the cluster what became of an ended subscription's readings.
-func (s *Subscriber) end(ctx context.Context, subscription *client.Subscription, book *ledger) {
+func (s *Subscriber) end(ctx context.Context, subscription *client.Subscription, book *tracker) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopGrace)
 	defer cancel()
 	left, unsentFrom := book.close()
-	for shard, parcels := range left {
-		s.unlisted[shard] = append(s.unlisted[shard], parcels...)
+	for shard, items := range left {
+		s.unlisted[shard] = append(s.unlisted[shard], items...)
 	}
 	if err := subscription.Flush(ctx); err != nil {
 		s.Log.Warn("the last readings could not be confirmed, and will be listed as in doubt", "error", err)

@@ -17,32 +17,32 @@ type Target interface {
 
 // Conn is one connection to a Target. It is not used again after an error.
 type Conn interface {
-	// Send sets the fate of each parcel that it tries. After nil, each is either
+	// Send sets the fate of each item that it tries. After nil, each is either
 	// delivered or in the connection's care, and its fate may change until Close.
-	Send(ctx context.Context, parcels []*Parcel) error
+	Send(ctx context.Context, items []*Item) error
 	// Alive ends, with the cause, when the connection is known to have failed.
 	Alive() context.Context
 	Close()
 }
 
-// Parcel is a reading on its way to a Target.
-type Parcel struct {
+// Item is a reading on its way to a Target.
+type Item struct {
 	Reading *api.Reading
 	Shard   uint32
 	Replay  bool // it was in doubt, and the target may have it already
 	fate    atomic.Int32
 }
 
-// Fate returns what is known of the parcel.
-func (p *Parcel) Fate() Fate { return Fate(p.fate.Load()) }
+// Fate returns what is known of the item.
+func (p *Item) Fate() Fate { return Fate(p.fate.Load()) }
 
 // SetFate may be called on any goroutine.
-func (p *Parcel) SetFate(f Fate) { p.fate.Store(int32(f)) }
+func (p *Item) SetFate(f Fate) { p.fate.Store(int32(f)) }
 
-// Fate is what is known of a parcel.
+// Fate is what is known of an item.
 type Fate int32
 
-// Only an Unsent parcel is given to a Target again.
+// Only an Unsent item is given to a Target again.
 const (
 	Unsent Fate = iota
 	Sent        // and an answer is expected
@@ -53,12 +53,12 @@ const (
 
 func (f Fate) underWay() bool { return f == Unsent || f == Sent }
 
-func parcelsOf(b *api.ReadingBatch, replay bool) []*Parcel {
-	parcels := make([]*Parcel, len(b.Readings))
+func itemsOf(b *api.ReadingBatch, replay bool) []*Item {
+	items := make([]*Item, len(b.Readings))
 	for i, r := range b.Readings {
-		parcels[i] = &Parcel{Reading: r, Shard: b.Shard, Replay: replay}
+		items[i] = &Item{Reading: r, Shard: b.Shard, Replay: replay}
 	}
-	return parcels
+	return items
 }
 
 // Gather returns first and the batches that wait behind it, up to about limit

@@ -109,7 +109,8 @@ const otherHeading = "# A rotation is under way. This root is trusted too."
 func ParseAuthority(text []byte) (a *Authority, err error) {
 	first, second, rotating := bytes.Cut(text, []byte(otherHeading))
 	a = &Authority{}
-	if a.pair, err = tls.X509KeyPair(first, first); err == nil && rotating {
+	a.pair, err = tls.X509KeyPair(first, first)
+	if err == nil && rotating {
 		a.other, err = parseOther(second)
 	}
 	return a, err

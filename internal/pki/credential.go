@@ -69,10 +69,12 @@ func parseCredential(text []byte) (*Credential, error) {
 		return nil, errors.New("it must hold the holder's certificate and then the authority's")
 	}
 	c := &Credential{pair: &pair, text: text}
-	if c.authorities, err = x509.ParseCertificates(slices.Concat(pair.Certificate[1:]...)); err != nil {
+	c.authorities, err = x509.ParseCertificates(slices.Concat(pair.Certificate[1:]...))
+	if err != nil {
 		return nil, err
 	}
-	if c.identity, err = IdentityOf(pair.Leaf); err != nil {
+	c.identity, err = IdentityOf(pair.Leaf)
+	if err != nil {
 		return nil, err
 	}
 	c.roots = poolOf(c.authorities)

@@ -38,7 +38,7 @@ func BenchmarkPulse(b *testing.B) {
 				c.await("the leaders are spread", func() bool { return group.Status().Leading })
 				var proposed []time.Time
 				group.Do(func() {
-					c.nodes[leader].ledgers[g].applied = func() {
+					c.nodes[leader].recorders[g].applied = func() {
 						mu.Lock()
 						defer mu.Unlock()
 						waits, proposed = append(waits, time.Since(proposed[0])), proposed[1:]

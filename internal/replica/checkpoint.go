@@ -71,7 +71,8 @@ func (g *Group) load() (p consensus.Point, ok bool) {
 			return err
 		}
 		defer f.Close()
-		if p, err = g.readCheckpoint(f); errors.Is(err, errors.ErrUnsupported) {
+		p, err = g.readCheckpoint(f)
+		if errors.Is(err, errors.ErrUnsupported) {
 			g.host.fail(fmt.Errorf("%s was written by another release: %w", f.Name(), err))
 			g.stop()
 			return err
@@ -132,14 +133,16 @@ func (g *Group) checkpoint(putOff func() bool) error {
 		err   error
 	)
 	stopped := g.call(func() {
-		if err = g.life.Err(); err != nil {
+		err = g.life.Err()
+		if err != nil {
 			return
 		}
 		if g.spoilt && g.core.Point().Applied.Index > 0 && !g.usable() {
 			err = errStopped
 			return
 		}
-		if p, at, err = g.core.Checkpoint(); err != nil {
+		p, at, err = g.core.Checkpoint()
+		if err != nil {
 			return
 		}
 		_, head := g.host.log.Bounds()
@@ -148,7 +151,8 @@ func (g *Group) checkpoint(putOff func() bool) error {
 			image = g.machine.Capture()
 		}
 	})
-	if err = errors.Join(stopped, err); err != nil {
+	err = errors.Join(stopped, err)
+	if err != nil {
 		return err
 	}
 	if image != nil {
@@ -212,7 +216,8 @@ func (g *Group) setAside() error {
 	if err := vfs.MakeDir(g.host.cfg.FS, filepath.Dir(path)); err != nil {
 		return err
 	}
-	if _, err = writeState(g.ctx, g.host.cfg.FS, path, p, func(w io.Writer) error { return image.Send(w, nil) }); err == nil {
+	_, err = writeState(g.ctx, g.host.cfg.FS, path, p, func(w io.Writer) error { return image.Send(w, nil) })
+	if err == nil {
 		g.logger.Warn("a forced recovery overruled this replica; its data is set aside", "file", path)
 	}
 	return err

@@ -21,8 +21,8 @@ import (
 // patience is far more than anything here needs, even on a starved machine.
 const patience = 60 * time.Second
 
-// ledger is a machine that keeps the number at the start of each entry.
-type ledger struct {
+// recorder is a machine that keeps the number at the start of each entry.
+type recorder struct {
 	mu        sync.Mutex
 	numbers   []uint64
 	resets    int
@@ -30,7 +30,7 @@ type ledger struct {
 	applied   func() // if set, hears of each entry
 }
 
-func (l *ledger) Apply(data []byte) {
+func (l *recorder) Apply(data []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.numbers = append(l.numbers, binary.LittleEndian.Uint64(data))
@@ -39,20 +39,20 @@ func (l *ledger) Apply(data []byte) {
 	}
 }
 
-func (l *ledger) all() []uint64 {
+func (l *recorder) all() []uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clip(l.numbers)
 }
 
-func (l *ledger) machine(*replica.Group) replica.Machine { return l }
+func (l *recorder) machine(*replica.Group) replica.Machine { return l }
 
-func (l *ledger) Lead()                  {}
-func (l *ledger) Follow()                {}
-func (l *ledger) Have() []byte           { return nil }
-func (l *ledger) Capture() replica.Image { return ledgerImage(l.all()) }
+func (l *recorder) Lead()                  {}
+func (l *recorder) Follow()                {}
+func (l *recorder) Have() []byte           { return nil }
+func (l *recorder) Capture() replica.Image { return recorderImage(l.all()) }
 
-func (l *ledger) Load(r io.Reader) error {
+func (l *recorder) Load(r io.Reader) error {
 	if l.loadError != nil {
 		return l.loadError
 	}
@@ -63,7 +63,7 @@ func (l *ledger) Load(r io.Reader) error {
 	return err
 }
 
-func (l *ledger) Receive(r io.Reader) (func(), error) {
+func (l *recorder) Receive(r io.Reader) (func(), error) {
 	b, err := io.ReadAll(r)
 	if err != nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (l *ledger) Receive(r io.Reader) (func(), error) {
 	}, err
 }
 
-func (l *ledger) Reset() error {
+func (l *recorder) Reset() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.numbers = nil
@@ -85,19 +85,19 @@ func (l *ledger) Reset() error {
 	return nil
 }
 
-type ledgerImage []uint64
+type recorderImage []uint64
 
-func (i ledgerImage) Save(w io.Writer) error {
+func (i recorderImage) Save(w io.Writer) error {
 	return binary.Write(w, binary.LittleEndian, []uint64(i))
 }
-func (i ledgerImage) Send(w io.Writer, _ []byte) error { return i.Save(w) }
-func (i ledgerImage) Release(bool)                     {}
+func (i recorderImage) Send(w io.Writer, _ []byte) error { return i.Save(w) }
+func (i recorderImage) Release(bool)                     {}
 
 // node is one life of a Host.
 type node struct {
 	*replica.Host
-	groups  []*replica.Group
-	ledgers []*ledger
+	groups    []*replica.Group
+	recorders []*recorder
 }
 
 // cluster is Hosts on real files, joined by direct calls.
@@ -157,8 +157,8 @@ func (c *cluster) start(ids ...replica.NodeID) {
 		c.must(err)
 		n := &node{Host: h}
 		for g := range c.acked {
-			n.ledgers = append(n.ledgers, new(ledger))
-			n.groups = append(n.groups, h.Start(replica.GroupID(g), n.ledgers[g].machine))
+			n.recorders = append(n.recorders, new(recorder))
+			n.groups = append(n.groups, h.Start(replica.GroupID(g), n.recorders[g].machine))
 			n.groups[g].Place(c.members, 0)
 		}
 		c.mu.Lock()
@@ -265,7 +265,7 @@ func (c *cluster) tryWrite(g, count, size int) bool {
 		if len(numbers) == 0 {
 			continue
 		}
-		applied := func() bool { return slices.Contains(n.ledgers[g].all(), numbers[len(numbers)-1]) }
+		applied := func() bool { return slices.Contains(n.recorders[g].all(), numbers[len(numbers)-1]) }
 		c.await("the proposals end", func() bool { return applied() || n.groups[g].Status().Term != before.Term })
 		if applied() {
 			c.acked[g] = append(c.acked[g], numbers...)
@@ -275,7 +275,7 @@ func (c *cluster) tryWrite(g, count, size int) bool {
 	return false
 }
 
-// check waits until the members are Ready and agree on a ledger with all that was acknowledged.
+// check waits until the members are Ready and agree on a recorder with all that was acknowledged.
 func (c *cluster) check(ids ...replica.NodeID) {
 	c.Helper()
 	c.awaitStatus("is ready", func(s replica.Status) bool { return s.Ready }, ids...)
@@ -283,7 +283,7 @@ func (c *cluster) check(ids ...replica.NodeID) {
 	for g, acked := range c.acked {
 		var agreed []uint64
 		for _, id := range ids {
-			l := c.nodes[id].ledgers[g]
+			l := c.nodes[id].recorders[g]
 			c.await("the last write arrives", func() bool { return slices.Contains(l.all(), acked[len(acked)-1]) })
 			if agreed == nil {
 				agreed = l.all()

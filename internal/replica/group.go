@@ -79,7 +79,7 @@ func newGroup(h *Host, id GroupID) *Group {
 		id: id, host: h, process: h.cfg.Process, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
 		halted: make(chan struct{}), done: make(chan struct{}), busy: loop.NewLock(1), tasks: loop.NewGroup(h.cfg.Process),
 	}
-	g.mail.seat = h.crew.seat(g.takeTurn)
+	g.mail.slot = h.scheduler.slot(g.takeTurn)
 	g.ctx, g.stop = context.WithCancel(h.ctx)
 	loop.AfterFunc(g.ctx, g.process, g.mail.Wake)
 	g.retains.Store(math.MaxUint64)
@@ -279,7 +279,8 @@ func (g *Group) rebuild() {
 		}
 		g.insist(g.ctx, "discard the replica's data", func() (err error) {
 			stopped := g.call(func() {
-				if err = g.erase(); err == nil && g.ctx.Err() == nil {
+				err = g.erase()
+				if err == nil && g.ctx.Err() == nil {
 					g.logger.Warn("discarded this replica's data; it will be rebuilt from the others")
 					g.begin(g.core.Empty(), consensus.Point{})
 				}
@@ -317,7 +318,7 @@ func (w world) Send(to NodeID, m consensus.Message) {
 }
 
 func (w world) Write(r *consensus.Record) consensus.Position {
-	return w.host.write(w.id, r, w.mail.seat)
+	return w.host.write(w.id, r, w.mail.slot)
 }
 
 func (w world) Read(at consensus.Position) (consensus.Record, error) {

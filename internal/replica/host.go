@@ -64,12 +64,12 @@ type Health struct {
 
 // Host runs a node's groups over one log. It is safe for concurrent use.
 type Host struct {
-	cfg   Config
-	lock  io.Closer
-	log   *wal.Log
-	gate  *vfs.Gate
-	crew  *crew
-	ticks int64 // the ticker's own
+	cfg       Config
+	lock      io.Closer
+	log       *wal.Log
+	gate      *vfs.Gate
+	scheduler *scheduler
+	ticks     int64 // the ticker's own
 
 	contacts contacts
 	pace     pace
@@ -159,14 +159,16 @@ func open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.lock, err = cfg.FS.Lock(h.path(logDir)); err != nil {
+	h.lock, err = cfg.FS.Lock(h.path(logDir))
+	if err != nil {
 		return nil, err
 	}
 	opts := wal.Options{FS: cfg.FS, Process: cfg.Process, SegmentSize: segmentSize(h.cfg.DiskBytes), SyncInterval: syncInterval, Logger: cfg.Logger}
-	if h.log, err = wal.Open(h.path(logDir), opts, h.replay); err != nil {
+	h.log, err = wal.Open(h.path(logDir), opts, h.replay)
+	if err != nil {
 		return nil, errors.Join(err, h.lock.Close())
 	}
-	h.crew = newCrew(cfg.Process, h.flush)
+	h.scheduler = newScheduler(cfg.Process, h.flush)
 	h.gate = vfs.NewGate(cfg.Process, h.log.Slow)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.noticeOldDisk()
@@ -382,7 +384,7 @@ func (h *Host) Close() error {
 	for _, g := range h.inOrder() {
 		loop.Await(h.cfg.Process, g.done)
 	}
-	h.crew.close()
+	h.scheduler.close()
 	return errors.Join(h.log.Close(), h.lock.Close())
 }
 

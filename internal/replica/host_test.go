@@ -116,7 +116,7 @@ func TestFullNodeTakesOnlyWhatItMust(t *testing.T) {
 	c.awaitStatus("waits for room", waitsFor("room"), 3)
 	c.await("it has made checkpoints, so that all it holds can be trimmed", func() bool { return c.nodes[3].Health().Checkpoints >= 2 })
 	c.write(512, 4<<10)
-	if l := c.nodes[3].ledgers[0].all(); len(l) > 256 {
+	if l := c.nodes[3].recorders[0].all(); len(l) > 256 {
 		t.Errorf("it took %d entries", len(l))
 	}
 	c.nodes[3].Full(false)
@@ -188,7 +188,7 @@ func TestGroupMovesAwayAndBack(t *testing.T) {
 	c.awaitStatus("is removed", func(s replica.Status) bool { return s.Removed }, 1, 2)
 	c.check(3, 4, 5)
 	c.must(c.nodes[1].Drop(0))
-	if left := c.nodes[1].ledgers[0].all(); len(left) > 0 {
+	if left := c.nodes[1].recorders[0].all(); len(left) > 0 {
 		t.Errorf("the dropped machine still has %d entries", len(left))
 	}
 	c.stop(1)
@@ -243,7 +243,7 @@ func TestCheckpointIsKeptUntilThereIsSomethingToReplaceIt(t *testing.T) {
 	flipByte(c, c.path(1, "checkpoints", "0"), 60)
 	c.start(1)
 	c.await("the group gives up", func() bool { return waitsFor("is empty")(c.nodes[1].groups[0].Status()) })
-	l := c.nodes[1].ledgers[0]
+	l := c.nodes[1].recorders[0]
 	c.stop(1)
 	if _, err := os.Stat(c.path(1, "checkpoints", "0")); err != nil || l.resets > 0 {
 		t.Errorf("the only copy was erased: %v, %d resets", err, l.resets)
@@ -257,7 +257,7 @@ func TestAnotherReleasesCheckpointIsLeftAlone(t *testing.T) {
 	c.stop(1)
 	h, err := replica.Open(replica.Config{ID: 1, Dir: c.path(1), Transport: link{c, 1}})
 	c.must(err)
-	h.Start(0, (&ledger{loadError: errors.ErrUnsupported}).machine)
+	h.Start(0, (&recorder{loadError: errors.ErrUnsupported}).machine)
 	if err := <-h.Failed(); !errors.Is(err, errors.ErrUnsupported) {
 		t.Errorf("failed with %v", err)
 	}

@@ -20,9 +20,9 @@ type letter struct {
 	message consensus.Message
 }
 
-// mailbox holds a group's waiting work, and wakes its seat. A burst costs one turn.
+// mailbox holds a group's waiting work, and wakes its slot. A burst costs one turn.
 type mailbox struct {
-	*seat
+	*slot
 
 	mu          sync.Mutex
 	letters     []letter

@@ -37,7 +37,8 @@ func OpenIdle(cfg Config) (*Host, error) { return open(cfg) }
 func (h *Host) Plant(ctx context.Context, id GroupID, seed Seed, image Image) error {
 	point, record := consensus.Seed(seed.Voters, seed.Era, seed.Salt)
 	_, err := writeState(ctx, h.cfg.FS, h.checkpointPath(id), point, image.Save)
-	if image.Release(err == nil); err == nil {
+	image.Release(err == nil)
+	if err == nil {
 		h.write(id, &record, nil)
 	}
 	return err

@@ -21,7 +21,7 @@ type handshakeLimiter chan struct{}
 
 func newHandshakeLimiter() handshakeLimiter { return make(handshakeLimiter, runtime.GOMAXPROCS(0)) }
 
-// pass is a tls.Config's GetConfigForClient, which runs before the dear part.
+// pass is a tls.Config's GetConfigForClient, which runs before the expensive part.
 func (t handshakeLimiter) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if !slices.Contains(hello.SupportedProtos, api.StationProtocol) {
 		return nil, nil

@@ -28,7 +28,7 @@ type heap struct {
 // headroom is small beside a large node's heap. Nearly all of that is the meter
 // table, which holds no pointers and is almost free to collect, so Go's default of
 // doubling it would waste gigabytes. It grows with the copies that wait in a surge,
-// which are dear to collect. And a node with few meters, whose tables leave much
+// which are expensive to collect. And a node with few meters, whose tables leave much
 // of its memory unused, spends some on collecting less often.
 func (h heap) headroom(memory uint64) uint64 {
 	const least, most, seconds, roomy = 256 << 20, 2 << 30, 5, 5 << 30

@@ -111,7 +111,8 @@ func (in inlet) serve(dir string, limit int64, liveRoom int, connect Connect, lo
 		return err
 	}
 	out := newOutbox(store, liveRoom, in.counts, log)
-	if out.uplink, err = connect(out.answered); err != nil {
+	out.uplink, err = connect(out.answered)
+	if err != nil {
 		return errors.Join(err, store.Close(time.Now()))
 	}
 	return out.run(in.queue)

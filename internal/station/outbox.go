@@ -53,7 +53,7 @@ type outbox struct {
 	log                    *slog.Logger
 	diskTrouble, lost, bad *complaint
 
-	disk  sync.Mutex // guards spool and tickets, and is taken before mu
+	disk  sync.Mutex // guards spool and handles, and is taken before mu
 	spool *spool.Spool
 	wake  chan struct{} // there is work for write
 
@@ -217,13 +217,13 @@ func (o *outbox) write() {
 	unwritten, finished := o.takeWork()
 	for _, p := range unwritten {
 		var err error
-		p.Ticket, err = o.spool.Append(p.Report, p.Heard)
+		p.Handle, err = o.spool.Append(p.Report, p.Heard)
 		o.complainOfDisk(err)
 	}
 	for _, p := range finished {
 		if p.answered {
-			o.spool.Settle(p.Ticket)
-		} else if !o.spool.Park(p.Ticket) {
+			o.spool.Settle(p.Handle)
+		} else if !o.spool.Park(p.Handle) {
 			o.countLost()
 		}
 	}

@@ -35,7 +35,8 @@ func (s *site) serveRestored(name string) (nodes []*localcluster.Process) {
 			Argv: []string{program, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address}}
 		s.check(p.Start())
 		s.Cleanup(func() {
-			if p.Kill(); s.Failed() {
+			p.Kill()
+			if s.Failed() {
 				s.Log(p.LogTail())
 			}
 		})

@@ -53,7 +53,8 @@ func (r *rig) startAgents(dir string) (stop func()) {
 	var meters []*household
 	for range 100 {
 		h := r.newHousehold("behind an agent", d, nil)
-		if h.session.Usual.Confirmed = false; r.program == *earlierProgram {
+		h.session.Usual.Confirmed = false
+		if r.program == *earlierProgram {
 			h.length, h.session.Profile = frame.DefaultReadingLen, pick(d, profiles[:frame.Spread])
 		}
 		h.put(h.row())
@@ -73,7 +74,8 @@ func (r *rig) startAgents(dir string) (stop func()) {
 			r.history.Relayed(time.Now(), c.origin)
 			stat := map[bool]int{true: 1}[c.profile == frame.Plain]
 			gateways[at].Push(semtechtest.Heard(c.frame, stat, uint32(turn)*20_000, 868.1))
-			if time.Sleep(20 * time.Millisecond); turn%251 == 0 {
+			time.Sleep(20 * time.Millisecond)
+			if turn%251 == 0 {
 				ctx, cancel := context.WithTimeout(r.ctx, patience)
 				r.must(agents[at].Stop(ctx))
 				cancel()
@@ -108,7 +110,8 @@ func (r *rig) checkNetworkServer(server *semtechtest.NetworkServer, sent map[str
 	}
 	within(patience, func() bool {
 		for _, u := range server.TakeUplinks() {
-			if delete(missing, string(u.Data)); isAgent(u.Gateway) && sent[string(u.Data)] == nil {
+			delete(missing, string(u.Data))
+			if isAgent(u.Gateway) && sent[string(u.Data)] == nil {
 				r.Errorf("the network server got %x, which no meter sent", u.Data)
 			}
 		}
@@ -121,7 +124,8 @@ func (r *rig) checkNetworkServer(server *semtechtest.NetworkServer, sent map[str
 		}
 		return len(missing) == doubted
 	})
-	if r.note("agents heard %d frames; the network server lacks %d, and %d are in doubt", len(sent), len(missing), doubted); len(missing) > doubted {
+	r.note("agents heard %d frames; the network server lacks %d, and %d are in doubt", len(sent), len(missing), doubted)
+	if len(missing) > doubted {
 		for phy, h := range missing {
 			h.errorf("the network server lacks %.12x", phy)
 		}

@@ -199,7 +199,8 @@ func TestSubscriptionWindow(t *testing.T) {
 			sent, doubted := 0, uint64(0)
 			for err == nil {
 				var b *api.ReadingBatch
-				if b, err = stream.Recv(); err == nil {
+				b, err = stream.Recv()
+				if err == nil {
 					record.Readings(time.Now(), b)
 					sent += len(b.Readings)
 					for _, span := range b.InDoubt {

@@ -40,7 +40,7 @@ type feeds struct {
 	mu                             sync.Mutex
 	readings, verdicts, subscribed client.Cursors
 	// What came of the hand-made reports and meters.
-	verdictOf  map[ticket]*api.Verdict
+	verdictOf  map[reportID]*api.Verdict
 	readingsOf map[uint64][]*api.Reading
 	storyOf    map[uint64]*household
 }
@@ -60,7 +60,7 @@ func (r *rig) follow(what string, task func(context.Context) error) {
 func (r *rig) startFeeds() {
 	r.consumer = r.connect(consumerIdentity)
 	r.readings, r.verdicts, r.subscribed = client.Cursors{}, client.Cursors{}, client.Cursors{}
-	r.verdictOf, r.readingsOf = map[ticket]*api.Verdict{}, map[uint64][]*api.Reading{}
+	r.verdictOf, r.readingsOf = map[reportID]*api.Verdict{}, map[uint64][]*api.Reading{}
 	r.storyOf = map[uint64]*household{}
 	following, cancel := context.WithCancel(r.ctx)
 	r.following, r.stopFeeds = following, func() {
@@ -170,17 +170,20 @@ func readFromNode[B any, P batch[B]](ctx context.Context, open openFeed[B], shar
 		stream, err := open(streaming, request)
 		for err == nil {
 			var b *B
-			if b, err = stream.Recv(); err != nil {
+			b, err = stream.Recv()
+			if err != nil {
 				break
 			}
 			record(time.Now(), b)
 			next := P(b).GetNextOffset()
-			if from = &next; done(next) {
+			from = &next
+			if done(next) {
 				cancel()
 				return nil
 			}
 		}
-		if cancel(); status.Code(err) != codes.Unavailable {
+		cancel()
+		if status.Code(err) != codes.Unavailable {
 			return fmt.Errorf("at %v: %w", request, err)
 		}
 		time.Sleep(200 * time.Millisecond)

@@ -43,12 +43,12 @@ func (m *meter) sendInTurn(s *station, counters []uint32) (sent []uint32) {
 			continue
 		}
 		jumps := len(sent) > 0 && int64(fcnt)-int64(slices.Max(sent)) > plainStep
-		tickets := []ticket{s.hear(m.send(fcnt))}
+		reportIDs := []reportID{s.hear(m.send(fcnt))}
 		sent = append(sent, fcnt)
 		if jumps && m.session.Profile == frame.Plain {
-			tickets, sent = append(tickets, s.hear(m.send(fcnt+1))), append(sent, fcnt+1)
+			reportIDs, sent = append(reportIDs, s.hear(m.send(fcnt+1))), append(sent, fcnt+1)
 		}
-		m.rig.wantVerdict(clean, tickets...)
+		m.rig.wantVerdict(clean, reportIDs...)
 	}
 	return sent
 }
@@ -87,18 +87,18 @@ func TestDamagedCounter(t *testing.T) {
 	run(t, quiet, func(r *rig) {
 		s := r.handStation()
 		var meters []*meter
-		var tickets []ticket
+		var reportIDs []reportID
 		for _, p := range profiles {
 			m := r.newMeter(p, 10)
 			r.wantVerdict(clean, s.hear(m.send(10)))
 			// The same session, much further on, but with half of its frame lost.
 			for _, fcnt := range []uint32{100, 5000, 60_000} {
 				h := m.sendStale(fcnt)
-				tickets = append(tickets, s.hear(h.ruined(r, 20, 48)))
+				reportIDs = append(reportIDs, s.hear(h.ruined(r, 20, 48)))
 			}
 			meters = append(meters, m)
 		}
-		r.wantVerdict(unrecoverable, tickets...)
+		r.wantVerdict(unrecoverable, reportIDs...)
 		for _, m := range meters {
 			if info, err := r.admin.GetMeter(r.ctx, m.eui); err != nil || info.Sessions[0].NextFcnt != 11 {
 				r.Errorf("the counter moved: %v, %v", info, err)
@@ -114,7 +114,7 @@ func TestLateAndRepeatedCopies(t *testing.T) {
 		s, other := r.handStation(), r.handStation()
 		var meters []*meter
 		var firsts, givenUp, halves []heard
-		var hopeless []ticket
+		var hopeless []reportID
 		for _, p := range profiles {
 			m := r.newMeter(p, 1)
 			first, lost, halved := m.send(1), m.send(2), m.send(3)
@@ -148,7 +148,8 @@ func TestLateAndRepeatedCopies(t *testing.T) {
 		for i, m := range meters {
 			want := []uint32{1, 2, 3}
 			for fcnt := uint32(50); fcnt <= 1000; fcnt += 50 {
-				if want = append(want, fcnt); m.session.Profile == frame.Plain {
+				want = append(want, fcnt)
+				if m.session.Profile == frame.Plain {
 					r.verdict(s.hear(m.sendEarly(fcnt))) // each is a jump, and waits for a frame that follows one
 				} else {
 					r.wantVerdict(clean, s.hear(m.send(fcnt)))
@@ -263,14 +264,14 @@ func TestSharedAddress(t *testing.T) {
 				meters[i].session.Addr = meters[0].session.Addr
 			}
 			r.register(7, meters...)
-			var tickets []ticket
+			var reportIDs []reportID
 			for i, m := range meters {
 				h := m.send(7)
 				stations[(i+1)%3].hear(h.ruined(r, 20, 22))
-				tickets = append(tickets, stations[i%3].hear(h))
+				reportIDs = append(reportIDs, stations[i%3].hear(h))
 				time.Sleep(10 * time.Millisecond)
 			}
-			r.wantVerdict(clean, tickets...)
+			r.wantVerdict(clean, reportIDs...)
 		}
 		// A thousandth of a wrong reading a year, for as long as this has run.
 		for _, n := range r.status().GetNodes() {
@@ -301,7 +302,7 @@ func TestNoiseAndOddReports(t *testing.T) {
 	run(t, quiet, func(r *rig) {
 		s := r.handStation()
 		m := r.newMeter(frame.Lean, 1)
-		var noise, foreign []ticket
+		var noise, foreign []reportID
 		for length := 1; length <= api.MaxFrameBytes; length++ {
 			report := &api.Report{
 				Frame: r.randomBytes(length), Marks: r.rand.Uint32() & 0xffff, Crc: api.RadioCRC(length % 3),

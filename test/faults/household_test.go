@@ -67,7 +67,8 @@ func (h *household) insist(call func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(h.rig.ctx, audit.Deadline)
 		err := call(ctx)
 		late := ctx.Err() != nil
-		if cancel(); h.rig.ctx.Err() != nil || err == nil || !late && status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded {
+		cancel()
+		if h.rig.ctx.Err() != nil || err == nil || !late && status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded {
 			return err
 		}
 		time.Sleep(200 * time.Millisecond)
@@ -144,7 +145,7 @@ func (h *household) burst(c heard) heard {
 // it too, perhaps damaged. It returns the first station's verdicts.
 func (h *household) offer(waited time.Duration, copies ...heard) (verdicts []*api.Verdict) {
 	type offered struct {
-		ticket
+		reportID
 		report *api.Report
 	}
 	var all []offered
@@ -164,7 +165,7 @@ func (h *household) offer(waited time.Duration, copies ...heard) (verdicts []*ap
 		}
 	}
 	for _, o := range all {
-		v := h.awaitVerdict(o.ticket)
+		v := h.awaitVerdict(o.reportID)
 		if v != nil && !proto.Equal(v.Report, o.report) {
 			h.errorf("the report %v was stored as %v", o.report, v.Report)
 		}
@@ -174,7 +175,7 @@ func (h *household) offer(waited time.Duration, copies ...heard) (verdicts []*ap
 }
 
 // awaitVerdict returns nil if none comes, which the audit reports.
-func (h *household) awaitVerdict(t ticket) (v *api.Verdict) {
+func (h *household) awaitVerdict(t reportID) (v *api.Verdict) {
 	within(3*patience, func() bool {
 		h.rig.mu.Lock()
 		defer h.rig.mu.Unlock()

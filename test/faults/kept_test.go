@@ -115,7 +115,7 @@ func TestLateLengthsAndDamagedKeptFrames(t *testing.T) {
 func TestKeptFramesAlertBeforeAnyIsDropped(t *testing.T) {
 	run(t, setup{rate: -1, shards: 1, serveFlags: []string{"--kept-bytes", "100000"}}, func(r *rig) {
 		flooding, other := r.handStation(), r.handStation()
-		stranger, late := r.unregisteredMeter(frame.Lean), r.unregisteredMeter(frame.Lean)
+		unrelated, late := r.unregisteredMeter(frame.Lean), r.unregisteredMeter(frame.Lean)
 		alerted := func(text string) func() bool {
 			return func() (found bool) {
 				for _, n := range r.status().GetNodes() {
@@ -126,7 +126,7 @@ func TestKeptFramesAlertBeforeAnyIsDropped(t *testing.T) {
 		}
 		flood := func(from, to uint32) {
 			for fcnt := from; fcnt < to; fcnt++ {
-				flooding.hear(stranger.sendStale(fcnt))
+				flooding.hear(unrelated.sendStale(fcnt))
 			}
 			r.must(flooding.client.Flush(r.ctx))
 		}

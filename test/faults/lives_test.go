@@ -95,7 +95,8 @@ func (h *household) rejoin() {
 	usual := h.session.Usual
 	old := h.session.Addr
 	h.session, h.fcnt = h.newSession(h.session.Profile), 0
-	if h.session.Usual = usual; h.chance(0.3) {
+	h.session.Usual = usual
+	if h.chance(0.3) {
 		h.session.Addr = old
 	}
 }
@@ -121,7 +122,8 @@ var stories = map[string]func(*household){
 			h.talk(1)
 			log, command := h.uplink(), h.uplink()
 			log.Header, log.Payload = daily.Usual, h.randomBytes(length)
-			switch command.Payload = h.randomBytes(1 + h.rand.IntN(40)); h.rand.IntN(3) {
+			command.Payload = h.randomBytes(1 + h.rand.IntN(40))
+			switch h.rand.IntN(3) {
 			case 0:
 				command.FOpts = []byte{2}
 			case 1:
@@ -217,7 +219,8 @@ var stories = map[string]func(*household){
 		live := h.next(2, early)
 		h.want(h.offer(0, live...), clean, unconfirmed)
 		h.settleable()
-		if slices.Reverse(backlog); h.chance(0.3) {
+		slices.Reverse(backlog)
+		if h.chance(0.3) {
 			h.shuffled(backlog)
 		}
 		h.want(h.offer(time.Hour, backlog...), clean, counterUsed, unconfirmed, badTag) // far guesses may have to wait
@@ -260,7 +263,8 @@ var stories = map[string]func(*household){
 		twin := h.row()
 		h.put(h.row())
 		before := h.talk(2)
-		if twin.DevEui = h.newEUI(); h.chance(0.5) {
+		twin.DevEui = h.newEUI()
+		if h.chance(0.5) {
 			twin.AppSKey = h.randomBytes(16)
 		}
 		twin.Pending = h.chance(0.3)

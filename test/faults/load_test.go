@@ -145,7 +145,8 @@ func apiMeter(eui uint64, s frame.Session, next uint32) *api.Meter {
 // startLoad plays an endless storm, with noise, retransmissions, collisions,
 // and stations whose uplinks lag and repeat and whose clocks are wrong.
 func (r *rig) startLoad() {
-	if r.stopLoad = func() {}; r.rate < 0 {
+	r.stopLoad = func() {}
+	if r.rate < 0 {
 		return
 	}
 	scenario, err := sim.NewScenario("storm", r.fleet.Layout().OnAirSize())

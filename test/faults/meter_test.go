@@ -124,18 +124,19 @@ func (h heard) report() *api.Report {
 		FrequencyHz: 868_100_000, DataRate: 9, RssiDbm: -110, SnrQuarterDb: -8,
 	}
 	if h.profile == frame.Plain {
-		if report.Crc = api.RadioCRC_RADIO_CRC_GOOD; h.damaged {
+		report.Crc = api.RadioCRC_RADIO_CRC_GOOD
+		if h.damaged {
 			report.Crc = api.RadioCRC_RADIO_CRC_BAD
 		}
 	}
 	return report
 }
 
-// ticket names a report.
-type ticket struct{ station, id uint64 }
+// reportID names a report.
+type reportID struct{ station, id uint64 }
 
 // hear offers a copy now. Edits may change its report's radio details.
-func (s *station) hear(h heard, edits ...func(*api.Report)) ticket {
+func (s *station) hear(h heard, edits ...func(*api.Report)) reportID {
 	report := h.report()
 	for _, edit := range edits {
 		edit(report)
@@ -144,12 +145,12 @@ func (s *station) hear(h heard, edits ...func(*api.Report)) ticket {
 }
 
 // offerAged offers a report that has waited at the station, as soon as there is room.
-func (s *station) offerAged(report *api.Report, origin audit.Origin, age time.Duration) ticket {
+func (s *station) offerAged(report *api.Report, origin audit.Origin, age time.Duration) reportID {
 	const room = 8192
 	if !within(patience, func() bool { return s.client.Pending() < room }) || !s.offer(report, origin, time.Now(), time.Now().Add(-age)) {
 		s.rig.Fatalf("station %016x has had no room for %v", s.eui, patience)
 	}
-	return ticket{s.eui, report.Id}
+	return reportID{s.eui, report.Id}
 }
 
 func (r *rig) keepHandMadeVerdicts(b *api.VerdictBatch) {
@@ -157,7 +158,7 @@ func (r *rig) keepHandMadeVerdicts(b *api.VerdictBatch) {
 	defer r.mu.Unlock()
 	for _, v := range b.Verdicts {
 		if v.Station >= play.StationEUI(uint32(r.stations)) || r.rate < 0 {
-			r.verdictOf[ticket{v.Station, v.Report.GetId()}] = v
+			r.verdictOf[reportID{v.Station, v.Report.GetId()}] = v
 		}
 	}
 }
@@ -172,7 +173,7 @@ func (r *rig) keepHandMadeReadings(b *api.ReadingBatch) {
 	}
 }
 
-func (r *rig) verdict(t ticket) (v *api.Verdict) {
+func (r *rig) verdict(t reportID) (v *api.Verdict) {
 	r.Helper()
 	if !within(2*audit.Deadline, func() bool {
 		r.mu.Lock()
@@ -186,9 +187,9 @@ func (r *rig) verdict(t ticket) (v *api.Verdict) {
 }
 
 // wantVerdict requires each report's outcome or reason to be the given one.
-func (r *rig) wantVerdict(want fmt.Stringer, tickets ...ticket) {
+func (r *rig) wantVerdict(want fmt.Stringer, reportIDs ...reportID) {
 	r.Helper()
-	for _, t := range tickets {
+	for _, t := range reportIDs {
 		if v := r.verdict(t); want != v.Outcome && want != v.Reason {
 			r.Errorf("station %016x report %d: got %v %v for counter %d, want %v", t.station, t.id, v.Outcome, v.Reason, v.Fcnt, want)
 			return

@@ -108,7 +108,8 @@ func TestBacklogFlush(t *testing.T) {
 			}
 			// The flushing station's own live traffic must not wait behind its backlog.
 			start := time.Now()
-			if r.wantVerdict(clean, back.hear(meters[fcnt].send(frames+2))); time.Since(start) > failoverTarget {
+			r.wantVerdict(clean, back.hear(meters[fcnt].send(frames+2)))
+			if time.Since(start) > failoverTarget {
 				r.Errorf("a live report waited %v behind backlog", time.Since(start))
 			}
 		}
@@ -143,7 +144,8 @@ func TestOverload(t *testing.T) {
 		for outrun := false; !outrun; {
 			r.speed.Store(r.speed.Load() * 8 / 5)
 			offered, acked := measure(2 * time.Second)
-			if capacity, outrun = max(capacity, acked), offered > 1.8*max(capacity, acked); r.speed.Load() > 1_000_000 {
+			capacity, outrun = max(capacity, acked), offered > 1.8*max(capacity, acked)
+			if r.speed.Load() > 1_000_000 {
 				r.Fatal("the load could not outrun the nodes")
 			}
 		}
@@ -178,7 +180,7 @@ func (r *rig) alerted(n *node, word string) bool {
 	return slices.ContainsFunc(n.in(r.status()).GetAlerts(), func(alert string) bool { return strings.Contains(alert, word) })
 }
 
-// TestOneDiskFull takes a node's last byte at a stroke.
+// TestOneDiskFull takes a node's last byte at once.
 func TestOneDiskFull(t *testing.T) {
 	run(t, setup{diskBytes: smallDisk}, func(r *rig) {
 		n := r.shuffled()[0]

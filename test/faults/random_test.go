@@ -63,7 +63,8 @@ func (r *rig) overlappingFaults() {
 				o.end(n)
 				delete(out, n)
 			case draw < 6:
-				if o = []outage{killed, paused}[draw%2]; n == unreliable && draw%2 == 0 {
+				o = []outage{killed, paused}[draw%2]
+				if n == unreliable && draw%2 == 0 {
 					o = rolledBack
 				}
 				o.begin(n)

@@ -40,7 +40,7 @@ func TestReceiptsTellNothingOfHistory(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		taken := func(expected bool) (n int64, repaired int) {
-			var probes []ticket
+			var probes []reportID
 			for _, h := range fleet {
 				u := h.uplink()
 				if !expected {
@@ -55,7 +55,8 @@ func TestReceiptsTellNothingOfHistory(t *testing.T) {
 			for i := range flood {
 				filler := heard{profile: frame.Spread, frame: r.randomBytes(r.fleet.Format.Layout(frame.Spread).Size())}
 				copy(filler.frame, fleet[i%meters].addressBytes())
-				if s.hear(filler); i%500 == 0 {
+				s.hear(filler)
+				if i%500 == 0 {
 					time.Sleep(100 * time.Millisecond)
 				}
 			}

@@ -228,7 +228,7 @@ func TestAcceptLoss(t *testing.T) {
 		time.Sleep(time.Second) // for the subscription's last confirmations
 
 		a, b, c := r.three()
-		var second ticket
+		var second reportID
 		r.withoutMajority(func() {
 			r.kill(b, c)
 			b.wipeDisk()

@@ -69,7 +69,8 @@ func TestRunningCluster(t *testing.T) {
 	}
 	// Each meter sends every 20 s, so that history soon repairs them.
 	s := setup{portable: true, predictable: true, lives: *runningLives, rate: *runningRate, stations: *runningStations, meters: int(20 * *runningRate)}
-	if s.program = *runningProgram; s.program != "" {
+	s.program = *runningProgram
+	if s.program != "" {
 		s.agents = 4
 	}
 	run(t, s, func(r *rig) {

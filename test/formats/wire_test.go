@@ -168,14 +168,14 @@ func (n *impostor) until(what string, done func(meshMessage) bool) {
 }
 
 // ask sends a request to whichever node's beacon claims the group, until it is served as wanted.
-func (n *impostor) ask(group uint32, errand byte, body []byte, wanted func(reply []byte) bool) {
-	id := []byte{errand, 7: 0}
+func (n *impostor) ask(group uint32, kind byte, body []byte, wanted func(reply []byte) bool) {
+	id := []byte{kind, 7: 0}
 	n.until("the wanted reply", func(m meshMessage) bool {
 		if beacon := new(control.Beacon); m.kind == 4 {
 			n.check(proto.Unmarshal(m.body, beacon))
 			for _, lead := range beacon.Leads {
 				if lead.Group == group {
-					n.send(m.from, 2, slices.Concat(id, le.AppendUint64(nil, lead.Term), le.AppendUint32(nil, group), []byte{errand}, body))
+					n.send(m.from, 2, slices.Concat(id, le.AppendUint64(nil, lead.Term), le.AppendUint32(nil, group), []byte{kind}, body))
 				}
 			}
 		}

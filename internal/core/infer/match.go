@@ -50,7 +50,7 @@ func (m *Match) AppendExpected(dst []byte) []byte {
 // far as verify.Near looks.
 var counterRanges = [...]span{{0, 2}, {2, 28}}
 
-// plausibleNext is enough likeness for the very next counter. A stranger has it
+// plausibleNext is enough likeness for the very next counter. Another meter has it
 // once in 160 tries, which is as often as he is Plausible with any of the others.
 const plausibleNext = 2.5
 

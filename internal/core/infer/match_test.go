@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
-func TestPickFindsTheSenderAndCounterAmongStrangers(t *testing.T) {
+func TestPickFindsTheSenderAndCounterAmongOtherMeters(t *testing.T) {
 	for _, p := range profiles {
 		r := newRig(t, p, 40)
 		for skipped := range uint32(8) {
@@ -21,7 +21,7 @@ func TestPickFindsTheSenderAndCounterAmongStrangers(t *testing.T) {
 	}
 }
 
-func TestStrangersAreSeldomPlausibleAndNeverCertain(t *testing.T) {
+func TestOtherMetersAreSeldomPlausibleAndNeverCertain(t *testing.T) {
 	r, found := newRig(t, frame.Lean, 40), 0
 	for range 1000 {
 		sent := r.hear(r.send(nil), span{0, 4})

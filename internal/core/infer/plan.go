@@ -19,7 +19,7 @@ var plans = [...]plan{
 	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 600_000, rarest: 0.01, rounds: 5},
 }
 
-// A round takes every trail a step further, so that a long shot on a likely one
+// A round takes every trail a step further, so that an unlikely guess on a likely one
 // waits for the easy solutions of all the others.
 type round struct {
 	// draws is how many guesses a trail that is certain has had by the round's end.
@@ -77,7 +77,7 @@ func (d *decoder) widen(round int, add func(base int, helped bool, sent surprise
 		for base := 1; base < len(d.copies); base++ {
 			add(base, true, d.agreed())
 		}
-		// The copies may be wrong alike, or one may be a stranger.
+		// The copies may be wrong alike, or one may be of another frame.
 		add(0, false, nil)
 		add(1, false, nil)
 	case 2:

@@ -48,8 +48,8 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	}
 	found := len(s.out)
 	for _, c := range s.blind.For(l).Candidates(l.Profile(), copies, hints, effort) {
-		stranger := m.Certain() && (l.Addr(c.Frame) != m.Addr || l.Counter(c.Frame) != m.FCnt&0xff)
-		if !stranger && !slices.ContainsFunc(s.out[:found], func(o repair.Candidate) bool { return bytes.Equal(o.Frame, c.Frame) }) {
+		unrelated := m.Certain() && (l.Addr(c.Frame) != m.Addr || l.Counter(c.Frame) != m.FCnt&0xff)
+		if !unrelated && !slices.ContainsFunc(s.out[:found], func(o repair.Candidate) bool { return bytes.Equal(o.Frame, c.Frame) }) {
 			s.out = append(s.out, c)
 		}
 	}
@@ -64,7 +64,7 @@ func rankOf(c repair.Candidate) int {
 	return 1
 }
 
-// needsBlind reports whether the blind solver's dear searches can add anything.
+// needsBlind reports whether the blind solver's expensive searches can add anything.
 // They are better only at damage that nothing shows, and there is much of that
 // only where over a third of a frame cannot be predicted.
 func (s *Searcher) needsBlind(m *Match) bool {

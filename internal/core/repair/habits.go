@@ -18,7 +18,7 @@ const (
 	kindCount
 )
 
-// gapClasses divides the counters that a long shot is tried with, by how far
+// gapClasses divides the counters that an unlikely candidate is tried with, by how far
 // they are above the expected one.
 var gapClasses = [...]struct {
 	from, to int

@@ -13,7 +13,7 @@ import (
 // more: bursts leave whole bytes alone, and scattered errors leave most bits.
 
 // Similar reports whether two frames, of any profile, are worth searching
-// together. Strangers pass less than once in a million, which wastes a little
+// together. Unrelated frames pass less than once in a million, which wastes a little
 // time. That is too often for anything that is shown to a user: see CopyOf.
 func Similar(a, b []byte) bool {
 	header := max(frame.PlainHeaderLen(a), frame.PlainHeaderLen(b))
@@ -21,7 +21,7 @@ func Similar(a, b []byte) bool {
 }
 
 // CopyOf reports whether heard is certainly a copy of a verified frame, so that
-// it may share its verdict. A stranger passes less than once in 10^15, even from
+// it may share its verdict. An unrelated frame passes less than once in 10^15, even from
 // the same address.
 func CopyOf(l *frame.Layout, heard, verified []byte) bool {
 	header := 4 // the NwkAddr

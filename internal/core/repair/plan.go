@@ -19,7 +19,7 @@ type plan struct {
 	candidates int
 	lone       float32 // the least worth of a candidate from one copy
 	group      float32 // and from several, whose odds are rougher
-	// The dearest prior of a kind of damage that gets the dear steps, and of a
+	// The highest cost of a kind of damage that gets the expensive steps, and of a
 	// line that is searched at all.
 	rarest, rarestLine float32
 }
@@ -73,10 +73,10 @@ func (s *search) full(effort Effort) {
 	}
 	least := s.follow(effort, work)
 	if len(s.copies) > 1 {
-		// Long shots on one copy seldom fit the others, so they go last.
+		// Unlikely candidates on one copy seldom fit the others, so they go last.
 		s.least, least = groupWorth, groupWorth-usualGain
 		if tangled := s.fullGroup(least); tangled {
-			s.alone(4, s.oneBurst) // some copy may be a stranger, or wrecked
+			s.alone(4, s.oneBurst) // some copy may be of another frame, or wrecked
 			return
 		}
 	}
@@ -107,7 +107,7 @@ func (s *search) scattered(few, more int, least float32) {
 	s.fewBits(few, least)
 }
 
-// fullGroup goes deeper by stages, so that a flood of long shots at one place
+// fullGroup goes deeper by stages, so that a flood of unlikely candidates at one place
 // cannot use up the work before a good solution at another is reached.
 //
 // It reports whether three or more copies disagree in so many places, with no
@@ -134,7 +134,7 @@ func (s *search) fullGroup(least float32) (tangled bool) {
 	return false
 }
 
-// deepGroup lists a group's longest shots.
+// deepGroup lists a group's least likely candidates.
 func (s *search) deepGroup() {
 	if len(s.copies) > 1 && !s.done() && !s.likely {
 		s.least = s.plan.group

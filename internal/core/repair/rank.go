@@ -87,7 +87,7 @@ func (s *search) best(n int) []offer {
 			s.ranked = append(s.ranked, o)
 		}
 	}
-	// The dearer ranking, by all the copies, is for when some must be left out.
+	// The more expensive ranking, by all the copies, is for when some must be left out.
 	if len(s.copies) > 1 && len(s.ranked) > n {
 		for i := range s.ranked {
 			o := &s.ranked[i]
@@ -101,7 +101,7 @@ func (s *search) best(n int) []offer {
 		return cmp.Or(cmp.Compare(b.worth, a.worth), a.slot-b.slot)
 	})
 	s.ranked = s.ranked[:min(n, len(s.ranked))]
-	if s.plan == &plans[Quick] && s.likely { // the long shots can wait for Full
+	if s.plan == &plans[Quick] && s.likely { // the unlikely candidates can wait for Full
 		s.ranked = slices.DeleteFunc(s.ranked, func(o offer) bool { return o.worth < 0 && o.odds < likelyOdds })
 	}
 	for _, o := range s.ranked {

@@ -139,7 +139,7 @@ func TestCandidatesKeepTheirContract(t *testing.T) {
 			b.hints.AddrMask = ^(^frame.DevAddr(0) >> rapid.IntRange(0, frame.PrefixBits).Draw(t, "hinted"))
 			model := rapid.SampledFrom([]string{"bytes", "symbols", "scattered", "agreeing", "lost-tail"}).Draw(t, "model")
 			copies := b.hearModel(b.send(), model, rapid.IntRange(1, 20).Draw(t, "copies"))
-			for range rapid.IntRange(0, 2).Draw(t, "strangers") {
+			for range rapid.IntRange(0, 2).Draw(t, "others") {
 				copies = append(copies, b.hear(b.random(b.layout.Size()), nil, b.IntN(256)))
 			}
 			checkCandidates(t, b, copies)
@@ -210,7 +210,7 @@ var shapes = []shape{
 	{"a retransmission at another SF", 90, 97, func(b *bench, sent []byte) []repair.Copy {
 		return append(b.hearModel(sent, "symbols", 1), b.hearModel(sent, "symbols", 1)...)
 	}},
-	{"a stranger in the group", 85, 94, func(b *bench, sent []byte) []repair.Copy {
+	{"another frame in the group", 85, 94, func(b *bench, sent []byte) []repair.Copy {
 		return append(b.hearModel(b.send(), "bytes", 1), b.hearModel(sent, "bytes", 2)...)
 	}},
 	{"a report sent many times is one vote", 97, 98, func(b *bench, sent []byte) []repair.Copy {

@@ -61,7 +61,7 @@ type search struct {
 
 func (s *search) done() bool { return s.sure || s.work >= s.limit || len(s.offers) == maxOffers }
 
-// common reports whether a kind of damage with this prior gets the dear steps.
+// common reports whether a kind of damage with this prior gets the expensive steps.
 func (s *search) common(prior float32) bool { return prior <= s.plan.rarest }
 
 // start takes the usable copies, and reports whether there are any.

@@ -93,12 +93,12 @@ func TestOnlyARealCopySharesAVerdict(t *testing.T) {
 		if doubted > 5 {
 			t.Errorf("%v: %d real copies of 2000 were not recognised", p, doubted)
 		}
-		// A stranger at the same address that has seven more bytes in common.
-		sent, stranger := b.send(), b.send()
-		copy(stranger, sent[:4])
-		copy(stranger[20:27], sent[20:])
-		if !repair.Similar(stranger, sent) || repair.CopyOf(b.layout, stranger, sent) {
-			t.Errorf("%v: %x and %x", p, stranger, sent)
+		// An unrelated frame at the same address that has seven more bytes in common.
+		sent, unrelated := b.send(), b.send()
+		copy(unrelated, sent[:4])
+		copy(unrelated[20:27], sent[20:])
+		if !repair.Similar(unrelated, sent) || repair.CopyOf(b.layout, unrelated, sent) {
+			t.Errorf("%v: %x and %x", p, unrelated, sent)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func always(*Copy) bool { return true }
 type ticket uint32
 
 // index finds the recent copies that share a band, four aligned bytes, with a
-// frame. Two damaged copies of one transmission nearly always do; strangers
+// frame. Two damaged copies of one transmission nearly always do; unrelated frames
 // almost never. A cell keeps only the last copy that hashed to it, so a look-up
 // costs one probe a band whatever stations send.
 //

@@ -24,7 +24,7 @@ func liveHeap() int {
 	return int(m.HeapAlloc)
 }
 
-// The dearest copies are those that only the pool keeps alive, each with a group
+// The most expensive copies are those that only the pool keeps alive, each with a group
 // and a finding of its own. Groups that keep gaining copies must not keep old ones.
 func TestAFloodStaysWithinMaxBytes(t *testing.T) {
 	for _, readingLen := range []int{40, frame.MaxReadingLen} {

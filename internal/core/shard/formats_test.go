@@ -63,7 +63,7 @@ func TestTheMeterAtItsAddressTellsADamagedFramesLayout(t *testing.T) {
 }
 
 func TestAWrongLengthIsNamedOnceTheClusterIsUpgraded(t *testing.T) {
-	m, stranger := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	m, unrelated := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	for _, c := range []struct {
 		name            string
 		from            meter
@@ -74,7 +74,7 @@ func TestAWrongLengthIsNamedOnceTheClusterIsUpgraded(t *testing.T) {
 		{name: "intact", from: m, want: api.Reason_REASON_WRONG_LENGTH},
 		{name: "damaged, in a sparse fleet", from: m, damaged: true, sparse: true, want: api.Reason_REASON_WRONG_LENGTH},
 		{name: "damaged, in a dense one", from: m, damaged: true, want: api.Reason_REASON_NOISE},
-		{name: "damaged, from nobody", from: stranger, damaged: true, sparse: true, want: api.Reason_REASON_NOISE},
+		{name: "damaged, from nobody", from: unrelated, damaged: true, sparse: true, want: api.Reason_REASON_NOISE},
 		{name: "during an upgrade", from: m, sparse: true, firstLevel: true, want: api.Reason_REASON_NOISE},
 	} {
 		r, lengths := newRig(t), frame.Lengths{40}

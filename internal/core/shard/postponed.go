@@ -21,7 +21,8 @@ func (l *Leader) pressed() bool { return l.Pressed != nil && l.Pressed() }
 
 // want has a suspect searched, now or later.
 func (l *Leader) want(s *Suspect) {
-	if s.postponed = l.pressed(); s.postponed {
+	s.postponed = l.pressed()
+	if s.postponed {
 		l.postponed = append(l.postponed, s)
 	} else {
 		l.search(s, nil)

@@ -27,7 +27,8 @@ func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	if len(r.suspects) != 2 || r.suspects[0].addr != unlucky.session.Addr.NwkAddr() || r.suspects[1].addr != r.suspects[0].addr {
 		t.Fatalf("%d copies were searched, want the two with no clean sibling", len(r.suspects))
 	}
-	if r.wait(SiblingsCome); len(r.suspects) != 2 || r.leader.Postponing() || r.verdictOf(foreign) != nil {
+	r.wait(SiblingsCome)
+	if len(r.suspects) != 2 || r.leader.Postponing() || r.verdictOf(foreign) != nil {
 		t.Errorf("%d copies were searched in the end, and the foreign one has the verdict %v", len(r.suspects), r.verdictOf(foreign))
 	}
 }

@@ -39,7 +39,8 @@ func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
 		for _, reading := range r.delivered() {
 			got = append(got, reading.Fcnt)
 		}
-		if slices.Sort(got); !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
+		slices.Sort(got)
+		if !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
 			t.Fatalf("delivered %v, want %v", got, want)
 		}
 		if lost := r.state.Totals().Tally().Lost; lost > 200 {

@@ -77,7 +77,7 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 
 func TestVerdictsNameTheCause(t *testing.T) {
 	r := newRig(t)
-	old, young, stranger := newMeter(1, frame.Lean, 5000), newMeter(2, frame.Strong, 0), newMeter(3, frame.Lean, 0)
+	old, young, unrelated := newMeter(1, frame.Lean, 5000), newMeter(2, frame.Strong, 0), newMeter(3, frame.Lean, 0)
 	r.put(old)
 	r.put(young)
 	r.offer(r.heard(young, 0, 0))
@@ -93,7 +93,7 @@ func TestVerdictsNameTheCause(t *testing.T) {
 		{"reboot", r.heard(old, 0, 0), api.Reason_REASON_COUNTER_RESET},
 		{"repeat of counter 0", r.heard(young, 0, 0), api.Reason_REASON_UNSPECIFIED},
 		{"reboot inside the window", r.heard(young, 0, 9), api.Reason_REASON_COUNTER_RESET},
-		{"unknown address", r.heard(stranger, 1, 0), api.Reason_REASON_UNKNOWN_METER},
+		{"unknown address", r.heard(unrelated, 1, 0), api.Reason_REASON_UNKNOWN_METER},
 		{"wrong key", r.heard(forger, 1, 0), api.Reason_REASON_BAD_TAG},
 		{"no profile's length", &api.Report{Frame: []byte{1, 2, 3}}, api.Reason_REASON_NOISE},
 	} {
@@ -133,7 +133,8 @@ func TestOneStationCannotTakeAllTheRoomForHeldCopies(t *testing.T) {
 		t.Fatalf("the flooder had %d refusals, and another station %d", flood, other)
 	}
 	r.wait(holdAtMost)
-	if r.leader.room.age(r.now); len(r.leader.room.byStation) != 0 || r.leader.room.all != 0 {
+	r.leader.room.age(r.now)
+	if len(r.leader.room.byStation) != 0 || r.leader.room.all != 0 {
 		t.Fatalf("counts were left behind: %v", r.leader.room)
 	}
 }

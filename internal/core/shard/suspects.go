@@ -26,7 +26,7 @@ type Suspect struct {
 	*Held
 	// Foreign says that it is too unlike the fleet's frames to be searched alone.
 	Foreign bool
-	// Spare says that the risk budget could afford the longest shots when it came.
+	// Spare says that the risk budget could afford the least likely candidates when it came.
 	Spare bool
 	// Counters are those of the meters at the address that it shows, unless it is Foreign.
 	Counters repair.Counters

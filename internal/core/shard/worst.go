@@ -53,7 +53,8 @@ func (l *Leader) Worst() []*api.MeterTrouble {
 	w.rows = nil
 	consider := func(r row) {
 		m := session(sessions.at(r))
-		if m.describeTrouble(one); one.Lost+one.Recovered == 0 || !m.live() || len(meters) == WorstListed && api.WorstFirst(one, meters[WorstListed-1]) > 0 {
+		m.describeTrouble(one)
+		if one.Lost+one.Recovered == 0 || !m.live() || len(meters) == WorstListed && api.WorstFirst(one, meters[WorstListed-1]) > 0 {
 			return
 		}
 		if i, _ := slices.BinarySearchFunc(meters, one, api.WorstFirst); !slices.Contains(w.rows, r) {

@@ -62,7 +62,7 @@ func (e *election) appoint(g int, node uint32) {
 }
 
 // relieve passes one leadership from a node, along a chain of handovers if need
-// be, to a node with at least two fewer. It takes the chain that unseats the
+// be, to a node with at least two fewer. It takes the chain that replaces the
 // fewest usual leaders. When no node can be relieved, the balance is the best
 // possible (the augmenting-path condition for semi-matchings).
 func (e *election) relieve(from uint32) bool {

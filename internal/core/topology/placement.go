@@ -56,8 +56,8 @@ const vacant = -1
 
 func (m members) has(node int) bool { return slices.Contains(m[:], node) }
 
-func (m members) with(seat, node int) members {
-	m[seat] = node
+func (m members) with(slot, node int) members {
+	m[slot] = node
 	return m
 }
 
@@ -74,31 +74,31 @@ func newPlacer(t *api.Topology, groups []*api.Placement) *placer {
 	p.zones = min(len(zones), Replicas)
 	for g, group := range groups {
 		p.now = append(p.now, members{vacant, vacant, vacant})
-		for seat, id := range group.Nodes {
-			p.seat(g, seat, slices.Index(t.Nodes, Find(t, id)))
+		for slot, id := range group.Nodes {
+			p.assign(g, slot, slices.Index(t.Nodes, Find(t, id)))
 		}
 	}
 	p.before = slices.Clone(p.now)
 	return p
 }
 
-// seat puts a node, or a vacancy, in one of a group's seats.
-func (p *placer) seat(g, seat, node int) {
+// assign puts a node, or a vacancy, in one of a group's slots.
+func (p *placer) assign(g, slot, node int) {
 	count := func(node, by int) {
 		if node == vacant {
 			return
 		}
 		p.load[node] += by
 		for s, other := range p.now[g] {
-			if s != seat && other != vacant {
+			if s != slot && other != vacant {
 				p.shared[node][other] += by
 				p.shared[other][node] += by
 			}
 		}
 	}
-	count(p.now[g][seat], -1)
+	count(p.now[g][slot], -1)
 	count(node, +1)
-	p.now[g][seat] = node
+	p.now[g][slot] = node
 }
 
 // spread reports whether a group spans enough zones, once its vacancies are filled.
@@ -113,53 +113,53 @@ func (p *placer) spread(m members) bool {
 	return zones >= p.zones
 }
 
-func (p *placer) fits(g, seat, node int) bool {
-	return !p.now[g].has(node) && p.spread(p.now[g].with(seat, node))
+func (p *placer) fits(g, slot, node int) bool {
+	return !p.now[g].has(node) && p.spread(p.now[g].with(slot, node))
 }
 
 // company counts the groups that node shares with the others in a group.
-func (p *placer) company(g, seat, node int) int {
+func (p *placer) company(g, slot, node int) int {
 	sum := 0
 	for s, other := range p.now[g] {
-		if s != seat && other != vacant {
+		if s != slot && other != vacant {
 			sum += p.shared[node][other]
 		}
 	}
 	return sum
 }
 
-// vacate empties the seats of nodes that are not active or that crowd a zone.
+// vacate empties the slots of nodes that are not active or that crowd a zone.
 func (p *placer) vacate(g int) {
-	for seat, node := range p.now[g] {
+	for slot, node := range p.now[g] {
 		if node != vacant && p.nodes[node].State != active {
-			p.seat(g, seat, vacant)
+			p.assign(g, slot, vacant)
 		}
 	}
 	for !p.spread(p.now[g]) {
 		m, busiest := p.now[g], vacant
-		for seat, node := range m {
+		for slot, node := range m {
 			crowds := node != vacant && slices.ContainsFunc(m[:], func(other int) bool {
 				return other != vacant && other != node && p.nodes[other].Zone == p.nodes[node].Zone
 			})
 			if crowds && (busiest == vacant || p.load[node] > p.load[m[busiest]]) {
-				busiest = seat
+				busiest = slot
 			}
 		}
-		p.seat(g, busiest, vacant)
+		p.assign(g, busiest, vacant)
 	}
 }
 
-// fill gives each vacant seat to the idlest node that fits. With fewer than
-// three active nodes, a seat may stay vacant.
+// fill gives each vacant slot to the idlest node that fits. With fewer than
+// three active nodes, a slot may stay vacant.
 func (p *placer) fill(g int) {
-	for seat, holder := range p.now[g] {
+	for slot, holder := range p.now[g] {
 		if holder != vacant {
 			continue
 		}
 		var best choice
 		for _, node := range p.usable {
-			if p.fits(g, seat, node) {
-				best.consider(g, seat, node, [3]int{p.load[node], p.company(g, seat, node)})
+			if p.fits(g, slot, node) {
+				best.consider(g, slot, node, [3]int{p.load[node], p.company(g, slot, node)})
 			}
 		}
 		best.take(p)
@@ -171,9 +171,9 @@ func (p *placer) fill(g int) {
 func (p *placer) levelOnce() bool {
 	var best choice
 	for g, m := range p.now {
-		for seat, from := range m {
+		for slot, from := range m {
 			for _, to := range p.usable {
-				if from == vacant || p.load[from] < p.load[to]+2 || !p.fits(g, seat, to) {
+				if from == vacant || p.load[from] < p.load[to]+2 || !p.fits(g, slot, to) {
 					continue
 				}
 				copies := 0
@@ -183,9 +183,9 @@ func (p *placer) levelOnce() bool {
 				if p.before[g].has(to) {
 					copies--
 				}
-				// A group that changes in one seat only keeps a majority with its data.
-				crowding := p.company(g, seat, to) - p.company(g, seat, from) + len(p.now)*p.newcomers(g)*max(copies, 0)
-				best.consider(g, seat, to, [3]int{copies, p.load[to] - p.load[from], crowding})
+				// A group that changes in one slot only keeps a majority with its data.
+				crowding := p.company(g, slot, to) - p.company(g, slot, from) + len(p.now)*p.newcomers(g)*max(copies, 0)
+				best.consider(g, slot, to, [3]int{copies, p.load[to] - p.load[from], crowding})
 			}
 		}
 	}
@@ -205,48 +205,48 @@ func (p *placer) newcomers(g int) int {
 // mixOnce swaps replicas that have not been copied yet between groups, where
 // that lowers the sum of squares of shared. Loads stay as they are.
 func (p *placer) mixOnce() (improved bool) {
-	type spot struct{ g, seat int }
+	type spot struct{ g, slot int }
 	var free []spot
 	for g, m := range p.now {
-		for seat, node := range m {
+		for slot, node := range m {
 			if node != vacant && !p.before[g].has(node) {
-				free = append(free, spot{g, seat})
+				free = append(free, spot{g, slot})
 			}
 		}
 	}
 	// move returns half the change in the sum of squares.
 	move := func(s spot, to int) int {
-		change := p.company(s.g, s.seat, to) - p.company(s.g, s.seat, p.now[s.g][s.seat]) + Replicas - 1
-		p.seat(s.g, s.seat, to)
+		change := p.company(s.g, s.slot, to) - p.company(s.g, s.slot, p.now[s.g][s.slot]) + Replicas - 1
+		p.assign(s.g, s.slot, to)
 		return change
 	}
 	for i, a := range free {
 		for _, b := range free[:i] {
-			x, y := p.now[a.g][a.seat], p.now[b.g][b.seat]
-			if !p.fits(a.g, a.seat, y) || !p.fits(b.g, b.seat, x) {
+			x, y := p.now[a.g][a.slot], p.now[b.g][b.slot]
+			if !p.fits(a.g, a.slot, y) || !p.fits(b.g, b.slot, x) {
 				continue
 			}
 			if move(a, y)+move(b, x) < 0 {
 				improved = true
 			} else {
-				p.seat(a.g, a.seat, x)
-				p.seat(b.g, b.seat, y)
+				p.assign(a.g, a.slot, x)
+				p.assign(b.g, b.slot, y)
 			}
 		}
 	}
 	return improved
 }
 
-// store writes the result. A seat that no active node can take goes back to a
+// store writes the result. A slot that no active node can take goes back to a
 // former holder that is not in the group.
 func (p *placer) store(groups []*api.Placement) {
 	for g, m := range p.now {
 		groups[g].Nodes = make([]uint32, Replicas)
-		for seat := range m {
-			if m[seat] == vacant {
-				m[seat] = p.before[g][slices.IndexFunc(p.before[g][:], func(node int) bool { return !m.has(node) })]
+		for slot := range m {
+			if m[slot] == vacant {
+				m[slot] = p.before[g][slices.IndexFunc(p.before[g][:], func(node int) bool { return !m.has(node) })]
 			}
-			groups[g].Nodes[seat] = p.nodes[m[seat]].Id
+			groups[g].Nodes[slot] = p.nodes[m[slot]].Id
 		}
 	}
 }
@@ -254,19 +254,19 @@ func (p *placer) store(groups []*api.Placement) {
 // choice keeps the first of the cheapest moves that it was shown.
 type choice struct {
 	found         bool
-	g, seat, node int
+	g, slot, node int
 	cost          [3]int
 }
 
-func (c *choice) consider(g, seat, node int, cost [3]int) {
+func (c *choice) consider(g, slot, node int, cost [3]int) {
 	if !c.found || slices.Compare(cost[:], c.cost[:]) < 0 {
-		*c = choice{true, g, seat, node, cost}
+		*c = choice{true, g, slot, node, cost}
 	}
 }
 
 func (c *choice) take(p *placer) bool {
 	if c.found {
-		p.seat(c.g, c.seat, c.node)
+		p.assign(c.g, c.slot, c.node)
 	}
 	return c.found
 }

@@ -214,7 +214,7 @@ func TestLeadersAreLevelAndStable(t *testing.T) {
 				}
 				// Only a handover can give work to nodes that shared no group with the dead one.
 				if others > DefaultShards/size+2 {
-					t.Errorf("%d nodes, %d zones, %d down: %d live leaders were unseated", size, zones, down, others)
+					t.Errorf("%d nodes, %d zones, %d down: %d live leaders were replaced", size, zones, down, others)
 				}
 			}
 		}

@@ -9,9 +9,9 @@ import (
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
-// A tag of 44 bits makes each trial 256 times dearer, so that a budget runs out
+// A tag of 44 bits makes each trial 256 times more expensive, so that a budget runs out
 // in a test's time.
-func dearLayout(t *testing.T) (l *frame.Layout, meters []verify.Meter, good, forged []byte) {
+func expensiveLayout(t *testing.T) (l *frame.Layout, meters []verify.Meter, good, forged []byte) {
 	t.Helper()
 	spec := frame.LeanSpec()
 	spec.TagBits = 44
@@ -31,7 +31,7 @@ const (
 )
 
 func TestRiskStaysUnderTheCapWhateverStationsSend(t *testing.T) {
-	l, meters, _, forged := dearLayout(t)
+	l, meters, _, forged := expensiveLayout(t)
 	b, failed := verify.NewBudget(0, perSecond), 0
 	const hour = time.Hour
 	for i := range 200_000 {
@@ -51,7 +51,7 @@ func TestRiskStaysUnderTheCapWhateverStationsSend(t *testing.T) {
 }
 
 func TestOneStationCannotStarveAnother(t *testing.T) {
-	l, meters, good, forged := dearLayout(t)
+	l, meters, good, forged := expensiveLayout(t)
 	b := verify.NewBudget(0, perSecond)
 	for now := time.Duration(0); now < time.Hour; now += 20 * time.Millisecond {
 		b.Clean(now, 1, l, forged, meters)
@@ -69,7 +69,7 @@ func TestOneStationCannotStarveAnother(t *testing.T) {
 }
 
 func TestSearchesAndFarGuessesCannotStarveCleanCopies(t *testing.T) {
-	l, meters, good, forged := dearLayout(t)
+	l, meters, good, forged := expensiveLayout(t)
 	b := verify.NewBudget(0, 0)
 	for station := range verify.Station(50) {
 		b.Candidate(0, station, l, forged, meters, true, 0)
@@ -83,8 +83,8 @@ func TestSearchesAndFarGuessesCannotStarveCleanCopies(t *testing.T) {
 	}
 }
 
-func TestCleanCopiesBorrowWhatLongShotsMustLeave(t *testing.T) {
-	l, meters, good, forged := dearLayout(t)
+func TestCleanCopiesBorrowWhatUnlikelyCandidatesMustLeave(t *testing.T) {
+	l, meters, good, forged := expensiveLayout(t)
 	b := verify.NewBudget(0, 0)
 	station := verify.Station(0)
 	exhaust := func(try func() verify.Result) {
@@ -99,7 +99,7 @@ func TestCleanCopiesBorrowWhatLongShotsMustLeave(t *testing.T) {
 	}
 	exhaust(func() verify.Result { return b.Candidate(0, station, l, forged, meters, false, 0) })
 	if r := b.Candidate(0, station, l, good, meters, true, 0); !r.OK {
-		t.Errorf("long shots starved a likely candidate: %+v", r)
+		t.Errorf("unlikely candidates starved a likely candidate: %+v", r)
 	}
 
 	crowd, before := append([]verify.Meter{meter(frame.Lean, 3, 1000)}, meters...), b.Totals().Risk
@@ -147,12 +147,12 @@ func BenchmarkClean(b *testing.B) {
 	}
 }
 
-func TestLongShotsGetHalfOfTheIncomeAndStopInAStorm(t *testing.T) {
-	l, meters, good, forged := dearLayout(t)
+func TestUnlikelyCandidatesGetHalfOfTheIncomeAndStopInAStorm(t *testing.T) {
+	l, meters, good, forged := expensiveLayout(t)
 	const rate = 100 * perSecond
 	income := 0.7 * verify.RiskPerTransmission * rate / 0x1p-44 // trials a second
 	for _, usual := range []float64{0.1, 0.7} {
-		b, longShots, owed := verify.NewBudget(0, rate), 0, 0.0
+		b, unlikely, owed := verify.NewBudget(0, rate), 0, 0.0
 		for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
 			station := verify.Station(now / time.Millisecond % 1000)
 			b.Clean(now, station, l, good, meters)
@@ -160,17 +160,17 @@ func TestLongShotsGetHalfOfTheIncomeAndStopInAStorm(t *testing.T) {
 				b.Candidate(now, station, l, forged, meters, true, 0)
 			}
 			for b.Spare() {
-				longShots += b.Candidate(now, station, l, forged, meters, true, 0).Failed
+				unlikely += b.Candidate(now, station, l, forged, meters, true, 0).Failed
 			}
 		}
-		if got, want := float64(longShots)/income/60, max(0, 0.5-usual); got > want+0.01 || got < want-0.01 {
-			t.Errorf("with %v of the income in use, long shots took %.3f", usual, got)
+		if got, want := float64(unlikely)/income/60, max(0, 0.5-usual); got > want+0.01 || got < want-0.01 {
+			t.Errorf("with %v of the income in use, unlikely candidates took %.3f", usual, got)
 		}
 	}
 }
 
 func TestSearchesGetWhatCleanCopiesLeaveAndNoMore(t *testing.T) {
-	l, meters, good, forged := dearLayout(t)
+	l, meters, good, forged := expensiveLayout(t)
 	b := verify.NewBudget(0, perSecond)
 	for now := time.Duration(0); now < time.Hour; now += 20 * time.Millisecond {
 		b.SetRate(now, perSecond)
@@ -185,7 +185,7 @@ func TestSearchesGetWhatCleanCopiesLeaveAndNoMore(t *testing.T) {
 }
 
 func TestAForetasteIsOnlyOfATrialThatCleanMakes(t *testing.T) {
-	l, meters, good, forged := dearLayout(t)
+	l, meters, good, forged := expensiveLayout(t)
 	b, tasted, refused := verify.NewBudget(0, perSecond), 0, 0
 	for now := time.Duration(0); now < time.Minute; now += 20 * time.Millisecond {
 		taste := b.Foretaste(now, l, forged, meters[0])

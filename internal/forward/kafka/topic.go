@@ -89,7 +89,8 @@ func (t *Topic) Open(ctx context.Context, from forward.Source, initial client.Cu
 		return nil, nil, err
 	}
 	c := &connection{Topic: t, producer: producer}
-	if err = c.makeTopics(ctx); err == nil {
+	err = c.makeTopics(ctx)
+	if err == nil {
 		err = c.resume(ctx, from, initial)
 	}
 	if err != nil {

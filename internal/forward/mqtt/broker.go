@@ -146,12 +146,12 @@ func (c *conn) Close() {
 	}
 }
 
-func (c *conn) Send(ctx context.Context, parcels []*forward.Parcel) error {
+func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
 	if err := context.Cause(c.alive); err != nil {
 		return err
 	}
-	shares, laneOf := make([][]*forward.Parcel, len(c.sessions)), map[uint32]int{}
-	for _, p := range parcels {
+	shares, laneOf := make([][]*forward.Item, len(c.sessions)), map[uint32]int{}
+	for _, p := range items {
 		if _, known := laneOf[p.Shard]; !known {
 			laneOf[p.Shard] = len(laneOf) % len(shares)
 		}

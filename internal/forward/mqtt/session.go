@@ -140,30 +140,30 @@ func (s *session) ping() error {
 	}
 }
 
-// publish sends parcels in order, with a window of them in flight. After a
+// publish sends items in order, with a window of them in flight. After a
 // refusal it sends no more, but hears the answers to those in flight.
-func (s *session) publish(ctx context.Context, config *Config, parcels []*forward.Parcel) (refused error) {
-	inFlight := map[uint16]*forward.Parcel{}
+func (s *session) publish(ctx context.Context, config *Config, items []*forward.Item) (refused error) {
+	inFlight := map[uint16]*forward.Item{}
 	var out bytes.Buffer
 	silence := time.NewTimer(timeout)
 	defer silence.Stop()
-	for len(parcels)+len(inFlight) > 0 {
+	for len(items)+len(inFlight) > 0 {
 		// Answers that have come are taken first, so that one write refills the window.
-		if len(s.acks) == 0 && len(parcels) > 0 && len(inFlight) < s.window {
-			for out.Reset(); len(parcels) > 0 && len(inFlight) < s.window; parcels = parcels[1:] {
+		if len(s.acks) == 0 && len(items) > 0 && len(inFlight) < s.window {
+			for out.Reset(); len(items) > 0 && len(inFlight) < s.window; items = items[1:] {
 				s.lastID = s.lastID%0xffff + 1
-				topic, payload := message(config.Application, parcels[0].Reading, parcels[0].Replay)
+				topic, payload := message(config.Application, items[0].Reading, items[0].Replay)
 				size, err := (&packets.Publish{QoS: 1, PacketID: s.lastID, Topic: topic, Payload: payload}).WriteTo(&out)
 				if err != nil {
 					return err
 				}
 				if size > s.maxBytes {
 					out.Truncate(out.Len() - int(size))
-					parcels, refused = nil, fmt.Errorf("a message has %d bytes, and the broker takes at most %d", size, s.maxBytes)
+					items, refused = nil, fmt.Errorf("a message has %d bytes, and the broker takes at most %d", size, s.maxBytes)
 					break
 				}
-				inFlight[s.lastID] = parcels[0]
-				parcels[0].SetFate(forward.Unsure)
+				inFlight[s.lastID] = items[0]
+				items[0].SetFate(forward.Unsure)
 			}
 			if err := s.write(out.Bytes()); err != nil {
 				return cmp.Or(context.Cause(s.alive), err)
@@ -184,10 +184,10 @@ func (s *session) publish(ctx context.Context, config *Config, parcels []*forwar
 			switch {
 			case ack.ReasonCode >= packets.PubackUnspecifiedError:
 				p.SetFate(forward.Unsent)
-				parcels, refused = nil, fmt.Errorf("the broker refuses a message: %s", ack.Reason())
+				items, refused = nil, fmt.Errorf("the broker refuses a message: %s", ack.Reason())
 			case ack.ReasonCode == packets.PubackNoMatchingSubscribers && !config.AllowUnsubscribed:
 				p.SetFate(forward.Unsent)
-				parcels, refused = nil, fmt.Errorf("nobody subscribes to meter %016x, so readings wait (see --allow-unsubscribed)", p.Reading.DevEui)
+				items, refused = nil, fmt.Errorf("nobody subscribes to meter %016x, so readings wait (see --allow-unsubscribed)", p.Reading.DevEui)
 			default:
 				p.SetFate(forward.Delivered)
 			}

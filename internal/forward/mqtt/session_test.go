@@ -36,8 +36,8 @@ func TestAMessageOverTheBrokersLimitIsNotSent(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	small, large := &forward.Parcel{Reading: &api.Reading{}}, &forward.Parcel{Reading: &api.Reading{Fport: new(uint32(1)), Payload: make([]byte, limit)}}
-	err = s.publish(t.Context(), &Config{Application: "a"}, []*forward.Parcel{small, large})
+	small, large := &forward.Item{Reading: &api.Reading{}}, &forward.Item{Reading: &api.Reading{Fport: new(uint32(1)), Payload: make([]byte, limit)}}
+	err = s.publish(t.Context(), &Config{Application: "a"}, []*forward.Item{small, large})
 	if err == nil || !strings.Contains(err.Error(), "at most 700") || small.Fate() != forward.Delivered || large.Fate() != forward.Unsent {
 		t.Errorf("fates %v and %v: %v", small.Fate(), large.Fate(), err)
 	}

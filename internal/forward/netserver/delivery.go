@@ -22,7 +22,7 @@ const (
 // goroutine all this runs. One acknowledged copy delivers the reading.
 type delivery struct {
 	server    *Server
-	parcel    *forward.Parcel
+	item      *forward.Item
 	expires   time.Time // zero for a reading, which is tried without end
 	firstSent time.Time
 	hopeful   int // copies whose gateways are not ignored
@@ -37,9 +37,9 @@ type outbound struct {
 }
 
 func (s *Server) push(t transmission, now time.Time) {
-	d := &delivery{server: s, parcel: t.parcel, hopeful: len(t.copies)}
-	if t.parcel == nil { // with no answer by then, the meter tries again
-		d.parcel, d.expires = new(forward.Parcel), now.Add(copiesWithin)
+	d := &delivery{server: s, item: t.item, hopeful: len(t.copies)}
+	if t.item == nil { // with no answer by then, the meter tries again
+		d.item, d.expires = new(forward.Item), now.Add(copiesWithin)
 	}
 	for _, c := range t.copies {
 		s.pusher.Push(c.station, &outbound{delivery: d, gateway: c.station, rxpk: semtech.RXPKOf(t.phyPayload, api.RadioCRC_RADIO_CRC_GOOD, c.report)})
@@ -49,7 +49,7 @@ func (s *Server) push(t transmission, now time.Time) {
 func (f *outbound) RXPK() string { return f.rxpk }
 
 func (f *outbound) Wanted(now time.Time) bool {
-	switch f.parcel.Fate() {
+	switch f.item.Fate() {
 	case forward.Delivered:
 		return !f.sent && now.Sub(f.firstSent) < copiesSpread
 	case forward.Unsure:
@@ -64,8 +64,8 @@ func (f *outbound) Sent(now time.Time) {
 	if f.firstSent.IsZero() {
 		f.firstSent = now
 	}
-	if f.parcel.Fate() == forward.Unsent {
-		f.parcel.SetFate(forward.Sent)
+	if f.item.Fate() == forward.Unsent {
+		f.item.SetFate(forward.Sent)
 	}
 	if s := f.server; now.Sub(f.firstSent) > time.Second && !s.pusher.AnsweredSince(now.Add(-probeFor)) {
 		s.downNote.Do(func() { s.log.Warn("the network server does not answer; trying again", "address", s.pusher.Address) })
@@ -73,10 +73,10 @@ func (f *outbound) Sent(now time.Time) {
 }
 
 func (f *outbound) Acked() {
-	if f.parcel.Fate() == forward.SetAside {
+	if f.item.Fate() == forward.SetAside {
 		f.server.setAside--
 	}
-	f.parcel.SetFate(forward.Delivered)
+	f.item.SetFate(forward.Delivered)
 }
 
 func (f *outbound) Ignored() {
@@ -87,11 +87,11 @@ func (f *outbound) Ignored() {
 	})
 	f.hopeful--
 	switch {
-	case f.hopeful > 0 || !f.expires.IsZero() || f.parcel.Fate() == forward.Delivered:
+	case f.hopeful > 0 || !f.expires.IsZero() || f.item.Fate() == forward.Delivered:
 	case s.setAside < maxSetAside:
 		s.setAside++
-		f.parcel.SetFate(forward.SetAside)
+		f.item.SetFate(forward.SetAside)
 	default:
-		f.parcel.SetFate(forward.Unsure)
+		f.item.SetFate(forward.Unsure)
 	}
 }

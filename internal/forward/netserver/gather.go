@@ -23,7 +23,7 @@ const (
 type transmission struct {
 	phyPayload []byte
 	copies     []heard
-	parcel     *forward.Parcel // nil for a retransmission
+	item       *forward.Item // nil for a retransmission
 }
 
 // gathering is what has come of one frame, from both feeds.
@@ -87,13 +87,13 @@ func (t *gatherer) addVerdict(shard uint32, v *api.Verdict, now time.Time) {
 }
 
 // addReading takes a lean or strong reading.
-func (t *gatherer) addReading(p *forward.Parcel, now time.Time) {
+func (t *gatherer) addReading(p *forward.Item, now time.Time) {
 	r := p.Reading
 	g := &gathering{uplink: uplink{meter{r.DevEui, r.Session}, r.Fcnt}}
 	if !p.Replay && !isStale(r.TimeUnixMs, now) { // or else no other copy is waited for
 		g = t.gathering(g.uplink, p.Shard, now)
 	}
-	g.parcel, g.phyPayload = p, r.PhyPayload
+	g.item, g.phyPayload = p, r.PhyPayload
 	if now.Sub(g.opened) >= gatherFor {
 		t.closeReading(g, now)
 	}
@@ -104,7 +104,7 @@ func (t *gatherer) due(now time.Time) []transmission {
 	for ; len(t.young) > 0 && now.Sub(t.young[0].opened) >= gatherFor; t.young[0], t.young = nil, t.young[1:] {
 		switch g := t.young[0]; {
 		case t.open[g.uplink] != g:
-		case g.parcel != nil:
+		case g.item != nil:
 			t.closeReading(g, now)
 		case g.mayBeFirst:
 			t.lingering = append(t.lingering, g)
@@ -130,7 +130,7 @@ func (t *gatherer) closeReading(g *gathering, now time.Time) {
 	t.forget(g)
 	// A reading may be rebuilt from several transmissions, on any channels, and
 	// only its last copy is sure to be of the one that can still be answered.
-	r := g.parcel.Reading
+	r := g.item.Reading
 	last := r.Receptions[len(r.Receptions)-1]
 	g.copies = bestCopies(heardBy(last.Station, last.Report, r.TimeUnixMs), g.copies)
 	if r.Confirmed && !isStale(r.TimeUnixMs, now) {

@@ -37,7 +37,7 @@ func (s *scene) wait(d time.Duration) {
 }
 
 func (s *scene) first(heard *api.Reception) {
-	s.addReading(parcel(s.now, heard), s.now)
+	s.addReading(item(s.now, heard), s.now)
 	s.addVerdict(0, verdict(heard.Report.Tmst, heard, s.now, false), s.now)
 }
 
@@ -69,13 +69,13 @@ func TestWhichCopiesGoToTheServer(t *testing.T) {
 			s.addVerdict(0, verdict(10, reception(a, 10, tuned, -100), s.now, false), s.now)
 			s.again(10, reception(b, 20, tuned, -50))
 			s.wait(time.Second)
-			s.addReading(parcel(s.now.Add(-time.Second), reception(a, 10, tuned, -100)), s.now)
+			s.addReading(item(s.now.Add(-time.Second), reception(a, 10, tuned, -100)), s.now)
 		}, [][]uint32{{20, 10}}},
 		"of a rebuilt reading, only the last transmission's": {func(s *scene) {
 			s.addVerdict(0, verdict(7*us, reception(b, 20, tuned, -50), s.now.Add(-7*time.Second), true), s.now)
 			s.again(7*us, reception(a, 10, tuned, -50)) // in one late burst
 			s.again(7*us, reception(c, 30, tuned, -90))
-			s.addReading(parcel(s.now, reception(b, 20, tuned, -50), reception(a, 7*us, tuned, -100)), s.now)
+			s.addReading(item(s.now, reception(b, 20, tuned, -50), reception(a, 7*us, tuned, -100)), s.now)
 		}, [][]uint32{{30, 7 * us}}},
 		"every gateway's of a retransmission": {func(s *scene) {
 			s.first(reception(a, 10, tuned, -100))

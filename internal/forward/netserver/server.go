@@ -127,12 +127,12 @@ func (s *Server) Connect(ctx context.Context) (forward.Conn, error) {
 
 // Send implements forward.Conn, and returns at once. A frame whose PUSH_ACK was
 // lost is sent again, and the server knows it by its counter.
-func (s *Server) Send(_ context.Context, parcels []*forward.Parcel) error {
+func (s *Server) Send(_ context.Context, items []*forward.Item) error {
 	defer s.flush()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	for _, p := range parcels {
+	for _, p := range items {
 		heard := p.Reading.Receptions
 		if len(heard) == 0 || slices.ContainsFunc(heard, func(r *api.Reception) bool { return passedStraight(r.Report) }) {
 			p.SetFate(forward.Delivered)

@@ -26,22 +26,22 @@ func reception(station uint64, tmst, frequencyHz uint32, rssi int32) *api.Recept
 	return &api.Reception{Station: station, Report: &api.Report{Tmst: tmst, FrequencyHz: frequencyHz, DataRate: 9, RssiDbm: rssi}}
 }
 
-// parcel's counter is its last reception's tmst.
-func parcel(at time.Time, receptions ...*api.Reception) *forward.Parcel {
-	return &forward.Parcel{Reading: &api.Reading{Fcnt: receptions[len(receptions)-1].Report.Tmst, PhyPayload: []byte{0x80, 1},
+// item's counter is its last reception's tmst.
+func item(at time.Time, receptions ...*api.Reception) *forward.Item {
+	return &forward.Item{Reading: &api.Reading{Fcnt: receptions[len(receptions)-1].Report.Tmst, PhyPayload: []byte{0x80, 1},
 		Confirmed: true, Receptions: receptions, TimeUnixMs: at.UnixMilli()}}
 }
 
-func send(t *testing.T, s *Server, parcels ...*forward.Parcel) {
-	if err := s.Send(t.Context(), parcels); err != nil {
+func send(t *testing.T, s *Server, items ...*forward.Item) {
+	if err := s.Send(t.Context(), items); err != nil {
 		t.Fatal(err)
 	}
 }
 
-func awaitFate(t *testing.T, want forward.Fate, parcels ...*forward.Parcel) {
+func awaitFate(t *testing.T, want forward.Fate, items ...*forward.Item) {
 	t.Helper()
-	await.Until(t, "the parcels' fate", func() bool {
-		return !slices.ContainsFunc(parcels, func(p *forward.Parcel) bool { return p.Fate() != want })
+	await.Until(t, "the items' fate", func() bool {
+		return !slices.ContainsFunc(items, func(p *forward.Item) bool { return p.Fate() != want })
 	})
 }
 
@@ -49,9 +49,9 @@ func TestTheServerGetsTheStandardFrameInTheGatewaysName(t *testing.T) {
 	s, mock := start(t)
 	plain := reception(1, 10, 868_100_000, -90)
 	plain.Report.Crc = api.RadioCRC_RADIO_CRC_GOOD
-	parcels := []*forward.Parcel{parcel(time.Now(), plain), parcel(time.Now(), reception(2, 22, 868_100_000, -80), reception(3, 23, 868_300_000, -99))}
-	send(t, s, parcels...)
-	awaitFate(t, forward.Delivered, parcels...)
+	items := []*forward.Item{item(time.Now(), plain), item(time.Now(), reception(2, 22, 868_100_000, -80), reception(3, 23, 868_300_000, -99))}
+	send(t, s, items...)
+	awaitFate(t, forward.Delivered, items...)
 	record := mock.Record()
 	for _, u := range record.Uplinks { // a busy machine may cause a resend
 		if u.Tmst != 23 || u.Stat != 1 || u.Freq != 868.3 || u.Datr != "SF9BW125" || u.Gateway != 3 || u.Size != 2 || record.Routes != 0 {
@@ -80,7 +80,7 @@ func TestFramesOutwaitAServerThatIsDown(t *testing.T) {
 	t.Parallel()
 	s, mock := start(t)
 	mock.SetDeaf(true)
-	first, second := parcel(time.Now(), reception(1, 10, 1, 0)), parcel(time.Now(), reception(1, 11, 1, 0))
+	first, second := item(time.Now(), reception(1, 10, 1, 0)), item(time.Now(), reception(1, 11, 1, 0))
 	send(t, s, first)
 	await.Until(t, "some tries", func() bool { return mock.Record().Unheard >= 4 })
 	send(t, s, second)
@@ -97,18 +97,18 @@ func TestOnlyIgnoredGatewaysWait(t *testing.T) {
 	const ignored = 200 // more than the window holds
 	s, mock := start(t)
 	var gateways []uint64
-	var waiting, others []*forward.Parcel
+	var waiting, others []*forward.Item
 	for n := range uint32(3 * ignored) {
 		gateways = append(gateways, uint64(n%ignored))
-		waiting = append(waiting, parcel(time.Now(), reception(uint64(n%ignored), n, 1, 0)))
-		others = append(others, parcel(time.Now(), reception(1000, 1000+n, 1, 0)))
+		waiting = append(waiting, item(time.Now(), reception(uint64(n%ignored), n, 1, 0)))
+		others = append(others, item(time.Now(), reception(1000, 1000+n, 1, 0)))
 	}
 	mock.Ignore(gateways...)
 	send(t, s, append(slices.Clone(waiting), others...)...)
 	awaitFate(t, forward.Delivered, others...)
 	awaitFate(t, forward.SetAside, waiting...)
 
-	shared := parcel(time.Now(), reception(1, 5000, 1, -50))
+	shared := item(time.Now(), reception(1, 5000, 1, -50))
 	s.consider(&api.VerdictBatch{Verdicts: []*api.Verdict{verdict(5000, reception(1000, 5001, 1, -90), time.Now(), false)}})
 	send(t, s, shared)
 	awaitFate(t, forward.Delivered, shared)
@@ -118,13 +118,13 @@ func TestOnlyIgnoredGatewaysWait(t *testing.T) {
 
 func TestOneGatewaysBacklogGoesInOrderAndPaced(t *testing.T) {
 	s, mock := start(t)
-	var parcels []*forward.Parcel
+	var items []*forward.Item
 	for tmst := range uint32(800) {
-		parcels = append(parcels, parcel(time.Now().Add(-time.Hour), reception(1, tmst, 868_100_000, 0)))
+		items = append(items, item(time.Now().Add(-time.Hour), reception(1, tmst, 868_100_000, 0)))
 	}
 	began := time.Now()
-	send(t, s, parcels...)
-	awaitFate(t, forward.Delivered, parcels...)
+	send(t, s, items...)
+	awaitFate(t, forward.Delivered, items...)
 	if took := time.Since(began); took < 160*time.Millisecond { // a datagram holds under ten, and one goes in 2 ms
 		t.Errorf("it took only %v", took)
 	}

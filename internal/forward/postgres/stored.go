@@ -33,7 +33,8 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 	var offset uint64
 	var owner string
 	if _, err := pgx.ForEachRow(rows, []any{&number, &offset, &owner}, func() error {
-		if s.cursors[number] = offset; owner != cluster {
+		s.cursors[number] = offset
+		if owner != cluster {
 			return errors.New("it holds another cluster's readings")
 		}
 		return nil

@@ -51,8 +51,8 @@ type Auditor struct {
 
 	meters   [stripes]meterStripe
 	stations stationTable
-	readings ledger
-	verdicts ledger
+	readings sightings
+	verdicts sightings
 	waits    [stripes]waits
 	findings findings
 

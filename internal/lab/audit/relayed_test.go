@@ -41,7 +41,8 @@ func TestAVerdictsReasonAndNameMustBeTrue(t *testing.T) {
 		s.ackClean(2, 1)
 		v := s.belongs(2, 1, c.outcome)
 		v.Reason, v.DevEui = c.reason, c.eui
-		if s.resolve(v); len(s.Finish().Violations) != c.want {
+		s.resolve(v)
+		if len(s.Finish().Violations) != c.want {
 			t.Errorf("%s: %v", name, s.Progress().Err())
 		}
 	}

@@ -60,12 +60,14 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 		return nil, fmt.Errorf("a node cannot have %d cores", config.CoresPerNode)
 	}
 	if config.Binary == "" {
-		if config.Binary, err = os.Executable(); err != nil {
+		config.Binary, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}
 	c := &Cluster{Dir: provision.Dir(config.Dir), config: config}
-	if c.lock, err = lockDir(config.Dir); err != nil {
+	c.lock, err = lockDir(config.Dir)
+	if err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -76,10 +78,12 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 	if err := c.openRecord(ctx); err != nil {
 		return nil, err
 	}
-	if c.Authority, err = pki.LoadAuthority(c.Dir.Authority()); err != nil {
+	c.Authority, err = pki.LoadAuthority(c.Dir.Authority())
+	if err != nil {
 		return nil, err
 	}
-	if c.Admin, err = client.LoadCredential(c.Dir.Admin()); err != nil {
+	c.Admin, err = client.LoadCredential(c.Dir.Admin())
+	if err != nil {
 		return nil, err
 	}
 	for _, member := range c.record.Nodes {

@@ -40,12 +40,14 @@ func FreeAddress() (string, error) {
 		port := lowest + rand.IntN(count)
 		address := fmt.Sprintf("127.0.0.1:%d", port)
 		var claim net.PacketConn
-		if claim, err = net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", port+count)); err != nil {
+		claim, err = net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", port+count))
+		if err != nil {
 			continue
 		}
 		handedOut.Store(address, claim)
 		var l net.Listener
-		if l, err = net.Listen("tcp", address); err == nil {
+		l, err = net.Listen("tcp", address)
+		if err == nil {
 			return address, l.Close()
 		}
 	}

@@ -112,7 +112,7 @@ func (r *run) sendWave(ctx context.Context, from, to int, sent *atomic.Int64) er
 			}
 			defer station.Close()
 			// No run's ids are this high, and the clock keeps them apart from the last wave's.
-			c := courier{station: station, report: api.Report{Id: uint64(time.Now().UnixMicro())<<8 | uint64(r.Traffic.share.Index)}}
+			c := uploader{station: station, report: api.Report{Id: uint64(time.Now().UnixMicro())<<8 | uint64(r.Traffic.share.Index)}}
 			for {
 				at := from + earlierBatch*int(taken.Add(1)-1)
 				if at >= to {
@@ -133,8 +133,8 @@ func (r *run) sendWave(ctx context.Context, from, to int, sent *atomic.Int64) er
 	return group.Wait()
 }
 
-// A courier takes earlier readings to the cluster through one station.
-type courier struct {
+// An uploader takes earlier readings to the cluster through one station.
+type uploader struct {
 	station *client.Station
 	batch   []member
 	report  api.Report
@@ -142,7 +142,7 @@ type courier struct {
 
 // send offers a meter's next reading only once the one before is acknowledged,
 // since a refused report may be overtaken.
-func (c *courier) send(ctx context.Context, sent *atomic.Int64) error {
+func (c *uploader) send(ctx context.Context, sent *atomic.Int64) error {
 	for turn := 0; ; turn++ {
 		var offered int64
 		for i := range c.batch {
@@ -166,7 +166,7 @@ func (c *courier) send(ctx context.Context, sent *atomic.Int64) error {
 	}
 }
 
-func (c *courier) offer(m *member, turn int) error {
+func (c *uploader) offer(m *member, turn int) error {
 	r := &c.report
 	r.Id += maxShares
 	r.Frame = m.fleet.AppendFrame(r.Frame[:0], m.EarlierLine(m.meter, m.Earlier[turn]))

@@ -48,7 +48,8 @@ func (r *run) joinAsConsumer(ctx context.Context) (c *client.Client, leave func(
 	if err != nil {
 		return nil, nil, err
 	}
-	if c, err = client.New(credential, client.Options{}); err != nil {
+	c, err = client.New(credential, client.Options{})
+	if err != nil {
 		return nil, nil, err
 	}
 	if _, err := c.Register(ctx, r.consumerName()); err != nil {

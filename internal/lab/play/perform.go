@@ -100,7 +100,7 @@ func (r *run) byType() map[string]TypeResult {
 	for eui, recovered := range r.Auditor.NoCleanCopy() {
 		meter, _ := t.fleet.Meter(frame.EUI64(eui))
 		name := t.senders[meter].Type
-		if source := t.population.Source(r.cast.standing.Seed, meter); source != nil {
+		if source := t.population.Source(r.cast.base.Seed, meter); source != nil {
 			name = source.Name // even if the service is not told
 		} else if name == "" {
 			name = fmt.Sprintf("unnamed, %d bytes", t.fleet.FormatFor(t.senders[meter].ReadingBytes).ReadingLen())

@@ -122,7 +122,8 @@ func prepare(ctx context.Context, config Config) (_ *run, err error) {
 		r.Logf = func(string, ...any) {}
 	}
 	r.Interval, r.Drain = cmp.Or(r.Interval, time.Second), cmp.Or(r.Drain, 30*time.Second)
-	if r.admin, err = client.New(r.Admin, client.Options{}); err != nil {
+	r.admin, err = client.New(r.Admin, client.Options{})
+	if err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -141,7 +142,8 @@ func prepare(ctx context.Context, config Config) (_ *run, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.cast, err = newCast(ctx, r.admin, t, roster, held); err != nil {
+	r.cast, err = newCast(ctx, r.admin, t, roster, held)
+	if err != nil {
 		return nil, err
 	}
 	began := time.Now()

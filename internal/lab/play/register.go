@@ -12,39 +12,39 @@ import (
 
 // A cast is the traffic's meters as one cluster knows them.
 //
-// The standing fleet is the same whatever the traffic's seed, so that it is
-// registered once for many runs. A scenario's meters are the standing fleet's,
+// The base fleet is the same whatever the traffic's seed, so that it is
+// registered once for many runs. A scenario's meters are the base fleet's,
 // and go on where the last run stopped. A log fixes its own counters,
-// so its meters get new keys for each run, and the standing fleet stays silent.
+// so its meters get new keys for each run, and the base fleet stays silent.
 type cast struct {
 	traffic  Traffic
 	roster   roster
-	standing sim.Fleet
+	base     sim.Fleet
 	speaking sim.Fleet
-	// The cluster lacks a log's own meters, and the standing fleet's in [from, to).
+	// The cluster lacks a log's own meters, and the base fleet's in [from, to).
 	from, to uint32
 }
 
 // newCast finds out which meters the cluster lacks. Held is the roster's word on that.
 func newCast(ctx context.Context, admin *client.Client, t Traffic, r roster, held bool) (*cast, error) {
-	c := &cast{traffic: t, roster: r, standing: t.fleet, speaking: t.fleet}
-	c.standing.Seed = 1 + uint64(r.generation)<<(32+usedBits)
+	c := &cast{traffic: t, roster: r, base: t.fleet, speaking: t.fleet}
+	c.base.Seed = 1 + uint64(r.generation)<<(32+usedBits)
 	c.speaking.Seed += uint64(r.epoch()) << 32
 	c.from, c.to = t.share.Meters(t.meters)
 	if t.generator == nil {
 		c.to = t.silentEnd()
 	} else {
-		c.speaking = c.standing
-		t.generator.Resume(c.standing.Seed, r.turn(t))
+		c.speaking = c.base
+		t.generator.Resume(c.base.Seed, r.turn(t))
 	}
 	if held && t.generator != nil && c.from < c.to {
 		// The roster may be the work of another share, or of a run that was cut short.
-		last := c.standingMember(c.to-1, true)
-		s, err := currentSession(ctx, admin, uint64(c.standing.EUI(last.meter)))
+		last := c.baseMember(c.to-1, true)
+		s, err := currentSession(ctx, admin, uint64(c.base.EUI(last.meter)))
 		if err != nil {
 			return nil, err
 		}
-		held = s.GetDevAddr() == uint32(c.standing.Addr(last.meter)) && (len(last.Earlier) == 0 || s.NextFcnt > c.lastEarlier(last.meter))
+		held = s.GetDevAddr() == uint32(c.base.Addr(last.meter)) && (len(last.Earlier) == 0 || s.NextFcnt > c.lastEarlier(last.meter))
 	}
 	if held {
 		c.to = c.from
@@ -55,7 +55,7 @@ func newCast(ctx context.Context, admin *client.Client, t Traffic, r roster, hel
 // lastEarlier is the counter of a scenario's meter when its first run began.
 func (c *cast) lastEarlier(meter uint32) uint32 {
 	p := c.traffic.population
-	return p.Reading(c.standing.Seed, meter, uint32(p.Earlier)-1).FCnt
+	return p.Reading(c.base.Seed, meter, uint32(p.Earlier)-1).FCnt
 }
 
 // A member is one meter of the cast.
@@ -69,8 +69,8 @@ type member struct {
 // places is the number of values that member takes.
 func (c *cast) places() int { return len(c.traffic.speakers) + int(c.to-c.from) }
 
-// member gives the meters that the cluster lacks: a log's own, and then the standing
-// fleet's. It reports false for a standing meter whose place a log's has taken.
+// member gives the meters that the cluster lacks: a log's own, and then the base
+// fleet's. It reports false for a base meter whose place a log's has taken.
 func (c *cast) member(place int, withEarlier bool) (member, bool) {
 	t := &c.traffic
 	if place < len(t.speakers) {
@@ -79,12 +79,12 @@ func (c *cast) member(place int, withEarlier bool) (member, bool) {
 	}
 	meter := c.from + uint32(place-len(t.speakers))
 	_, speaks := t.senders[meter]
-	return c.standingMember(meter, withEarlier), !speaks
+	return c.baseMember(meter, withEarlier), !speaks
 }
 
-func (c *cast) standingMember(meter uint32, withEarlier bool) member {
-	t, seed := &c.traffic, c.standing.Seed
-	m := member{Sender: t.population.Sender(seed, meter), fleet: &c.standing, meter: meter}
+func (c *cast) baseMember(meter uint32, withEarlier bool) member {
+	t, seed := &c.traffic, c.base.Seed
+	m := member{Sender: t.population.Sender(seed, meter), fleet: &c.base, meter: meter}
 	if len(t.speakers) > 0 {
 		// A silent meter resembles one of the log's, so that it takes as much memory
 		// and misleads repair as often. With one reading, it teaches no model.
@@ -99,7 +99,7 @@ func (c *cast) standingMember(meter uint32, withEarlier bool) member {
 	}
 	m.next = m.Lowest
 	if t.population.Earlier == 0 {
-		m.next = c.standing.NextCounter(meter, m.Sender)
+		m.next = c.base.NextCounter(meter, m.Sender)
 	} else if withEarlier {
 		m.Earlier = t.population.Readings(seed, meter, c.roster.used, t.population.Earlier)
 	}

@@ -16,7 +16,7 @@ const (
 	AddrPrefixMask = 0x7f << addressBits
 
 	addressBits = 25
-	seatBits    = meterBits - addressBits
+	slotBits    = meterBits - addressBits
 )
 
 // An addressPlan gives each meter a random address under the operator's prefix.
@@ -48,7 +48,7 @@ func inverse(odd uint32) uint32 {
 func fold(x uint32) uint32 { return x&meterMask ^ x&meterMask>>foldBits }
 
 func (p addressPlan) address(meter uint32) uint32 {
-	return AddrPrefix | fold(fold(fold(meter^p.key)*mulA)*mulB)>>seatBits
+	return AddrPrefix | fold(fold(fold(meter^p.key)*mulA)*mulB)>>slotBits
 }
 
 // meters yields every index below MaxMeters that has the address.
@@ -57,8 +57,8 @@ func (p addressPlan) meters(address uint32) iter.Seq[uint32] {
 		if address&AddrPrefixMask != AddrPrefix {
 			return
 		}
-		for seat := range uint32(1 << seatBits) {
-			if !yield((fold(fold(fold(address<<seatBits|seat)*invB)*invA) ^ p.key) & meterMask) {
+		for slot := range uint32(1 << slotBits) {
+			if !yield((fold(fold(fold(address<<slotBits|slot)*invB)*invA) ^ p.key) & meterMask) {
 				return
 			}
 		}

@@ -39,7 +39,7 @@ func TestWriteLogGivesTheDocumentedLine(t *testing.T) {
 	}
 }
 
-func TestReadLogAcceptsOtherWritersHabits(t *testing.T) {
+func TestReadLogAcceptsOtherWritersStyles(t *testing.T) {
 	with := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(sampleLine) }
 	for name, text := range map[string]string{
 		"as written":       sampleLine,

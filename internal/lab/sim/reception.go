@@ -14,7 +14,7 @@ var heardBy = [20]int{1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7, 8
 // channels are the eight uplink frequencies of a usual EU868 plan.
 var channels = [8]uint32{868_100_000, 868_300_000, 868_500_000, 867_100_000, 867_300_000, 867_500_000, 867_700_000, 867_900_000}
 
-// station holds the habits of one station's uplink and clock.
+// station holds the quirks of one station's uplink and clock.
 type station struct {
 	lag      time.Duration // its usual lag
 	clockErr time.Duration

@@ -73,7 +73,8 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
 	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}}
-	if r.Topology, err = topology.Restored(b.Topology, places, time.Now().Unix()); err != nil {
+	r.Topology, err = topology.Restored(b.Topology, places, time.Now().Unix())
+	if err != nil {
 		return Restored{}, err
 	}
 	err = fillAtOnce(dir, func(dir provision.Dir) error {
@@ -159,7 +160,8 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader)
 		sending.Go(func() { out.CloseWithError(first.Send(out)) })
 		other, err := r.receive(id, number, in)
 		in.Close()
-		if sending.Wait(); err == nil {
+		sending.Wait()
+		if err == nil {
 			err = other.Save(ctx, era, salt)
 			other.Close()
 		}

@@ -44,7 +44,8 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 		return err
 	}
 	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top}
-	if head.Authority, err = authority.MarshalText(); err != nil {
+	head.Authority, err = authority.MarshalText()
+	if err != nil {
 		return err
 	}
 	w, err := newWriter(file, key)

@@ -143,7 +143,8 @@ func (c *fakeCluster) Explain(_ context.Context, r *api.ExplainRequest) (*api.Ex
 		return nil, status.Error(codes.NotFound, "no such meter "+markup)
 	}
 	reading := proto.CloneOf(c.reading)
-	if reading.Fcnt = r.Fcnt; r.Fcnt == 4 {
+	reading.Fcnt = r.Fcnt
+	if r.Fcnt == 4 {
 		reading.ExpectedPayload = reading.Payload
 	}
 	return &api.Explanation{Readings: []*api.Reading{reading}, Complete: true}, nil

@@ -105,7 +105,8 @@ func (r Report) OfNodes() Report {
 }
 
 func (r *Report) judge() {
-	if r.State = Healthy; len(r.Problems) > 0 {
+	r.State = Healthy
+	if len(r.Problems) > 0 {
 		r.State = r.Problems[0].State
 	}
 }

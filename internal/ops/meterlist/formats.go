@@ -62,10 +62,12 @@ func parseOtherFormats(text string, m *api.Meter) (formats []*api.UplinkFormat, 
 			return nil, errFormats
 		}
 		f := &api.UplinkFormat{Confirmed: parts[3] == "confirmed" || parts[3] == "" && m.Confirmed, Adr: parts[4] == "adr" || parts[4] == "" && m.Adr}
-		if f.ReadingBytes, err = parseLength(parts[1]); err != nil {
+		f.ReadingBytes, err = parseLength(parts[1])
+		if err != nil {
 			return nil, fmt.Errorf("has a length that is not from 1 to %d", frame.MaxReadingLen)
 		}
-		if f.Fport, err = parseCount(parts[2], math.MaxUint8); err != nil {
+		f.Fport, err = parseCount(parts[2], math.MaxUint8)
+		if err != nil {
 			return nil, errors.New("has a port over 255")
 		}
 		if slices.Contains(lengths, f.ReadingBytes) {

@@ -141,7 +141,8 @@ func (j *jsonList) members(each func(field) error) error {
 	_, err := j.ReadToken()
 	for err == nil && j.PeekKind() != '}' {
 		var name jsontext.Value
-		if name, err = j.ReadValue(); err == nil {
+		name, err = j.ReadValue()
+		if err == nil {
 			err = each(j.fieldOf(name))
 		}
 	}

@@ -62,14 +62,16 @@ func Take(ctx context.Context, cluster *client.Client, o Options) (*Sample, erro
 		return nil, err
 	}
 	s := &Sample{seed: o.Seed}
-	if s.reception, err = listen(ctx, verdictFeed(cluster, len(t.Shards)), o); err != nil {
+	s.reception, err = listen(ctx, verdictFeed(cluster, len(t.Shards)), o)
+	if err != nil {
 		return nil, fmt.Errorf("audit feed: %w", err)
 	}
 	s.library = newLibrary(s.reception.readings)
 	if err := s.enough(); err != nil {
 		return nil, err
 	}
-	if s.meters, err = sampleMeters(ctx, readingFeed(cluster, len(t.Shards)), o); err != nil {
+	s.meters, err = sampleMeters(ctx, readingFeed(cluster, len(t.Shards)), o)
+	if err != nil {
 		return nil, fmt.Errorf("readings feed: %w", err)
 	}
 	if err := s.meters.askTypes(ctx, cluster); err != nil {

@@ -76,7 +76,7 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus) Moves {
 		ready, wanted := 0, 0
 		for _, id := range placement.Nodes {
 			if topology.Find(t, id).GetState() == api.NodeState_NODE_STATE_DEAD {
-				continue // it stays placed only while no other node can take its seat
+				continue // it stays placed only while no other node can take its place
 			}
 			wanted++
 			if r := replicas[[2]uint32{uint32(g), id}]; r.GetReady() && slices.Contains(r.Voters, id) && !slices.ContainsFunc(r.Voters, unplaced) {

@@ -91,7 +91,8 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	}
 	stop(err)
 	saver.Wait()
-	if err = context.Cause(reading); errors.Is(err, errAtEnd) || ctx.Err() != nil {
+	err = context.Cause(reading)
+	if errors.Is(err, errAtEnd) || ctx.Err() != nil {
 		err = nil
 	}
 	return errors.Join(err, p.save())

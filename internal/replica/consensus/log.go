@@ -145,7 +145,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 			run = l.tail[i-tailStart:]
 		} else if len(run) == 0 || l.slot(i).at != l.slot(i-1).at {
 			var err error
-			if run, err = s.readBack(i); err != nil {
+			run, err = s.readBack(i)
+			if err != nil {
 				return nil, err
 			}
 		}

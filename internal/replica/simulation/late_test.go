@@ -94,7 +94,8 @@ func TestLeaderOutlastsALostPacketOnLongRoundTrips(t *testing.T) {
 		terms := w.counts.terms
 		w.isolate(w.leader().id, true, true)
 		w.after(1200*ms, w.heal)
-		if w.wait(5 * time.Second); w.counts.terms != terms {
+		w.wait(5 * time.Second)
+		if w.counts.terms != terms {
 			w.fail("the leader changed")
 		}
 	})

@@ -35,7 +35,8 @@ func (l *Log) Prepare(ctx context.Context) error {
 	}
 	zeros := make([]byte, min(fillBytes, l.opts.SegmentSize))
 	for at := int64(0); at < l.opts.SegmentSize && err == nil && ctx.Err() == nil && !l.Slow(); at += fillBytes {
-		if _, err = f.WriteAt(zeros[:min(fillBytes, l.opts.SegmentSize-at)], at); err == nil {
+		_, err = f.WriteAt(zeros[:min(fillBytes, l.opts.SegmentSize-at)], at)
+		if err == nil {
 			err = f.SyncData()
 		}
 	}

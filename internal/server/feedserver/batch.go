@@ -81,7 +81,8 @@ func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error
 		if !f.stations.heardAny(record) {
 			continue
 		}
-		if dst, err = shard.AppendReading(dst, offset, record); err != nil {
+		dst, err = shard.AppendReading(dst, offset, record)
+		if err != nil {
 			break
 		}
 	}

@@ -73,7 +73,8 @@ func (f *follower) seek(ctx context.Context, offset uint64) error {
 }
 
 func (f *follower) seekOldest() (err error) {
-	if f.offset, err = f.feed.Oldest(); err != nil {
+	f.offset, err = f.feed.Oldest()
+	if err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	f.atOldest = true

@@ -67,7 +67,8 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 	for f.offset, f.replay = span.From, true; f.offset < span.To; {
 		sent, err := f.sendBatch(out, span.To, false)
 		if err == nil && !sent { // this replica is a moment behind
-			if err = f.check(); err == nil {
+			err = f.check()
+			if err == nil {
 				err = s.await(ctx, &s.beat)
 			}
 		}
@@ -98,7 +99,8 @@ func (t shardTasks) run(ctx context.Context, s *Server, verdicts bool, serve fun
 		if followers[task.number] != nil {
 			return status.Errorf(codes.InvalidArgument, "the request names shard %d twice", task.number)
 		}
-		if followers[task.number], err = s.newFollower(task.number, verdicts); err != nil {
+		followers[task.number], err = s.newFollower(task.number, verdicts)
+		if err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,8 @@ type framedWriter struct {
 }
 
 func (f *framedWriter) send(r *api.Receipt) (err error) {
-	if f.buf, err = api.AppendFramed(f.buf[:0], r); err == nil {
+	f.buf, err = api.AppendFramed(f.buf[:0], r)
+	if err == nil {
 		_, err = f.to.Write(f.buf)
 	}
 	return err

@@ -78,7 +78,8 @@ func (m *Mesh) SetPeers(peers []uint32) {
 	defer m.mu.Unlock()
 	old, links := maps.Clone(*m.links.Load()), map[uint32]*link{}
 	for _, peer := range peers {
-		if links[peer] = old[peer]; old[peer] == nil {
+		links[peer] = old[peer]
+		if old[peer] == nil {
 			links[peer] = startLink(m, peer)
 		}
 		delete(old, peer)

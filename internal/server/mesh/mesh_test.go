@@ -78,7 +78,7 @@ func TestTheRoundTripGrowsWhileNoAnswerComes(t *testing.T) {
 	peers := pair(t)
 	a, b := peers[0], peers[1]
 	if _, known := a.RoundTrip(3); known {
-		t.Error("a stranger has a round trip")
+		t.Error("an unknown peer has a round trip")
 	}
 	await.Until(t, "a short round trip", func() bool {
 		trip, known := a.RoundTrip(2)

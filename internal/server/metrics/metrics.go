@@ -24,7 +24,7 @@ var waitBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 1
 type Node struct {
 	registry *prometheus.Registry
 	status   func() *api.NodeStatus
-	led      ledger
+	led      accruer
 
 	refused       map[api.RefusalReason]prometheus.Counter
 	ack, resolve  prometheus.Histogram

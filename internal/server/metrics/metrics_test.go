@@ -78,15 +78,15 @@ func TestScrape(t *testing.T) {
 
 func TestEveryReasonIsCounted(t *testing.T) {
 	if len(api.Reason_name) != reasons {
-		t.Fatalf("api has %d reasons, and the ledger %d", len(api.Reason_name), reasons)
+		t.Fatalf("api has %d reasons, and the accruer %d", len(api.Reason_name), reasons)
 	}
 }
 
 // Three nodes look at one shard once a step, while its leader changes and
 // replicas are rebuilt from nothing.
-func TestLedgersAddUp(t *testing.T) {
+func TestAccruersAddUp(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var ledgers [3]ledger
+		var accruers [3]accruer
 		var want uint64
 		total, leader, term := uint64(1e9), 1, uint64(1)
 		for step := range rapid.IntRange(1, 50).Draw(t, "steps") {
@@ -97,15 +97,15 @@ func TestLedgersAddUp(t *testing.T) {
 			} else if step > 0 {
 				want += grown
 			}
-			for i := range ledgers {
+			for i := range accruers {
 				r := &api.ReplicaStatus{Leader: uint32(leader), Term: term, Ready: true, Totals: &api.ShardTotals{ReadingsClean: total}}
 				if i+1 != leader && rapid.Bool().Draw(t, "rebuilding") {
 					r.Ready, r.Totals = false, &api.ShardTotals{}
 				}
-				ledgers[i].update(func() *api.NodeStatus { return &api.NodeStatus{Id: uint32(i + 1), Replicas: []*api.ReplicaStatus{r}} })
+				accruers[i].update(func() *api.NodeStatus { return &api.NodeStatus{Id: uint32(i + 1), Replicas: []*api.ReplicaStatus{r}} })
 			}
 		}
-		if got := ledgers[0].counts.clean + ledgers[1].counts.clean + ledgers[2].counts.clean; got != want {
+		if got := accruers[0].counts.clean + accruers[1].counts.clean + accruers[2].counts.clean; got != want {
 			t.Fatalf("the nodes counted %d readings, want %d", got, want)
 		}
 	})

@@ -36,7 +36,7 @@ func TestTheRollCallWaitsForEveryLivingNodeOfThisPulse(t *testing.T) {
 	for _, node := range []uint32{1, 2, 2, 9} {
 		roll.hear(opens, node, living)
 	}
-	expect(false, "after a repeat, a stranger, and node 3's last pulse")
+	expect(false, "after a repeat, an unknown node, and node 3's last pulse")
 	roll.hear(opens, 3, living)
 	expect(true, "after all three")
 

@@ -49,7 +49,8 @@ func Dial(ctx context.Context, address string, log *slog.Logger, receive func(Da
 				warned = false
 			}
 			var err error
-			if conn, err = l.dial(ctx, address); err != nil && ctx.Err() == nil {
+			conn, err = l.dial(ctx, address)
+			if err != nil && ctx.Err() == nil {
 				if !warned {
 					log.Warn("cannot reach the network server; still trying", "error", err)
 				}

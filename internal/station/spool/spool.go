@@ -45,11 +45,11 @@ var ErrFull = errors.New("the spool is full")
 type Entry struct {
 	Report *api.Report
 	Heard  time.Time // on this process's monotonic clock
-	Ticket
+	Handle
 }
 
-// Ticket is all that the caller need keep of an entry, to Settle or Park it once.
-type Ticket struct {
+// Handle is all that the caller need keep of an entry, to Settle or Park it once.
+type Handle struct {
 	id  uint64
 	seg *segment // nil if the report is not on disk
 }
@@ -129,22 +129,22 @@ func onDisk(bytes int64) int64 { return (bytes + blockBytes - 1) / blockBytes * 
 // Used is the disk space that the segments take.
 func (s *Spool) Used() int64 { return s.used }
 
-// Append stores a report, whose id must be above those before it. The ticket is
+// Append stores a report, whose id must be above those before it. The handle is
 // good even with an error: the report is then only in memory.
-func (s *Spool) Append(report *api.Report, now time.Time) (Ticket, error) {
+func (s *Spool) Append(report *api.Report, now time.Time) (Handle, error) {
 	if s.active != nil && report.Id-s.segments[len(s.segments)-1].firstID >= segmentBytes {
 		s.seal() // its bit would be too far off
 	}
 	g, err := s.write(report, now)
 	if err != nil {
 		s.seal()
-		return Ticket{}, err
+		return Handle{}, err
 	}
 	g.held++
 	if g.bytes >= segmentBytes {
 		s.seal()
 	}
-	return Ticket{report.Id, g}, nil
+	return Handle{report.Id, g}, nil
 }
 
 func (s *Spool) write(report *api.Report, now time.Time) (*segment, error) {
@@ -184,7 +184,7 @@ func (s *Spool) seal() {
 }
 
 // Settle says that a report needs no more sending.
-func (s *Spool) Settle(e Ticket) {
+func (s *Spool) Settle(e Handle) {
 	if e.seg != nil {
 		e.seg.held--
 		e.seg.progress = true
@@ -193,7 +193,7 @@ func (s *Spool) Settle(e Ticket) {
 
 // Park takes back an entry from Append, for Backlog to return later. It gives
 // false if the report is not on disk, and so is lost.
-func (s *Spool) Park(e Ticket) bool {
+func (s *Spool) Park(e Handle) bool {
 	if e.seg == nil {
 		return false
 	}
@@ -219,7 +219,7 @@ func (s *Spool) Backlog() ([]Entry, error) {
 	var entries []Entry
 	for _, r := range records {
 		if index := r.report.Id - g.firstID; g.whole || index < segmentBytes && g.parked.Bit(int(index)) == 1 {
-			entries = append(entries, Entry{r.report, s.heardAt(g, r.heardUnixMs), Ticket{r.report.Id, g}})
+			entries = append(entries, Entry{r.report, s.heardAt(g, r.heardUnixMs), Handle{r.report.Id, g}})
 		}
 	}
 	g.held += len(entries)

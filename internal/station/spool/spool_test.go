@@ -39,8 +39,8 @@ func appendAll(s *Spool, reports []*api.Report, now time.Time) (entries []Entry,
 			lastID += segmentBytes
 		}
 		report.Id = lastID
-		ticket, failed := s.Append(report, now)
-		entries, err = append(entries, Entry{report, now, ticket}), errors.Join(err, failed)
+		handle, failed := s.Append(report, now)
+		entries, err = append(entries, Entry{report, now, handle}), errors.Join(err, failed)
 	}
 	return entries, err
 }
@@ -79,7 +79,7 @@ func TestEveryStoredReportIsSettledOrComesBack(t *testing.T) {
 		settle := func(entries []Entry) {
 			for _, e := range entries {
 				delete(owed, e.Report.Tmst)
-				s.Settle(e.Ticket)
+				s.Settle(e.Handle)
 			}
 		}
 		some := func(t *rapid.T, from *[]Entry) []Entry {
@@ -100,7 +100,7 @@ func TestEveryStoredReportIsSettledOrComesBack(t *testing.T) {
 				}
 				for _, e := range entries {
 					live = append(live, e)
-					if e.Ticket != (Ticket{}) {
+					if e.Handle != (Handle{}) {
 						owed[e.Report.Tmst] = true
 					}
 				}
@@ -109,7 +109,7 @@ func TestEveryStoredReportIsSettledOrComesBack(t *testing.T) {
 			"settle backlog": func(t *rapid.T) { settle(some(t, &backlog)) },
 			"park": func(t *rapid.T) {
 				for _, e := range some(t, &live) {
-					if s.Park(e.Ticket) != owed[e.Report.Tmst] {
+					if s.Park(e.Handle) != owed[e.Report.Tmst] {
 						t.Fatalf("Park is wrong about whether report %d is on disk", e.Report.Tmst)
 					}
 				}
@@ -181,7 +181,7 @@ func TestTornTailIsReportedAndNeverAppendedTo(t *testing.T) {
 	s = open(t, dir, 1<<20, start)
 	defer crash(s)
 	entries, _ := appendAll(s, []*api.Report{numbered(3)}, start)
-	s.Park(entries[0].Ticket)
+	s.Park(entries[0].Handle)
 	got, err := drain(s)
 	if err == nil || len(got) != 2 || got[0].Report.Tmst != 1 || got[1].Report.Tmst != 3 {
 		t.Fatalf("got %v, %v", got, err)
@@ -210,21 +210,21 @@ func TestNoWallClockMakesAnInheritedReportLive(t *testing.T) {
 func TestOnlyLingeringReportsAreSynced(t *testing.T) {
 	s := open(t, t.TempDir(), 1<<20, start)
 	defer crash(s)
-	syncs := func(from int, answer func(Ticket)) (n int) {
+	syncs := func(from int, answer func(Handle)) (n int) {
 		for second := from; second < from+60; second++ {
 			now := start.Add(time.Duration(second) * time.Second)
 			entries, _ := appendAll(s, []*api.Report{numbered(1)}, now)
 			if paths, _ := s.Tidy(now); len(paths) > 0 {
 				n++
 			}
-			answer(entries[0].Ticket)
+			answer(entries[0].Handle)
 		}
 		return n
 	}
 	if n := syncs(0, s.Settle); n != 0 || s.Used() > 2*blockBytes {
 		t.Errorf("with an uplink: %d syncs a minute, %d bytes kept", n, s.Used())
 	}
-	if n := syncs(60, func(e Ticket) { s.Park(e) }); n < 9 || n > 13 {
+	if n := syncs(60, func(e Handle) { s.Park(e) }); n < 9 || n > 13 {
 		t.Errorf("with no uplink: %d syncs a minute", n)
 	}
 }

@@ -93,7 +93,8 @@ func (r *Reader) outlived(first, bytes uint64, keep Retention) (bool, error) {
 	// A later block bounds its end too.
 	for ; errors.Is(err, ErrCorrupt) && after < written; after += f.SegmentBlocks {
 		var next block
-		if next, err = r.block(after); err == nil {
+		next, err = r.block(after)
+		if err == nil {
 			return next.first() <= keep.Needed, nil
 		}
 	}

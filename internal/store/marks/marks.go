@@ -58,8 +58,10 @@ func Open(path string) (*File, error) {
 	}
 	head := append([]byte{version}, boot...)
 	found := make([]byte, len(head))
-	if _, err = file.ReadAt(found, 0); err != nil || !bytes.Equal(found, head) {
-		if err = file.Truncate(0); err == nil {
+	_, err = file.ReadAt(found, 0)
+	if err != nil || !bytes.Equal(found, head) {
+		err = file.Truncate(0)
+		if err == nil {
 			_, err = file.WriteAt(head, 0)
 		}
 	}

@@ -10,10 +10,12 @@ import (
 
 // openInMemory opens and locks a file that only this user can have written, and that no reboot spares.
 func openInMemory(path string) (file *os.File, boot []byte, err error) {
-	if boot, err = os.ReadFile("/proc/sys/kernel/random/boot_id"); err != nil {
+	boot, err = os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
 		return nil, nil, err
 	}
-	if file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600); err != nil {
+	file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
 		return nil, nil, err
 	}
 	var (
@@ -21,7 +23,8 @@ func openInMemory(path string) (file *os.File, boot []byte, err error) {
 		stat   unix.Stat_t
 	)
 	fd := int(file.Fd())
-	switch err = errors.Join(unix.Fstatfs(fd, &system), unix.Fstat(fd, &stat), unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB)); {
+	err = errors.Join(unix.Fstatfs(fd, &system), unix.Fstat(fd, &stat), unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB))
+	switch {
 	case err != nil:
 	case system.Type != unix.TMPFS_MAGIC:
 		err = errors.New("it is not on a tmpfs")

@@ -115,10 +115,12 @@ func Replace(files FS, path string, flag int, write func(io.Writer) error) error
 	if err != nil {
 		return err
 	}
-	if err = write(io.NewOffsetWriter(file, 0)); err == nil {
+	err = write(io.NewOffsetWriter(file, 0))
+	if err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = files.Rename(file.Name(), path)
 	}
 	if err != nil {

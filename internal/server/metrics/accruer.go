@@ -6,12 +6,12 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// ledger turns the totals that a shard's replicas share into counters of one
+// accruer turns the totals that a shard's replicas share into counters of one
 // node: it adds up their growth between two looks at which the node led the
 // shard in the same term. A term has one leader, so nothing is counted twice,
 // and neither a new leader nor a rebuilt replica counts the shard's past. What
 // is committed around a change of leader, between two looks, is not counted.
-type ledger struct {
+type accruer struct {
 	mu      sync.Mutex
 	leading map[uint32]*api.ReplicaStatus // by group, at the last look
 	counts  counts
@@ -30,7 +30,7 @@ type counts struct {
 }
 
 // update takes a look. It calls status under the lock, so that looks are in order.
-func (l *ledger) update(status func() *api.NodeStatus) (*api.NodeStatus, counts) {
+func (l *accruer) update(status func() *api.NodeStatus) (*api.NodeStatus, counts) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := status()

@@ -20,30 +20,30 @@ func (c column[T]) at(offset uint64) *T {
 	return &p[offset%offsetsPerPage]
 }
 
-// ledger remembers what any consumer saw at each offset of a feed.
-type ledger struct {
-	shards sync.Map // shard -> *shardLedger
+// sightings remembers what any consumer saw at each offset of a feed.
+type sightings struct {
+	shards sync.Map // shard -> *shardSightings
 }
 
-type shardLedger struct {
+type shardSightings struct {
 	mu     sync.Mutex
 	prints column[uint16] // 0 where nothing was seen
 }
 
-// lock returns a shard's ledger, locked.
-func (l *ledger) lock(shard uint32) *shardLedger {
+// lock returns a shard's sightings, locked.
+func (l *sightings) lock(shard uint32) *shardSightings {
 	found, ok := l.shards.Load(shard)
 	if !ok {
-		found, _ = l.shards.LoadOrStore(shard, &shardLedger{prints: column[uint16]{}})
+		found, _ = l.shards.LoadOrStore(shard, &shardSightings{prints: column[uint16]{}})
 	}
-	s := found.(*shardLedger)
+	s := found.(*shardSightings)
 	s.mu.Lock()
 	return s
 }
 
 // enter notes a record, and says whether it is new to the history, and if so
 // whether another stood at its offset before.
-func (s *shardLedger) enter(offset, fingerprint uint64) (fresh, changed bool) {
+func (s *shardSightings) enter(offset, fingerprint uint64) (fresh, changed bool) {
 	p, now := s.prints.at(offset), max(1, uint16(fingerprint))
 	before := *p
 	*p = now

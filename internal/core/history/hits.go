@@ -2,17 +2,17 @@ package history
 
 import "slices"
 
-// A habits counts, for each byte, how often each simple guess was right: each
-// value, each step, and each byte of the last reading. Two groups' habits add up.
-type habits struct {
+// hits counts, for each byte, how often each simple guess was right: each
+// value, each step, and each byte of the last reading. Two groups' hits add up.
+type hits struct {
 	rows  int32
 	right [][]int32
 	good  [][]int // the guesses that were right at least half as often as the best
 }
 
-func habitsOf(rows []row) *habits {
+func hitsOf(rows []row) *hits {
 	n := rows[0].n
-	h := &habits{rows: int32(len(rows)), right: make([][]int32, n), good: make([][]int, n)}
+	h := &hits{rows: int32(len(rows)), right: make([][]int32, n), good: make([][]int, n)}
 	for i := range n {
 		h.right[i] = make([]int32, 512+n)
 	}
@@ -36,7 +36,7 @@ func habitsOf(rows []row) *habits {
 	return h
 }
 
-func (h *habits) rank() {
+func (h *hits) rank() {
 	for i, right := range h.right {
 		most := slices.Max(right)
 		h.good[i] = h.good[i][:0]
@@ -49,7 +49,7 @@ func (h *habits) rank() {
 }
 
 // bitsWith returns roughly what h's and other's rows cost, with one guess for each byte.
-func (h *habits) bitsWith(other *habits) (bits float32) {
+func (h *hits) bitsWith(other *hits) (bits float32) {
 	rows := h.rows + other.rows
 	for i, right := range h.right {
 		var most int32
@@ -63,7 +63,7 @@ func (h *habits) bitsWith(other *habits) (bits float32) {
 	return bits
 }
 
-func (h *habits) add(other *habits) {
+func (h *hits) add(other *hits) {
 	h.rows += other.rows
 	for i, right := range other.right {
 		for k, count := range right {
@@ -82,7 +82,7 @@ func joinAlike(groups [][]row) [][]row {
 	if len(groups) < 2 {
 		return groups
 	}
-	all, alone := make([]*habits, len(groups)), make([]float32, len(groups))
+	all, alone := make([]*hits, len(groups)), make([]float32, len(groups))
 	loss := make([][]float32, len(groups))
 	measure := func(a int) {
 		alone[a] = all[a].bitsWith(all[a]) / 2
@@ -96,7 +96,7 @@ func joinAlike(groups [][]row) [][]row {
 		}
 	}
 	for g, group := range groups {
-		all[g], loss[g] = habitsOf(group), make([]float32, len(groups))
+		all[g], loss[g] = hitsOf(group), make([]float32, len(groups))
 		measure(g)
 	}
 	for {

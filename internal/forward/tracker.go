@@ -13,8 +13,8 @@ import (
 // at most blockedFor, or until half of what the cluster may send ahead is used.
 const blockedFor = 5 * time.Second
 
-// ledger follows one subscription's readings until they are confirmed.
-type ledger struct {
+// tracker follows one subscription's readings until they are confirmed.
+type tracker struct {
 	confirm   func(*api.ReadingBatch)
 	delivered *atomic.Uint64
 	shards    map[uint32]*account
@@ -27,37 +27,37 @@ type account struct {
 }
 
 type inHand struct {
-	batch   *api.ReadingBatch
-	parcels []*Parcel
-	done    int // so many at the front are delivered
-	since   time.Time
+	batch *api.ReadingBatch
+	items []*Item
+	done  int // so many at the front are delivered
+	since time.Time
 }
 
-func newLedger(confirm func(*api.ReadingBatch), delivered *atomic.Uint64) *ledger {
-	return &ledger{confirm, delivered, map[uint32]*account{}}
+func newTracker(confirm func(*api.ReadingBatch), delivered *atomic.Uint64) *tracker {
+	return &tracker{confirm, delivered, map[uint32]*account{}}
 }
 
-func (l *ledger) add(b *api.ReadingBatch, now time.Time) []*Parcel {
+func (l *tracker) add(b *api.ReadingBatch, now time.Time) []*Item {
 	a := l.shards[b.Shard]
 	if a == nil {
 		a = new(account)
 		l.shards[b.Shard] = a
 	}
-	parcels := parcelsOf(b, false)
-	a.batches, a.readings = append(a.batches, inHand{b, parcels, 0, now}), a.readings+len(parcels)
-	return parcels
+	items := itemsOf(b, false)
+	a.batches, a.readings = append(a.batches, inHand{b, items, 0, now}), a.readings+len(items)
+	return items
 }
 
 // confirmDelivered confirms each shard up to its first reading that may be missing.
-func (l *ledger) confirmDelivered() {
+func (l *tracker) confirmDelivered() {
 	for _, a := range l.shards {
 		for len(a.batches) > 0 {
 			first := &a.batches[0]
-			for first.done < len(first.parcels) && first.parcels[first.done].Fate() == Delivered {
+			for first.done < len(first.items) && first.items[first.done].Fate() == Delivered {
 				first.done++
 				l.delivered.Add(1)
 			}
-			if first.done < len(first.parcels) {
+			if first.done < len(first.items) {
 				break
 			}
 			l.confirm(first.batch)
@@ -68,13 +68,13 @@ func (l *ledger) confirmDelivered() {
 }
 
 // isBlocked reports whether it is time to subscribe anew. It follows confirmDelivered.
-func (l *ledger) isBlocked(now time.Time) bool {
+func (l *tracker) isBlocked(now time.Time) bool {
 	for _, a := range l.shards {
 		if len(a.batches) == 0 {
 			continue
 		}
 		first := a.batches[0]
-		fate := first.parcels[first.done].Fate()
+		fate := first.items[first.done].Fate()
 		if (fate == Unsure || fate == SetAside) && (a.readings >= api.SubscriptionAhead/2 || now.Sub(first.since) >= blockedFor) {
 			return true
 		}
@@ -83,10 +83,10 @@ func (l *ledger) isBlocked(now time.Time) bool {
 }
 
 // underWay reports whether the target is still expected to answer for some reading.
-func (l *ledger) underWay() bool {
+func (l *tracker) underWay() bool {
 	for _, a := range l.shards {
 		for _, b := range a.batches {
-			if slices.ContainsFunc(b.parcels, func(p *Parcel) bool { return p.Fate().underWay() }) {
+			if slices.ContainsFunc(b.items, func(p *Item) bool { return p.Fate().underWay() }) {
 				return true
 			}
 		}
@@ -95,24 +95,24 @@ func (l *ledger) underWay() bool {
 }
 
 // close returns, by shard, where the unsent readings at the end begin, and the
-// unconfirmed parcels before them.
-func (l *ledger) close() (left map[uint32][]*Parcel, unsentFrom client.Cursors) {
+// unconfirmed items before them.
+func (l *tracker) close() (left map[uint32][]*Item, unsentFrom client.Cursors) {
 	l.confirmDelivered()
-	left, unsentFrom = map[uint32][]*Parcel{}, client.Cursors{}
+	left, unsentFrom = map[uint32][]*Item{}, client.Cursors{}
 	for shard, a := range l.shards {
-		var parcels []*Parcel
+		var items []*Item
 		for _, b := range a.batches {
-			parcels = append(parcels, b.parcels...)
-			for _, p := range b.parcels[b.done:] {
+			items = append(items, b.items...)
+			for _, p := range b.items[b.done:] {
 				if p.Fate() == Delivered {
 					l.delivered.Add(1)
 				}
 			}
 		}
-		for last := len(parcels) - 1; last >= 0 && parcels[last].Fate() == Unsent; last-- {
-			unsentFrom[shard], parcels = parcels[last].Reading.Offset, parcels[:last]
+		for last := len(items) - 1; last >= 0 && items[last].Fate() == Unsent; last-- {
+			unsentFrom[shard], items = items[last].Reading.Offset, items[:last]
 		}
-		left[shard] = parcels
+		left[shard] = items
 	}
 	return left, unsentFrom
 }

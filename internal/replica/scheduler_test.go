@@ -12,9 +12,9 @@ import (
 func TestARoundSharesOneFlush(t *testing.T) {
 	var turns, flushes int
 	w := virtual.NewWorld(1)
-	c := newCrew(w.NewProcess(), func() { flushes++ })
+	c := newScheduler(w.NewProcess(), func() { flushes++ })
 	for range 10 {
-		s := c.seat(func() bool { turns++; return true })
+		s := c.slot(func() bool { turns++; return true })
 		s.Wake()
 		s.Wake()
 		s.open()
@@ -29,10 +29,10 @@ func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
 	var turns, flushes int
 	w := virtual.NewWorld(1)
 	p := w.NewProcess()
-	c := newCrew(p, func() { flushes++ })
-	stuck := c.seat(func() bool { loop.Await(p, nil); return true })
-	other := c.seat(func() bool { turns++; return true })
-	for _, s := range []*seat{stuck, other} {
+	c := newScheduler(p, func() { flushes++ })
+	stuck := c.slot(func() bool { loop.Await(p, nil); return true })
+	other := c.slot(func() bool { turns++; return true })
+	for _, s := range []*slot{stuck, other} {
 		s.open()
 		s.Wake()
 		w.Run(0, nil)
@@ -49,12 +49,12 @@ func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
 
 // The race detector finds turns that overlap, and a lost Wake hangs.
 func TestEveryWakeIsFollowedByATurn(*testing.T) {
-	c := newCrew(loop.System, func() {})
+	c := newScheduler(loop.System, func() {})
 	defer c.close()
 	var callers sync.WaitGroup
 	for range 8 {
 		jobs, turns := make(chan chan struct{}, 3), 0
-		s := c.seat(func() bool {
+		s := c.slot(func() bool {
 			turns++
 			if turns%100 == 0 {
 				time.Sleep(2 * helpAfter)

@@ -14,16 +14,16 @@ const (
 	flushAfter = 2 * time.Millisecond
 )
 
-// crew gives groups their turns. Work comes for many groups at once, and waking a
+// scheduler gives groups their turns. Work comes for many groups at once, and waking a
 // thread costs more than a turn. So one worker takes them in a round, and only
 // then flushes: the round shares one sync, and one write to each peer. More
 // workers join a round that lasts, as under heavy load or when a machine blocks.
-type crew struct {
+type scheduler struct {
 	process loop.Process
 	flush   func()
 
 	mu      sync.Mutex
-	waiting []*seat // from next on; a seat is there at most once
+	waiting []*slot // from next on; a slot is there at most once
 	next    int
 	idle    []chan struct{} // the one that worked last comes last
 	coming  bool            // a worker has been woken, and has not begun
@@ -33,41 +33,41 @@ type crew struct {
 	workers *loop.Group
 }
 
-func newCrew(p loop.Process, flush func()) *crew {
-	return &crew{process: p, flush: flush, workers: loop.NewGroup(p)}
+func newScheduler(p loop.Process, flush func()) *scheduler {
+	return &scheduler{process: p, flush: flush, workers: loop.NewGroup(p)}
 }
 
-// seat is one group's place with a crew. Its turns never overlap.
-type seat struct {
-	crew *crew
+// slot is one group's place with a scheduler. Its turns never overlap.
+type slot struct {
+	scheduler *scheduler
 	// turn returns false if it was the last.
 	turn func() bool
-	// These are guarded by the crew's mu.
+	// These are guarded by the scheduler's mu.
 	due  bool // it was woken after its last turn began
 	away bool // in a turn, or not to be given one
 }
 
-// seat returns a place that gets no turn until open.
-func (c *crew) seat(turn func() bool) *seat { return &seat{crew: c, turn: turn, away: true} }
+// slot returns a place that gets no turn until open.
+func (c *scheduler) slot(turn func() bool) *slot { return &slot{scheduler: c, turn: turn, away: true} }
 
-func (s *seat) open() {
-	s.crew.mu.Lock()
-	defer s.crew.mu.Unlock()
+func (s *slot) open() {
+	s.scheduler.mu.Lock()
+	defer s.scheduler.mu.Unlock()
 	s.back()
-	s.crew.summon()
+	s.scheduler.summon()
 }
 
-// back needs the crew's mu.
-func (s *seat) back() {
+// back needs the scheduler's mu.
+func (s *slot) back() {
 	s.away = false
 	if s.due {
-		s.crew.waiting = append(s.crew.waiting, s)
+		s.scheduler.waiting = append(s.scheduler.waiting, s)
 	}
 }
 
 // Wake asks for a turn that begins after the call. It never blocks.
-func (s *seat) Wake() {
-	c := s.crew
+func (s *slot) Wake() {
+	c := s.scheduler
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !s.due && !s.away {
@@ -78,8 +78,8 @@ func (s *seat) Wake() {
 }
 
 // summon gets a worker if one is called for. It needs mu. No timer watches a
-// worker that blocks: the next Wake of any seat finds it late, a tick at the latest.
-func (c *crew) summon() {
+// worker that blocks: the next Wake of any slot finds it late, a tick at the latest.
+func (c *scheduler) summon() {
 	if c.next == len(c.waiting) || c.coming || c.closed || c.helpAt > c.process.Now() {
 		return
 	}
@@ -92,14 +92,14 @@ func (c *crew) summon() {
 	}
 }
 
-func (c *crew) work() {
+func (c *scheduler) work() {
 	for bell := loop.NewBell(); c.round(bell); {
 		loop.Await(c.process, bell)
 	}
 }
 
-// round gives turns until nobody waits, and then lists bell as idle, unless the crew is closed.
-func (c *crew) round(bell chan struct{}) (listed bool) {
+// round gives turns until nobody waits, and then lists bell as idle, unless the scheduler is closed.
+func (c *scheduler) round(bell chan struct{}) (listed bool) {
 	flushed := c.process.Now()
 	c.mu.Lock()
 	c.coming, c.helpAt = false, flushed+helpAfter
@@ -125,8 +125,8 @@ func (c *crew) round(bell chan struct{}) (listed bool) {
 	return listed
 }
 
-// take returns the seat that has waited longest, or nil. It needs mu.
-func (c *crew) take() *seat {
+// take returns the slot that has waited longest, or nil. It needs mu.
+func (c *scheduler) take() *slot {
 	if c.next == len(c.waiting) {
 		return nil
 	}
@@ -139,8 +139,8 @@ func (c *crew) take() *seat {
 	return s
 }
 
-// close ends the workers, once every seat has had its last turn.
-func (c *crew) close() {
+// close ends the workers, once every slot has had its last turn.
+func (c *scheduler) close() {
 	c.mu.Lock()
 	for _, bell := range c.idle {
 		loop.Signal(bell)
