@@ -56,9 +56,10 @@ func (s *Socket) detach() error {
 	return s.Conn.Close()
 }
 
-// transfer reads or writes without telling the scheduler, since it cannot block.
+// transfer receives or sends without telling the scheduler, since it cannot block.
+// Unlike read and write, these calls skip the checks that the kernel makes for files.
 func (s *Socket) transfer(call uintptr, data []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(call, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+	n, _, errno := unix.RawSyscall6(call, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		return 0, nil
@@ -75,8 +76,9 @@ func (s *Socket) transfer(call uintptr, data []byte) (int, error) {
 // Receipts are too seldom for TCP to expect one, so it would answer each read with
 // a packet of its own, which costs more than the read. It is told to wait.
 func (s *Socket) fill(buf []byte) error {
-	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
-	n, err := s.transfer(unix.SYS_READ, buf)
+	var off int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&off)), unsafe.Sizeof(off), 0)
+	n, err := s.transfer(unix.SYS_RECVFROM, buf)
 	s.unread = buf[:n]
 	return err
 }
@@ -108,7 +110,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 }
 
 func (s *Socket) drain() error {
-	n, err := s.transfer(unix.SYS_WRITE, s.unsent)
+	n, err := s.transfer(unix.SYS_SENDTO, s.unsent)
 	s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]
 	return err
 }
