@@ -6,10 +6,12 @@ package hugepage
 
 import "unsafe"
 
+const pageBytes = 2 << 20
+
 // Make is make([]T, n), backed by huge pages where the system offers them.
 func Make[T byte | uint32 | uint64](n int) []T {
 	s := make([]T, n)
-	if size := n * int(unsafe.Sizeof(T(0))); size >= 2<<20 {
+	if size := n * int(unsafe.Sizeof(T(0))); size >= pageBytes {
 		advise(unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), size))
 	}
 	return s

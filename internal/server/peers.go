@@ -61,7 +61,8 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	}
 	config := p.cred.PeerTLS(peer, protocol)
 	config.DynamicRecordSizingDisabled = true
-	conn := tls.Client(raw, config)
+	under := &corked{Conn: raw}
+	conn := tls.Client(under, config)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = admissible(p.topology(), conn.ConnectionState().PeerCertificates[0])
 	}
@@ -69,7 +70,7 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 		_ = raw.Close()
 		return nil, err
 	}
-	return conn, nil
+	return gathering{conn, under}, nil
 }
 
 // Peer returns a peer's control service. It starts a new connection when the

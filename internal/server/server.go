@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/node"
@@ -77,7 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	s.node.Store(n)
 	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(n.Topology().Shards))
-	return n.Run(ctx, paceCollector, s.remindOfRenewal, func(life context.Context) { s.accept(life, listener) })
+	return n.Run(ctx, paceCollector, hugepage.CollapseHeap, s.remindOfRenewal, func(life context.Context) { s.accept(life, listener) })
 }
 
 // TopologyChanged implements node.Network.

@@ -26,20 +26,34 @@ const (
 // NewArrivals returns an empty table, which takes 8 MB.
 func NewArrivals() *Arrivals { return &Arrivals{hugepage.Make[uint64](arrivalCells)} }
 
-// arrivalHashes are of two places that are far from the address, the frame's end and each other.
-func arrivalHashes(data []byte) (hashes [2]uint64) {
-	for i, at := range [...]int{len(data) / 2, len(data) - 11} {
+// appendArrivalHashes appends those of two places that are far from the address, the frame's end and each other.
+func appendArrivalHashes(hashes []uint64, data []byte) []uint64 {
+	if len(data) < 15 {
+		return hashes
+	}
+	for _, at := range [...]int{len(data) / 2, len(data) - 11} {
 		band := le.Uint64(data[at:]) & (1<<(8*arrivalBand) - 1)
-		hashes[i] = uint64(Spread(band<<8|uint64(len(data)), int64(1)<<62))
+		hashes = append(hashes, uint64(Spread(band<<8|uint64(len(data)), int64(1)<<62)))
 	}
 	return hashes
+}
+
+// warm reads the cells of some hashes, as table.warm does. An atomic store would wait for each.
+func (a *Arrivals) warm(hashes []uint64) (sum byte) {
+	if a == nil {
+		return 0
+	}
+	for _, hash := range hashes {
+		sum += byte(atomic.LoadUint64(&a.cells[hash>>42]))
+	}
+	return sum
 }
 
 func (a *Arrivals) add(layout *frame.Layout, data []byte) {
 	if a == nil || layout.Profile() == frame.Plain {
 		return
 	}
-	for _, hash := range arrivalHashes(data) {
+	for _, hash := range appendArrivalHashes(make([]uint64, 0, 2), data) {
 		atomic.StoreUint64(&a.cells[hash>>42], hash<<nwkAddrBits|uint64(layout.NwkAddr(data)))
 	}
 }
@@ -49,7 +63,7 @@ func (a *Arrivals) Sender(layout *frame.Layout, data []byte) (frame.NwkAddr, boo
 	if a == nil || layout.Profile() == frame.Plain {
 		return 0, false
 	}
-	for _, hash := range arrivalHashes(data) {
+	for _, hash := range appendArrivalHashes(make([]uint64, 0, 2), data) {
 		if addr := atomic.LoadUint64(&a.cells[hash>>42]) ^ hash<<nwkAddrBits; addr>>nwkAddrBits == 0 {
 			return frame.NwkAddr(addr), frame.NwkAddr(addr) != layout.NwkAddr(data)
 		}

@@ -85,19 +85,22 @@ func (ns *notes) about(session uint64, fcnt uint32) note {
 	return ns.edit(found)
 }
 
-// hints has a bit set for each note's first counter, which spares nearly all clean copies a look-up.
+// hints has three bits of one word set for each note's first counter, which spares nearly all clean copies a look-up.
 type hints [16 * mostNotes / 64]uint64
 
-func hintOf(session uint64, fcnt uint32) uint64 { return (session + uint64(fcnt)) % (16 * mostNotes) }
+func (h *hints) of(session uint64, fcnt uint32) (word *uint64, bits uint64) {
+	hash := mix(session + uint64(fcnt))
+	return &h[hash>>32%uint64(len(h))], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
+}
 
 func (h *hints) add(session uint64, fcnt uint32) {
-	at := hintOf(session, fcnt)
-	h[at/64] |= 1 << (at % 64)
+	word, bits := h.of(session, fcnt)
+	*word |= bits
 }
 
 func (h *hints) mayHave(session uint64, fcnt uint32) bool {
-	at := hintOf(session, fcnt)
-	return h[at/64]>>(at%64)&1 == 1
+	word, bits := h.of(session, fcnt)
+	return *word&bits == bits
 }
 
 func (h *hints) fill(ns *notes) {

@@ -20,8 +20,10 @@ func (s *State) warmOps(c *cursor) (ops []byte) {
 		rowSpace  [warmBatch]row
 		heldSpace [warmBatch]*Held
 		keySpace  [warmBatch]uint64
+		hashSpace [2 * warmBatch]uint64
+		hintSpace [warmBatch]*uint64
 	)
-	rows, held, stations := rowSpace[:0], heldSpace[:0], keySpace[:0]
+	rows, held, stations, arrivals, hints := rowSpace[:0], heldSpace[:0], keySpace[:0], hashSpace[:0], hintSpace[:0]
 	ops = c.data
 	for n := 0; n < warmBatch && len(c.data) > 0; n++ {
 		switch c.u8() {
@@ -29,6 +31,7 @@ func (s *State) warmOps(c *cursor) (ops []byte) {
 			rows = append(rows, c.proof().session)
 			r := c.report()
 			stations = append(stations, keyOfAccount(r.Station(), dayOf(r.unixMs())))
+			arrivals = appendArrivalHashes(arrivals, r.Frame())
 		case opInferred:
 			c.small()
 			fallthrough
@@ -37,7 +40,10 @@ func (s *State) warmOps(c *cursor) (ops []byte) {
 			c.small()
 			c.large()
 		case opJudged:
-			c.verdict()
+			c.report()
+			f := c.finding()
+			word, _ := s.accounts.rebuilt.of(f.Session, f.FCnt)
+			hints = append(hints, word)
 		case opHold:
 			c.reason()
 			c.report()
@@ -57,7 +63,10 @@ func (s *State) warmOps(c *cursor) (ops []byte) {
 	}
 	ops = ops[:len(ops)-len(c.data)]
 
-	var sum byte
+	sum := s.arrivals.warm(arrivals)
+	for _, word := range hints {
+		sum += byte(*word)
+	}
 	for _, r := range rows {
 		if int64(r) < int64(s.sessions.rows) {
 			data := s.sessions.at(r)
