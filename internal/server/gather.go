@@ -3,10 +3,10 @@ package server
 import (
 	"crypto/tls"
 	"net"
-	"sync"
+	"sync/atomic"
 )
 
-// gatherBytes go to the kernel at once, at most.
+// gatherBytes are the most that wait for more.
 const gatherBytes = 256 << 10
 
 // gathering is a TLS connection that makes one system call for a long write. By itself, TLS
@@ -17,47 +17,24 @@ type gathering struct {
 }
 
 func (g gathering) Write(p []byte) (int, error) {
-	g.under.cork()
-	n, err := g.Conn.Write(p)
-	if late := g.under.uncork(); err == nil && late != nil {
-		return 0, late
-	}
-	return n, err
+	g.under.expected.Store(int64(len(p)))
+	return g.Conn.Write(p)
 }
 
-// corked lies under TLS, and keeps its records back between cork and uncork.
+// corked lies under TLS, and keeps its records back while more bytes are expected. Records
+// are longer than what they carry, so the last of a write never waits.
 type corked struct {
 	net.Conn
-	mu      sync.Mutex // TLS also writes by itself
-	holding bool
-	held    []byte
-}
-
-func (c *corked) cork() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.holding = true
-}
-
-func (c *corked) uncork() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.holding = false
-	return c.flush()
+	expected atomic.Int64
+	held     []byte // TLS writes one record at a time
 }
 
 func (c *corked) Write(p []byte) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.held = append(c.held, p...)
-	if c.holding && len(c.held) < gatherBytes {
+	if c.expected.Add(-int64(len(p))) > 0 && len(c.held) < gatherBytes {
 		return len(p), nil
 	}
-	return len(p), c.flush()
-}
-
-func (c *corked) flush() error {
 	_, err := c.Conn.Write(c.held)
 	c.held = c.held[:0]
-	return err
+	return len(p), err
 }

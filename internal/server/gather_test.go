@@ -26,12 +26,9 @@ func TestCorkedWritesLeaveTogetherAndInOrder(t *testing.T) {
 		}
 	}
 	write([]byte("hello"))
-	c.cork()
+	c.expected.Store(gatherBytes + 3)
 	for _, record := range [][]byte{[]byte("a"), long, []byte("b"), []byte("c")} {
 		write(record)
-	}
-	if err := c.uncork(); err != nil {
-		t.Fatal(err)
 	}
 	write([]byte("bye"))
 	want := [][]byte{[]byte("hello"), append([]byte("a"), long...), []byte("bc"), []byte("bye")}
