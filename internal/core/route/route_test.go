@@ -123,3 +123,18 @@ func TestTheClaimWithTheHighestTermLeads(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestAStepLooksAtNoRequestUntilOneNeedsIt(t *testing.T) {
+	r := newRig(t)
+	r.run(time.Second)
+	id := r.ask("report")
+	r.expect("nothing", 1)
+	r.waiting[id].again = true // which only a look would find
+	r.expect("nothing")
+
+	// The way changed and changed back between two steps.
+	r.ways.Direct.Node = 2
+	r.ask("report")
+	r.ways.Direct.Node = 1
+	r.expect("a passing change of leader", 2, 1, 1)
+}

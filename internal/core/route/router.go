@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -49,6 +50,10 @@ type Router[T any] struct {
 	waiting   map[uint64]*Request[T]
 	steppedAt time.Duration
 	awakeAt   time.Duration
+	// Until stillUntil, no request needs a Step unless these ways change. A crowd
+	// waits just when CPU is short, so it must not be looked through each time.
+	stillUntil time.Duration
+	ways       []Ways
 }
 
 // NewRouter returns a router whose ids follow lastID. That should be random, so
@@ -65,7 +70,16 @@ func (r *Router[T]) Add(now time.Duration, q *Request[T], ways Ways) (first Send
 	r.lastID++
 	q.id, q.way, q.again = r.lastID, ways.Of(q.Policy), r.holdsBack(q, now)
 	r.waiting[q.id] = q
+	r.watch(q)
 	return q.send(), !q.again
+}
+
+// watch makes sure that a Step looks at a request when it needs one.
+func (r *Router[T]) watch(q *Request[T]) {
+	r.stillUntil = min(r.stillUntil, q.Deadline)
+	if q.again || q.Group >= len(r.ways) || q.way != r.ways[q.Group].Of(q.Policy) {
+		r.stillUntil = 0
+	}
 }
 
 func (q *Request[T]) send() Send[T] { return Send[T]{q.id, q.Group, q.way, q.Payload} }
@@ -85,6 +99,7 @@ func (r *Router[T]) Remove(id uint64) *Request[T] {
 func (r *Router[T]) Declined(from uint32, id uint64) {
 	if q := r.waiting[id]; q != nil && q.way.Node == from {
 		q.again = true
+		r.watch(q)
 	}
 }
 
@@ -93,6 +108,7 @@ func (r *Router[T]) Abandon(chosen func(T) bool) {
 	for _, q := range r.waiting {
 		if chosen(q.Payload) {
 			q.Deadline = 0
+			r.watch(q)
 		}
 	}
 }
@@ -107,15 +123,22 @@ func (r *Router[T]) Step(now time.Duration, ways []Ways) (sends, expired []Send[
 		r.awakeAt = now + timing.Waking
 	}
 	r.steppedAt = now
+	if now < r.stillUntil && slices.Equal(ways, r.ways) {
+		return nil, nil
+	}
+	r.stillUntil, r.ways = math.MaxInt64, append(r.ways[:0], ways...)
 	for id, q := range r.waiting {
 		to := ways[q.Group].Of(q.Policy)
 		if now >= q.Deadline {
 			delete(r.waiting, id)
 			expired = append(expired, q.send())
-		} else if (to != q.way || q.again) && !r.holdsBack(q, now) {
+			continue
+		}
+		if (to != q.way || q.again) && !r.holdsBack(q, now) {
 			q.way, q.again = to, false
 			sends = append(sends, q.send())
 		}
+		r.watch(q)
 	}
 	byAge := func(a, b Send[T]) int { return cmp.Compare(a.ID, b.ID) }
 	slices.SortFunc(sends, byAge)
