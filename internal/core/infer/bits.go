@@ -19,7 +19,6 @@ type bitset [maxWords]uint64
 
 func (s *bitset) flip(i int)       { s[i>>6] ^= 1 << (i & 63) }
 func (s *bitset) set(i int)        { s[i>>6] |= 1 << (i & 63) }
-func (s *bitset) unset(i int)      { s[i>>6] &^= 1 << (i & 63) }
 func (s *bitset) bit(i int) uint64 { return s[i>>6] >> (i & 63) & 1 }
 
 func (s *bitset) setSpan(of span) {
@@ -74,3 +73,11 @@ func exp2(x float32) float32 {
 }
 
 func abs(x float32) float32 { return math.Float32frombits(math.Float32bits(x) &^ (1 << 31)) }
+
+// count is 1 for true. It compiles to no branch, for tests that a processor cannot foresee.
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -3,6 +3,7 @@ package infer
 import (
 	"math"
 	"math/bits"
+	"sort"
 )
 
 // This file is ordered-statistics decoding. The equations settle the bits that
@@ -40,6 +41,7 @@ type system struct {
 	guess  bitset // the flips that are likelier than not
 	target vec    // what the other flips must add up to
 
+	posed           []doubt
 	unsorted, moves []move
 	lo, hi          [maxMoves + 1]uint64 // the moves' columns, and then the target
 
@@ -61,42 +63,58 @@ func stepsAgainst(p float32) uint32 { // a float's bits are nearly its logarithm
 	return (math.Float32bits((1-p)/p) - 127<<23) / (1 << 23 / stepsPerBit)
 }
 
+// A doubt is a bit with the chance that it is wrong.
+type doubt struct {
+	at, cell uint16
+	chance   float32
+}
+
+// leastChance is that of the dearest move.
+const leastChance = 1.0 / (1<<(dearest/stepsPerBit) - 1)
+
+// doubtsOf lists, cell by cell, the bits that a burst would make into moves.
+// wrong has the chance that each bit is wrong if it is in one.
+func doubtsOf(doubts []doubt, g *grid, wrong []float32) []doubt {
+	doubts, n := resize(doubts, len(g.bit)), 0
+	for _, at := range g.bit {
+		doubts[n] = doubt{at, g.cellOf[at], wrong[at]}
+		n += count(wrong[at] > leastChance)
+	}
+	return doubts[:n]
+}
+
 // pose lists the moves, cheapest first. erased has the chance that each cell is in
-// a burst, and wrong the chance that each bit is wrong if it is. Ties go to the cells
-// from first on.
-func (s *system) pose(c *code, h *heard, g *grid, erased, wrong []float32, first int) {
-	const least = 1.0 / (1<<(dearest/stepsPerBit) - 1)
-	var starts [dearest + 1]uint16
+// a burst. Ties go to the cells from first on.
+func (s *system) pose(c *code, h *heard, doubts []doubt, erased []float32, first int) {
 	copy(s.guess[:c.words], h.addrFlips[:])
-	target, unsorted := h.target, s.unsorted[:0]
-	for i := range erased {
-		k := i + first
-		if k >= len(erased) {
-			k -= len(erased)
-		}
-		e := erased[k]
-		if e < 2*least {
-			continue
-		}
-		for _, at := range g.bitsOf(k) {
-			p := e * wrong[at]
+	s.target, s.posed = h.target, resize(s.posed, len(doubts))
+	posed, n := s.posed, 0
+	from := sort.Search(len(doubts), func(i int) bool { return int(doubts[i].cell) >= first })
+	for _, part := range [...][]doubt{doubts[from:], doubts[:from]} {
+		for _, b := range part {
+			p := erased[b.cell] * b.chance
 			if p > 0.5 {
-				s.guess.flip(int(at))
-				p, target = 1-p, target.Xor(c.columns[at])
+				s.guess.flip(int(b.at))
+				p, s.target = 1-p, s.target.Xor(c.columns[b.at])
 			}
-			if p > least {
-				cost := stepsAgainst(p)
-				unsorted = append(unsorted, move{at, uint8(cost)})
-				starts[cost+1]++
-			}
+			posed[n].at, posed[n].chance = b.at, p
+			n += count(p > leastChance)
 		}
 	}
-	for cost := range dearest {
-		starts[cost+1] += starts[cost]
+	s.unsorted, s.moves = resize(s.unsorted, n), resize(s.moves, n)
+	unsorted, moves := s.unsorted, s.moves
+	var starts [dearest + 1]uint16
+	for i := range unsorted {
+		cost := stepsAgainst(posed[i].chance)
+		unsorted[i] = move{posed[i].at, uint8(cost)}
+		starts[cost+1]++
 	}
-	s.target, s.unsorted, s.moves = target, unsorted, resize(s.moves, len(unsorted))
+	for cost, sum := 0, uint16(0); cost <= dearest; cost++ {
+		sum += starts[cost]
+		starts[cost] = sum
+	}
 	for _, m := range unsorted {
-		s.moves[starts[m.cost]] = m
+		moves[starts[m.cost]] = m
 		starts[m.cost]++
 	}
 }

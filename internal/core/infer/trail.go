@@ -1,20 +1,25 @@
 package infer
 
-import "fernmoor.example/reweave/frame"
+import (
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+)
 
 // A trail is the search of one view for one kind of damage. It guesses where the
 // bursts are, and solves for what is in them.
 type trail struct {
 	sweep
-	number uint64 // no other trail of the decoder has had it
-	drawn  uint32
-	covers []uint64  // for each solve, the set of cells that it settled
-	doubts []float32 // doubts[k] is about how many bits are unknown in the first k cells
+	number  uint64 // no other trail of the decoder has had it
+	drawn   uint32
+	covers  []uint64 // for each solve, the set of cells that it settled
+	doubts  []doubt
+	unknown []float32 // unknown[k] is about how many bits are unknown in the first k cells
 }
 
 func (t *trail) begin(number uint64, c *chain, share float32, ratios []float32) {
 	t.run(c, share, ratios)
-	t.number, t.drawn, t.covers, t.doubts = number, 0, t.covers[:0], t.doubts[:0]
+	t.number, t.drawn, t.covers, t.unknown = number, 0, t.covers[:0], t.unknown[:0]
 }
 
 // tieBreak returns a cell, which is another for each solve.
@@ -27,6 +32,7 @@ func (t *trail) tieBreak() int {
 // there is no burst but those that are plain to see.
 func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 	if len(t.covers) == 0 {
+		t.doubts = doubtsOf(t.doubts, t.grid, v.wrong)
 		d.solve(v, t, nil, 0)
 	}
 	if t.scatters {
@@ -48,19 +54,19 @@ func (d *decoder) guess(v *view, t *trail, draws uint32, most float32) {
 
 // unknowns returns about how many bits are unknown in the bursts.
 func (d *decoder) unknowns(v *view, t *trail, bursts []span) (n float32) {
-	if len(t.doubts) == 0 {
-		t.doubts = append(t.doubts, 0)
+	if len(t.unknown) == 0 {
+		t.unknown = append(t.unknown, 0)
 		for k := range t.cells() {
-			sum := t.doubts[k]
+			sum := t.unknown[k]
 			for _, at := range t.bitsOf(k) {
 				sum += 1 - abs(2*v.wrong[at]-1)
 			}
-			t.doubts = append(t.doubts, sum)
+			t.unknown = append(t.unknown, sum)
 		}
 		d.work += d.bits
 	}
 	for _, b := range bursts {
-		n += t.doubts[b.to] - t.doubts[b.from]
+		n += t.unknown[b.to] - t.unknown[b.from]
 	}
 	return n
 }
@@ -118,7 +124,7 @@ func (d *decoder) solve(v *view, t *trail, bursts []span, most float32) {
 	}
 	d.erased = resize(d.erased, t.cells())
 	t.around(d.erased, bursts)
-	sys.pose(d.code, v.base, t.grid, d.erased, v.wrong, t.tieBreak())
+	sys.pose(d.code, v.base, t.doubts, d.erased, t.tieBreak())
 	first, ok := sys.eliminate(d.code, min(maxSpares, someSpares+listed/4))
 	d.work += 2*d.bits + 4*t.cells() + d.equations*min(len(sys.moves), 3*d.equations/2)*((d.equations+63)/64)
 
@@ -150,15 +156,17 @@ func (d *decoder) cover(v *view, t *trail) {
 		doubtful = 0.1
 	)
 	var cells bitset
-	for k, e := range d.erased {
-		if e > faint {
-			cells.set(k)
+	erased, wrong, cellOf := d.erased, v.wrong, t.cellOf
+	for w := range t.words() {
+		var word uint64
+		for _, e := range slices.Backward(erased[64*w : min(64*w+64, len(erased))]) {
+			word = word<<1 | uint64(count(e > faint))
 		}
+		cells[w] = word
 	}
 	for _, m := range d.system.unsettled() {
-		if k := int(t.cellOf[m.at]); d.erased[k] < 1 && v.wrong[m.at] > doubtful {
-			cells.unset(k)
-		}
+		k := cellOf[m.at]
+		cells[k>>6] &^= uint64(count(erased[k] < 1)&count(wrong[m.at] > doubtful)) << (k & 63)
 	}
 	t.covers = append(t.covers, cells[:t.words()]...)
 }
