@@ -16,17 +16,32 @@ const (
 	pressedAbove, easyBelow = 0.85, 0.5
 	// pressedFor is the least time for which it lasts.
 	pressedFor = 2 * time.Second
+	// overdueAfter outlasts the rush after a failover, and leaves time for a copy's verdict.
+	overdueAfter = 2 * time.Second
 )
 
 // load follows how hard the workers are driven. Their waits for a core count as work.
 type load struct {
-	pressed atomic.Bool
+	pressed, overdue atomic.Bool
 
 	// The pool's lock guards these.
 	worked    time.Duration // since weighedAt
 	weighedAt time.Duration
 	share     float64
 	until     time.Duration
+	behind    time.Duration // the wait for a Quick search
+}
+
+func (l *load) lag(behind time.Duration) {
+	l.behind = behind
+	set(&l.overdue, behind > overdueAfter)
+}
+
+// set spares the readers' caches if nothing changes.
+func set(flag *atomic.Bool, to bool) {
+	if flag.Load() != to {
+		flag.Store(to)
+	}
 }
 
 func (l *load) weigh(now time.Duration, workers int, busy bool) {
@@ -37,10 +52,12 @@ func (l *load) weigh(now time.Duration, workers int, busy bool) {
 	if busy || l.share > pressedAbove || l.share > easyBelow && now < l.until {
 		l.until = now + pressedFor
 	}
-	if pressed := now < l.until; pressed != l.pressed.Load() {
-		l.pressed.Store(pressed)
-	}
+	set(&l.pressed, now < l.until)
 }
 
 // Pressed reports whether the search is short of CPU.
 func (p *Pool) Pressed() bool { return p.load.pressed.Load() }
+
+// Overdue reports whether even the cheapest searches are falling behind. They give more
+// readings for their time than further reports would, so they should then have more cores.
+func (p *Pool) Overdue() bool { return p.load.overdue.Load() }

@@ -40,3 +40,26 @@ func TestAPoolIsPressedWhileItsWorkersAreShortOfTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.locked(func() { r.cost["quick"] = 10 * time.Millisecond })
+		for range 350 * nodes { // 3.5 s of work
+			r.hear(1, r.garble(r.send(frame.Lean), 10, 11))
+		}
+		for _, step := range []struct {
+			lasts   time.Duration
+			overdue bool
+		}{{1500 * time.Millisecond, false}, {time.Second, true}, {3 * time.Second, false}} {
+			r.wait(step.lasts)
+			for _, pool := range r.pools {
+				if pool.Overdue() != step.overdue {
+					t.Errorf("overdue is %t after another %v", pool.Overdue(), step.lasts)
+				}
+			}
+		}
+		if len(r.delivered) != 350*nodes || r.strays > 10 {
+			t.Errorf("%d delivered, and %d strays", len(r.delivered), r.strays)
+		}
+	})
+}

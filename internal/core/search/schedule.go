@@ -19,7 +19,8 @@ type lane int
 const (
 	quickLane lane = iota
 	goodLane       // Full searches that succeed often
-	poorLane       // and those on one copy with few checks, or from no known meter
+	poorLane       // those on one copy with few checks
+	faintLane      // and those from no known meter, which are mostly noise
 	// eagerLane runs a few of those searches without waiting. Most would prove
 	// needless, so they are rationed: a quiet node is prompt, and a busy one
 	// wastes little.
@@ -34,6 +35,7 @@ var lanes = [laneCount]struct {
 	quickLane: {repair.Quick, 0},
 	goodLane:  {repair.Full, patience},
 	poorLane:  {repair.Full, patience},
+	faintLane: {repair.Full, patience},
 	eagerLane: {repair.Full, 20 * time.Millisecond},
 }
 
@@ -89,11 +91,14 @@ func (s *schedule) add(g *group, l lane, now time.Duration) {
 // after queues the Full search that follows a Quick one.
 func (s *schedule) after(j job, now time.Duration) {
 	g := j.copy.group
-	named := g.certain() || slices.ContainsFunc(g.copies, func(c *Copy) bool { return c.Suspect == nil || !c.Suspect.Counters.Vacant() })
+	named := g.certain() || slices.ContainsFunc(g.copies, (*Copy).showsMeter)
 	strong := j.copy.Report.Layout(s.cfg.Format).Profile() == frame.Strong
-	if named && (strong || g.certain() || slices.ContainsFunc(g.copies[1:], func(c *Copy) bool { return c.fresh })) {
+	switch {
+	case !named:
+		s.add(g, faintLane, now)
+	case strong || g.certain() || slices.ContainsFunc(g.copies[1:], func(c *Copy) bool { return c.fresh }):
 		s.add(g, goodLane, now)
-	} else {
+	default:
 		s.add(g, poorLane, now)
 	}
 	// A group that was eager every time would spend its budget before its last
@@ -105,6 +110,14 @@ func (s *schedule) after(j job, now time.Duration) {
 	if named && !j.likely && g.fulls < maxFulls-1 && !s.load.pressed.Load() && s.eager.AllowN(instant(now), price) {
 		s.add(g, eagerLane, now)
 	}
+}
+
+// lag returns how long the next Quick search has waited.
+func (s *schedule) lag(now time.Duration) time.Duration {
+	if _, late, ok := s.queues[quickLane].peek(now); ok {
+		return late
+	}
+	return 0
 }
 
 // next returns the most pressing search that is due. While the node is busy,
@@ -143,6 +156,11 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 		}
 	}
 	return job{}, false
+}
+
+// showsMeter reports whether a copy may have a meter's address. Of a stray, that is not known.
+func (c *Copy) showsMeter() bool {
+	return c.Suspect == nil || !c.Suspect.Foreign && !c.Suspect.Counters.Vacant()
 }
 
 func (c *Copy) spare() bool { return c.Suspect != nil && c.Suspect.Spare }

@@ -58,11 +58,16 @@ func (w *Worker) Step() bool {
 	return ok
 }
 
-// next picks a search to follow the one just done, and notes its copies in
-// w.voters.
-func (w *Worker) next(done job) (job, bool) {
+// Rest must follow a Step that reported true, if no other will soon.
+func (w *Worker) Rest() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.finish(w.done)
+	w.done = job{}
+}
+
+// finish notes what a search gave, and queues the next. w.mu must be held.
+func (w *Worker) finish(done job) {
 	clear(w.voters)
 	clear(w.senders)
 	clear(w.unsought)
@@ -75,6 +80,14 @@ func (w *Worker) next(done job) (job, bool) {
 			w.sendEarly(done.copy.group)
 		}
 	}
+}
+
+// next picks a search to follow the one just done, and notes its copies in
+// w.voters.
+func (w *Worker) next(done job) (job, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.finish(done)
 	now := w.now()
 	if done.copy != nil {
 		w.load.worked += now - w.steppedAt
@@ -82,6 +95,7 @@ func (w *Worker) next(done job) (job, bool) {
 	w.steppedAt = now
 	w.load.weigh(now, w.cfg.Workers, w.cfg.Busy())
 	w.readInbox(now)
+	w.load.lag(w.schedule.lag(now))
 	w.sendStrays(now)
 	w.learn(w.solver, now)
 	j, ok := w.schedule.next(now)

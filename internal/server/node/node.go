@@ -107,7 +107,7 @@ func (n *Node) Open() (err error) {
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.RunStations, n.pulse.RunLeaders, n.watcher.Run, placer.Run, steered.RaiseLevel, steered.FollowLengths,
 		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	for range n.SearchWorkers {
-		n.tasks = append(n.tasks, n.searcher.Work)
+		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Reserve)
 	}
 	return nil
 }

@@ -36,13 +36,13 @@ type Searcher struct {
 	node         Node
 	cfg          search.Config
 	pool         *search.Pool
-	due          chan struct{}
+	due, overdue chan struct{}
 	straysQueued atomic.Bool
 }
 
 // New fills in the functions that cfg lacks.
 func New(node Node, cfg search.Config) *Searcher {
-	s := &Searcher{node: node, due: loop.NewBell()}
+	s := &Searcher{node: node, due: loop.NewBell(), overdue: loop.NewBell()}
 	cfg.Now, cfg.Wake, cfg.Busy = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Busy
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
 	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, shard.NewArrivals()
@@ -67,10 +67,26 @@ func (s *Searcher) Work(ctx context.Context) {
 			}
 			p.Wait(ctx, s.due, loop.Forever)
 			yieldedAt = p.Now()
+		} else if s.pool.Overdue() {
+			loop.Signal(s.overdue)
 		} else if p.Now()-yieldedAt > yieldEvery {
 			loop.Sleep(ctx, p, 0)
 			yieldedAt = p.Now()
 		}
+	}
+}
+
+// Reserve runs a worker that joins in only while the pool is overdue. Go has no priorities,
+// so in overload the search's share of the CPU follows from how many goroutines ask for it.
+func (s *Searcher) Reserve(ctx context.Context) {
+	var worker *search.Worker
+	for s.node.Process.Wait(ctx, s.overdue, loop.Forever) {
+		if worker == nil {
+			worker = s.pool.NewWorker()
+		}
+		for ctx.Err() == nil && s.pool.Overdue() && worker.Step() {
+		}
+		worker.Rest()
 	}
 }
 
