@@ -73,6 +73,7 @@ type Feed struct {
 	oldestOf     uint64
 	sending      int // images on their way out, which Trim must not outrun
 	closed       bool
+	unmended     bool            // the last Mend left damage
 	doubted      map[uint64]bool // the first blocks of the segments that Mend should check
 	lostBefore   uint64          // the end of the newest damaged segment that no replica has
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,7 +18,8 @@ import (
 //	| sealed blocks (8) | open length (4) | open block |
 //
 // When sent, the number of the first block that follows (8), and the blocks
-// from there to the last sealed one, come after it.
+// from there to the last sealed one, come after it. One that is
+// damaged, and that no other replica could mend, is sent as zeros.
 type Image struct {
 	feed   *Feed
 	sealed uint64
@@ -154,6 +156,7 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	f := im.feed
 	f.mu.Lock()
 	from := min(max(have, f.first), im.sealed)
+	unmended := f.unmended
 	f.sending++
 	f.mu.Unlock()
 	defer func() {
@@ -167,6 +170,9 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	reader := f.NewReader()
 	for number := from; number < im.sealed; number++ {
 		b, err := reader.block(number)
+		if unmended && errors.Is(err, ErrCorrupt) { // or else the shard would be lost with it
+			b, err = make(block, blockBytes), nil
+		}
 		if err != nil {
 			return err
 		}
@@ -196,7 +202,8 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 	if gap && from%f.SegmentBlocks != 0 {
 		return nil, errors.New("feed was trimmed past the image that was being sent")
 	}
-	if err := f.receiveBlocks(r, from, sealed); err != nil {
+	holes, err := f.receiveBlocks(r, from, sealed)
+	if err != nil {
 		return nil, err
 	}
 	return func() {
@@ -207,26 +214,32 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 			first = from
 		}
 		f.moveTo(first, sealed, open)
+		for _, number := range holes {
+			f.suspect(number)
+		}
 	}, nil
 }
 
-func (f *Feed) receiveBlocks(r io.Reader, from, to uint64) error {
+// receiveBlocks returns the numbers of those that the sender lacked. They are stored as damage.
+func (f *Feed) receiveBlocks(r io.Reader, from, to uint64) (holes []uint64, err error) {
 	buf := vfs.Buffer(int(f.writeBlocks()) * blockBytes)
 	for from < to {
-		blocks := make([]block, min(to, f.packStart(from)+f.writeBlocks())-from)
+		blocks, pack := make([]block, min(to, f.packStart(from)+f.writeBlocks())-from), f.Packs()
 		for i := range blocks {
 			blocks[i] = buf[i*blockBytes:][:blockBytes]
 			if _, err := io.ReadFull(r, blocks[i]); err != nil {
-				return err
+				return nil, err
 			}
-			if err := blocks[i].check(); err != nil {
-				return err
+			if len(bytes.TrimLeft(blocks[i], "\x00")) == 0 {
+				holes, pack = append(holes, from+uint64(i)), false
+			} else if err := blocks[i].check(); err != nil {
+				return nil, err
 			}
 		}
-		if err := f.files.write(from, blocks, f.Packs()); err != nil {
-			return err
+		if err := f.files.write(from, blocks, pack); err != nil {
+			return nil, err
 		}
 		from += uint64(len(blocks))
 	}
-	return nil
+	return holes, nil
 }

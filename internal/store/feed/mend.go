@@ -95,6 +95,9 @@ func (f *Feed) Mend(fetch Fetch) (failure error) {
 			failure = err
 		}
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.unmended = failure != nil
 	return failure
 }
 

@@ -190,3 +190,31 @@ func TestAFeedThatWasTrimmedPastItsCheckpointRestarts(t *testing.T) {
 		t.Error("it is still damaged")
 	}
 }
+
+func TestABlockThatNobodyHasCostsAnImageOnlyItsRecords(t *testing.T) {
+	whole := replicaIn(t, t.TempDir(), func(files) {})
+	lost := whole.written / 2 // where a search begins
+	f, empty := replicaIn(t, t.TempDir(), func(d files) { spoilBlock(t, d, lost) }), New(t.TempDir(), Options{})
+	var wire bytes.Buffer
+	if err := f.Capture().Send(&wire, 0); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("before any attempt to mend it: %v", err)
+	}
+	if f.Mend(empty.Blocks) == nil {
+		t.Fatal("it was mended from nothing")
+	}
+	wire.Reset()
+	must(t, f.Capture().Send(&wire, 0))
+	install, err := empty.Receive(&wire)
+	must(t, err)
+	install()
+
+	b, err := whole.NewReader().block(lost)
+	must(t, err)
+	if _, err := empty.NewReader().Read(b.first()); !errors.Is(err, ErrCorrupt) || !empty.Damaged() {
+		t.Errorf("a lost record gave %v", err)
+	}
+	expect(t, empty, 0, b.first())
+	expect(t, empty, b.end(), someSegments)
+	must(t, empty.Mend(whole.Blocks))
+	expect(t, empty, 0, someSegments)
+}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,21 +54,27 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 	if guess < low || guess >= high || guess == 0 {
 		guess = high - 1
 	}
+	var damage error // of block high, which may then have the offset
 	for ; low < high; guess = (low + high) / 2 {
-		b, err := r.block(guess)
+		b, failed := r.block(guess)
+		number, err := guess, failed
+		for errors.Is(err, ErrCorrupt) && number+1 < high { // the next good block says which way to go
+			number++
+			b, err = r.block(number)
+		}
 		switch {
 		case errors.Is(err, ErrExpired) || err == nil && offset >= b.end():
-			low = guess + 1
+			low = number + 1
+		case errors.Is(err, ErrCorrupt) || err == nil && offset < b.first():
+			high, damage = guess, failed
 		case err != nil:
 			return Run{}, err
-		case offset < b.first():
-			high = guess
 		default:
-			r.next = guess + 1
+			r.next = number + 1
 			return b.records().from(offset), nil
 		}
 	}
-	return Run{}, ErrExpired
+	return Run{}, cmp.Or(damage, ErrExpired)
 }
 
 // fromMemory returns a run that has the offset, and may start before it.
