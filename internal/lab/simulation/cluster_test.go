@@ -57,6 +57,7 @@ type cluster struct {
 	meters           []*meter
 	stations         []*station
 	billing, archive *consumer
+	subscribers      []*subscriber
 
 	history *audit.Auditor
 	counts  counts
@@ -68,6 +69,7 @@ type cluster struct {
 type counts struct {
 	readings, recovered, crashes, rekeys, moves int
 	snapshots, mends, drops                     int
+	holders, doubts, forced                     int
 	refusals                                    [8]int // by reason
 	simulated                                   time.Duration
 }
@@ -76,6 +78,7 @@ func (c *counts) add(o counts) {
 	c.readings, c.recovered, c.crashes = c.readings+o.readings, c.recovered+o.recovered, c.crashes+o.crashes
 	c.rekeys, c.moves, c.simulated = c.rekeys+o.rekeys, c.moves+o.moves, c.simulated+o.simulated
 	c.snapshots, c.mends, c.drops = c.snapshots+o.snapshots, c.mends+o.mends, c.drops+o.drops
+	c.holders, c.doubts, c.forced = c.holders+o.holders, c.doubts+o.doubts, c.forced+o.forced
 	for reason, n := range o.refusals {
 		c.refusals[reason] += n
 	}
@@ -289,6 +292,7 @@ func (c *cluster) drain() {
 	c.clients.After(0, c.stopLoad)
 	c.wait(time.Second)
 	c.await("every verdict and reading", patience, func() bool { return c.history.Pending().None() })
+	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
 	c.do("the readings afresh", func() {
 		for shard, placement := range c.topology().Shards {
 			for _, id := range placement.Nodes {

@@ -103,14 +103,18 @@ func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *b
 
 // readFrom takes batches from one node until it has enough, or the node fails or falls silent.
 func (c *cluster) readFrom(node uint32, method string, from *api.Cursor, take func(*call) (more bool, err error)) error {
+	return c.stream(node, method, &api.ReadRequest{Cursors: []*api.Cursor{from}}, timing.ClientSilence, take)
+}
+
+func (c *cluster) stream(node uint32, method string, request api.Message, silence time.Duration, take func(*call) (more bool, err error)) error {
 	stream, err := channel{c.clients, node, operator}.open(c.ctx, method)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	err = stream.SendMsg(&api.ReadRequest{Cursors: []*api.Cursor{from}})
+	err = stream.SendMsg(request)
 	for more := true; more && err == nil; more, err = take(stream) {
-		if !stream.pending(timing.ClientSilence) {
+		if !stream.pending(silence) {
 			return status.Error(codes.Unavailable, "silent")
 		}
 	}

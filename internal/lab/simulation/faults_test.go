@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ var faults = []fault{
 		}
 	}},
 	{name: "on a slow disk", begin: func(c *cluster, m *machine) { m.syncTime = 50*ms + c.upTo(time.Second) }},
-	{name: "on a disk that hangs", begin: func(c *cluster, m *machine) { m.hungUntil = c.Now() + c.spell(30*time.Second) }},
+	{name: "on a disk that hangs", begin: func(c *cluster, m *machine) { m.hungUntil = max(m.hungUntil, c.Now()+c.spell(30*time.Second)) }},
 	{name: "on a disk that something else fills", begin: func(c *cluster, m *machine) {
 		m.disk.Taken = max(0, m.disk.Capacity-m.disk.Used()-c.Int64N(m.disk.Capacity/8)*c.Int64N(2))
 	}},
@@ -51,12 +52,16 @@ var faults = []fault{
 		m.disk.Restore(backup)
 	}},
 	{name: "rotten", spoils: true, begin: func(c *cluster, m *machine) {
+		c.takeDown(m)
 		for range 1 + c.IntN(4) {
 			c.note("rot in %s", m.disk.Rot(dataDir))
 		}
-		c.takeDown(m)
 	}},
 	{name: "rotten in its feeds", spoils: true, begin: func(c *cluster, m *machine) { c.note("rot in %s", m.disk.Rot(dataDir+"/feeds")) }},
+	// Any number of disks may lose the same old verdict, since no consumer needs it.
+	{name: "rotten in its history", begin: func(c *cluster, m *machine) {
+		c.note("rot in %s", m.disk.Rot(fmt.Sprintf("%s/feeds/%d/verdicts", dataDir, c.IntN(c.shards))))
+	}},
 }
 
 func (c *cluster) strike(f fault, m *machine) {
@@ -129,8 +134,11 @@ func (c *cluster) drainNode(m *machine) {
 	c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Drain{Drain: m.id}})
 }
 
-// rejoinSome has a few meters take new keys, which reach the cluster up to a while later.
-func (c *cluster) rejoinSome(within time.Duration) {
+// churn has a few meters take new keys, which reach the cluster up to a while later. The subscription may get a new holder.
+func (c *cluster) churn(within time.Duration) {
+	if c.chance(0.3) {
+		c.subscribe()
+	}
 	for range 1 + c.IntN(8) {
 		c.rejoin(c.meters[c.IntN(len(c.meters))], c.spell(within))
 	}

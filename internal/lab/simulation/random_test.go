@@ -64,7 +64,7 @@ func singleFaults(c *cluster) error {
 		c.archive.stalled = c.chance(0.6) // so that old readings are read again in the end
 		c.wait(warmUp)
 		for range 2 {
-			c.rejoinSome(8 * time.Second)
+			c.churn(8 * time.Second)
 			switch c.IntN(8) {
 			case 0:
 				c.addNode()
@@ -91,7 +91,7 @@ func overlappingFaults(c *cluster) error {
 		c.withoutMajority(func() {
 			spoilable := c.anyMachine()
 			for range 2 + c.IntN(5) {
-				c.rejoinSome(4 * time.Second)
+				c.churn(4 * time.Second)
 				f, m := faults[c.IntN(len(faults))], c.anyMachine()
 				if f.spoils {
 					m = spoilable
@@ -112,7 +112,7 @@ func overlappingFaults(c *cluster) error {
 }
 
 func TestSingleFaults(t *testing.T) {
-	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves, total.snapshots, total.drops) == 0 {
+	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves, total.snapshots, total.drops, total.doubts) == 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }

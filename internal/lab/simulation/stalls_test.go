@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 // Each test here stages a stall that a long run of random faults found.
@@ -41,6 +43,24 @@ func TestEntriesThatCannotCommitAreNotCheckpointedWithoutEnd(t *testing.T) {
 			before := leader.syncs
 			if c.wait(2 * time.Second); leader.syncs > before+100 {
 				c.fail("a leader that takes no reports synced %d times", leader.syncs-before)
+			}
+		})
+	})
+}
+
+// Two disks are bad, so records are lost. The shard must not be.
+func TestOnlyCopyOfAFeedRots(t *testing.T) {
+	scenario(t, 25, func(s *shape) { s.nodes, s.shards, s.rate, s.logSizedFor = 3, 1, 300, 256<<10 }, func(c *cluster) {
+		rotten := c.leader()
+		away := c.other(rotten)
+		wiped := c.machine(6 - rotten.id - away.id)
+		away.unplug()
+		c.wait(15 * time.Second)
+		c.withoutMajority(func() {
+			wiped.unplug()
+			wiped.disk.Restore(fake.Image{})
+			for range 20 {
+				rotten.disk.Rot(dataDir + "/feeds/0/verdicts")
 			}
 		})
 	})

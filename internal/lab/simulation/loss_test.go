@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+// acceptLoss gives the command for every group. Those that have a leader ignore it.
+func (c *cluster) acceptLoss() {
+	request := &api.AcceptLossRequest{}
+	for group := range uint32(c.shards + 1) {
+		request.Groups = append(request.Groups, group)
+	}
+	c.note("accept loss")
+	c.history.LossAccepted()
+	c.do("accept-loss", func() {
+		c.insist("AcceptLoss", func(ctx context.Context, ch channel) error {
+			response, err := api.NewAdminClient(ch).AcceptLoss(ctx, request)
+			c.counts.forced += len(response.GetForced())
+			return err
+		})
+	})
+}
+
+// acceptedLoss forces groups whose survivor was one of two voters. It holds every
+// commit, so no promise is excused: offsets jump, and nothing else may change.
+func acceptedLoss(c *cluster) error {
+	c.nodes, c.shards = 3, 1+c.IntN(2)
+	warmUp := c.vary()
+	return c.run(func() {
+		c.archive.stalled = c.chance(0.6)
+		c.wait(warmUp)
+		first := c.anyMachine()
+		second := c.other(first)
+		survivor := c.machine(6 - first.id - second.id)
+		first.unplug()
+		c.wait(timing.DemoteSilent)
+		c.await("the demotion", patience, func() bool {
+			replicas := c.statusOf(survivor).GetReplicas()
+			return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(r *api.ReplicaStatus) bool { return len(r.Voters) != 2 })
+		})
+		c.churn(4 * time.Second)
+		c.withoutMajority(func() {
+			c.takeDown(second)
+			if c.chance(0.3) {
+				c.takeDown(survivor)
+				survivor.start()
+			}
+			if c.chance(0.5) {
+				first.disk.Restore(fake.Image{})
+			}
+			first.start()
+			c.wait(2*time.Second + c.spell(4*time.Second))
+			c.acceptLoss()
+			c.wait(3*time.Second + c.spell(8*time.Second))
+		})
+		c.strike(faults[c.IntN(len(faults))], c.anyMachine())
+		c.wait(c.spell(12 * time.Second))
+	})
+}
+
+func TestAcceptedLoss(t *testing.T) {
+	if total := forSeeds(t, *seeds/5, acceptedLoss); total.forced == 0 {
+		t.Errorf("no group was forced: %+v", total)
+	}
+}
