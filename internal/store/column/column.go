@@ -1,6 +1,6 @@
 // Package column compresses many records of one form, by keeping each field's
 // values together. A column is cut into planes, which hold the same byte of
-// every value, and each plane is Huffman-coded by itself.
+// every value, and each plane is compressed by itself.
 //
 // Values are read back in the order in which they were added. Past its end, a
 // column gives zeros, so a reader of damaged data needs a checksum of its own.
@@ -106,16 +106,43 @@ func (n *Numbers) encode(c *coder) {
 		varying |= v ^ first
 	}
 	c.putNumbers(uint64(len(n.values)), first, varying)
-	plane := c.scratchPlane(len(n.values))
-	for shift := uint(0); shift < 64; shift += 8 {
-		if byte(varying>>shift) == 0 {
-			continue
+	stride := (len(n.values) + 7) &^ 7
+	planes := c.scratchPlane(8 * stride)
+	split(planes, n.values, stride, varying>>32 != 0)
+	for i := range 8 {
+		if byte(varying>>(8*i)) != 0 {
+			c.putPlane(planes[i*stride:][:len(n.values)])
 		}
-		for i, v := range n.values {
-			plane[i] = byte(v >> shift)
-		}
-		c.putPlane(plane)
 	}
+}
+
+// split writes the values' four low planes, or all eight, a stride apart. It transposes 8 values at a time.
+func split(planes []byte, values []uint64, stride int, all bool) {
+	var last [8]uint64
+	for at := 0; at < len(values); at += 8 {
+		v := &last
+		if at+8 <= len(values) {
+			v = (*[8]uint64)(values[at:])
+		} else {
+			copy(last[:], values[at:])
+		}
+		const low = 1<<32 - 1
+		put4(planes[at:], stride, v[0]&low|v[4]<<32, v[1]&low|v[5]<<32, v[2]&low|v[6]<<32, v[3]&low|v[7]<<32)
+		if all {
+			put4(planes[at+4*stride:], stride, v[0]>>32|v[4]&^low, v[1]>>32|v[5]&^low, v[2]>>32|v[6]&^low, v[3]>>32|v[7]&^low)
+		}
+	}
+}
+
+// put4 transposes the two squares of 4 by 4 bytes that the words' halves make, and writes the rows a stride apart.
+func put4(dst []byte, stride int, a, b, c, d uint64) {
+	const pairs, singles = 0x0000ffff0000ffff, 0x00ff00ff00ff00ff
+	a, c = a&pairs|c&pairs<<16, a>>16&pairs|c&^pairs
+	b, d = b&pairs|d&pairs<<16, b>>16&pairs|d&^pairs
+	binary.LittleEndian.PutUint64(dst, a&singles|b&singles<<8)
+	binary.LittleEndian.PutUint64(dst[stride:], a>>8&singles|b&^singles)
+	binary.LittleEndian.PutUint64(dst[2*stride:], c&singles|d&singles<<8)
+	binary.LittleEndian.PutUint64(dst[3*stride:], c>>8&singles|d&^singles)
 }
 
 func (n *Numbers) decode(c *coder) {

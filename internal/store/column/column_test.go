@@ -3,6 +3,7 @@ package column
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -64,6 +65,27 @@ func TestOnlyWhatVariesTakesRoom(t *testing.T) {
 	for size := range stored {
 		if NewSet(&n).Parse(stored[:size]) == nil {
 			t.Fatalf("the first %d bytes passed for the whole", size)
+		}
+	}
+}
+
+func TestRareValuesComeBackAndCostOnlyTheirOwnRoom(t *testing.T) {
+	for _, oneIn := range []int{8, 100, 256, 257, 5000} {
+		var in, out Numbers
+		random, rare := rand.New(rand.NewPCG(1, uint64(oneIn))), 0
+		for range 8001 {
+			v := uint64(7)
+			if random.IntN(oneIn) == 0 {
+				v, rare = random.Uint64N(256), rare+1
+			}
+			in.Add(v)
+		}
+		stored := NewSet(&in).Append(nil)
+		if err := NewSet(&out).Parse(stored); err != nil || !slices.Equal(in.values, out.values) {
+			t.Fatalf("one in %d: the values did not come back: %v", oneIn, err)
+		}
+		if len(stored) > 2*rare+80 {
+			t.Errorf("%d rare values take %d bytes", rare, len(stored))
 		}
 	}
 }
