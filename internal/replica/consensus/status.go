@@ -23,6 +23,9 @@ type Status struct {
 	Current bool
 	// Ready means Current, and voting if it is placed to. Another member may then be stopped.
 	Ready bool
+	// Outpaced means that its disk is slow, and the leader is a node with no such trouble.
+	// However Current it is now, it may fall seconds behind at any moment.
+	Outpaced bool
 	// Outgoing is the last leader known, while only a planned change of leader keeps the replica from being Ready.
 	Outgoing NodeID
 	// Removed means that the group has dropped this replica, and the placement lacks it too.
@@ -50,6 +53,7 @@ func (c *Core) Status() Status {
 		Voters: m.voters, Learners: m.learners, Trusted: c.standing == Trusted, Elections: c.elections, Vouchable: c.vouchable(),
 		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && len(m.all) > 0 && !m.has(c.opts.ID)),
 	}
+	s.Outpaced = c.slow && c.shedding && c.role == raft.StateFollower && c.leader != 0 && c.peer(c.leader).flags&flagShedding == 0
 	if m.joint() {
 		s.Voters = m.electorate()
 	}
@@ -77,7 +81,7 @@ func (c *Core) waitingForLog() string {
 		return "receiving a snapshot"
 	case c.leader == 0:
 		return c.waitingForLeader()
-	case c.deferring && (c.role == raft.StateLeader || c.shedding || c.behind()):
+	case c.deferring && (c.role == raft.StateLeader || c.behind()):
 		return "waiting for this node's slow disk to take the feeds"
 	case c.role == raft.StateLeader && c.applied.Term == c.Term && !c.leading:
 		return "waiting for a second copy on " + nodes(c.acquaintances(), "or")

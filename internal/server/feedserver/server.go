@@ -42,7 +42,7 @@ type Replica struct {
 	Readings, Verdicts feed.Numbered
 	// InTouch reports whether it hears a leader, and is nearly caught up.
 	InTouch func() bool
-	// Replaced reports whether the feeds have been emptied or dropped since.
+	// Replaced reports whether the feeds have been emptied or dropped since, or their readers sent elsewhere.
 	Replaced func() bool
 	// Incomplete, if set, reports whether it lacks its oldest unconfirmed readings.
 	Incomplete func() bool

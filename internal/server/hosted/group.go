@@ -165,6 +165,7 @@ func (h *Group) lead() {
 	h.leading = true
 	h.ledSince.Store(int64(h.env.Process.Now()))
 	h.wanted.Store(true)
+	h.pulse() // verdicts are overdue, and by the next one a slow disk would have begun another sync
 }
 
 // LedSince returns when this replica last began to lead.

@@ -153,10 +153,16 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 	if _, err := set.Current(number); err != nil { // again: it may have been emptied just before
 		return nil, err
 	}
+	outpaced := func() bool { return s.Replica.Status().Outpaced }
+	if outpaced() {
+		return nil, status.Errorf(codes.Unavailable, "node %d has a slow disk, and leaves the readers of shard %d to the others", set.env.ID, number)
+	}
 	return &feedserver.Replica{
 		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.lacksReadings,
-		InTouch:  func() bool { return s.Replica.Status().Current },
-		Replaced: func() bool { return generation != s.generation.Load() || set.groups[number].Load() != s.Group },
+		InTouch: func() bool { return s.Replica.Status().Current },
+		Replaced: func() bool {
+			return generation != s.generation.Load() || set.groups[number].Load() != s.Group || outpaced()
+		},
 	}, nil
 }
 
