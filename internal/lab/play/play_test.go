@@ -111,6 +111,9 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 	if sum := shares[0].Readings + shares[1].Readings; sum != whole.Readings {
 		t.Errorf("the shares have %d readings, and the whole %d", sum, whole.Readings)
 	}
+	if sum := shares[0].Reports + shares[1].Reports; sum != whole.Reports {
+		t.Errorf("the shares have %d reports, and the whole %d", sum, whole.Reports)
+	}
 
 	fleet, _, log := scenario(t, frame.Lean, calm)
 	// A meter that reboots is owed a verdict, but no reading.
