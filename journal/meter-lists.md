@@ -27,8 +27,9 @@ in a column formatted as a number: it comes back rounded to 15 digits, and still
 such EUI in ten truly ends in 0. At first it was believed if any other all-decimal EUI had kept its last digit or a
 leading zero. That was wrong twice: a cell's format puts leading zeros back on a number, and lists are pasted together
 from several sheets. It is now believed if the next EUI is there too, or if such EUIs are no more than chance gives, with
-no run of over ten and no exponent in the column. A few rounded EUIs scattered among many intact ones still pass: nothing
-tells them apart. A short address could be padded with zeros, but it might as well be a decimal one,
+no exponent in the column. Chance was first taken over the whole list, so a fleet that counts vouched for any stray. Now only EUIs with no other within ten
+count, for the list, for each maker and in a row. One or two rounded EUIs among many scattered ones still pass: nothing tells them apart, and refusing
+them all would refuse a tenth of an honest list. A short address could be padded with zeros, but it might as well be a decimal one,
 so it is refused.
 
 ## Servers' exports
@@ -51,7 +52,7 @@ All this left 3M CSV rows at 3.4 and 3.5 s, against 2.9 and 3.4 s before, on a b
 127 variants of two sample files (separators, encodings, titles, number formats, damaged cells)
 gave no silent misread and no crash. Two ordinary forms are refused with a message: lines that end
 in a bare carriage return, and counters with an exponent, which may have lost digits. 306 more, of each server's export and of
-rules, showed no silent misread either.
+rules, showed no silent misread either, nor did 295 of lists, rules, reception logs, payload files and datagrams.
 
 Strict quoting was the first choice, but it refuses `="0012"`, which is how exporters protect
 digits. Lax quoting lets an unclosed quote in a last column swallow the following rows in silence,

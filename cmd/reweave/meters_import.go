@@ -6,24 +6,29 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 type metersImportCmd struct {
 	connection
 	File        *os.File `arg:"" help:"CSV or JSON, plain or as The Things Stack, ChirpStack or Kerlink give it, or - for standard input."`
-	DryRun      bool     `help:"Only check the file. This needs no cluster."`
+	DryRun      bool     `help:"Only check the file. With a credential, also look in the cluster for other meters with its keys."`
 	SkipBadRows bool     `help:"Import the good rows of a file that has bad ones."`
 	NewMeters   bool     `help:"Meters with no counter have sent nothing yet. Without this, their counters are searched for."`
 	ruleFlags
@@ -65,7 +70,7 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 		return fmt.Errorf("%s has no meter to import", c.File.Name())
 	case c.DryRun:
 		fmt.Println("This was a dry run, so nothing was imported.")
-		return nil
+		return c.compare(ctx, list.Meters(second))
 	}
 
 	top, err := admin.Topology(ctx)
@@ -82,13 +87,45 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	if done.Pending > 0 {
 		fmt.Printf("Added %s.\n", english.Plural(int(done.Pending), "pending session", ""))
 	}
-	if err == nil {
-		err = list.Err()
+	nameTwins(done.Conflicts)
+	if status.Code(err) == codes.AlreadyExists {
+		err = nil
 	}
-	if err != nil {
+	if err = cmp.Or(err, list.Err()); err != nil {
 		return fmt.Errorf("the import stopped part way, and is safe to run again: %w", err)
 	}
+	if len(done.Conflicts) > 0 {
+		return fmt.Errorf("all was imported but for %s: %s", english.Plural(len(done.Conflicts), "session", ""), twinRemedy)
+	}
 	return nil
+}
+
+const twinRemedy = "mend the file or, where the stored EUI is the mistake, remove that meter first"
+
+// compare fails if an import would leave out some meters. It needs no cluster, and says so if it has none.
+func (c *metersImportCmd) compare(ctx context.Context, meters iter.Seq[*api.Meter]) error {
+	var conflicts []*api.KeyConflict
+	err := c.with(func(admin *client.Client) (err error) {
+		conflicts, err = report.FindTwins(ctx, admin, meters)
+		return err
+	})
+	if err != nil {
+		fmt.Println("The list was not compared with the meters that a cluster has:", err)
+	}
+	nameTwins(conflicts)
+	if len(conflicts) > 0 {
+		return fmt.Errorf("an import would leave out %s: %s", english.Plural(len(conflicts), "session", ""), twinRemedy)
+	}
+	return ctx.Err()
+}
+
+func nameTwins(conflicts []*api.KeyConflict) {
+	for _, c := range conflicts[:min(len(conflicts), meterlist.MaxProblems)] {
+		fmt.Fprintf(os.Stderr, "meter %s: the cluster's meter %s has the same address and network key\n", frame.EUI64(c.DevEui), frame.EUI64(c.OtherDevEui))
+	}
+	if more := len(conflicts) - meterlist.MaxProblems; more > 0 {
+		fmt.Fprintf(os.Stderr, "and %d more\n", more)
+	}
 }
 
 // twice returns two readers of a file, to be used in turn, and its size or -1. What the first

@@ -49,8 +49,11 @@ func TestAMistypedEUIIsCorrectedWithoutASecondDelivery(t *testing.T) {
 	s.refused(fmt.Sprintf("meters show %016x", other.eui), "regist")
 	s.run("meters import typo.csv" + strongHeader)
 	s.transmit(station, 0, right)
+	s.run("meters import typo.csv --dry-run")
+	s.run("meters import right.csv --dry-run REWEAVE_CREDENTIAL=", "not compared")
+	s.refused("meters import right.csv --dry-run", fmt.Sprintf("%016x: the cluster's meter %016x", right.eui, typo.eui))
 	said := s.refused("meters import right.csv"+strongHeader, fmt.Sprintf("%016x", typo.eui))
-	if !strings.Contains(said, "Added 1,") {
+	if !strings.Contains(said, "Added 1,") || !strings.Contains(said, "all was imported but for 1 session") {
 		t.Errorf("the other meter was not imported: %s", said)
 	}
 	s.refused(fmt.Sprintf("meters show %016x", right.eui), "regist")

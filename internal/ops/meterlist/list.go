@@ -171,6 +171,7 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		// Many short lists grow with less slack than one, and sort in the cache.
 		seen     [1 << 10][]sighting
 		decimals decimalEUIs
+		pending  = map[uint32]uint64{} // the senders of those sessions, by line
 	)
 	err := l.scan(r, func(r row) bool {
 		decimals.note(r.line, r.typed)
@@ -180,6 +181,9 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		}
 		s, sum := sightingOf(r)
 		l.digest += sum
+		if len(r.sessions) > 1 {
+			pending[s.line] = senderOf(r.sessions[1])
+		}
 		l.Lengths = r.sessions[0].AppendNewLengths(l.Lengths)
 		bucket := &seen[maphash.Comparable(seed, s.eui)%uint64(len(seen))]
 		*bucket = append(*bucket, s)
@@ -195,7 +199,7 @@ func Check(r io.Reader, d Defaults) (*List, error) {
 		l.tally(seen[i], maybeRounded, &good)
 		seen[i] = nil
 	}
-	l.countAllButTwins(&good)
+	l.countAllButTwins(&good, pending)
 	return l, nil
 }
 

@@ -27,30 +27,25 @@ var errMaybeRounded = errors.New("dev_eui is all decimal digits and ends in 0, a
 
 // decimalEUIs judges the EUIs of 16 decimal digits that end in 0. Each may be true,
 // or rounded, and a list may be pasted together from sheets of both kinds. One is
-// believed if the list also has the next EUI. Otherwise the list must have no more
-// of them than chance gives, which is one in ten of those at risk.
+// believed if the list also has the next EUI, or, with no sign of damage, one within ten.
+//
+// The rest stand alone. Chance makes one in ten of those end in 0, so they are believed
+// only if there are no more than that: in the list, of one maker, and in a row.
 type decimalEUIs struct {
-	intact  int
-	suspect []suspect
-	ones    []uint64 // those that end in 1
-	run     int      // suspects since the last intact one
-	damaged bool     // by a spreadsheet, for certain
+	intact       []uint64 // read as decimal numbers
+	suspect      []suspect
+	run, longest int  // of suspects with no intact one between
+	exponent     bool // which only a spreadsheet writes
 }
 
 type suspect struct {
 	line int
-	eui  uint64 // read as a decimal number
+	eui  uint64
 }
-
-const (
-	longestRun = 10
-	// leastIntact is how many intact EUIs it takes to vouch for each suspect.
-	leastIntact = 3
-)
 
 func (d *decimalEUIs) note(line int, text string) {
 	if !atRisk(text) {
-		d.damaged = d.damaged || len(text) > 4 && text[len(text)-3] == '+' && numeric.MatchString(text) // 1.12233E+15
+		d.exponent = d.exponent || len(text) > 4 && text[len(text)-3] == '+' && numeric.MatchString(text) // 1.12233E+15
 		return
 	}
 	eui, err := strconv.ParseUint(text, 10, 64)
@@ -59,26 +54,63 @@ func (d *decimalEUIs) note(line int, text string) {
 	case eui%10 == 0:
 		d.suspect = append(d.suspect, suspect{line, eui})
 		d.run++
-		d.damaged = d.damaged || d.run > longestRun
+		d.longest = max(d.longest, d.run)
 	default:
-		d.intact, d.run = d.intact+1, 0
-		if eui%10 == 1 {
-			d.ones = append(d.ones, eui)
+		d.intact, d.run = append(d.intact, eui), 0
+	}
+}
+
+// loners counts the EUIs that have no intact one within ten.
+type loners struct{ suspect, intact int }
+
+// beyondChance is true of about one honest list in a thousand.
+func (n loners) beyondChance() bool {
+	const deviations = 3.5
+	all := float64(n.suspect + n.intact)
+	return float64(n.suspect) > all/10+deviations*math.Sqrt(all*0.1*0.9)+0.5
+}
+
+// makerOf returns an EUI's first six digits.
+func makerOf(eui uint64) uint64 { return eui / 1e10 }
+
+// hasIntact reports whether the list has an intact EUI from one number to another. They must be sorted.
+func (d *decimalEUIs) hasIntact(from, to uint64) bool {
+	i, _ := slices.BinarySearch(d.intact, from)
+	return i < len(d.intact) && d.intact[i] <= to
+}
+
+func (d *decimalEUIs) isAlone(eui uint64) bool {
+	return !d.hasIntact(eui-9, eui-1) && !d.hasIntact(eui+1, eui+9)
+}
+
+func (d *decimalEUIs) countLoners() (all loners, byMaker map[uint64]loners) {
+	byMaker = map[uint64]loners{}
+	add := func(eui uint64, more loners) {
+		if d.isAlone(eui) {
+			n := byMaker[makerOf(eui)]
+			byMaker[makerOf(eui)] = loners{n.suspect + more.suspect, n.intact + more.intact}
+			all = loners{all.suspect + more.suspect, all.intact + more.intact}
 		}
 	}
+	for _, s := range d.suspect {
+		add(s.eui, loners{suspect: 1})
+	}
+	for _, eui := range d.intact {
+		add(eui, loners{intact: 1})
+	}
+	return all, byMaker
 }
 
 // doubtful returns the lines that are not believed.
 func (d *decimalEUIs) doubtful() map[int]bool {
-	const deviations = 5
-	suspects, all := len(d.suspect), float64(len(d.suspect)+d.intact)
-	if !d.damaged && suspects*leastIntact <= d.intact && float64(suspects) <= all/10+deviations*math.Sqrt(all*0.1*0.9) {
-		return nil
-	}
-	slices.Sort(d.ones)
+	const leastIntact = 3 // to vouch for each suspect
+	slices.Sort(d.intact)
+	all, byMaker := d.countLoners()
+	runByChance := 3 + math.Log10(float64(len(d.suspect)+len(d.intact)))
+	damaged := d.exponent || float64(d.longest) > runByChance || all.suspect*leastIntact > all.intact || all.beyondChance()
 	lines := map[int]bool{}
 	for _, s := range d.suspect {
-		if _, followed := slices.BinarySearch(d.ones, s.eui+1); !followed {
+		if (damaged || byMaker[makerOf(s.eui)].beyondChance()) && !d.hasIntact(s.eui+1, s.eui+1) {
 			lines[s.line] = true
 		}
 	}

@@ -25,24 +25,35 @@ func (b *bySender) add(s sighting) {
 	*bucket = append(*bucket, s)
 }
 
-// countAllButTwins rejects the meters that have one address and network key, since
-// their frames could not be told apart. It counts the rest as good.
-func (l *List) countAllButTwins(meters *bySender) {
+// countAllButTwins rejects the meters that have one address and network key, in a current or a
+// pending session, since their frames could not be told apart. It counts the rest as good.
+func (l *List) countAllButTwins(meters *bySender, pending map[uint32]uint64) {
+	for line, sender := range pending {
+		if !l.skip[int(line)] {
+			meters.add(sighting{sender: sender, line: line}) // with no EUI, since its meter is counted by the other
+		}
+	}
 	for _, bucket := range meters {
 		slices.SortFunc(bucket, func(a, b sighting) int { return cmp.Or(cmp.Compare(a.sender, b.sender), cmp.Compare(a.line, b.line)) })
-		for i, s := range bucket {
-			var twin uint32
-			switch {
-			case i > 0 && bucket[i-1].sender == s.sender:
-				twin = bucket[i-1].line
-			case i+1 < len(bucket) && bucket[i+1].sender == s.sender:
-				twin = bucket[i+1].line
-			default:
-				l.count(s)
-				continue
+		for i := 1; i < len(bucket); i++ {
+			if a, b := bucket[i-1], bucket[i]; a.sender == b.sender && a.line != b.line {
+				l.rejectTwin(a.line, b.line)
+				l.rejectTwin(b.line, a.line)
 			}
-			l.reject(int(s.line), fmt.Errorf("another meter, on %s %d, has the same address and network key", l.unit, twin))
-			l.skip[int(s.line)] = true
 		}
+	}
+	for _, bucket := range meters {
+		for _, s := range bucket {
+			if s.eui != 0 && !l.skip[int(s.line)] {
+				l.count(s)
+			}
+		}
+	}
+}
+
+func (l *List) rejectTwin(line, twin uint32) {
+	if !l.skip[int(line)] {
+		l.reject(int(line), fmt.Errorf("another meter, on %s %d, has the same address and network key", l.unit, twin))
+		l.skip[int(line)] = true
 	}
 }
