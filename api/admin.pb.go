@@ -2006,6 +2006,8 @@ type ShardTotals struct {
 	// station has used. At 1, that station's frames are dropped.
 	KeptOldestS  float64 `protobuf:"fixed64,34,opt,name=kept_oldest_s,json=keptOldestS,proto3" json:"kept_oldest_s,omitempty"`
 	KeptRoomUsed float64 `protobuf:"fixed64,35,opt,name=kept_room_used,json=keptRoomUsed,proto3" json:"kept_room_used,omitempty"`
+	// Those that wait, and expire within 24 hours.
+	KeptExpiring uint64 `protobuf:"varint,36,opt,name=kept_expiring,json=keptExpiring,proto3" json:"kept_expiring,omitempty"`
 	// Readings that were counted as rescued, and those of them whose clean copy came after all.
 	Rescues          uint64 `protobuf:"varint,40,opt,name=rescues,proto3" json:"rescues,omitempty"`
 	RescuesTakenBack uint64 `protobuf:"varint,41,opt,name=rescues_taken_back,json=rescuesTakenBack,proto3" json:"rescues_taken_back,omitempty"`
@@ -2163,6 +2165,13 @@ func (x *ShardTotals) GetKeptOldestS() float64 {
 func (x *ShardTotals) GetKeptRoomUsed() float64 {
 	if x != nil {
 		return x.KeptRoomUsed
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptExpiring() uint64 {
+	if x != nil {
+		return x.KeptExpiring
 	}
 	return 0
 }
@@ -2954,7 +2963,7 @@ const file_admin_proto_rawDesc = "" +
 	"\tstalled_s\x18\x06 \x03(\v2\x1f.reweave.v1.Trend.StalledSEntryR\bstalledS\x1a;\n" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xca\x06\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xef\x06\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -2973,7 +2982,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fkept_expired\x18  \x01(\x04R\vkeptExpired\x12!\n" +
 	"\fkept_dropped\x18! \x01(\x04R\vkeptDropped\x12\"\n" +
 	"\rkept_oldest_s\x18\" \x01(\x01R\vkeptOldestS\x12$\n" +
-	"\x0ekept_room_used\x18# \x01(\x01R\fkeptRoomUsed\x12\x18\n" +
+	"\x0ekept_room_used\x18# \x01(\x01R\fkeptRoomUsed\x12#\n" +
+	"\rkept_expiring\x18$ \x01(\x04R\fkeptExpiring\x12\x18\n" +
 	"\arescues\x18( \x01(\x04R\arescues\x12,\n" +
 	"\x12rescues_taken_back\x18) \x01(\x04R\x10rescuesTakenBack\x12\x16\n" +
 	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +

@@ -1847,6 +1847,13 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.KeptExpiring != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptExpiring))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.KeptRoomUsed != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.KeptRoomUsed))))
@@ -3289,6 +3296,9 @@ func (m *ShardTotals) SizeVT() (n int) {
 	}
 	if m.KeptRoomUsed != 0 {
 		n += 10
+	}
+	if m.KeptExpiring != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptExpiring))
 	}
 	if m.Rescues != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rescues))
@@ -8170,6 +8180,25 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.KeptRoomUsed = float64(math.Float64frombits(v))
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptExpiring", wireType)
+			}
+			m.KeptExpiring = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptExpiring |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rescues", wireType)

@@ -70,6 +70,8 @@ copy is doubted if nearly all of the tag and checks differ, unless by its only b
 | `long-bursts` | 5.4 / 4.9 | 5.8 / 0.0 |
 | `lost-tail` | 0.0 / 0.0 | 10.1 / 0.0 |
 
-The last column needs a meter to restart and send again within 16 s. A doubted copy is held and searched like any other, and a
+The last column needs a meter to restart and send again within 16 s. Those copies have lost the very bytes that differ, so no test of bytes helps.
+The benefit of the doubt now goes only to the frame that its session showed last, so a restart from an earlier counter is never named. One from the last counter still is, at these rates.
+Comparing channels would cut that eightfold, but a retransmission changes its channel too. A doubted copy is held and searched like any other, and a
 rebuilt frame then has its digest compared. My first rule excused one burst for `spread` too, and named 4% of
 other readings: its tag bits lie so close together that they look like one burst.

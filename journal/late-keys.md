@@ -49,8 +49,35 @@ It mixes frames, imports, elections and failed reads on two shared addresses. Ea
 ## Counters from an export
 
 A network server's export has a counter past the plain frames that it saw, so the documented rule would close just the frames that
-were kept. For an added meter that stays so: the counter marks the handover from an earlier system. For a re-key they are delivered, since
-nobody else can have. Opening those counters for good was simpler, but changes what `next_fcnt` means for later frames.
+were kept. At first they were delivered only for a re-key, and an added meter's counter was taken to mark the handover from an earlier system.
+But a fleet that is imported late, from an export, then lost all that it had sent, though each frame had been acknowledged. Nobody who
+sends frames to a cluster expects that. They are now owed for any address and key that the cluster has never had, so no counter of its own reopens.
+Opening those counters for good was simpler, but changes what `next_fcnt` means for later frames.
+
+A corrected EUI starts at its ended twin's counter, as the same meter would if it were removed and imported again.
+
+The list of what is owed lasted an hour. For a first import that is 562,500 entries a shard in every checkpoint, and too short for a setting that is
+corrected next day. An entry now goes with its address's retry, or stays for 72 hours if frames still wait there.
+
+## Behind slow commits
+
+On machines 200 to 400 ms apart, kept frames came up to 70 s late, all at the instant of an election. The leader worked on them only while at most
+four entries were on their way, and live traffic alone kept twenty there. The limit is now on its own bytes.
+
+## A lone old frame
+
+A frame with a tag, over 128 counters behind, needed the far bucket or a neighbour. With the bucket empty it was `bad_tag`, and if it had no neighbour it expired.
+A retry now pays for a meter's four latest unused counters as for the window. It is set off whether or not the frame matches, or it would be a free trial.
+
+## The alert
+
+It fired while any frame had waited 48 hours, so one neighbour under the prefix kept it on for good. Nothing tells a neighbour from a meter that was left out.
+
+| option | trouble |
+|---|---|
+| Warn once for each address | Among 27,000 strangers some address is always new |
+| A list of addresses to ignore | Work for the operator, without end |
+| **Warn if more expire in the next day than did in the last** | Chosen. The margin is an eighth and four standard deviations, so with no strangers one frame is enough, and among many a few meters go unseen |
 
 ## Measured
 

@@ -15,9 +15,9 @@ The one thing to get right is that *whether a trial counts must not depend on it
 | Look again at a frame that matched, once the meter's counter reaches it | The 2³² frames that did not match get no second look, so none is charged. A forger at 5,000 a second would get 36 a year. The second look is now set off by any delivery that skips a counter, and sees all frames at the address |
 | Search for free, and pay only if it succeeds | The same fault |
 | Try the likeliest meter first, as for tags | Meters installed together have counters alike, and their own frames then fail about 0.4 trials each. If all are tried, a false match makes two and is seen. That costs 60% more time with eight meters at an address, and 3% with one |
-| One bucket | Wrong keys, or a pilot that imports a tenth of a fleet, empty it, and then nothing is delivered for weeks. Each of five grounds has its own, and a station that hears a stranger at an address must leave a quarter |
-| Buckets that open at each start, as for tags | A shard earns one trial in 40 minutes, so a useful opening balance is weeks of income. They are saved in the replicated state, at most once a second |
-| A pair is two frames within 32 counters | A meter heard once in 50 frames would never deliver. A frame up to 512 later now vouches for the earlier one only |
+| One bucket | Wrong keys, or a pilot that imports a tenth of a fleet, empty it, and then nothing is delivered for weeks. Each ground has its own, and a station that hears a stranger at an address must leave a quarter |
+| Buckets that open at each start, as for tags | A shard earns one trial in 40 minutes, so a useful opening balance is weeks of income. They are saved in the replicated state |
+| A pair is two frames within 32 counters | A meter heard once in 50 frames would never deliver. Any higher frame that comes later now vouches for the earlier one only |
 | A direct-mapped table of strangers | Two that collided evicted each other at every frame, and ran their stations into debt. It has buckets of eight |
 
 ## What cannot be had
@@ -25,41 +25,64 @@ The one thing to get right is that *whether a trial counts must not depend on it
 A frame that only a forging station heard has nothing but its MIC. If that station also forges at the same address and counters, its true
 frames cannot be told from the rest, and they wait. Promise 1 goes first. Other stations' copies are not affected.
 
-Two small leaks are left. Charges of a leader's last second are lost at an election. And a forger can place one frame beside each waiting
-true one before the first is charged; for a pair that becomes a debt which shuts it out, and for the wider rule it does not.
+A meter that is heard well, jumps within 4 hours and is then silent for 72 loses that one frame.
+
+## Meters that are seldom heard
+
+A meter heard once in 32 frames ran a reading behind, and one heard once in 512 delivered nothing. The second looked like the limit on
+vouching. In real time the limit was lower: 288 frames take 72 hours, so the first had expired when the second came.
+
+| idea | verdict |
+|---|---|
+| Keep a frame that matches for longer | Unsound. The failures around it expire uncharged. Strangers give 0.18 false matches a year, and 3% of those meet a lost counter: 0.005 |
+| Believe any lone frame where no stranger has been heard | Strangers with ever new addresses empty the bucket in hours, and one false MIC could move a healthy meter |
+| Look at each frame again before it expires | A pass over the whole feed, and the reading is two days late |
+| **Expect a far counter only of a meter that is overdue** | Chosen. The cost follows the share of such meters. It takes a byte a session for when it was last heard |
+
+A meter is overdue after 4 to 8 hours of silence, or if at most a quarter of its last 128 counters were delivered. Dead meters are overdue for good, so a
+fixed width would be too narrow or empty the bucket. Each doubling of the jump must leave another 4% of it instead, and the width settles at what the income buys.
+A station that hears a stranger there must leave half as well. In a simulated year of one shard, with 1% of meters overdue and 0.1% strangers, a jump of 30,000
+was always believed if strangers keep their addresses, and one of 250 if each frame has a new one. Past that, the frame waits for a second as before.
+
+The first test failed on an idle shard: the state's clock stands still there, so silence must be read from the leader's.
+
+## Two leaks, closed
+
+Buckets were saved once a second, so an election forgot the last charges. Now each charge is logged where the delivery would have been.
+
+A match sets off a look at the address and a failure does not, so a forger had one free trial beside each true frame that waited. Vouching now counts only from
+a frame that came later, whose look is the same either way. For pairs, the state keeps each meter's waiting counter, and a failure beside it pays as it comes.
+Setting off a look for every failure was simpler, but gives a forger thousands of frames of work for each of its own.
+Beside a meter's second waiting counter, or within a pulse or two of the first, a failure still only becomes a debt at the next look.
 
 ## The check
 
-With a 6-bit MIC, 90,000 forged frames near their meters' counters, each way:
+With a 6-bit MIC (`go test -v -run Plain ./internal/core/verify`), 90,000 forged frames near their meters' counters, each way:
 
 | | charged trials | wrong deliveries foretold | seen | with every match believed |
 |---|---|---|---|---|
 | As frames come | 25,570 | 406 ± 20 | 375 | 1,406 |
-| Beside a true frame that waits | 43,052 | 683 ± 26 | 684 | 1,406 |
+| Beside a true frame that waits | 40,363 | 641 ± 25 | 649 | 1,406 |
+| For a meter that is overdue | 55,252 | 877 ± 30 | 853 | 1,406 |
+| Before a true frame far ahead | 55,408 | 879 ± 30 | 883 | 1,406 |
 
-A simulated month of one shard, with 0.1% strangers and a forger who knows the counters, charged 1,814 trials. That is 0.00025 a year for
+A simulated month of one shard, with 0.1% strangers and a forger who knows the counters, charged 1,702 trials. That is 0.00023 a year for
 the cluster, with the opening balances counted twelve times over, and each of 43,200 honest frames was believed at once.
 
 ## The buckets
 
-Each ground has a bucket of 768 trials a shard, which is replicated, so no restart refills it. Strangers at 0.1% of the traffic, with 0.8
+Each ground has a bucket of 640 trials a shard, which is replicated, so no restart refills it. Strangers at 0.1% of the traffic, with 0.8
 meters at an address, make 24 guesses a second. One in 65,536 falls on any given counter. If 3% of frames are lost:
 
 | the counter is unused, and | share | earns, trials a second | those strangers cost |
 |---|---|---|---|
 | among the meter's next 32 | 11% | 0.0142 | 24 × 32 / 65,536 = 0.0117 |
-| the same, just after an import | 1% | 0.0013 | next to nothing |
+| the same, just after an import | 0.5% | 0.0006 | next to nothing |
 | up to 512 behind a later frame | 5% | 0.0064 | 24 × 15 / 65,536 = 0.0055, and at most as much again as kept frames are retried |
+| further ahead, for a meter that is overdue | 1.5% | 0.0019 | up to all of it |
 | further behind | 1% | 0.0013 | up to all of it. Such a frame may then need a second |
-| within 32 of another kept frame that matches | 2% | 0.0026 | next to nothing |
+| within 32 of another kept frame that matches | 1% | 0.0013 | next to nothing |
 
-That is about 0.00014 wrong deliveries a year. A station that forges without end can add only what is left of the 0.00019, and is
+That is about 0.00015 wrong deliveries a year. A station that forges without end can add only what is left of the 0.00019, and is
 shut out before any other. Frames that it alone heard then come in pairs, or stay kept if it forges beside them too.
 A station that hears a stranger at an address must leave a quarter of each bucket for other addresses.
-
-`go test -v -run Plain ./internal/core/verify` checks the charges with a MIC of 6 bits:
-
-| forged frames | charged trials | wrong deliveries expected | seen |
-|---|---|---|---|
-| as they come | 25,570 | 406 ± 20 | 375 |
-| beside a true frame that waits | 43,052 | 683 ± 26 | 684 |

@@ -18,6 +18,9 @@ replaced. So putting the newest session now clears that mark.
 
 An ended row has no key to compare, but its id is a hash of the EUI, address and key, and can be computed again with its EUI.
 That also finds ended twins in old data. Of two live ones nobody can say which EUI is right, so both are silent until one is removed.
+The first level can keep no frame, so until the upgrade ends their reports are refused, and wait in the stations' spools.
+
+`import --dry-run` finds stored twins by the same hash, from the list of sessions. A call that asks the shards would put keys in their logs for nothing.
 
 ## Ended sessions
 

@@ -151,10 +151,14 @@ groups:
         annotations:
           summary: "Frames that wait for their meters' keys have used {{ $value | humanizePercentage }} of a station's room. Import the meters, or raise --kept-bytes."
       - alert: ReweaveKeptFramesAgeing
-        expr: max(reweave_kept_oldest_seconds) > 48 * 3600
+        # Another network's meters lose about as many every day, which is no news.
+        expr: >
+          sum(reweave_kept_expiring_frames)
+          > 1.125 * sum(increase(reweave_kept_frames_ended_total{outcome="expired"}[1d]))
+          + 4 * sqrt(sum(increase(reweave_kept_frames_ended_total{outcome="expired"}[1d])))
         labels: {severity: warning}
         annotations:
-          summary: "Frames have waited {{ $value | humanizeDuration }} for their meters' keys, and are dropped after 72 hours."
+          summary: "{{ $value }} frames that wait for their meters' keys are dropped within a day, which is more than usual."
       - alert: ReweaveKeptFramesDropped
         expr: sum(increase(reweave_kept_frames_ended_total{outcome="dropped"}[1h])) > 0
         labels: {severity: critical}

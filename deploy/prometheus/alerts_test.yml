@@ -25,7 +25,8 @@ tests:
       - {series: 'reweave_expected_wrong_deliveries_total{check="tag"}', values: 0+0.000000001x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000000003x130}
       - {series: 'reweave_kept_room_used_ratio', values: 0.1x130}
-      - {series: 'reweave_kept_oldest_seconds', values: 86400x130}
+      - {series: 'reweave_kept_expiring_frames', values: 1300x130}
+      - {series: 'reweave_kept_frames_ended_total{outcome="expired"}', values: 0+10x130}
       - {series: 'reweave_kept_frames_ended_total{outcome="dropped"}', values: 0x130}
       - {series: 'reweave_disk_free_bytes', values: 50x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}
@@ -66,7 +67,8 @@ tests:
       - {series: 'reweave_expected_wrong_deliveries_total{check="tag"}', values: 0+0.000000003x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000001x130}
       - {series: 'reweave_kept_room_used_ratio', values: 0.6x130}
-      - {series: 'reweave_kept_oldest_seconds', values: 180000x130}
+      - {series: 'reweave_kept_expiring_frames', values: 1x130}
+      - {series: 'reweave_kept_frames_ended_total{outcome="expired"}', values: 0x130}
       - {series: 'reweave_kept_frames_ended_total{outcome="dropped"}', values: 0+1x130}
       - {series: 'reweave_disk_free_bytes', values: 10x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}

@@ -197,10 +197,19 @@ func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
 		l.entry = append(l.proof(result).append(l.op(opClean)), u.report...)
 	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
-	case result.Doubtful:
+	case !l.modern() && l.hasTwinsAt(u.addr): // the first level keeps no frame, so its station must
+		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
+	case result.Doubtful && u.layout.Profile() == frame.Plain:
 		l.unverified(u.report, api.Reason_REASON_UNCONFIRMED, followsRetry)
 	case len(l.meters) > 0:
-		l.unverified(u.report, l.whyUnverified(u), followsSearch)
+		reason := l.whyUnverified(u)
+		if result.Doubtful && l.modern() {
+			reason = api.Reason_REASON_UNCONFIRMED
+		}
+		l.unverified(u.report, reason, followsSearch)
+		if result.Behind && l.keeps(u.report) {
+			l.postpone(u.addr)
+		}
 	default:
 		l.unverified(u.report, l.whyUnverified(u), followsNothing)
 	}
@@ -213,7 +222,13 @@ func (l *Leader) tryIntact(now time.Duration, r Report, layout *frame.Layout, ad
 	if len(meters) == 0 {
 		return verify.Result{}
 	}
+	if l.state.modern() && layout.Profile() == frame.Plain {
+		for i := range meters {
+			meters[i].Overdue = session(l.state.sessions.at(row(meters[i].ID))).overdue(now + l.skew)
+		}
+	}
 	result := l.Budget.Clean(now, r.Station(), layout, r.Frame(), meters)
+	l.saveCharges(now)
 	// The first level keeps no frame, so to doubt one would be to lose it.
 	if !l.modern() && layout.Profile() == frame.Plain && !result.OK && !result.Starved {
 		if result.Doubtful {

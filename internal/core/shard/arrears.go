@@ -8,26 +8,42 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-// When a meter's join was missed, the network server's export gives its new
-// session a counter that is past the frames which were kept meanwhile. The meter
-// was in this cluster's care all along, so those frames are still owed. They are
-// delivered lowest first, and the counters stay closed to any other frame.
+// A network server's export gives a session a counter that is past the frames which
+// were kept while the cluster lacked its keys. They were acknowledged and never
+// delivered, so they are still owed. They are delivered lowest first, and the counters
+// stay closed to any other frame.
 type arrears struct {
 	session  uint64
 	from, to uint32
+	// They last until the due addresses have been retried past position, and it is until.
+	position uint64
 	until    time.Duration
 }
 
-// arrearsFor is far longer than a Retry takes.
-const arrearsFor = time.Hour
-
-// owe is for a session that is new to the cluster, of a meter that is not.
+// owe is for a session whose address and network key are new to the cluster, and has just been made due.
 func (s *State) owe(r row) {
 	if m := session(s.sessions.at(r)); s.kept.Waiting > 0 && m.next() > 0 {
 		if s.kept.arrears == nil {
 			s.kept.arrears = map[row]arrears{}
 		}
-		s.kept.arrears[r] = arrears{session: m.id(), to: m.next(), until: s.clock + arrearsFor}
+		s.kept.arrears[r] = arrears{session: m.id(), to: m.next(), position: s.kept.dueEnd() - 1}
+	}
+}
+
+// keepOwing is for an address at which frames still wait after a Retry. They may yet be
+// settled by a far search, a second frame or a corrected setting.
+func (l *Leader) keepOwing(addr frame.DevAddr) {
+	for r := range l.state.sessions.find(uint64(addr)) {
+		if a, ok := l.state.kept.arrears[r]; ok && a.until == 0 {
+			l.keptStep(keptOwing, le.AppendUint32(nil, uint32(r)), nil)
+		}
+	}
+}
+
+func (k *kept) prolongArrears(r row, clock time.Duration) {
+	if a, ok := k.arrears[r]; ok {
+		a.until = clock + KeepFor
+		k.arrears[r] = a
 	}
 }
 
@@ -52,7 +68,7 @@ func (k *kept) paid(r row, fcnt uint32) {
 }
 
 func (k *kept) forgetArrears(clock time.Duration) {
-	maps.DeleteFunc(k.arrears, func(_ row, a arrears) bool { return a.until <= clock })
+	maps.DeleteFunc(k.arrears, func(_ row, a arrears) bool { return a.position < k.firstDue && a.until <= clock })
 }
 
 // owedGaps is openGaps for kept frames.
@@ -62,12 +78,21 @@ func (g owedGaps) Open(meter, fcnt uint32) bool {
 	return g.openGaps.Open(meter, fcnt) || g.owes(row(meter), fcnt)
 }
 
-// appendArrears appends a counted list, each | row | session | from | to | until | in words of 8 bytes.
+func (g owedGaps) Matching(meter uint32, layout *frame.Layout, data []byte, limit int) []uint32 {
+	all, wrap := g.openGaps.Matching(meter, layout, data, limit), uint32(1)<<layout.CounterBits()
+	last := g.kept.arrears[row(meter)].to - 1
+	for fcnt := last - (last-layout.Counter(data))%wrap; len(all) < limit && g.owes(row(meter), fcnt); fcnt -= wrap {
+		all = append(all, fcnt)
+	}
+	return all
+}
+
+// appendArrears appends a counted list, each | row | session | from | to | position | until | in words of 8 bytes.
 func (k *kept) appendArrears(dst []byte) []byte {
 	dst = appendWords(dst, uint64(len(k.arrears)))
 	for _, r := range slices.Sorted(maps.Keys(k.arrears)) {
 		a := k.arrears[r]
-		dst = appendWords(dst, uint64(r), a.session, uint64(a.from), uint64(a.to), uint64(a.until))
+		dst = appendWords(dst, uint64(r), a.session, uint64(a.from), uint64(a.to), a.position, uint64(a.until))
 	}
 	return dst
 }
@@ -76,6 +101,6 @@ func (k *kept) readArrears(c *cursor) {
 	k.arrears = map[row]arrears{}
 	c.counted(func() {
 		r := row(c.u64())
-		k.arrears[r] = arrears{c.u64(), uint32(c.u64()), uint32(c.u64()), time.Duration(c.u64())}
+		k.arrears[r] = arrears{c.u64(), uint32(c.u64()), uint32(c.u64()), c.u64(), time.Duration(c.u64())}
 	})
 }

@@ -87,6 +87,9 @@ func (s *State) useCounter(r row, fcnt uint32, phy []byte, recovered bool) {
 	m.deliver(fcnt, phy[len(phy)-1], recovered)
 	if s.modern() {
 		s.digests.add(r, m, fcnt, digestOf(phy))
+		if fcnt+1 == m.next() { // a backlog says nothing of where the counter is now
+			m.hear(s.clock)
+		}
 	}
 }
 

@@ -39,6 +39,33 @@ func TestAVerdictNamesAReadingOnlyForItsCopy(t *testing.T) {
 	}
 }
 
+// A lost tail takes the tag, and here also the bytes in which two readings differ. Only the
+// meter's later frames show that it may be no copy.
+func TestALostTailIsNotTakenForAFrameThatItsMeterHasPassed(t *testing.T) {
+	for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
+		r, m := newRig(t), newMeter(1, profile, 90)
+		r.put(m)
+		cut := func(fcnt uint32) *api.Report {
+			report := damaged(r.heard(m, fcnt, 0))
+			report.Frame[20] = r.heard(m, fcnt, 0).Frame[20]
+			for i := 30; i < len(report.Frame); i++ {
+				report.Frame[i] ^= 0x33
+			}
+			return report
+		}
+		for _, fcnt := range count(90, 93) {
+			r.offer(r.heard(m, fcnt, 0))
+		}
+		latest, passed := cut(92), cut(90)
+		r.offer(latest)
+		r.offer(passed)
+		r.wait(holdAtMost)
+		if a, b := r.verdictOf(latest), r.verdictOf(passed); a.Fcnt != 92 || b.Reason != api.Reason_REASON_TOO_DAMAGED {
+			t.Errorf("%v: %v, and %v", profile, a, b)
+		}
+	}
+}
+
 func TestALargeShardKeepsFewerDigestsAndSaysWhenItCannotTell(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)

@@ -131,6 +131,7 @@ func (l *Leader) stepSearch(one *farSearch) (trials int) {
 	switch {
 	case result.OK: // the Retry begins the searches again, if they are still needed
 		k.leads[one.addr] = append(k.leads[one.addr], verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt})
+		k.led.Add(f.report.Frame(), 0, 0)
 		k.searches.cancel(one.addr)
 		l.markDue(dueAddr(one.addr) | dueChanged)
 	case !result.Starved:

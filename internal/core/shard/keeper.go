@@ -23,7 +23,10 @@ type KeepSettings struct {
 // an address in the State's due list, which stays there until the piece is done.
 type keeper struct {
 	copies    verify.Seen // of the frames that were kept lately
+	led       verify.Seen // the frames that have given leads
 	unapplied uint64      // bytes
+	// What kept.stepped will be once all its steps so far are applied, and those of the last Retry.
+	written, writtenByRetry uint64
 
 	taken   uint64 // the position before which due addresses have been taken up
 	ownFrom uint64 // the first position of this term
@@ -45,7 +48,7 @@ func (l *Leader) resumeKeeping(now time.Duration) {
 	k := &l.state.kept
 	l.keeper = keeper{
 		taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue, told: k.firstDue,
-		leads: map[frame.DevAddr][]verify.Match{}, workedAt: now, savedAt: now - time.Second,
+		leads: map[frame.DevAddr][]verify.Match{}, workedAt: now, savedAt: now - time.Second, written: k.stepped,
 	}
 	if len(k.plainPurses) > 0 {
 		l.Budget.RestorePlain(k.plainPurses, now, now+l.skew-k.plainAt)
@@ -122,8 +125,22 @@ func (l *Leader) keep(r Report, next follows) {
 
 // keptStep writes an opKept.
 func (l *Leader) keptStep(step byte, fields []byte, r Report) {
+	l.keeper.written += uint64(1 + len(fields) + len(r))
 	l.entry = append(le.AppendUint32(l.op(opKept), uint32(1+len(fields)+len(r))), step)
 	l.entry = append(append(l.entry, fields...), r...)
+}
+
+// saveCharges must follow plain's trials at once. Their price then stands in the log
+// where a match's delivery would have, and no election loses the one and keeps the other.
+func (l *Leader) saveCharges(now time.Duration) {
+	switch k := &l.keeper; {
+	case !l.Budget.PlainChanged() || !l.modern():
+	case now-k.savedAt < time.Second:
+		l.keptStep(keptCharges, l.Budget.AppendCharges(nil), nil)
+	default:
+		l.keptStep(keptPurses, l.Budget.AppendPlain(nil, now), nil)
+		k.savedAt = now
+	}
 }
 
 // markDue returns a position that is not after the address's own.
@@ -140,6 +157,9 @@ func (l *Leader) lastChance(now time.Duration, h *Held) {
 		if !l.keeper.copies.Has(data, 0, 0) && h.reason == api.Reason_REASON_UNKNOWN_METER {
 			l.keep(h.Report, followsRetry)
 		}
+		if l.keeper.led.Has(data, 0, 0) {
+			l.resolve(h, &Finding{Reason: api.Reason_REASON_UNCONFIRMED})
+		}
 	} else if result := l.tryIntact(now, h.Report, layout, layout.Addr(data)); result.OK {
 		l.entry = le.AppendUint64(l.proof(result).append(l.op(opCleanHeld)), h.Number)
 	}
@@ -154,15 +174,17 @@ func (l *Leader) Retrying() bool {
 // tendKept does the work on kept frames that the time since the last call has earned.
 func (l *Leader) tendKept(now time.Duration) {
 	const (
-		mostWork    = 8000 // trials, which take about 4 ms
-		mostWaiting = 4    // entries: beyond that the log is busy enough
+		mostWork = 8000 // trials, which take about 4 ms
+		// Beyond so many bytes of its own that wait to commit, the log is busy enough. Live
+		// traffic's entries do not count: with long round trips there are always many.
+		mostWaiting = 2 * entryTarget
 	)
 	k, clock := &l.keeper, now+l.skew
 	if !l.modern() || l.KeptRoom == 0 {
 		return
 	}
 	k.work, k.workedAt = min(k.work+l.RetryRate*(now-k.workedAt).Seconds(), mostWork), now
-	if k.work > 0 && len(l.inFlight)+len(l.full) <= mostWaiting {
+	if k.work > 0 && k.written-l.state.kept.stepped <= mostWaiting {
 		share := int(k.work) + 1
 		if k.searches.ofRetries > mostFarFrames/8 { // it would only outrun them
 			share = share/8 + 1
@@ -171,10 +193,6 @@ func (l *Leader) tendKept(now time.Duration) {
 		}
 		k.work -= float64(l.stepRetry(now, share))
 		k.work -= float64(l.stepSearches(int(k.work)))
-	}
-	if l.Budget.PlainChanged() && now-k.savedAt >= time.Second {
-		l.keptStep(keptPurses, l.Budget.AppendPlain(nil, now), nil)
-		k.savedAt = now
 	}
 	if now-k.toldAt < time.Second {
 		return

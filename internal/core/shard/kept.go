@@ -36,8 +36,12 @@ type kept struct {
 	// that a frame was tried with a session that changed before the frame was stored.
 	changes [256]uint32
 	arrears map[row]arrears
+	doubts  map[row]doubt
+	expired hourly
+	// stepped counts the bytes of the steps that this replica has applied. It is not stored.
+	stepped uint64
 
-	// plainPurses is what verify.Budget.AppendPlain last gave, at plainAt.
+	// plainPurses is what verify.Budget.AppendPlain last gave, at plainAt, and then AppendCharges.
 	plainPurses []byte
 	plainAt     time.Duration
 }
@@ -98,6 +102,7 @@ func (s *State) KeepIn(feed Feed) { s.kept.feed = feed }
 // Kept describes a shard's kept frames.
 type Kept struct {
 	KeptCounts
+	Expiry     Expiry
 	First, End uint64 // offsets in their feed; those before First are not needed
 	Bytes      uint64 // from First on
 	// Oldest is how long the first has waited.
@@ -112,7 +117,7 @@ func (k Kept) Claimed() uint64 { return k.Bytes + k.HeaviestBytes }
 // Kept returns how the kept frames stand.
 func (s *State) Kept() Kept {
 	k := &s.kept
-	all := Kept{KeptCounts: k.KeptCounts, First: k.first, End: k.end, Bytes: k.bytes()}
+	all := Kept{KeptCounts: k.KeptCounts, Expiry: k.expiry(s.clock), First: k.first, End: k.end, Bytes: k.bytes()}
 	if len(k.stretches) > 0 {
 		all.Oldest = s.clock - k.stretches[0].at
 	}
@@ -212,6 +217,7 @@ func (k *kept) expire(clock time.Duration) {
 		for offset, end := k.first, k.endOfFirstStretch(); offset < end; offset++ {
 			if k.settle(offset) {
 				k.Expired++
+				k.expired.add(clock)
 			}
 		}
 	}
@@ -245,6 +251,9 @@ func (k *kept) dueEnd() uint64 { return k.firstDue + uint64(len(k.due)) }
 //	keptRetried  the position before which due addresses are done (8)
 //	keptPurses   plain's purses, to the end
 //	keptSettled  an address (4) that is dueAdvanced
+//	keptCharges  what has been charged since keptPurses, to the end
+//	keptDoubt    session row (4) | counter (4)
+//	keptOwing    session row (4), whose arrears are to last
 const (
 	keptAdd byte = iota + 1
 	keptDrop
@@ -254,6 +263,9 @@ const (
 	keptRetried
 	keptPurses
 	keptSettled
+	keptCharges
+	keptDoubt
+	keptOwing
 )
 
 // follows is what is due once a frame has been kept.
@@ -267,6 +279,7 @@ const (
 
 func (s *State) applyKept(body []byte) (ok bool) {
 	k, c := &s.kept, cursor{data: body}
+	k.stepped += uint64(len(body))
 	switch c.u8() {
 	case keptAdd:
 		return s.addKept(&c)
@@ -307,8 +320,15 @@ func (s *State) applyKept(body []byte) (ok bool) {
 		before := min(max(c.u64(), k.firstDue), k.dueEnd())
 		k.due, k.firstDue = k.due[before-k.firstDue:], before
 		k.forgetArrears(s.clock)
+		s.forgetDoubts()
 	case keptPurses:
 		k.plainPurses, k.plainAt = slices.Clone(c.data), s.clock
+	case keptCharges:
+		k.plainPurses = append(k.plainPurses, c.data...)
+	case keptDoubt:
+		k.doubt(row(c.u32()), c.u32(), s.clock)
+	case keptOwing:
+		k.prolongArrears(row(c.u32()), s.clock)
 	default:
 		return false
 	}
@@ -348,7 +368,8 @@ func (k *kept) words() []*uint64 {
 
 // append appends, in words of 8 bytes, those of kept.words, plainAt,
 // and counted lists of the settled bits, stretches, stations and due addresses.
-// Plain's purses follow, after their length (4), then the changes (4 each), and the arrears.
+// Plain's purses follow, after their length (4), then the changes (4 each), the expired frames
+// of each hour as | hour (4) | count (4) |, the arrears and the doubts.
 func (k *kept) append(dst []byte) []byte {
 	for _, word := range k.words() {
 		dst = appendWords(dst, *word)
@@ -370,7 +391,10 @@ func (k *kept) append(dst []byte) []byte {
 	for _, count := range k.changes {
 		dst = le.AppendUint32(dst, count)
 	}
-	return k.appendArrears(dst)
+	for _, cell := range k.expired {
+		dst = le.AppendUint32(le.AppendUint32(dst, cell.hour), cell.count)
+	}
+	return k.appendDoubts(k.appendArrears(dst))
 }
 
 func (k *kept) read(c *cursor) {
@@ -389,5 +413,9 @@ func (k *kept) read(c *cursor) {
 	for i := range k.changes {
 		k.changes[i] = c.u32()
 	}
+	for i := range k.expired {
+		k.expired[i].hour, k.expired[i].count = c.u32(), c.u32()
+	}
 	k.readArrears(c)
+	k.readDoubts(c)
 }

@@ -242,10 +242,10 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 	})
 }
 
-func TestAnExportsCounterClosesKeptFramesOnlyForAnAddedMeter(t *testing.T) {
+func TestAnExportsCounterClosesNoKeptFrame(t *testing.T) {
 	for _, p := range allProfiles {
-		for rekey, want := range map[bool][]uint32{false: {200, 201}, true: count(0, 202)} {
-			r, m := newRig(t), newMeter(1, p, 200)
+		for _, rekey := range []bool{false, true} {
+			r, m, want := newRig(t), newMeter(1, p, 200), count(0, 202)
 			again := func() {
 				r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}, Replaces: []bool{rekey}}}})
 			}
@@ -269,6 +269,94 @@ func TestAnExportsCounterClosesKeptFramesOnlyForAnAddedMeter(t *testing.T) {
 			r.wantCounters(m, want...)
 			r.checkFollower()
 		}
+	}
+}
+
+func TestKeptFramesStayOwedUntilTheyAreSettled(t *testing.T) {
+	r, m, idle := newRig(t), newMeter(1, frame.Lean, 400), newMeter(2, frame.Lean, 400)
+	r.offer(r.heard(m, 100, 0))
+	wrong := m.clone()
+	wrong.Fport++
+	r.put(wrong)
+	r.put(idle)
+	r.run(holdAtMost)
+	r.wait(48 * time.Hour)
+	r.elect()
+	if len(r.state.kept.arrears) != 1 {
+		t.Errorf("the arrears are %v", r.state.kept.arrears)
+	}
+	r.put(m)
+	r.run(time.Second)
+	if v := r.offer(r.heard(m, 399, 0)); v.Reason != api.Reason_REASON_COUNTER_TOO_OLD {
+		t.Errorf("a frame from before the handover, which came after it, got %v", v)
+	}
+	r.wantCounters(m, 100)
+}
+
+func TestALoneOldFrameIsDeliveredWhenFarGuessesCannotBePaidFor(t *testing.T) {
+	r, m, stranger := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Lean, 0)
+	stranger.session.NwkSKey[9] = 1
+	r.leader.Budget = verify.NewBudget(0, 0)
+	r.put(m)
+	for _, fcnt := range append(count(0, 10), count(11, 400)...) {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	for salt := range byte(40) {
+		r.offer(r.heard(stranger, 20, salt))
+	}
+	old, jump := r.heard(m, 10, 0), r.heard(m, 5000, 0)
+	r.offer(old)
+	r.run(holdAtMost)
+	r.offer(jump)
+	r.run(holdAtMost)
+	if got := r.countersOf(m); len(got) != 400 || r.verdictOf(old).Outcome != api.Outcome_OUTCOME_CLEAN {
+		t.Errorf("%d readings, and the verdict %v", len(got), r.verdictOf(old))
+	}
+	if v := r.verdictOf(jump); v.Reason != api.Reason_REASON_UNCONFIRMED {
+		t.Errorf("a frame that waits for a second got %v", v)
+	}
+}
+
+// With round trips of 400 ms, twenty entries of live traffic are on their way at any time.
+func TestKeptFramesAreDeliveredBehindSlowCommits(t *testing.T) {
+	r, live, late := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.put(live)
+	r.offer(r.heard(late, 0, 0))
+	r.run(holdAtMost)
+	command, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{late.Meter}}}}).MarshalVT()
+	r.must(err)
+	r.leader.Execute(Nobody, command)
+	var onTheirWay [][]byte
+	for fcnt := range uint32(100) {
+		r.now += 20 * time.Millisecond
+		r.admit(r.heard(live, fcnt, 0))
+		onTheirWay = append(onTheirWay, r.nextEntry())
+		if len(onTheirWay) > 20 {
+			r.applyEntry(pop(&onTheirWay))
+		}
+	}
+	r.wantCounters(late, 0)
+}
+
+func TestOnlyNewStrangersAreNews(t *testing.T) {
+	r, strangers := newRig(t), uint64(20)
+	var news []int
+	for hour := range 13 * 24 {
+		if hour == 7*24 {
+			strangers = 30
+		}
+		for eui := range strangers {
+			r.offer(r.heard(newMeter(1+eui, frame.Plain, 0), uint32(hour), 0))
+		}
+		r.wait(time.Hour)
+		if k := r.state.Kept(); k.Expiry.IsNews() {
+			news = append(news, hour)
+		} else if hour == 71 || hour == 7*24+71 {
+			t.Errorf("at hour %d new frames expire unannounced: %+v", hour, k)
+		}
+	}
+	if slices.ContainsFunc(news, func(hour int) bool { return hour%(7*24) < 48 || hour%(7*24) > 96 }) || news[0] != 48 {
+		t.Errorf("the alert was on at the hours %v", news)
 	}
 }
 

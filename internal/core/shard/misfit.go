@@ -41,6 +41,15 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 	return api.Reason_REASON_BAD_TAG
 }
 
+func (l *Leader) hasTwinsAt(addr frame.DevAddr) bool {
+	for r := range l.state.sessions.find(uint64(addr)) {
+		if l.state.twins[r] {
+			return true
+		}
+	}
+	return false
+}
+
 // whyNoLayout returns the reason for a frame that is not intact, and whose size
 // no meter is registered with. Only in a sparse fleet does its address say that
 // it is a meter's.

@@ -98,14 +98,82 @@ func TestAPlainJumpWaitsForASecondFrame(t *testing.T) {
 	}
 }
 
-func TestAMeterThatIsSeldomHeardIsOneFrameBehind(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Plain, 0)
-	r.put(m)
-	for _, fcnt := range []uint32{0, 100, 200, 600} {
-		r.offer(r.heard(m, fcnt, 0))
-		r.run(time.Second)
+func TestAMeterThatIsSeldomHeardLosesNothingAndWaitsForNothing(t *testing.T) {
+	for _, step := range []uint32{33, 100, 300, 600, 5000} {
+		r, m := newRig(t), newMeter(1, frame.Plain, 7)
+		r.put(m)
+		var sent []uint32
+		for i := range uint32(4) {
+			r.wait(time.Duration(step) * 15 * time.Minute)
+			r.elect()
+			sent = append(sent, 7+(i+1)*step)
+			r.offer(r.heard(m, sent[i], 0))
+			r.wantCounters(m, sent...)
+		}
+		r.checkFollower()
 	}
-	r.wantCounters(m, 0, 100, 200)
+}
+
+func TestAMeterThatSendsOftenAndIsSeldomHeardWaitsOnlyAtFirst(t *testing.T) {
+	for _, step := range []uint32{33, 100, 600, 20_000} {
+		r, m := newRig(t), newMeter(1, frame.Plain, 0)
+		r.put(m)
+		for i, want := range []int{1, 1, 2, 4, 5, 6} {
+			r.offer(r.heard(m, uint32(i)*step, 0))
+			r.run(time.Second)
+			if got := r.countersOf(m); len(got) != want {
+				t.Fatalf("in steps of %d, frame %d left %v delivered", step, i, got)
+			}
+		}
+	}
+}
+
+func TestAMeterThatIsHeardAgainIsNoLongerOverdue(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	foreign, _ := falseMIC(&m, 30_000, 30_000)
+	r.put(m)
+	r.wait(24 * time.Hour)
+	for _, fcnt := range count(96, 136) {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	r.offer(foreign)
+	r.run(holdAtMost)
+	r.wantCounters(m, count(96, 136)...)
+}
+
+// A match beside a frame that waits would be believed within a pulse or two, and a failure sets off no look.
+func TestAFailureBesideAFrameThatWaitsIsChargedAsItComesByAnyLeader(t *testing.T) {
+	for _, jump := range []uint32{1000, 500_000} {
+		r, m, forger := newRig(t), newMeter(1, frame.Plain, 0), newMeter(1, frame.Plain, 0)
+		forger.session.NwkSKey[9] = 1
+		r.put(m)
+		r.offerFrom(1, r.heard(m, jump, 0))
+		r.run(holdAtMost)
+		r.elect()
+		for fcnt, want := range map[uint32]uint64{jump - 33: 0, jump - 32: 1, jump + 32: 1, jump + 33: 0} {
+			before := r.leader.Budget.Totals().PlainFailedTrials
+			r.offerFrom(2, r.heard(forger, fcnt, 0))
+			if got := r.leader.Budget.Totals().PlainFailedTrials - before; got != want {
+				t.Errorf("%d beside %d: %d trials were charged", fcnt, jump, got)
+			}
+		}
+	}
+}
+
+func TestNoElectionForgetsACharge(t *testing.T) {
+	r, forger, spent := newRig(t), newMeter(2, frame.Plain, 0), uint64(0)
+	for eui := uint64(1000); eui < 1500; eui++ {
+		r.put(newMeter(eui, frame.Plain, 0))
+		forger.session.Addr, forger.session.NwkSKey[9] = 0x26000000+frame.DevAddr(eui), 1
+		r.offerFrom(1, r.heard(forger, 0, 0))
+		if eui%50 == 49 { // all in one second
+			spent += r.leader.Budget.Totals().PlainFailedTrials
+			r.elect()
+		}
+	}
+	if spent != 320 {
+		t.Errorf("one station risked %d failed trials, and has half of a purse of 640", spent)
+	}
 }
 
 func TestTheLastFrameOfABurstAfterAJumpDoesNotWait(t *testing.T) {

@@ -49,8 +49,12 @@ func (s *State) put(put *control.Put) *control.Result {
 		if !ok {
 			return errTooManyKinds
 		}
+		inherits := s.modern() && (buried || len(endedTwins) > 0)
 		if !stored {
 			r = s.addRow(m, id)
+		}
+		if !stored && inherits { // so that it goes on from their counter, as the same meter would
+			le.PutUint32(s.sessions.edit(r)[4:], 0)
 		}
 		if !live && s.modern() {
 			s.takeOver(r, endedTwins)
@@ -60,7 +64,7 @@ func (s *State) put(put *control.Put) *control.Result {
 			s.tombstones.remove(grave)
 		}
 		s.start(r, m, number, keep.header)
-		if !stored && !buried && len(endedTwins) == 0 && flagged(put.Replaces, i) {
+		if !stored && !inherits {
 			s.owe(r)
 		}
 		if len(liveTwins) > 0 {
@@ -100,6 +104,9 @@ func (s *State) start(r row, m *api.Meter, kind uint16, keepHeader bool) {
 	}
 	if target.is(flagEnded) {
 		target[flagsAt] &^= flagEnded
+		if s.modern() {
+			target.hear(s.clock)
+		}
 		s.totals.sessions++
 		s.prefixes[target.addr().Prefix()]++
 	}

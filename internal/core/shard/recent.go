@@ -111,7 +111,7 @@ func (r *recent) age(now time.Duration) {
 	}
 }
 
-// matchAged is match, and tells the test whether a frame was verified in the last seconds.
+// matchAged is match, and tells the test whether a frame was verified in the last seconds, and is its session's latest.
 func (r *recent) matchAged(addr frame.NwkAddr, test func(verified []byte, lately bool) bool) (Finding, bool) {
 	const depth = 32 // bounds the cost at a crowded address
 	cell, found := r.cell(addr)
@@ -122,7 +122,7 @@ func (r *recent) matchAged(addr frame.NwkAddr, test func(verified []byte, lately
 		c, lately := cursor{data: r.ring[at%size:]}, at >= r.lately
 		at = c.u64()
 		f := c.finding()
-		if test(f.Frame, lately) {
+		if test(f.Frame, lately && !slices.ContainsFunc(newer, f.sharesSession)) {
 			if len(f.Repeat) > 0 && slices.ContainsFunc(newer, f.isBefore) {
 				f.Repeat = nil // its meter has moved on
 			}
@@ -132,6 +132,8 @@ func (r *recent) matchAged(addr frame.NwkAddr, test func(verified []byte, lately
 	}
 	return Finding{}, false
 }
+
+func (f *Finding) sharesSession(other Finding) bool { return other.Session == f.Session }
 
 func (f *Finding) isBefore(other Finding) bool {
 	return other.Session == f.Session && other.FCnt > f.FCnt

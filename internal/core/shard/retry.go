@@ -72,6 +72,7 @@ func (l *Leader) stepRetry(now time.Duration, work int) (used int) {
 			used += trials
 			if result != nil {
 				used += deliveryWork * len(r.current.frames)
+				l.saveCharges(now)
 				l.conclude(r.current, result, r.why)
 				r.current = nil
 			}
@@ -113,7 +114,7 @@ func (l *Leader) beginRetry(now time.Duration) {
 	case len(addrs) > 0:
 		k.retried = min(k.retried, covers)
 		l.gather(&Retry{addrs: addrs, why: why, covers: k.taken})
-	case sparse && len(l.inFlight) <= 1:
+	case sparse && kept.stepped >= k.writtenByRetry:
 		l.gather(&Retry{tidy: true, covers: k.taken})
 	default:
 		k.retried = k.taken
@@ -137,9 +138,11 @@ func (l *Leader) endRetry(now time.Duration) {
 	if r.failed {
 		k.later.patience = 0
 		for _, addr := range r.addrs {
+			l.keepOwing(addr)
 			l.postpone(addr)
 		}
 	}
+	k.writtenByRetry = k.written
 	k.retry, k.retried, k.retryFrom = nil, r.covers, now+pause+time.Duration(r.end-r.first)*pausePerFrame
 }
 
@@ -198,6 +201,10 @@ func (l *Leader) conclude(s *settling, result *verify.Settlement, why map[frame.
 	}
 	if plain {
 		l.keptStep(keptSettled, le.AppendUint32(nil, uint32(addr)), nil)
+	}
+	l.noteDoubts(result.Doubted)
+	if s.partial || len(result.Proven) < len(s.frames) {
+		l.keepOwing(addr)
 	}
 	switch {
 	case result.Starved:

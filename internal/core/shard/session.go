@@ -19,6 +19,7 @@ import (
 //	                                           80 kind (2)
 //	                                           82 accounted (2)
 //	                                           84 last reading's day (2)
+//	                                           86 when last heard (1)
 //
 // The first level stores only the first 80 bytes.
 //
@@ -29,7 +30,7 @@ import (
 type session []byte
 
 const (
-	sessionBytes = 86
+	sessionBytes = 87
 	windowBits   = 128
 
 	flagEnded      = 1 << 0
@@ -43,7 +44,7 @@ const (
 	// flagTwin says that another live session has its address and network key.
 	flagTwin = 1 << 7
 
-	kindAt, accountedAt, lastDayAt = 80, 82, 84
+	kindAt, accountedAt, lastDayAt, heardAt = 80, 82, 84, 86
 
 	profileAt, flagsAt, usualAt, trackedAt, recoveriesAt, digestsAt = 72, 73, 74, 76, 77, 78
 )

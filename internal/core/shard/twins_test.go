@@ -68,15 +68,38 @@ func TestAnEndedTwinHandsItsCountersOn(t *testing.T) {
 	}
 }
 
+func TestACorrectedEUIGetsTheFramesKeptMeanwhile(t *testing.T) {
+	for _, away := range []time.Duration{0, KeepEnded} {
+		r := newRig(t)
+		typo, right := twins()
+		r.put(newMeter(3, frame.Lean, 0))
+		r.put(typo)
+		r.send(right, 10, 11)
+		r.remove(typo)
+		r.wait(away)
+		r.send(right, 9, 11, 12, 13)
+		right.NextFcnt = 14 // as the network server has it by now
+		r.put(right)
+		r.run(time.Second)
+		r.wantCounters(right, 12, 13)
+	}
+}
+
 func TestStoredTwinsDeliverNothingUntilOneIsRemoved(t *testing.T) {
 	r := newFirstLevelRig(t)
 	typo, right := twins()
 	r.put(typo)
 	r.send(right, 10)
 	r.put(right)
+	if r.refusals(AppendReport(nil, r.heard(right, 11, 0), 1, 0)) != 1 {
+		t.Fatal("the first level took a frame that it can neither deliver nor keep")
+	}
 	for _, r.firstLevel = range []bool{true, false} {
 		r.elect()
-		got, totals := r.send(right, 10, 11), r.state.Totals()
+		if !r.firstLevel {
+			r.send(right, 10, 11)
+		}
+		got, totals := r.delivered()[1:], r.state.Totals()
 		if len(got) > 0 || totals.KeyConflicts != 2 || totals.KeyConflict.DevEui+totals.KeyConflict.OtherDevEui != 3 {
 			t.Fatalf("first level %t: delivered %v, with %v", r.firstLevel, got, totals)
 		}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -98,8 +99,26 @@ func (b *Budget) Clean(now time.Duration, from Station, l *frame.Layout, data []
 		return first
 	}
 	r := b.payer(now, from, l, farPurse, 0).try(data, meters, Far)
+	if r.Starved {
+		r.Behind, r.Doubtful = lookAround(l, data, meters)
+	}
 	r.Failed, r.Starved = r.Failed+first.Failed, false
 	return r
+}
+
+// lookAround reports whether a frame may have a counter that a meter has left unused, and
+// whether it has one, or one a few wraps ahead. That delivers nothing, so the trials carry no risk.
+func lookAround(l *frame.Layout, data []byte, meters []Meter) (behind, matched bool) {
+	counter := CounterOf(l, data)
+	for i := range meters {
+		guesses := meters[i].unusedBehind(l, data)
+		behind = behind || len(guesses) > 0
+		for wrap := range int64(nearWraps) {
+			guesses = append(guesses, uint32(counter.guess(meters[i].Next)+(wrap+1)*counter.wrap))
+		}
+		matched = matched || slices.ContainsFunc(guesses, func(fcnt uint32) bool { return l.Verify(data, meters[i].Session, fcnt) })
+	}
+	return behind, matched
 }
 
 // windowPayer returns who pays for some Window guesses on a clean copy. If their

@@ -13,6 +13,8 @@ const (
 	plainFarWraps, plainFarWrapsBehind = 16, 2
 	// A FarSearch looks this many times further for a counter that nobody knows.
 	unknownFactor = 16
+	// nearWraps of a frame with a tag are about ten days of readings.
+	nearWraps = 4
 )
 
 // far tries each meter's counters that are so many wraps from its Window, and
@@ -56,6 +58,15 @@ func (t *trials) far(wrap int64, thorough bool) bool {
 		}
 	}
 	return more
+}
+
+// unusedBehind returns the latest counters below the Window that a
+// frame with a tag may have and still be delivered. A Settler pays for them as for the Window.
+func (m *Meter) unusedBehind(l *frame.Layout, data []byte) []uint32 {
+	if m.Gaps == nil || l.Profile() == frame.Plain {
+		return nil
+	}
+	return m.Gaps.Matching(m.ID, l, data, nearWraps)
 }
 
 // FarSearch makes the Far guesses for one frame, a few at a time. What it finds

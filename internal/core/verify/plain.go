@@ -25,24 +25,22 @@ const (
 	old             // the same, but further back than plainBehind
 	expected        // it is just ahead of the last that was delivered
 	imported        // it is just ahead of the one that the meter was imported with
+	overdue         // it is further ahead, and the meter is Overdue
 	groundsCount
 
 	allGrounds grounds = 1<<groundsCount - 1
 )
 
-var plainShares = [groundsCount]float64{paired: 0.02, skipped: 0.05, old: 0.01, expected: 0.11, imported: 0.01}
+var plainShares = [groundsCount]float64{paired: 0.01, skipped: 0.05, old: 0.01, expected: 0.11, imported: 0.005, overdue: 0.015}
 
 const (
-	// PlainStep is the most that one plain frame can raise a meter's next counter by.
+	// PlainStep is the most that one plain frame can raise a meter's next counter by, unless it is Overdue.
 	PlainStep = 32
 
 	plainBehind = 512 // counters, which is five days of readings
 	micRisk     = 0x1p-32
 	// plainOpening is what each purse starts with, once in a shard's life: see AppendPlain.
-	plainOpening = 768 * micRisk
-	// contestedReserve is left alone by a station that hears a stranger at the
-	// address. However many strangers there are, other frames are still believed.
-	contestedReserve = plainOpening / 4
+	plainOpening = 640 * micRisk
 	// A frame needs an allowance of one trial for each meter at its address, or of
 	// this many. The purse is charged in full, so any excess is paid back.
 	mostStaked = 64
@@ -55,7 +53,7 @@ const (
 type plainPurses struct {
 	risk    [groundsCount]purse
 	work    purse
-	changed bool // since AppendPlain
+	unsaved []byte // the charges since AppendPlain or AppendCharges
 	// charged has the failed trials that are paid for: the same one is no new
 	// risk. contested has the stations that heard a stranger near a meter's counter.
 	charged, contested Seen
@@ -90,6 +88,8 @@ type guess struct {
 // groundsFor returns what a meter's own counters say for one that is open.
 func groundsFor(m *Meter, fcnt uint32) grounds {
 	switch gap := int64(fcnt) - int64(m.Next); {
+	case gap >= PlainStep && m.Overdue:
+		return 1 << overdue
 	case gap >= PlainStep || !m.open(fcnt):
 		return 0
 	case gap < -plainBehind:
@@ -120,7 +120,8 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 			continue
 		}
 		g := guess{i, uint32(fcnt), p.matches(f.Layout, f.Data, m.Session, uint32(fcnt)), groundsFor(m, uint32(fcnt))}
-		p.guesses, nearby = append(p.guesses, g), nearby || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
+		p.guesses = append(p.guesses, g)
+		nearby = nearby || m.Overdue || max(fcnt-int64(m.Next), int64(m.Next)-fcnt) <= plainBehind
 		if g.matched {
 			match, r.Meter, r.FCnt = g, i, g.fcnt
 			matches++
@@ -129,31 +130,68 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 	addr := uint64(f.Layout.Addr(f.Data))
 	var contested grounds
 	if p.contested.Has(nil, addr, f.Station) {
-		contested = allGrounds
+		contested = allGrounds &^ (1 << paired)
 	}
 	switch matches {
 	case 0:
+		contested |= p.guessBesideDoubted(f)
 		r.Failed = b.charge(now, f, p.guesses, contested)
 		p.work.spend(f.Station, float64(len(f.Meters)))
 		if nearby {
 			p.contested.Add(nil, addr, f.Station)
 		}
 	case 1: // a counter that is used delivers nothing, so it needs no grounds
-		r.OK = !f.Meters[r.Meter].open(r.FCnt) || p.affordable(now, f, match.grounds, contested) != 0
+		r.OK = !f.Meters[r.Meter].open(r.FCnt) || p.payers(now, f, match, contested) != 0
 	}
 	r.Doubtful = matches > 0 && !r.OK
 	return r
 }
 
-// affordable returns those of some grounds on which a frame may be believed. It
-// must not depend on whether the frame matched.
-func (p *plainPurses) affordable(now time.Duration, f Frame, wanted, contested grounds) (all grounds) {
-	for which := range p.risk {
-		bit, reserve := grounds(1)<<which, 0.0
-		if contested&bit != 0 {
-			reserve = contestedReserve
+// guessBesideDoubted adds the guesses with which a frame that has failed would have
+// made a pair. A match sets off a Settler and a failure does not, so it must pay now.
+// The result says whether its station has lately heard another such frame.
+func (p *plainPurses) guessBesideDoubted(f Frame) (contested grounds) {
+	counter, before := CounterOf(f.Layout, f.Data), len(p.guesses)
+	for i := range f.Meters {
+		m := &f.Meters[i]
+		if m.Gaps == nil {
+			continue
 		}
-		if wanted&bit != 0 && p.risk[which].available(now, f.Station, reserve) >= float64(min(len(f.Meters), mostStaked))*micRisk {
+		waiting, ok := m.Gaps.Doubted(m.ID)
+		fcnt := counter.guess(waiting)
+		if apart := max(fcnt-int64(waiting), int64(waiting)-fcnt); ok && apart > 0 && apart <= PlainStep && fcnt <= math.MaxUint32 && m.open(uint32(fcnt)) {
+			p.guesses = append(p.guesses, guess{meter: i, fcnt: uint32(fcnt), grounds: 1 << paired})
+		}
+	}
+	if len(p.guesses) > before && !p.contested.Add([]byte{paired}, uint64(f.Layout.Addr(f.Data)), f.Station) {
+		return 1 << paired
+	}
+	return 0
+}
+
+// reserve returns what a guess must leave in a purse. A station that hears a stranger
+// at the address leaves more, so that however many strangers there are, other frames are
+// still believed. As the overdue purse runs low, the longest jumps are the first to go.
+func reserve(which int, contested bool, ahead uint32) (part float64) {
+	if which == overdue {
+		part = 0.04 * float64(bits.Len32(ahead/PlainStep/2))
+	}
+	switch {
+	case contested && which == overdue:
+		part += 0.5
+	case contested:
+		part += 0.25
+	}
+	return part * plainOpening
+}
+
+// payers returns those of a guess's grounds on which it may be believed. It
+// must not depend on whether the frame matched.
+func (p *plainPurses) payers(now time.Duration, f Frame, g guess, contested grounds) (all grounds) {
+	stake := float64(min(len(f.Meters), mostStaked)) * micRisk
+	for which := range p.risk {
+		bit := grounds(1) << which
+		if g.grounds&bit != 0 && p.risk[which].available(now, f.Station, reserve(which, contested&bit != 0, g.fcnt-f.Meters[g.meter].Next)) >= stake {
 			all |= bit
 		}
 	}
@@ -164,19 +202,20 @@ func (p *plainPurses) affordable(now time.Duration, f Frame, wanted, contested g
 // matched, and returns their number.
 func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested grounds) (paid int) {
 	p := &b.plain
-	affordable := p.affordable(now, f, allGrounds, contested)
+	payers := make([]grounds, 0, 16) // as they stand before any is charged
 	for _, g := range guesses {
+		payers = append(payers, p.payers(now, f, g, contested))
+	}
+	for i, g := range guesses {
 		trial := uint64(f.Meters[g.meter].ID)<<32 | uint64(g.fcnt)
-		switch payers := g.grounds & affordable; {
-		case payers != 0 && p.charged.Add(f.Data, trial, 0):
-			p.risk[bits.TrailingZeros8(uint8(payers))].spend(f.Station, micRisk)
-			p.changed = true
+		switch {
+		case payers[i] != 0 && p.charged.Add(f.Data, trial, 0):
+			p.enter(debit{purse: bits.TrailingZeros8(uint8(payers[i])), station: f.Station})
 			paid++
-		// A false match is found as soon as its frame comes, but a failure only at
-		// the next look. A station must not gain by being shut out in between.
-		case payers == 0 && g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):
-			p.risk[paired].owe(f.Station, micRisk)
-			p.changed = true
+		// A meter has one Doubted counter. Beside another, a failure is found only at
+		// the next look, and a station must not gain by being shut out in between.
+		case payers[i] == 0 && g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):
+			p.enter(debit{purse: paired, station: f.Station, onlyOwed: true})
 		}
 	}
 	b.totals.PlainFailedTrials += uint64(paid)

@@ -3,6 +3,7 @@ package verify_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ type unused func(fcnt uint32) bool
 func (u unused) Open(_, fcnt uint32) bool { return u(fcnt) }
 
 func (unused) Matching(uint32, *frame.Layout, []byte, int) []uint32 { return nil }
+
+func (unused) Doubted(uint32) (uint32, bool) { return 0, false }
 
 func bare(m verify.Meter, fcnt uint32) []byte {
 	data, _ := frame.AppendPHYPayload(nil, m.Session, frame.Uplink{FCnt: fcnt, NoPort: true})
@@ -94,6 +97,17 @@ func TestPlainsChargesMatchTheWrongDeliveriesOfAShortenedMIC(t *testing.T) {
 			}
 			return false
 		},
+		"for a meter that is overdue": func(b *verify.Budget, m verify.Meter, forged []byte) bool {
+			m.Overdue = true
+			r := b.Clean(0, 1, plain, forged, []verify.Meter{m})
+			return r.OK && (r.FCnt >= m.Next || m.Gaps.Open(0, r.FCnt))
+		},
+		"before a true frame far ahead": func(b *verify.Budget, m verify.Meter, forged []byte) bool {
+			meters := []verify.Meter{m}
+			return slices.ContainsFunc(settle(b, []verify.Frame{{plain, forged, 1, meters}, {plain, bare(m, m.Next+560), 2, meters}}).Proven, func(p verify.Proven) bool {
+				return p.Frame == 0 && (p.FCnt >= m.Next || m.Gaps.Open(0, p.FCnt))
+			})
+		},
 	} {
 		var charged, wrong, unchecked float64
 		for range rounds {
@@ -156,11 +170,41 @@ func TestPlainStaysUnderItsShareWithStrangersAndAForger(t *testing.T) {
 			t.Fatalf("after %v an honest frame got %+v", now, r)
 		}
 	}
-	const opening, share = 5 * 768 * 0x1p-32, 0.2
+	const opening, share = 6 * 640 * 0x1p-32, 0.2
 	risk, limit := b.Totals().PlainRisk, opening+share*verify.RiskPerTransmission*30_000/shards*days*86_400
 	t.Logf("%d failed trials, or %.2g wrong deliveries a year in the cluster", b.Totals().PlainFailedTrials, risk*shards*365/days)
 	if risk > limit || risk < limit/10 {
 		t.Errorf("a risk of %g, with a cap of %g", risk, limit)
+	}
+}
+
+// One shard of 48 for a year, in which a hundredth of the meters are overdue. Strangers are 0.1% of the
+// traffic. Those that keep their addresses must cost overdue meters nothing, and others only the longest jumps.
+func TestOverdueMetersAreBelievedAmongStrangers(t *testing.T) {
+	const strangersAnHour = 3600 * 30.0 / 48 * (27e6 / (1 << 25)) / 100
+	for _, c := range []struct {
+		addresses int // of those strangers
+		believed  uint32
+	}{{5, 30_000}, {1 << 24, 250}} {
+		random, b := rand.New(rand.NewPCG(1, 2)), verify.NewBudget(0, 30_000/48)
+		overdue := func(addr int) verify.Meter {
+			m := meter(frame.Plain, 1, 100_000)
+			m.Session.Addr, m.Overdue = m.Session.Addr+frame.DevAddr(addr), true
+			return m
+		}
+		honest, stranger := overdue(1<<24), meter(frame.Plain, 2, 0)
+		for now := time.Duration(0); now < 365*24*time.Hour; now += time.Hour {
+			for range int(math.Round(strangersAnHour)) {
+				addr := random.IntN(c.addresses)
+				m := overdue(addr)
+				stranger.Session.Addr = m.Session.Addr
+				b.Clean(now, verify.Station(addr%1800), plain, bare(stranger, random.Uint32()), []verify.Meter{m})
+			}
+			if !b.Clean(now, 9999, plain, bare(honest, honest.Next+c.believed), []verify.Meter{honest}).OK {
+				t.Fatalf("with strangers at %d addresses, a jump of %d waited after %v", c.addresses, c.believed, now)
+			}
+		}
+		t.Logf("%d addresses: %d failed trials", c.addresses, b.Totals().PlainFailedTrials)
 	}
 }
 
@@ -188,7 +232,7 @@ func TestNoRestartRenewsPlainsPurses(t *testing.T) {
 		forger.Session.Addr = m.Session.Addr
 		b.Clean(0, 1, plain, bare(forger, 1000), []verify.Meter{m})
 	}
-	if !b.PlainChanged() || b.Totals().PlainFailedTrials != 384 {
+	if !b.PlainChanged() || b.Totals().PlainFailedTrials != 320 {
 		t.Fatalf("one station spent %+v", b.Totals())
 	}
 	saved := b.AppendPlain(nil, 0)

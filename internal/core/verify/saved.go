@@ -13,9 +13,46 @@ import (
 // little-endian, with amounts as IEEE 754 doubles:
 //
 //	| level | rate | income since debts were reduced | debtors | each: station, debt |
+//
+// Later charges may follow the last purse:
+//
+//	| purse, with bit 8 set if the trial is only owed | station |
 
-// PlainChanged reports whether plain's purses were charged since AppendPlain.
-func (b *Budget) PlainChanged() bool { return b.plain.changed }
+// debit is the price of one failed trial.
+type debit struct {
+	purse    int
+	station  Station
+	onlyOwed bool
+}
+
+const onlyOwedBit = 1 << 8
+
+func (p *plainPurses) apply(d debit) {
+	if d.onlyOwed {
+		p.risk[d.purse].owe(d.station, micRisk)
+	} else {
+		p.risk[d.purse].spend(d.station, micRisk)
+	}
+}
+
+func (p *plainPurses) enter(d debit) {
+	p.apply(d)
+	first := uint64(d.purse)
+	if d.onlyOwed {
+		first |= onlyOwedBit
+	}
+	p.unsaved = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(p.unsaved, first), d.station)
+}
+
+// PlainChanged reports whether plain's purses were charged since AppendPlain or AppendCharges.
+func (b *Budget) PlainChanged() bool { return len(b.plain.unsaved) > 0 }
+
+// AppendCharges appends what brings the last saved purses up to date, if it is put after them.
+func (b *Budget) AppendCharges(dst []byte) []byte {
+	dst = append(dst, b.plain.unsaved...)
+	b.plain.unsaved = nil
+	return dst
+}
 
 // AppendPlain appends plain's purses as they are now.
 func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
@@ -36,7 +73,7 @@ func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 			word(math.Float64bits(p.debts[station]))
 		}
 	}
-	b.plain.changed = false
+	b.plain.unsaved = nil
 	return dst
 }
 
@@ -44,8 +81,9 @@ func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) {
 	word := func() (w uint64) {
 		if len(saved) >= 8 {
-			w, saved = binary.LittleEndian.Uint64(saved), saved[8:]
+			w = binary.LittleEndian.Uint64(saved)
 		}
+		saved = saved[min(8, len(saved)):]
 		return w
 	}
 	for i := 0; i < groundsCount && len(saved) > 0; i++ {
@@ -59,5 +97,9 @@ func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) {
 		p.advance(now) // with no overflow, which the last leader has had
 		p.rate, p.overflow = b.plain.risk[i].rate, b.plain.risk[i].overflow
 		b.plain.risk[i] = p
+	}
+	for len(saved) >= 16 {
+		first := word()
+		b.plain.apply(debit{int(first % onlyOwedBit % groundsCount), word(), first&onlyOwedBit != 0})
 	}
 }

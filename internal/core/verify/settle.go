@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -29,6 +30,7 @@ type Proven struct {
 // Settlement is what became of some frames.
 type Settlement struct {
 	Proven  []Proven // lowest counter first
+	Doubted []Match  // of each meter with plain frames that match and must wait, the highest
 	Unknown []int    // the frames that no guess matched
 	Starved bool     // some guesses could not be paid for, and are worth making later
 }
@@ -53,7 +55,7 @@ type Settler struct {
 	choices     []choice // scratch
 }
 
-// NewSettler returns a Settler that has yet to make its first Step.
+// NewSettler returns a Settler that has yet to make its first Step. The frames are in the order that they came.
 func (b *Budget) NewSettler(frames []Frame, leads []Match) *Settler {
 	s := &Settler{
 		budget: b, frames: frames, leads: leads, guesses: make([][]guess, len(frames)),
@@ -159,6 +161,9 @@ func (s *Settler) untried(i int) []choice {
 		for _, next := range s.reached[f.Meters[m].ID] {
 			around(m, next)
 		}
+		for rank, fcnt := range f.Meters[m].unusedBehind(f.Layout, f.Data) {
+			choices = append(choices, choice{guess{meter: m, fcnt: fcnt}, 4*Behind + rank})
+		}
 	}
 	s.choices = choices
 	slices.SortFunc(choices, func(a, b choice) int {
@@ -213,15 +218,15 @@ func (s *Settler) tryFar() bool {
 	return false
 }
 
-// hasNeighbour reports whether a frame matched a meter at another counter, at most so far below or above.
-func (s *Settler) hasNeighbour(meter, fcnt, below, above uint32) bool {
+// hasNeighbour reports whether a frame matched a meter at another counter, at most so far away.
+func (s *Settler) hasNeighbour(meter, fcnt, within uint32) bool {
 	counters := s.matched[meter]
 	at, same := slices.BinarySearch(counters, fcnt)
 	after := at
 	if same {
 		after++
 	}
-	return at > 0 && fcnt-counters[at-1] <= below || after < len(counters) && counters[after]-fcnt <= above
+	return at > 0 && fcnt-counters[at-1] <= within || after < len(counters) && counters[after]-fcnt <= within
 }
 
 // judgeTagged takes every match that was paid for. A lead was not, so it needs a neighbour.
@@ -232,8 +237,9 @@ func (s *Settler) judgeTagged() {
 		}
 		g := s.guesses[i][0]
 		m := &f.Meters[g.meter]
-		onlyALead := slices.Contains(s.leads, Match{m.ID, g.fcnt}) && CounterOf(f.Layout, f.Data).guess(m.Next) != int64(g.fcnt)
-		if !onlyALead || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind, Behind) {
+		onlyALead := slices.Contains(s.leads, Match{m.ID, g.fcnt}) && CounterOf(f.Layout, f.Data).guess(m.Next) != int64(g.fcnt) &&
+			!slices.Contains(m.unusedBehind(f.Layout, f.Data), g.fcnt)
+		if !onlyALead || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind) {
 			s.prove(i, g)
 		}
 	}
@@ -265,13 +271,17 @@ func (n strangers) contested() (g grounds) {
 // judgePlain takes the matches that it can believe, and pays for the failures
 // that it would have.
 func (s *Settler) judgePlain() {
-	heard := map[Station]strangers{}
-	for i, f := range s.frames {
-		if f.Layout.Profile() != frame.Plain {
-			continue
+	heard, later := map[Station]strangers{}, map[uint32][]uint32{}
+	for i, f := range slices.Backward(s.frames) {
+		if f.Layout.Profile() == frame.Plain {
+			s.weigh(f, s.guesses[i], later)
 		}
-		s.weigh(f, s.guesses[i])
-		if !s.hasMatch(i) {
+		if s.hasMatch(i) {
+			g := s.guesses[i][0]
+			meter := f.Meters[g.meter].ID
+			at, _ := slices.BinarySearch(later[meter], g.fcnt)
+			later[meter] = slices.Insert(later[meter], at, g.fcnt)
+		} else if f.Layout.Profile() == frame.Plain {
 			heard[f.Station] = heard[f.Station].plus(s.guesses[i], 1)
 		}
 	}
@@ -286,30 +296,48 @@ func (s *Settler) judgePlain() {
 		}
 		first := guesses[0]
 		open := slices.DeleteFunc(guesses, func(g guess) bool { return !f.Meters[g.meter].open(g.fcnt) })
-		if len(open) == 0 {
+		switch {
+		case len(open) == 0:
 			s.prove(i, first)
-		} else if len(open) == 1 && s.budget.plain.affordable(s.now, f, open[0].grounds, heard[f.Station].contested()) != 0 {
+		case len(open) == 1 && s.budget.plain.payers(s.now, f, open[0], heard[f.Station].contested()) != 0:
 			s.prove(i, open[0])
+		default:
+			s.doubt(Match{f.Meters[open[0].meter].ID, open[0].fcnt})
 		}
+	}
+}
+
+func (s *Settler) doubt(m Match) {
+	all := s.result.Doubted
+	if i := slices.IndexFunc(all, func(other Match) bool { return other.Meter == m.Meter }); i >= 0 {
+		all[i].FCnt = max(all[i].FCnt, m.FCnt)
+	} else {
+		s.result.Doubted = append(all, m)
 	}
 }
 
 // weigh gives each guess its grounds. That a counter is expected counts only as
 // a frame arrives, or the meter is Unproven: its counter comes to that of any frame
-// that waits long enough.
-func (s *Settler) weigh(f Frame, guesses []guess) {
+// that waits long enough. Nor is being overdue a ground for a second look.
+//
+// A higher counter at any distance vouches for a frame, even if it must wait itself. But
+// it must be among those that came later, which set off a look whether this one matched or not.
+func (s *Settler) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
 	for i := range guesses {
 		g := &guesses[i]
 		m := &f.Meters[g.meter]
-		g.grounds = groundsFor(m, g.fcnt) &^ (1 << expected)
+		g.grounds = groundsFor(m, g.fcnt) &^ (1<<expected | 1<<overdue)
 		if !m.open(g.fcnt) {
 			continue
 		}
-		if s.hasNeighbour(m.ID, g.fcnt, PlainStep, PlainStep) {
+		if s.hasNeighbour(m.ID, g.fcnt, PlainStep) {
 			g.grounds |= 1 << paired
 		}
-		if s.hasNeighbour(m.ID, g.fcnt, 0, plainBehind) { // which may have to wait itself
+		higher := later[m.ID][sort.Search(len(later[m.ID]), func(i int) bool { return later[m.ID][i] > g.fcnt }):]
+		if len(higher) > 0 && higher[0]-g.fcnt <= plainBehind {
 			g.grounds |= 1 << skipped
+		} else if len(higher) > 0 {
+			g.grounds |= 1 << old
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Meter struct {
 	Unproven bool
 	// CounterUnknown says that Next is 0 only for want of a figure.
 	CounterUnknown bool
+	// Overdue says that it is a plain meter whose counter may well have run on unheard.
+	Overdue bool
 	// Gaps knows the counters below Next. If it is nil, all are used.
 	Gaps Gaps
 }
@@ -30,6 +32,8 @@ type Gaps interface {
 	Open(meter, fcnt uint32) bool
 	// Matching lists those that an intact frame may have, newest first.
 	Matching(meter uint32, l *frame.Layout, data []byte, limit int) []uint32
+	// Doubted returns the highest of a meter's counters that a Settlement has left so.
+	Doubted(meter uint32) (fcnt uint32, ok bool)
 }
 
 // open reports whether a frame with this counter would be delivered.
@@ -67,8 +71,10 @@ type Result struct {
 	FCnt    uint32 // the full counter, if OK. It may be old or already delivered.
 	Failed  int    // tag trials that failed
 	Starved bool   // the allowance ran out with guesses left to try
-	// Doubtful says that a plain frame's MIC matched, and that this is not enough.
+	// Doubtful says that a frame matched, and that this is not enough.
 	Doubtful bool
+	// Behind says that some guesses at unused counters went unpaid, and that a Settler should make them.
+	Behind bool
 }
 
 // Try looks for the sender of an intact frame among the meters at its address,

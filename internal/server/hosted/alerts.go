@@ -18,8 +18,6 @@ import (
 const (
 	// leastDiskPerShard leaves room beside the segments in which its feeds end.
 	leastDiskPerShard = 20 << 20
-	// warnBefore is how long the alert comes before a kept frame expires.
-	warnBefore = 24 * time.Hour
 	// tellDropsFor is how long the alert outlasts the last frame that found no room.
 	tellDropsFor = time.Hour
 )
@@ -83,13 +81,12 @@ func damageAlerts(set *Set) []string {
 
 // keptAlerts warns, for the shards that this node leads, before any kept frame is lost.
 func keptAlerts(set *Set) (alerts []string) {
-	var oldest, fullest shard.Kept
+	var fullest shard.Kept
+	var expiry shard.Expiry
 	dropping, room := false, set.env.keptRoom()
 	for _, s := range set.Shards() {
 		if sum := s.summary.Load(); s.Replica.Status().Leading {
-			if sum.kept.Oldest > oldest.Oldest {
-				oldest = sum.kept
-			}
+			expiry = expiry.Plus(sum.kept.Expiry)
 			if sum.kept.Claimed() > fullest.Claimed() {
 				fullest = sum.kept
 			}
@@ -104,9 +101,9 @@ func keptAlerts(set *Set) (alerts []string) {
 		alerts = append(alerts, fmt.Sprintf("Frames that wait for their meters' keys take %s of a shard's %s, most of all station %s's, whose next ones are dropped first. %s",
 			humanize.Bytes(fullest.Bytes), humanize.Bytes(room), frame.EUI64(fullest.Heaviest), remedy))
 	}
-	if oldest.Oldest > shard.KeepFor-warnBefore {
-		alerts = append(alerts, fmt.Sprintf("Frames have waited %.0f hours for their meters' keys, and are dropped after %.0f. If they are the fleet's, import the missing meters.",
-			oldest.Oldest.Hours(), shard.KeepFor.Hours()))
+	if expiry.IsNews() {
+		alerts = append(alerts, fmt.Sprintf("Frames that have waited %.0f hours for their meters' keys are dropped within a day: %d, against %d in the last day. If they are the fleet's, import the missing meters.",
+			(shard.KeepFor-shard.WarnBefore).Hours(), expiry.Expiring, expiry.Expired))
 	}
 	return alerts
 }

@@ -64,6 +64,7 @@ func (s *Shard) summarizeKept(now *summary) {
 	was, room := s.summary.Load(), s.env.keptRoom()
 	now.kept, now.droppedAt = s.state.Kept(), was.droppedAt
 	now.totals.KeptOldestS, now.totals.KeptRoomUsed = now.kept.Oldest.Seconds(), float64(now.kept.Claimed())/float64(room)
+	now.totals.KeptExpiring = now.kept.Expiry.Expiring
 	if s.term != nil {
 		s.term.leader.KeptRoom = room
 	}

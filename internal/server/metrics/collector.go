@@ -96,14 +96,16 @@ func (e emitter) groups(s *api.NodeStatus) {
 }
 
 func (e emitter) kept(s *api.NodeStatus, c counts) {
-	var waiting, oldest, used float64
+	var waiting, expiring, oldest, used float64
 	for _, r := range s.Replicas {
 		if r.Leader == s.Id {
 			waiting += float64(r.Totals.GetKeptWaiting())
+			expiring += float64(r.Totals.GetKeptExpiring())
 			oldest, used = max(oldest, r.Totals.GetKeptOldestS()), max(used, r.Totals.GetKeptRoomUsed())
 		}
 	}
 	e.gauge("reweave_kept_frames", "Intact frames that wait for their keys or a second frame, in the shards that this node leads.", waiting)
+	e.gauge("reweave_kept_expiring_frames", "Those of them that expire within 24 hours.", expiring)
 	e.gauge("reweave_kept_oldest_seconds", "How long the oldest of them has waited.", oldest)
 	e.gauge("reweave_kept_room_used_ratio", "The most of its room for them that any station has used. At 1 its frames are dropped.", used)
 	for outcome, frames := range map[string]uint64{"delivered": c.keptDelivered, "expired": c.keptExpired, "dropped": c.keptDropped} {

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// What a shard knows of plain meters whose counters jump: which are overdue, so
+// that one frame is enough, and which have a kept frame that waits for a second.
+
+// heardUnit is the step of a session's time of hearing, which wraps after 42 days.
+const heardUnit = 4 * time.Hour
+
+func (s session) hear(clock time.Duration) { s[heardAt] = byte(clock / heardUnit) }
+
+// overdue reports whether a plain meter has been silent for 4 to 8 hours, in which it may have sent
+// verify.PlainStep frames, or has lately been heard at most one time in four.
+func (s session) overdue(clock time.Duration) bool {
+	heard, sent := bits.OnesCount64(le.Uint64(s[24:]))+bits.OnesCount64(le.Uint64(s[32:])), int(s[trackedAt])
+	seldom := heard > 0 && sent >= verify.PlainStep && 4*heard <= sent
+	return s.profile() == frame.Plain && (seldom || byte(clock/heardUnit)-s[heardAt] >= 2)
+}
+
+// doubt is the highest counter of a session's kept plain frames that match, and must wait.
+type doubt struct{ fcnt, untilMinutes uint32 }
+
+func (g openGaps) Doubted(meter uint32) (uint32, bool) {
+	d, ok := g.kept.doubts[row(meter)]
+	return d.fcnt, ok
+}
+
+func (l *Leader) noteDoubts(matches []verify.Match) {
+	for _, m := range matches {
+		if known, ok := l.state.kept.doubts[row(m.Meter)]; !ok || known.fcnt != m.FCnt {
+			l.keptStep(keptDoubt, le.AppendUint32(le.AppendUint32(nil, m.Meter), m.FCnt), nil)
+		}
+	}
+}
+
+func (k *kept) doubt(r row, fcnt uint32, clock time.Duration) {
+	if k.doubts == nil {
+		k.doubts = map[row]doubt{}
+	}
+	k.doubts[r] = doubt{fcnt, minutes(clock + KeepFor)}
+}
+
+func (s *State) forgetDoubts() {
+	maps.DeleteFunc(s.kept.doubts, func(r row, d doubt) bool {
+		return d.untilMinutes < minutes(s.clock) || int(r) >= s.sessions.rows || s.counter(r, d.fcnt) != counterOpen
+	})
+}
+
+// appendDoubts appends a counted list, each | row (4) | counter (4) | until, minutes (4) |.
+func (k *kept) appendDoubts(dst []byte) []byte {
+	dst = appendWords(dst, uint64(len(k.doubts)))
+	for _, r := range slices.Sorted(maps.Keys(k.doubts)) {
+		dst = le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, uint32(r)), k.doubts[r].fcnt), k.doubts[r].untilMinutes)
+	}
+	return dst
+}
+
+func (k *kept) readDoubts(c *cursor) {
+	k.doubts = map[row]doubt{}
+	c.counted(func() {
+		r := row(c.u32())
+		k.doubts[r] = doubt{c.u32(), c.u32()}
+	})
+}
