@@ -78,9 +78,12 @@ type restoreCmd struct {
 	Dir   string   `arg:"" help:"A new directory for the cluster's files."`
 	Nodes []string `arg:"" optional:"" name:"node" help:"Three or more of HOST:PORT or HOST:PORT@ZONE. Default: those of the lost nodes."`
 
-	Postgres      string   `xor:"repeats" placeholder:"URL" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again."`
+	Postgres      string   `xor:"postgres" placeholder:"URL" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again."`
 	Table         []string `default:"reweave_readings" help:"Its tables of readings."`
-	AcceptRepeats bool     `xor:"repeats" help:"Go without a database. A reading that was delivered after the backup may be delivered again."`
+	AcceptRepeats bool     `xor:"postgres,kafka" help:"Go without a database or topic. A reading that was delivered after the backup may be delivered again."`
+
+	Kafka      []string `group:"Kafka" xor:"kafka" placeholder:"HOST:PORT" help:"The brokers of 'forward kafka', for the same purpose as --postgres."`
+	kafkaFlags `group:"Kafka"`
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
@@ -98,9 +101,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return failed(err)
 	}
-	if c.Postgres == "" && !c.AcceptRepeats {
+	if c.Postgres == "" && c.Kafka == nil && !c.AcceptRepeats {
 		return failed(errors.New("the backup does not know which readings were delivered after it. " +
-			"Give --postgres URL to learn that from the forwarder's table, or else --accept-repeats"))
+			"Give --postgres URL or --kafka BROKERS to learn that from a forwarder's table or topic, or else --accept-repeats"))
 	}
 	var witnesses []backup.Witness
 	for i := 0; c.Postgres != "" && i < len(c.Table); i++ {
@@ -115,13 +118,25 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		defer stored.Close(ctx)
 		witnesses = append(witnesses, stored)
 	}
+	if c.Kafka != nil {
+		topic, err := c.topicAt(c.Kafka)
+		if err != nil {
+			return failed(err)
+		}
+		stored, err := topic.OpenStored(ctx, from.Authority.Cluster(), from.Taken, filepath.Dir(filepath.Clean(c.Dir)))
+		if err != nil {
+			return failed(err)
+		}
+		defer stored.Close()
+		witnesses = append(witnesses, stored)
+	}
 	made, err := from.Restore(ctx, provision.Dir(c.Dir), parseNodes(c.Nodes), witnesses)
 	if err != nil {
 		return failed(err)
 	}
 	fmt.Printf("The backup is of %s, and has %s sessions.\n", from.Taken.UTC().Format(time.RFC3339), humanize.Comma(int64(made.Sessions)))
 	if len(witnesses) > 0 {
-		fmt.Printf("The database has %s later readings, which will not be delivered again.\n", humanize.Comma(int64(made.Witnessed)))
+		fmt.Printf("The forwarders stored %s later readings, which will not be delivered again.\n", humanize.Comma(int64(made.Witnessed)))
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
 	fmt.Println("Then repeat every revocation, removal and import that came after the backup.")

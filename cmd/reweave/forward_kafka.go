@@ -11,28 +11,36 @@ import (
 	"fernmoor.example/reweave/internal/forward/kafka"
 )
 
-type forwardKafkaCmd struct {
-	sourceFlags
-	Brokers []string `arg:"" help:"HOST:PORT of one or more brokers."`
-	Topic   string   `default:"reweave.readings" help:"Topic for the readings, made if need be, with its cursors in TOPIC.cursors."`
-	TLS     bool     `help:"Use TLS. --ca and --cert imply it."`
+type kafkaFlags struct {
+	Topic string `default:"reweave.readings" help:"Topic of the readings, with its cursors in TOPIC.cursors."`
+	TLS   bool   `help:"Use TLS. --ca and --cert imply it."`
 	tlsFlags
 	User string `help:"SASL user. The password goes in REWEAVE_KAFKA_PASSWORD."`
 	SASL string `default:"scram-sha-512" enum:"scram-sha-512,scram-sha-256,plain" help:"SASL mechanism: ${enum}."`
+}
+
+func (c *kafkaFlags) topicAt(brokers []string) (*kafka.Topic, error) {
+	secure, err := c.tls()
+	if err != nil {
+		return nil, err
+	}
+	if c.TLS && secure == nil {
+		secure = new(tls.Config)
+	}
+	return kafka.New(kafka.Config{Brokers: brokers, Topic: c.Topic, TLS: secure, Mechanism: c.SASL, User: c.User, Password: os.Getenv("REWEAVE_KAFKA_PASSWORD")})
+}
+
+type forwardKafkaCmd struct {
+	sourceFlags
+	Brokers []string `arg:"" help:"HOST:PORT of one or more brokers."`
+	kafkaFlags
 }
 
 func (c *forwardKafkaCmd) Run(ctx context.Context) error {
 	if c.Share != (client.Share{}) {
 		return errors.New("a topic has one forwarder at a time, so --share does not apply")
 	}
-	secure, err := c.tls()
-	if err != nil {
-		return err
-	}
-	if c.TLS && secure == nil {
-		secure = new(tls.Config)
-	}
-	topic, err := kafka.New(kafka.Config{Brokers: c.Brokers, Topic: c.Topic, TLS: secure, Mechanism: c.SASL, User: c.User, Password: os.Getenv("REWEAVE_KAFKA_PASSWORD")})
+	topic, err := c.topicAt(c.Brokers)
 	if err != nil {
 		return err
 	}

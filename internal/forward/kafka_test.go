@@ -63,12 +63,16 @@ func (c *committed) count() int {
 	return len(c.seen)
 }
 
-// The broker is franz-go's in-process one.
-func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
+// startKafka starts franz-go's in-process broker.
+func startKafka(t *testing.T) *kfake.Cluster {
 	t.Setenv("REWEAVE_KAFKA_PASSWORD", "secret-word")
 	broker := must(kfake.NewCluster(kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-512", "ops", "secret-word")))
 	t.Cleanup(broker.Close)
-	c := startCluster(t)
+	return broker
+}
+
+func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
+	broker, c := startKafka(t), startCluster(t)
 	args := []string{"kafka", broker.ListenAddrs()[0], "--user", "ops"}
 	first := c.forward(args...)
 	topic, stop := follow(t, broker.ListenAddrs()), c.load(20_000, faultRate)

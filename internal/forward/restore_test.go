@@ -17,9 +17,9 @@ import (
 )
 
 // restore starts a cluster from a backup, at the lost one's addresses.
-func (c *cluster) restore(backup string, db *database) (said string, nodes []*localcluster.Process) {
+func (c *cluster) restore(backup string, flags ...string) (said string, nodes []*localcluster.Process) {
 	dir := provision.Dir(filepath.Join(c.t.TempDir(), "restored"))
-	said = run(c.t, binary, "restore", backup, string(dir), "--postgres", db.url)
+	said = run(c.t, append([]string{binary, "restore", backup, string(dir)}, flags...)...)
 	for i, lost := range c.nodes {
 		id := uint32(101 + i)
 		nodes = append(nodes, start(c.t, binary, "serve", "--credential", dir.NodeCredential(id), "--data", dir.NodeData(id), "--listen", lost.Address))
@@ -27,13 +27,26 @@ func (c *cluster) restore(backup string, db *database) (said string, nodes []*lo
 	return said, nodes
 }
 
-// The rehearsal of losing the site. The agent and the forwarder are never touched.
 func TestTheTableGoesOnThroughARestore(t *testing.T) {
+	db := startPostgres(t)
+	loseTheSite(t, []string{"postgres", db.url}, func() (distinct, all int) {
+		return db.count("SELECT count(DISTINCT (dev_eui, fcnt)) FROM reweave_readings"), db.count("SELECT count(*) FROM reweave_readings")
+	})
+}
+
+func TestTheTopicGoesOnThroughARestore(t *testing.T) {
+	broker := startKafka(t)
+	topic := follow(t, broker.ListenAddrs()) // which fails the test on any repeat
+	loseTheSite(t, []string{"kafka", broker.ListenAddrs()[0], "--user", "ops"}, func() (distinct, all int) { return topic.count(), topic.count() })
+}
+
+// loseTheSite is the rehearsal. The agent and the forwarder are never touched.
+func loseTheSite(t *testing.T, target []string, stored func() (distinct, all int)) {
 	const early, meters = 150, 200
 	t.Setenv("REWEAVE_PASSPHRASE", "only for this rehearsal")
-	c, db := startCluster(t), startPostgres(t)
+	c, witness := startCluster(t), append([]string{"--" + target[0]}, target[1:]...)
 	c.register(early)
-	forwarder := c.forward("postgres", db.url)
+	forwarder := c.forward(target...)
 	g := c.startGateway(1, semtechtest.NewNetworkServer(t).Address())
 	awaitLogged(t, g.agent, "connected")
 	hear := func(count uint32, fcnts ...uint32) {
@@ -49,10 +62,11 @@ func TestTheTableGoesOnThroughARestore(t *testing.T) {
 	expect := func(want int) {
 		t.Helper()
 		await.Until(t, fmt.Sprint(want, " different readings in the table"), func() bool {
-			return db.count("SELECT count(DISTINCT (dev_eui, fcnt)) FROM reweave_readings") >= want
+			distinct, _ := stored()
+			return distinct >= want
 		})
-		await.Until(t, "the feed's end", func() bool { return c.unconfirmed("postgres") == 0 })
-		if rows := db.count("SELECT count(*) FROM reweave_readings"); rows != want {
+		await.Until(t, "the feed's end", func() bool { return c.unconfirmed(target[0]) == 0 })
+		if _, rows := stored(); rows != want {
 			t.Fatalf("the table has %d rows, want %d", rows, want)
 		}
 	}
@@ -78,7 +92,7 @@ func TestTheTableGoesOnThroughARestore(t *testing.T) {
 		check(os.RemoveAll(n.Data))
 	}
 	hear(meters, 3, 4, 5, 6)
-	said, nodes := c.restore(backup, db)
+	said, nodes := c.restore(backup, witness...)
 	if !strings.Contains(said, "150 sessions") || !strings.Contains(said, "400 later readings") {
 		t.Errorf("restore said:\n%s", said)
 	}
@@ -91,7 +105,7 @@ func TestTheTableGoesOnThroughARestore(t *testing.T) {
 		n.Kill()
 	}
 	hear(meters, 6, 7)
-	c.restore(backup, db)
+	c.restore(backup, witness...)
 	c.register(meters)
 	expect(2*early + 5*meters)
 	if !forwarder.Running() || !g.agent.Running() {

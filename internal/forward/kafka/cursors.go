@@ -29,6 +29,16 @@ func (c *connection) positionRecord() *kgo.Record {
 	return &kgo.Record{Topic: c.cursors, Key: []byte(positionKey), Value: text}
 }
 
+func (t *Topic) parsePosition(text []byte, cluster string) (p position, err error) {
+	if json.Unmarshal(text, &p) != nil || p.Version != positionVersion || p.Cursors == nil {
+		return p, fmt.Errorf("%w: %s holds no cursors of version %d", forward.ErrWrongStore, t.cursors, positionVersion)
+	}
+	if p.Cluster != cluster {
+		return p, fmt.Errorf("%w: %s holds another cluster's readings: give this one a --topic of its own", forward.ErrWrongStore, t.readings)
+	}
+	return p, nil
+}
+
 // resume fences earlier connections, and takes up their last position.
 func (c *connection) resume(ctx context.Context, from forward.Source, initial client.Cursors) error {
 	opened := &kgo.Record{Topic: c.cursors, Key: []byte(openedKey), Value: []byte(from.Name)}
@@ -39,16 +49,13 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial cl
 	if err != nil {
 		return err
 	}
-	c.position = position{Version: positionVersion, Cluster: from.Cluster, Cursors: client.Cursors{}}
 	if last == nil {
-		if err := from.CheckUnused(initial); err != nil {
-			return err
-		}
-	} else if err := json.Unmarshal(last, &c.position); err != nil || c.position.Version != positionVersion || c.position.Cursors == nil {
-		return fmt.Errorf("%w: %s holds no cursors of version %d", forward.ErrWrongStore, c.cursors, positionVersion)
+		c.position, err = position{positionVersion, from.Cluster, client.Cursors{}}, from.CheckUnused(initial)
+	} else {
+		c.position, err = c.parsePosition(last, from.Cluster)
 	}
-	if c.position.Cluster != from.Cluster {
-		return fmt.Errorf("%w: %s holds another cluster's readings: give this one a --topic of its own", forward.ErrWrongStore, c.readings)
+	if err != nil {
+		return err
 	}
 	for shard, offset := range initial {
 		if _, known := c.position.Cursors[shard]; !known {

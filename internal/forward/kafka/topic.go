@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -137,13 +139,21 @@ func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error
 // Commit implements forward.StoreConn. No other connection can commit while this
 // one does, so the topic has just what was read before.
 func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
-	var records []*kgo.Record
-	for _, batch := range batches {
-		for _, r := range batch.Readings {
-			records = append(records, c.record(batch.Shard, r))
-			read[batch.Shard], c.position.Cursors[batch.Shard] = r.Offset+1, r.Offset+1
+	encoded := make([][]*kgo.Record, len(batches))
+	var encoding sync.WaitGroup // on every core, since a topic has only one forwarder
+	for i, batch := range batches {
+		encoding.Go(func() {
+			for _, r := range batch.Readings {
+				encoded[i] = append(encoded[i], c.record(batch.Shard, r))
+			}
+		})
+		if n := len(batch.Readings); n > 0 {
+			next := batch.Readings[n-1].Offset + 1
+			read[batch.Shard], c.position.Cursors[batch.Shard] = next, next
 		}
 	}
+	encoding.Wait()
+	records := slices.Concat(encoded...)
 	if len(records) == 0 {
 		return 0, nil
 	}

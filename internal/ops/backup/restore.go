@@ -54,7 +54,7 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 
 // Witness is a consumer that outlived the cluster, and knows what was delivered after the backup.
 type Witness interface {
-	// Delivered visits its readings of a shard from an offset on, in order, and returns its cursor.
+	// Delivered visits its readings of a shard from an offset on, each meter's in order, and returns its cursor.
 	Delivered(ctx context.Context, shard uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error)
 }
 

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -71,16 +72,20 @@ func BenchmarkMeterHistory(b *testing.B) {
 	var first time.Duration
 	for b.Loop() {
 		began, eui := time.Now(), 1+random.Uint64N(meters)
-		found, _, err := readings.Search(b.Context(), feed.Query{
-			Keys: []uint64{shard.ReadingKey(eui)}, Most: mostInHistory, Match: func(record []byte) bool { return shard.ReadingEUI(record) == eui },
+		var both sync.WaitGroup
+		both.Go(func() {
+			found, _, err := readings.Search(b.Context(), feed.Query{
+				Keys: []uint64{shard.ReadingKey(eui)}, Most: mostInHistory, Match: func(record []byte) bool { return shard.ReadingEUI(record) == eui },
+			})
+			if err != nil || len(found) != rounds {
+				b.Errorf("%d readings of %d: %v", len(found), rounds, err)
+			}
 		})
-		if err != nil || len(found) != rounds {
-			b.Fatalf("%d readings of %d: %v", len(found), rounds, err)
-		}
 		keys := []uint64{shard.FailureKey(eui), shard.StrayKey(frame.NwkAddr(eui))}
 		if _, _, err := verdicts.Search(b.Context(), feed.Query{Keys: keys, Most: mostInHistory, Match: func([]byte) bool { return false }}); err != nil {
 			b.Fatal(err)
 		}
+		both.Wait()
 		first = cmp.Or(first, time.Since(began))
 	}
 	b.ReportMetric(float64(first.Milliseconds()), "first-ms")

@@ -1,0 +1,177 @@
+package kafka
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/forward"
+)
+
+// clockError is how far the forwarder's clock may be behind the one that dated a backup.
+const clockError = 10 * time.Minute
+
+// Stored reads back which readings a topic has, and changes nothing. A topic is divided by
+// meter and a restore goes by shard, so they wait in files, at 32 bytes each.
+type Stored struct {
+	position position
+	scratch  string
+	shards   map[uint32]*shardFile
+}
+
+type shardFile struct {
+	*os.File
+	buffered *bufio.Writer
+}
+
+type storedReading struct {
+	Offset uint64
+	shard.Delivery
+}
+
+// OpenStored reads a cluster's readings from a time on, into a new directory within parent. The caller closes the result.
+func (t *Topic) OpenStored(ctx context.Context, cluster string, since time.Time, parent string) (*Stored, error) {
+	scratch, err := os.MkdirTemp(parent, "reweave-kafka")
+	if err != nil {
+		return nil, err
+	}
+	s := &Stored{scratch: scratch, shards: map[uint32]*shardFile{}}
+	if err := s.load(ctx, t, cluster, since); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("the topic %s: %w", t.readings, err)
+	}
+	return s, nil
+}
+
+func (s *Stored) load(ctx context.Context, t *Topic, cluster string, since time.Time) error {
+	var last []byte
+	err := t.readCommitted(ctx, t.cursors, time.UnixMilli(0), func(r *kgo.Record) error {
+		if string(r.Key) == positionKey {
+			last = r.Value
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.position, err = t.parsePosition(last, cluster)
+	if err != nil {
+		return err
+	}
+	return t.readCommitted(ctx, t.readings, since.Add(-clockError), s.add)
+}
+
+// readCommitted visits a topic's records from a time up to its present end, each partition's in order.
+func (t *Topic) readCommitted(ctx context.Context, topic string, since time.Time, visit func(*kgo.Record) error) error {
+	// A partition ends with a transaction's marker, which shows that all has been read.
+	consumer, err := t.dial(kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords())
+	if err != nil {
+		return err
+	}
+	defer consumer.Close()
+	asking, cancel := context.WithTimeout(ctx, forward.StorePatience)
+	defer cancel()
+	starts, startsErr := kadm.NewClient(consumer).ListOffsetsAfterMilli(asking, since.UnixMilli(), topic)
+	ends, endsErr := kadm.NewClient(consumer).ListCommittedOffsets(asking, topic)
+	if err := errors.Join(startsErr, endsErr, starts.Error(), ends.Error()); err != nil {
+		return err
+	}
+	unread := map[int32]kgo.Offset{}
+	for partition, start := range starts[topic] {
+		if start.Offset < ends[topic][partition].Offset {
+			unread[partition] = kgo.NewOffset().At(start.Offset)
+		}
+	}
+	consumer.AddConsumePartitions(map[string]map[int32]kgo.Offset{topic: unread})
+	for len(unread) > 0 {
+		polling, cancel := context.WithTimeout(ctx, forward.StorePatience)
+		fetches := consumer.PollFetches(polling)
+		cancel()
+		if err := fetches.Err(); err != nil {
+			return err
+		}
+		for r := range fetches.RecordsAll() {
+			if r.Offset+1 >= ends[topic][r.Partition].Offset {
+				delete(unread, r.Partition)
+			}
+			if r.Attrs.IsControl() {
+				continue
+			}
+			if err := visit(r); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Stored) add(record *kgo.Record) error {
+	var r reading
+	if json.Unmarshal(record.Value, &r) != nil || r.Session == 0 {
+		return fmt.Errorf("record %d of partition %d is no reading", record.Offset, record.Partition)
+	}
+	if s.shards[r.Shard] == nil {
+		file, err := os.CreateTemp(s.scratch, "")
+		if err != nil {
+			return err
+		}
+		s.shards[r.Shard] = &shardFile{file, bufio.NewWriter(file)}
+	}
+	delivery := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}
+	return binary.Write(s.shards[r.Shard].buffered, binary.LittleEndian, storedReading{r.Offset, delivery})
+}
+
+// Close removes the files.
+func (s *Stored) Close() {
+	for _, file := range s.shards {
+		file.Close()
+	}
+	os.RemoveAll(s.scratch)
+}
+
+// Delivered visits a shard's readings from an offset on, each meter's in order, and returns its cursor.
+func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error) {
+	cursor = s.position.Cursors[number]
+	var found uint64
+	err = s.shards[number].each(func(r storedReading) {
+		if r.Offset >= from {
+			visit(r.Delivery)
+			found++
+		}
+	})
+	if err == nil && !api.Jumps(from, cursor) && from+found < cursor {
+		err = fmt.Errorf("the topic lacks %d of the readings after the backup: they have expired, or the forwarder began later or its clock was behind", cursor-from-found)
+	}
+	return cursor, err
+}
+
+func (f *shardFile) each(visit func(storedReading)) error {
+	if f == nil {
+		return nil
+	}
+	err := f.buffered.Flush()
+	if err == nil {
+		_, err = f.Seek(0, io.SeekStart)
+	}
+	for in := bufio.NewReader(f); err == nil; {
+		var r storedReading
+		if err = binary.Read(in, binary.LittleEndian, &r); err == nil {
+			visit(r)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
