@@ -141,6 +141,28 @@ var stories = map[string]func(*household){
 		h.settleable()
 		h.talk(1)
 	},
+	"keys come late, with the server's counter": func(h *household) {
+		h.offerToNobody(h.shuffled(h.next(1+h.rand.IntN(8), early)))
+		h.fcnt += pick(h.dice, []uint32{0, 1, 90, 280})
+		h.put(h.row())
+		h.settleable()
+		h.talk(1)
+	},
+	"a meter is seldom heard": func(h *household) {
+		h.put(h.row())
+		h.talk(1)
+		step := pick(h.dice, []uint32{40, 600, 5000})
+		if h.session.Profile != frame.Plain {
+			step = 100
+		}
+		for range 3 {
+			h.fcnt += step
+			h.want(h.offer(0, h.next(1, early)...), clean, unconfirmed)
+		}
+		h.settleable()
+		h.fcnt += step
+		h.talk(1)
+	},
 	"keys come with the frames": func(h *household) {
 		row, put := h.row(), make(chan struct{})
 		wait := time.Duration(h.rand.IntN(4500)) * time.Millisecond
@@ -223,8 +245,8 @@ var stories = map[string]func(*household){
 		if h.chance(0.3) {
 			h.shuffled(backlog)
 		}
-		h.want(h.offer(time.Hour, backlog...), clean, counterUsed, unconfirmed, badTag) // far guesses may have to wait
-		h.want(h.offer(time.Hour, backlog[:20]...), clean, counterUsed, unconfirmed, badTag)
+		h.want(h.offer(time.Hour, backlog...), clean, counterUsed, unconfirmed) // far guesses may have to wait
+		h.want(h.offer(time.Hour, backlog[:20]...), clean, counterUsed, unconfirmed)
 	},
 	"a long silence": func(h *household) {
 		h.put(h.row())
@@ -273,11 +295,13 @@ var stories = map[string]func(*household){
 		}
 		h.talk(1)
 		h.remove()
-		twin.AppSKey, twin.Pending = h.session.AppSKey[:], false
-		h.put(twin)
 		h.rig.history.Corrected(h.eui, twin.DevEui)
-		h.want(h.offer(0, before...), clean, counterUsed)
 		h.eui = twin.DevEui
+		h.offerToNobody(h.next(h.rand.IntN(3), early))
+		twin.AppSKey, twin.Pending, twin.NextFcnt = h.session.AppSKey[:], false, h.fcnt
+		h.put(twin)
+		h.settleable()
+		h.want(h.offer(0, before...), clean, counterUsed)
 		h.talk(2)
 	},
 	"twins are put at once": func(h *household) {
