@@ -99,6 +99,12 @@ func (c *Core) answering(id NodeID) bool {
 	return id == c.opts.ID || !c.missed(id, since, timeout)
 }
 
+// confirming is answering with no allowance for slow commits or late nodes. The others may have elected
+// another by now, so a leader that still waits for them must not keep its consumers waiting too.
+func (c *Core) confirming(id NodeID) bool {
+	return id == c.opts.ID || c.now-max(c.peer(id).answered, c.ledSince) < abdicateAfter
+}
+
 // working says whether a member follows this leader just now, with a disk that takes writes.
 func (c *Core) working(id NodeID) bool {
 	if id == c.opts.ID {

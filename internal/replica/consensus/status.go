@@ -85,7 +85,7 @@ func (c *Core) waitingForLog() string {
 		return "waiting for this node's slow disk to take the feeds"
 	case c.role == raft.StateLeader && c.applied.Term == c.Term && !c.leading:
 		return "waiting for a second copy on " + nodes(c.acquaintances(), "or")
-	case c.role == raft.StateLeader && !c.leading:
+	case c.role == raft.StateLeader && (!c.leading || !c.members.majority(c.confirming)):
 		return "waiting for a majority to confirm this leader"
 	case c.standing != Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.behind():
 		return fmt.Sprintf("catching up from node %d", c.leader)

@@ -93,7 +93,12 @@ func TestLeaderOutlastsALostPacketOnLongRoundTrips(t *testing.T) {
 		w.wait(3 * time.Second)
 		terms := w.counts.terms
 		w.isolate(w.leader().id, true, true)
-		w.after(1200*ms, w.heal)
+		leader := w.leader()
+		w.wait(1200 * ms)
+		if leader.status().Current {
+			w.fail("a leader that hears nobody keeps its consumers")
+		}
+		w.heal()
 		w.wait(5 * time.Second)
 		if w.counts.terms != terms {
 			w.fail("the leader changed")
