@@ -50,11 +50,7 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 	t.Parallel()
 	for name, toTheLastByte := range map[string]bool{"to-its-reserve": false, "to-the-last-byte": true} {
 		t.Run(name, func(t *testing.T) {
-			meters := 300_000 // whose tables take half of the disk
-			if toTheLastByte {
-				meters = 100_000 // or they would not fit in what the other program leaves
-			}
-			run(t, setup{diskBytes: smallDisk / 2, shards: 3, rate: 10_000, stations: 300, meters: meters, unwitnessed: true}, func(r *rig) {
+			run(t, setup{diskBytes: smallDisk / 2, shards: 3, rate: 10_000, stations: 300, meters: 300_000, unwitnessed: true}, func(r *rig) {
 				small, b, c := r.three()
 				b.resizeDisk(4 * smallDisk)
 				c.resizeDisk(4 * smallDisk)
