@@ -106,7 +106,9 @@ type Command struct {
 	//	*Command_AddLengths
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// On the steps of a call that changes meters. Only the leader reads it.
-	Ticket        *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// On put and describe, in a shard that has an archive.
+	Exhumed       *Exhumed `protobuf:"bytes,60,opt,name=exhumed,proto3" json:"exhumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,7 +222,7 @@ func (x *Command) GetDescribe() *SessionRefs {
 	return nil
 }
 
-func (x *Command) GetBury() *Rows {
+func (x *Command) GetBury() *Bury {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Bury); ok {
 			return x.Bury
@@ -353,6 +355,13 @@ func (x *Command) GetTicket() *Ticket {
 	return nil
 }
 
+func (x *Command) GetExhumed() *Exhumed {
+	if x != nil {
+		return x.Exhumed
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -394,7 +403,7 @@ type Command_Describe struct {
 
 type Command_Bury struct {
 	// From a shard's own leader: frees the rows of sessions that ended long ago. Second level only.
-	Bury *Rows `protobuf:"bytes,31,opt,name=bury,proto3,oneof"`
+	Bury *Bury `protobuf:"bytes,31,opt,name=bury,proto3,oneof"`
 }
 
 type Command_Register struct {
@@ -783,27 +792,31 @@ func (x *Put) GetReplaces() []bool {
 	return nil
 }
 
-type Rows struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []uint32               `protobuf:"varint,1,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+type Bury struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []uint32               `protobuf:"varint,1,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	// How long before they are due, in nanoseconds.
+	Early int64 `protobuf:"varint,2,opt,name=early,proto3" json:"early,omitempty"`
+	// If the shard then has so many tombstones in memory, and this is not 0, they go to its archive.
+	SpillAt       uint32 `protobuf:"varint,3,opt,name=spill_at,json=spillAt,proto3" json:"spill_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Rows) Reset() {
-	*x = Rows{}
+func (x *Bury) Reset() {
+	*x = Bury{}
 	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Rows) String() string {
+func (x *Bury) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Rows) ProtoMessage() {}
+func (*Bury) ProtoMessage() {}
 
-func (x *Rows) ProtoReflect() protoreflect.Message {
+func (x *Bury) ProtoReflect() protoreflect.Message {
 	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -815,14 +828,82 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Rows.ProtoReflect.Descriptor instead.
-func (*Rows) Descriptor() ([]byte, []int) {
+// Deprecated: Use Bury.ProtoReflect.Descriptor instead.
+func (*Bury) Descriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Rows) GetRows() []uint32 {
+func (x *Bury) GetRows() []uint32 {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *Bury) GetEarly() int64 {
+	if x != nil {
+		return x.Early
+	}
+	return 0
+}
+
+func (x *Bury) GetSpillAt() uint32 {
+	if x != nil {
+		return x.SpillAt
+	}
+	return 0
+}
+
+// Exhumed is what the leader has found in the archive about a command's sessions.
+type Exhumed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's count of spills at the time. If it has changed since, the command does nothing.
+	Spills        uint64 `protobuf:"varint,1,opt,name=spills,proto3" json:"spills,omitempty"`
+	Tombstones    []byte `protobuf:"bytes,2,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exhumed) Reset() {
+	*x = Exhumed{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exhumed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exhumed) ProtoMessage() {}
+
+func (x *Exhumed) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
+func (*Exhumed) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Exhumed) GetSpills() uint64 {
+	if x != nil {
+		return x.Spills
+	}
+	return 0
+}
+
+func (x *Exhumed) GetTombstones() []byte {
+	if x != nil {
+		return x.Tombstones
 	}
 	return nil
 }
@@ -836,7 +917,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +929,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +942,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -881,7 +962,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +974,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +987,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetName() string {
@@ -937,7 +1018,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1030,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1043,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Claim) GetName() string {
@@ -1004,7 +1085,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1097,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1110,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Release) GetName() string {
@@ -1067,7 +1148,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1160,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1173,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Advance) GetName() string {
@@ -1140,7 +1221,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1233,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1246,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settle) GetName() string {
@@ -1218,7 +1299,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1311,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1324,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1370,7 +1451,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xf7\b\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xae\t\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1380,7 +1461,7 @@ const file_command_proto_rawDesc = "" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
-	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x12\x1c\n" +
+	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.BuryH\x00R\x04bury\x12\x1c\n" +
 	"\bregister\x18\b \x01(\tH\x00R\bregister\x12 \n" +
 	"\n" +
 	"unregister\x18\t \x01(\tH\x00R\n" +
@@ -1398,7 +1479,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05raise\x18\x13 \x01(\rH\x00R\x05raise\x12>\n" +
 	"\vadd_lengths\x18( \x01(\v2\x1b.reweave.control.v1.LengthsH\x00R\n" +
 	"addLengths\x122\n" +
-	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticketB\x04\n" +
+	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x125\n" +
+	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
 	"\x02op\".\n" +
 	"\aLengths\x12#\n" +
 	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\"\x83\x01\n" +
@@ -1421,9 +1503,16 @@ const file_command_proto_rawDesc = "" +
 	"\tkeep_type\x18\x03 \x03(\bR\bkeepType\x12\x1f\n" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
-	"\breplaces\x18\x05 \x03(\bR\breplaces\"\x1a\n" +
-	"\x04Rows\x12\x12\n" +
-	"\x04rows\x18\x01 \x03(\rR\x04rows\"#\n" +
+	"\breplaces\x18\x05 \x03(\bR\breplaces\"K\n" +
+	"\x04Bury\x12\x12\n" +
+	"\x04rows\x18\x01 \x03(\rR\x04rows\x12\x14\n" +
+	"\x05early\x18\x02 \x01(\x03R\x05early\x12\x19\n" +
+	"\bspill_at\x18\x03 \x01(\rR\aspillAt\"A\n" +
+	"\aExhumed\x12\x16\n" +
+	"\x06spills\x18\x01 \x01(\x04R\x06spills\x12\x1e\n" +
+	"\n" +
+	"tombstones\x18\x02 \x01(\fR\n" +
+	"tombstones\"#\n" +
 	"\x06Meters\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"6\n" +
 	"\bPosition\x12\x12\n" +
@@ -1488,7 +1577,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -1497,59 +1586,61 @@ var file_command_proto_goTypes = []any{
 	(*SessionRef)(nil),         // 4: reweave.control.v1.SessionRef
 	(*SessionRefs)(nil),        // 5: reweave.control.v1.SessionRefs
 	(*Put)(nil),                // 6: reweave.control.v1.Put
-	(*Rows)(nil),               // 7: reweave.control.v1.Rows
-	(*Meters)(nil),             // 8: reweave.control.v1.Meters
-	(*Position)(nil),           // 9: reweave.control.v1.Position
-	(*Claim)(nil),              // 10: reweave.control.v1.Claim
-	(*Release)(nil),            // 11: reweave.control.v1.Release
-	(*Advance)(nil),            // 12: reweave.control.v1.Advance
-	(*Settle)(nil),             // 13: reweave.control.v1.Settle
-	(*Result)(nil),             // 14: reweave.control.v1.Result
-	nil,                        // 15: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 16: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 17: reweave.v1.Node
-	(*api.Meter)(nil),          // 18: reweave.v1.Meter
-	(*api.Span)(nil),           // 19: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 20: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 21: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 22: reweave.v1.KeyConflict
+	(*Bury)(nil),               // 7: reweave.control.v1.Bury
+	(*Exhumed)(nil),            // 8: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 9: reweave.control.v1.Meters
+	(*Position)(nil),           // 10: reweave.control.v1.Position
+	(*Claim)(nil),              // 11: reweave.control.v1.Claim
+	(*Release)(nil),            // 12: reweave.control.v1.Release
+	(*Advance)(nil),            // 13: reweave.control.v1.Advance
+	(*Settle)(nil),             // 14: reweave.control.v1.Settle
+	(*Result)(nil),             // 15: reweave.control.v1.Result
+	nil,                        // 16: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 17: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 18: reweave.v1.Node
+	(*api.Meter)(nil),          // 19: reweave.v1.Meter
+	(*api.Span)(nil),           // 20: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 21: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 22: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 23: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	5,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	8,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	8,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	9,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	9,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	5,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	6,  // 4: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
 	5,  // 5: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
 	5,  // 6: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	5,  // 7: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	7,  // 8: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	9,  // 9: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	10, // 10: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	12, // 11: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	13, // 12: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	11, // 13: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	16, // 14: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	17, // 15: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	7,  // 8: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Bury
+	10, // 9: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	11, // 10: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	13, // 11: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	14, // 12: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	12, // 13: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	17, // 14: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	18, // 15: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	2,  // 16: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	3,  // 17: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	15, // 18: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	4,  // 19: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	18, // 20: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	19, // 21: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 22: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 23: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	20, // 24: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	19, // 25: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	21, // 26: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	22, // 27: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 28: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	4,  // 29: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	8,  // 18: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	16, // 19: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	4,  // 20: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	19, // 21: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	20, // 22: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 23: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 24: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	21, // 25: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	20, // 26: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	22, // 27: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	23, // 28: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 29: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	4,  // 30: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1581,14 +1672,14 @@ func file_command_proto_init() {
 		(*Command_Raise)(nil),
 		(*Command_AddLengths)(nil),
 	}
-	file_command_proto_msgTypes[9].OneofWrappers = []any{}
+	file_command_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

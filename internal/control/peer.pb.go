@@ -153,6 +153,67 @@ func (x *BlocksRequest) GetKept() bool {
 	return false
 }
 
+type TombstonesRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The archive must have at least so many.
+	Spills        uint64 `protobuf:"varint,2,opt,name=spills,proto3" json:"spills,omitempty"`
+	After         []byte `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TombstonesRequest) Reset() {
+	*x = TombstonesRequest{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TombstonesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TombstonesRequest) ProtoMessage() {}
+
+func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
+func (*TombstonesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TombstonesRequest) GetReplica() *Replica {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *TombstonesRequest) GetSpills() uint64 {
+	if x != nil {
+		return x.Spills
+	}
+	return 0
+}
+
+func (x *TombstonesRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 // Blocks holds one or more, as they are stored.
 type Blocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -163,7 +224,7 @@ type Blocks struct {
 
 func (x *Blocks) Reset() {
 	*x = Blocks{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +236,7 @@ func (x *Blocks) String() string {
 func (*Blocks) ProtoMessage() {}
 
 func (x *Blocks) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,7 +249,7 @@ func (x *Blocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocks.ProtoReflect.Descriptor instead.
 func (*Blocks) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Blocks) GetData() []byte {
@@ -208,7 +269,7 @@ type Needed struct {
 
 func (x *Needed) Reset() {
 	*x = Needed{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +281,7 @@ func (x *Needed) String() string {
 func (*Needed) ProtoMessage() {}
 
 func (x *Needed) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +294,7 @@ func (x *Needed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Needed.ProtoReflect.Descriptor instead.
 func (*Needed) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Needed) GetPosition() uint64 {
@@ -251,7 +312,7 @@ type GetModelsRequest struct {
 
 func (x *GetModelsRequest) Reset() {
 	*x = GetModelsRequest{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +324,7 @@ func (x *GetModelsRequest) String() string {
 func (*GetModelsRequest) ProtoMessage() {}
 
 func (x *GetModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +337,7 @@ func (x *GetModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelsRequest.ProtoReflect.Descriptor instead.
 func (*GetModelsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 // Models is what a node has learned of readings, as package history saves it.
@@ -289,7 +350,7 @@ type Models struct {
 
 func (x *Models) Reset() {
 	*x = Models{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +362,7 @@ func (x *Models) String() string {
 func (*Models) ProtoMessage() {}
 
 func (x *Models) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +375,7 @@ func (x *Models) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Models.ProtoReflect.Descriptor instead.
 func (*Models) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Models) GetSaved() []byte {
@@ -334,7 +395,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +407,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +420,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Clock) GetNow() uint64 {
@@ -381,7 +442,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +454,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +467,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TraceRequest) GetDevEui() uint64 {
@@ -443,7 +504,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +516,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +529,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HistoryRequest) GetShard() uint32 {
@@ -502,7 +563,7 @@ type ShardAccountsRequest struct {
 
 func (x *ShardAccountsRequest) Reset() {
 	*x = ShardAccountsRequest{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +575,7 @@ func (x *ShardAccountsRequest) String() string {
 func (*ShardAccountsRequest) ProtoMessage() {}
 
 func (x *ShardAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +588,7 @@ func (x *ShardAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ShardAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardAccountsRequest) GetShard() uint32 {
@@ -573,7 +634,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +646,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +659,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Beacon) GetTopologyVersion() uint64 {
@@ -698,7 +759,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +771,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +784,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lead) GetGroup() uint32 {
@@ -762,7 +823,7 @@ type Candidates struct {
 
 func (x *Candidates) Reset() {
 	*x = Candidates{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +835,7 @@ func (x *Candidates) String() string {
 func (*Candidates) ProtoMessage() {}
 
 func (x *Candidates) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +848,7 @@ func (x *Candidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
 func (*Candidates) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Candidates) GetCandidates() []*Candidate {
@@ -828,7 +889,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +901,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +914,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -881,7 +942,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +954,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +967,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -938,7 +999,7 @@ type Stray struct {
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1011,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1024,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -1009,7 +1070,11 @@ const file_peer_proto_rawDesc = "" +
 	"\bverdicts\x18\x02 \x01(\bR\bverdicts\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04most\x18\x04 \x01(\rR\x04most\x12\x12\n" +
-	"\x04kept\x18\x05 \x01(\bR\x04kept\"\x1c\n" +
+	"\x04kept\x18\x05 \x01(\bR\x04kept\"x\n" +
+	"\x11TombstonesRequest\x125\n" +
+	"\areplica\x18\x01 \x01(\v2\x1b.reweave.control.v1.ReplicaR\areplica\x12\x16\n" +
+	"\x06spills\x18\x02 \x01(\x04R\x06spills\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\"\x1c\n" +
 	"\x06Blocks\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"$\n" +
 	"\x06Needed\x12\x1a\n" +
@@ -1068,7 +1133,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
-	"\x06sender\x18\x04 \x01(\rR\x06sender2\xe4\x06\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender2\xb8\a\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
@@ -1081,7 +1146,8 @@ const file_peer_proto_rawDesc = "" +
 	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
 	"\tGetModels\x12$.reweave.control.v1.GetModelsRequest\x1a\x1a.reweave.control.v1.Models\x12J\n" +
 	"\tGetBlocks\x12!.reweave.control.v1.BlocksRequest\x1a\x1a.reweave.control.v1.Blocks\x12D\n" +
-	"\tGetNeeded\x12\x1b.reweave.control.v1.Replica\x1a\x1a.reweave.control.v1.NeededB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
+	"\tGetNeeded\x12\x1b.reweave.control.v1.Replica\x1a\x1a.reweave.control.v1.Needed\x12R\n" +
+	"\rGetTombstones\x12%.reweave.control.v1.TombstonesRequest\x1a\x1a.reweave.control.v1.BlocksB+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1095,76 +1161,80 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                 // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),           // 1: reweave.control.v1.BlocksRequest
-	(*Blocks)(nil),                  // 2: reweave.control.v1.Blocks
-	(*Needed)(nil),                  // 3: reweave.control.v1.Needed
-	(*GetModelsRequest)(nil),        // 4: reweave.control.v1.GetModelsRequest
-	(*Models)(nil),                  // 5: reweave.control.v1.Models
-	(*Clock)(nil),                   // 6: reweave.control.v1.Clock
-	(*TraceRequest)(nil),            // 7: reweave.control.v1.TraceRequest
-	(*HistoryRequest)(nil),          // 8: reweave.control.v1.HistoryRequest
-	(*ShardAccountsRequest)(nil),    // 9: reweave.control.v1.ShardAccountsRequest
-	(*Beacon)(nil),                  // 10: reweave.control.v1.Beacon
-	(*Lead)(nil),                    // 11: reweave.control.v1.Lead
-	(*Candidates)(nil),              // 12: reweave.control.v1.Candidates
-	(*Candidate)(nil),               // 13: reweave.control.v1.Candidate
-	(*Resolution)(nil),              // 14: reweave.control.v1.Resolution
-	(*Stray)(nil),                   // 15: reweave.control.v1.Stray
-	(*api.SessionInfo)(nil),         // 16: reweave.v1.SessionInfo
-	(*api.MeterHistoryRequest)(nil), // 17: reweave.v1.MeterHistoryRequest
-	(*api.GetTopologyRequest)(nil),  // 18: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),       // 19: reweave.v1.StatusRequest
-	(*api.ListMetersRequest)(nil),   // 20: reweave.v1.ListMetersRequest
-	(*api.AcceptLossRequest)(nil),   // 21: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),        // 22: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),    // 23: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),            // 24: reweave.v1.Topology
-	(*api.NodeStatus)(nil),          // 25: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),         // 26: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),        // 27: reweave.v1.MeterHistory
-	(*api.MeterPage)(nil),           // 28: reweave.v1.MeterPage
-	(*api.Accounts)(nil),            // 29: reweave.v1.Accounts
-	(*api.AcceptLossResponse)(nil),  // 30: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),       // 31: reweave.v1.VouchResponse
+	(*TombstonesRequest)(nil),       // 2: reweave.control.v1.TombstonesRequest
+	(*Blocks)(nil),                  // 3: reweave.control.v1.Blocks
+	(*Needed)(nil),                  // 4: reweave.control.v1.Needed
+	(*GetModelsRequest)(nil),        // 5: reweave.control.v1.GetModelsRequest
+	(*Models)(nil),                  // 6: reweave.control.v1.Models
+	(*Clock)(nil),                   // 7: reweave.control.v1.Clock
+	(*TraceRequest)(nil),            // 8: reweave.control.v1.TraceRequest
+	(*HistoryRequest)(nil),          // 9: reweave.control.v1.HistoryRequest
+	(*ShardAccountsRequest)(nil),    // 10: reweave.control.v1.ShardAccountsRequest
+	(*Beacon)(nil),                  // 11: reweave.control.v1.Beacon
+	(*Lead)(nil),                    // 12: reweave.control.v1.Lead
+	(*Candidates)(nil),              // 13: reweave.control.v1.Candidates
+	(*Candidate)(nil),               // 14: reweave.control.v1.Candidate
+	(*Resolution)(nil),              // 15: reweave.control.v1.Resolution
+	(*Stray)(nil),                   // 16: reweave.control.v1.Stray
+	(*api.SessionInfo)(nil),         // 17: reweave.v1.SessionInfo
+	(*api.MeterHistoryRequest)(nil), // 18: reweave.v1.MeterHistoryRequest
+	(*api.GetTopologyRequest)(nil),  // 19: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),       // 20: reweave.v1.StatusRequest
+	(*api.ListMetersRequest)(nil),   // 21: reweave.v1.ListMetersRequest
+	(*api.AcceptLossRequest)(nil),   // 22: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),        // 23: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),    // 24: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),            // 25: reweave.v1.Topology
+	(*api.NodeStatus)(nil),          // 26: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),         // 27: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),        // 28: reweave.v1.MeterHistory
+	(*api.MeterPage)(nil),           // 29: reweave.v1.MeterPage
+	(*api.Accounts)(nil),            // 30: reweave.v1.Accounts
+	(*api.AcceptLossResponse)(nil),  // 31: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),       // 32: reweave.v1.VouchResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
-	16, // 1: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	17, // 2: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	11, // 3: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	13, // 4: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	18, // 5: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	19, // 6: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	7,  // 7: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	8,  // 8: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	20, // 9: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	9,  // 10: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	21, // 11: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	22, // 12: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	23, // 13: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	4,  // 14: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 15: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 16: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	24, // 17: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	25, // 18: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	26, // 19: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	27, // 20: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	28, // 21: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	29, // 22: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	30, // 23: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	31, // 24: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	6,  // 25: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	5,  // 26: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	2,  // 27: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	3,  // 28: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	17, // [17:29] is the sub-list for method output_type
-	5,  // [5:17] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
+	17, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	18, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	12, // 4: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	14, // 5: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	19, // 6: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	20, // 7: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	8,  // 8: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	9,  // 9: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	21, // 10: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	10, // 11: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	22, // 12: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	23, // 13: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	24, // 14: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 15: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 16: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 17: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 18: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	25, // 19: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	26, // 20: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	27, // 21: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	28, // 22: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	29, // 23: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	30, // 24: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	31, // 25: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	32, // 26: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	7,  // 27: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 28: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 29: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	4,  // 30: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 31: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	19, // [19:32] is the sub-list for method output_type
+	6,  // [6:19] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1178,7 +1248,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

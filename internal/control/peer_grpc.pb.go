@@ -32,6 +32,7 @@ const (
 	Peer_GetModels_FullMethodName        = "/reweave.control.v1.Peer/GetModels"
 	Peer_GetBlocks_FullMethodName        = "/reweave.control.v1.Peer/GetBlocks"
 	Peer_GetNeeded_FullMethodName        = "/reweave.control.v1.Peer/GetNeeded"
+	Peer_GetTombstones_FullMethodName    = "/reweave.control.v1.Peer/GetTombstones"
 )
 
 // PeerClient is the client API for Peer service.
@@ -54,6 +55,8 @@ type PeerClient interface {
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(ctx context.Context, in *BlocksRequest, opts ...grpc.CallOption) (*Blocks, error)
 	GetNeeded(ctx context.Context, in *Replica, opts ...grpc.CallOption) (*Needed, error)
+	// GetTombstones gives a page of a shard's archive.
+	GetTombstones(ctx context.Context, in *TombstonesRequest, opts ...grpc.CallOption) (*Blocks, error)
 }
 
 type peerClient struct {
@@ -184,6 +187,16 @@ func (c *peerClient) GetNeeded(ctx context.Context, in *Replica, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *peerClient) GetTombstones(ctx context.Context, in *TombstonesRequest, opts ...grpc.CallOption) (*Blocks, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Blocks)
+	err := c.cc.Invoke(ctx, Peer_GetTombstones_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -204,6 +217,8 @@ type PeerServer interface {
 	// Fails with OUT_OF_RANGE if the first block is trimmed, and DATA_LOSS if it is damaged.
 	GetBlocks(context.Context, *BlocksRequest) (*Blocks, error)
 	GetNeeded(context.Context, *Replica) (*Needed, error)
+	// GetTombstones gives a page of a shard's archive.
+	GetTombstones(context.Context, *TombstonesRequest) (*Blocks, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -249,6 +264,9 @@ func (UnimplementedPeerServer) GetBlocks(context.Context, *BlocksRequest) (*Bloc
 }
 func (UnimplementedPeerServer) GetNeeded(context.Context, *Replica) (*Needed, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNeeded not implemented")
+}
+func (UnimplementedPeerServer) GetTombstones(context.Context, *TombstonesRequest) (*Blocks, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTombstones not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -487,6 +505,24 @@ func _Peer_GetNeeded_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_GetTombstones_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TombstonesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetTombstones(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetTombstones_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetTombstones(ctx, req.(*TombstonesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -541,6 +577,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetNeeded",
 			Handler:    _Peer_GetNeeded_Handler,
+		},
+		{
+			MethodName: "GetTombstones",
+			Handler:    _Peer_GetTombstones_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

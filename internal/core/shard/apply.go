@@ -290,6 +290,10 @@ func (s *State) release(h *Held, f *Finding) {
 }
 
 func (s *State) execute(command *control.Command) *control.Result {
+	if asksAboutTombstones(command) && command.Exhumed.GetSpills() != s.spills {
+		return Stale
+	}
+	s.exhume(command.Exhumed)
 	switch op := command.Op.(type) {
 	case *control.Command_Enrol:
 		return s.enrol(op.Enrol.GetRefs())
@@ -300,7 +304,7 @@ func (s *State) execute(command *control.Command) *control.Result {
 	case *control.Command_Unlist:
 		return s.unlist(op.Unlist.GetRefs())
 	case *control.Command_Bury:
-		return s.bury(op.Bury.GetRows())
+		return s.bury(op.Bury)
 	case *control.Command_Put:
 		return s.put(op.Put)
 	case *control.Command_Supersede:

@@ -34,6 +34,7 @@ const wholeVersion, checkpointVersion = 1, 2
 // and change little from one to the next. Package ledger describes the methods.
 type Ledger interface {
 	Bytes() int64
+	Limit(whole int64) int64
 	Begin(write func(io.Writer) error) (ledger.Mark, error)
 	Append(write func(io.Writer) error) (ledger.Mark, error)
 	Read(mark ledger.Mark, read func(io.Reader) error) error
@@ -129,8 +130,7 @@ func (im *Image) Save(w io.Writer, to Ledger) error {
 		extends = extends && t.unsaved.width == t.stored.width
 	}
 	store := to.Append
-	// A ledger may be three quarters larger than the tables, which bounds the disk and the time to load.
-	if !extends || grown > whole*7/4 {
+	if !extends || grown > to.Limit(whole) {
 		store = to.Begin
 		clear(parts)
 	}

@@ -28,6 +28,7 @@ type Settings struct {
 	Models *history.Models
 	// Pressed, if it is set, reports whether the search is short of CPU.
 	Pressed func() bool
+	Burial  Burial
 	KeepSettings
 }
 

@@ -27,11 +27,15 @@ func (s *State) raise() {
 
 // appendModernHead ends the head of a raised shard's image. After the forks it has
 // the kinds, the kept frames, the digests' head, the gaps' hand (8), the accounts' head, the lengths that have traces,
-// and the rings of phrases.
+// the rings of phrases, and the count of spills (8) unless it is 0.
 func (s *State) appendModernHead(head []byte) []byte {
 	head = s.kept.append(s.kinds.append(head))
 	head = appendWords(s.digests.append(head), uint64(s.gaps.hand))
-	return s.vocabulary.stations.appendImage(s.vocabulary.frames.appendImage(s.traces.append(s.accounts.append(head))))
+	head = s.vocabulary.stations.appendImage(s.vocabulary.frames.appendImage(s.traces.append(s.accounts.append(head))))
+	if s.HasSpilled() {
+		head = appendWords(head, s.spills)
+	}
+	return head
 }
 
 func (s *State) readModernHead(c *cursor) error {
@@ -42,6 +46,9 @@ func (s *State) readModernHead(c *cursor) error {
 	s.traces.read(c)
 	s.vocabulary.frames.readImage(c)
 	s.vocabulary.stations.readImage(c)
+	if len(c.data) > 0 {
+		s.spills = c.u64()
+	}
 	return c.err()
 }
 

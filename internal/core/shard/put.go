@@ -27,7 +27,9 @@ func (s *State) put(put *control.Put) *control.Result {
 		r, stored := s.rowOf(m, id)
 		live := stored && !session(s.sessions.at(r)).is(flagEnded)
 		liveTwins, endedTwins := s.twinsOf(m.DevEui, m.DevAddr, m.NwkSKey)
-		grave, buried := s.tombstoneOf(m)
+		recent, grave := s.tombstones.of(m)
+		old, _ := s.exhumed.of(m) // which stays in the archive, even if the session has had a row since
+		buried := recent != nil || old != nil
 		switch {
 		case s.modern() && len(liveTwins) > 0:
 			result.Conflicts = append(result.Conflicts, conflict(m.DevEui, s.sessions.at(liveTwins[0])))
@@ -35,7 +37,7 @@ func (s *State) put(put *control.Put) *control.Result {
 				result.Refs = append(result.Refs, RefOf(m))
 			}
 			continue
-		case buried && flagged(put.Replaces, i) && tombstone(s.tombstones.at(grave)).shortID() == ShortID(id):
+		case flagged(put.Replaces, i) && (recent.isOf(id) || old.isOf(id) && !stored):
 			result.Outdated = append(result.Outdated, RefOf(m))
 			continue
 		}
@@ -59,8 +61,11 @@ func (s *State) put(put *control.Put) *control.Result {
 		if !live && s.modern() {
 			s.takeOver(r, endedTwins)
 		}
-		if buried && !live { // a live one has had these counters since its twin ended
-			s.closeAs(r, tombstone(s.tombstones.at(grave)).asSession())
+		if old != nil && !live { // a live one has had these counters since its twin ended
+			s.closeAs(r, old.asSession())
+		}
+		if recent != nil && !live {
+			s.closeAs(r, recent.asSession())
 			s.tombstones.remove(grave)
 		}
 		s.start(r, m, number, keep.header)

@@ -94,7 +94,7 @@ func (s *State) describe(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
 		r, ok := s.lookUp(ref)
 		if !ok {
-			if s.isBuried(ref) {
+			if s.tombstones.has(ref) || s.exhumed.has(ref) {
 				result.Refs = append(result.Refs, ref)
 			}
 			continue

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -27,6 +28,7 @@ type follower struct {
 func (f *follower) reset() *follower {
 	f.State = New(frame.Default(), &f.readings, &f.verdicts)
 	f.KeepIn(&f.kept)
+	f.SpillInto(archive.New(nil, ""))
 	return f
 }
 
@@ -110,9 +112,7 @@ func (w *medley) crowd() {
 }
 
 func (w *medley) propose(command *control.Command) {
-	encoded, err := command.MarshalVT()
-	w.must(err)
-	w.leader.Execute(Nobody, encoded)
+	w.leader.Execute(Nobody, w.prepare(command))
 }
 
 func readingOf(fcnt uint32, length int) []byte {
@@ -276,7 +276,7 @@ func TestReplicasAgreeWhateverIsDoneInAnyOrder(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := &medley{
-				rig: (&rig{t: t, firstLevel: seed%3 == 0}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+				rig: (&rig{t: t, firstLevel: seed%3 == 0, spillAt: uint32(seed % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
 				steady: new(follower).reset(), restarted: new(follower).reset(),
 				registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
 			}

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/store/archive"
 )
 
 type memoryFeed [][]byte
@@ -30,6 +31,8 @@ type rig struct {
 	answers            []Answer
 	gather             func(*Retry)
 	reports            uint64
+	archive            *archive.Archive // never saved
+	spillAt            uint32
 	firstLevel         bool // its leaders do not raise the shard
 }
 
@@ -39,6 +42,7 @@ func newRig(t rapid.TB) *rig { return (&rig{t: t}).start() }
 func newFirstLevelRig(t rapid.TB) *rig { return (&rig{t: t, firstLevel: true}).start() }
 
 func (r *rig) start() *rig {
+	r.archive = archive.New(nil, "")
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
 	r.elect()
 	return r
@@ -61,9 +65,10 @@ func (r *rig) elect() {
 }
 
 func (r *rig) lead() {
+	r.state.SpillInto(r.archive)
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
-		KeepSettings: r.keepSettings(),
-		Budget:       verify.NewBudget(r.now, 1000), MaxHeld: 1000,
+		KeepSettings: r.keepSettings(), Burial: Burial{SpillAt: r.spillAt},
+		Budget: verify.NewBudget(r.now, 1000), MaxHeld: 1000,
 		Noise: func(Report, *frame.Layout) bool { return false },
 	})
 	index := new(KeptIndex)
@@ -140,9 +145,19 @@ func (r *rig) wait(d time.Duration) {
 	r.commit()
 }
 
-func (r *rig) execute(command *control.Command) {
+// prepare encodes a command, with what the archive has for it.
+func (r *rig) prepare(command *control.Command) []byte {
 	encoded, err := command.MarshalVT()
 	r.must(err)
+	if inquiry := r.leader.Inquire(encoded); inquiry != nil {
+		encoded, err = inquiry.Answer(r.archive)
+		r.must(err)
+	}
+	return encoded
+}
+
+func (r *rig) execute(command *control.Command) {
+	encoded := r.prepare(command)
 	r.leader.Execute(Nobody, encoded)
 	r.commit()
 }

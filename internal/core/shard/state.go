@@ -34,7 +34,10 @@ type State struct {
 	kinds      kinds
 	gaps       gaps
 	digests    digests
-	tombstones *table
+	tombstones tombstones // since the last spill
+	archive    Archive
+	exhumed    tombstones // what the last command brought from the archive
+	spills     uint64
 	twins      map[row]bool // those with flagTwin
 	expiries   []expiry     // by time; entries are never changed in place
 	prefixes   repair.Prefixes
@@ -92,7 +95,7 @@ func New(format *frame.Format, readings, verdicts Feed) *State {
 	s := &State{
 		format: format, readings: readings, verdicts: verdicts,
 		sessions: newTable(sessionBytes, sessionKey), directory: newTable(listingBytes, listingKey), kinds: newKinds(),
-		gaps: newGaps(), digests: newDigests(windowBits), tombstones: newTable(tombstoneBytes, sessionKey), twins: map[row]bool{},
+		gaps: newGaps(), digests: newDigests(windowBits), tombstones: newTombstones(), exhumed: newTombstones(), twins: map[row]bool{},
 		accounts:   newAccounts(),
 		vocabulary: newVocabulary(),
 	}
@@ -105,7 +108,7 @@ func (s *State) tables() []*table {
 	if !s.modern() {
 		return []*table{s.sessions, s.directory}
 	}
-	return slices.Concat([]*table{s.sessions, s.directory, s.gaps.table, s.digests.table, s.tombstones}, s.accounts.tables(), s.traces.tables)
+	return slices.Concat([]*table{s.sessions, s.directory, s.gaps.table, s.digests.table, s.tombstones.table}, s.accounts.tables(), s.traces.tables)
 }
 
 func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }

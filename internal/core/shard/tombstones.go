@@ -2,12 +2,14 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/archive"
 )
 
 // KeepEnded is how long a session's row outlives it. Then the row is freed, and a tombstone is all that is left.
@@ -20,13 +22,15 @@ const KeepEnded = 72 * time.Hour
 type tombstone []byte
 
 const (
-	tombstoneBytes = 18
+	tombstoneBytes = archive.RecordBytes
 	lastUsedBit    = 1 << 31
 )
 
 func (t tombstone) print() keyPrint { return keyPrint(t[4:]) }
 func (t tombstone) next() uint32    { return le.Uint32(t[10:]) }
 func (t tombstone) shortID() uint32 { return le.Uint32(t[14:]) &^ lastUsedBit }
+
+func (t tombstone) isOf(session uint64) bool { return t != nil && t.shortID() == ShortID(session) }
 
 // asSession returns a row in which the tombstone's counters are closed.
 func (t tombstone) asSession() session {
@@ -64,51 +68,66 @@ func (s session) isDue(clock time.Duration) bool {
 	return s.is(flagEnded) && due != 0 && due <= clock
 }
 
-// tombstoneOf returns the tombstone of a meter's address and network key.
-func (s *State) tombstoneOf(m *api.Meter) (row, bool) {
-	for r := range s.tombstones.find(uint64(m.DevAddr)) {
-		if tombstone(s.tombstones.at(r)).print() == printOf(frame.DevAddr(m.DevAddr), m.NwkSKey) {
-			return r, true
+// tombstones is a table of them.
+type tombstones struct{ *table }
+
+func newTombstones() tombstones { return tombstones{newTable(tombstoneBytes, sessionKey)} }
+
+// of returns the tombstone of a meter's address and network key, or nil.
+func (ts tombstones) of(m *api.Meter) (tombstone, row) {
+	for r := range ts.find(uint64(m.DevAddr)) {
+		if t := tombstone(ts.at(r)); t.print() == printOf(frame.DevAddr(m.DevAddr), m.NwkSKey) {
+			return t, r
 		}
 	}
-	return 0, false
+	return nil, 0
 }
 
-func (s *State) isBuried(ref *control.SessionRef) bool {
-	for r := range s.tombstones.find(uint64(ref.DevAddr)) {
-		if tombstone(s.tombstones.at(r)).shortID() == ref.ShortId {
+func (ts tombstones) has(ref *control.SessionRef) bool {
+	for r := range ts.find(uint64(ref.DevAddr)) {
+		if tombstone(ts.at(r)).shortID() == ref.ShortId {
 			return true
 		}
 	}
 	return false
 }
 
+// absorb closes the counters that another tombstone of its address and key has closed.
+func (t tombstone) absorb(other tombstone) {
+	le.PutUint32(t[10:], max(t.next(), other.next()))
+	le.PutUint32(t[14:], le.Uint32(t[14:])|le.Uint32(other[14:])&lastUsedBit)
+}
+
 // bury frees those of some rows that are due.
-func (s *State) bury(rows []uint32) *control.Result {
-	for _, r := range rows {
-		if int64(r) < int64(s.sessions.rows) && session(s.sessions.at(row(r))).isDue(s.clock) {
+func (s *State) bury(b *control.Bury) *control.Result {
+	for _, r := range b.GetRows() {
+		if int64(r) < int64(s.sessions.rows) && session(s.sessions.at(row(r))).isDue(s.clock+time.Duration(b.Early)) {
 			s.addTombstone(s.sessions.at(row(r)))
 			s.freeRow(row(r))
 		}
+	}
+	if most := int(b.GetSpillAt()); most > 0 && s.tombstones.used() >= most {
+		s.spill()
 	}
 	return &control.Result{}
 }
 
 func (s *State) addTombstone(m session) {
-	next, last := m.next(), ShortID(m.id())
+	last := ShortID(m.id())
 	if m.is(flagLastUsed) {
 		last |= lastUsedBit
 	}
 	var space [tombstoneBytes]byte
 	name := append(le.AppendUint32(space[:0], uint32(m.addr())), m[40:46]...)
+	fresh := tombstone(le.AppendUint32(le.AppendUint32(name, m.next()), last))
 	for r := range s.tombstones.find(uint64(m.addr())) {
 		if twin := tombstone(s.tombstones.at(r)); bytes.HasPrefix(twin, name) {
-			next, last = max(next, twin.next()), last|le.Uint32(twin[14:])&lastUsedBit
+			fresh.absorb(twin)
 			s.tombstones.remove(r)
 			break
 		}
 	}
-	s.tombstones.add(le.AppendUint32(le.AppendUint32(name, next), last))
+	s.tombstones.add(fresh)
 }
 
 // freeRow drops all that is kept by a session's row, which the next new session may get.
@@ -124,34 +143,43 @@ type sweep struct {
 	at   time.Duration // when it last moved, on the shard's clock
 }
 
-// sweepTakes is the time for one round.
-const sweepTakes = 10 * time.Minute
+// Burial is how a leader clears ended sessions out of memory. The zero value is right, but in a test that cannot wait for days.
+type Burial struct {
+	// After stands for KeepEnded, and Sweep is the time for one round.
+	After, Sweep time.Duration
+	// SpillAt is how many tombstones go to the archive at once.
+	SpillAt uint32
+}
+
+func (b Burial) orUsual() Burial {
+	return Burial{cmp.Or(b.After, KeepEnded), cmp.Or(b.Sweep, 10*time.Minute), cmp.Or(b.SpillAt, 1<<15)}
+}
 
 // buryDue is the leader's work, and not Apply's, because a proof names a row. The
 // leader proves nothing for a row that it sees ended, so no proof can follow the row's burial in the log.
 func (l *Leader) buryDue(clock time.Duration) {
-	s := l.state
+	s, burial := l.state, l.Burial.orUsual()
 	if !s.modern() || uint64(s.sessions.used()) == s.totals.sessions {
 		l.sweep.at = clock
 		return
 	}
-	rows := int64(s.sessions.rows) * min(clock-l.sweep.at, sweepTakes).Milliseconds() / sweepTakes.Milliseconds()
+	rows := int64(s.sessions.rows) * min(clock-l.sweep.at, burial.Sweep).Milliseconds() / burial.Sweep.Milliseconds()
 	if rows <= 0 {
 		return
 	}
 	const perCommand = 1 << 16
-	var due []uint32
-	for ; rows > 0 && len(due) < perCommand; rows-- {
+	bury := &control.Bury{Early: int64(KeepEnded - burial.After), SpillAt: burial.SpillAt}
+	for ; rows > 0 && len(bury.Rows) < perCommand; rows-- {
 		l.sweep.next = (l.sweep.next + 1) % row(s.sessions.rows)
-		if session(s.sessions.at(l.sweep.next)).isDue(clock) {
-			due = append(due, uint32(l.sweep.next))
+		if session(s.sessions.at(l.sweep.next)).isDue(clock + time.Duration(bury.Early)) {
+			bury.Rows = append(bury.Rows, uint32(l.sweep.next))
 		}
 	}
 	l.sweep.at = clock
-	if len(due) == 0 {
+	if len(bury.Rows) == 0 {
 		return
 	}
-	if command, err := (&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Rows: due}}}).MarshalVT(); err == nil {
+	if command, err := (&control.Command{Op: &control.Command_Bury{Bury: bury}}).MarshalVT(); err == nil {
 		l.Execute(Nobody, command)
 	}
 }

@@ -35,6 +35,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Ledger is a directory of such files. Only Bytes is safe for concurrent use.
 type Ledger struct {
+	// Cramped, if it is set, reports whether the disk is short of room.
+	Cramped func() bool
+
 	fs    vfs.FS
 	dir   string
 	mark  Mark
@@ -50,6 +53,15 @@ func (l *Ledger) path(generation uint64) string {
 
 // Bytes returns the size of the newest file, or 0 if there is none to append to.
 func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
+
+// Limit returns the size at which a file should give way to a whole copy of some size.
+// It bounds the disk and the time to load.
+func (l *Ledger) Limit(whole int64) int64 {
+	if l.Cramped != nil && l.Cramped() {
+		return whole * 33 / 32
+	}
+	return whole * 7 / 4
+}
 
 func (l *Ledger) moveTo(mark Mark) {
 	l.mark = mark

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+func newSpillingRig(t rapid.TB) *rig { return (&rig{t: t, spillAt: 1}).start() }
+
+// Two meters take turns with two keys at one address. A shard that spills must deliver what one that does not delivers.
+func TestTheArchiveClosesWhatMemoryWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		plain, spilling := newRig(t), (&rig{t: t, spillAt: rapid.Uint32Range(1, 2).Draw(t, "spill at")}).start()
+		for range rapid.IntRange(1, 8).Draw(t, "lives") {
+			m := newMeter(1, frame.Lean, 0)
+			m.DevEui, m.session.NwkSKey[5] = rapid.Uint64Range(1, 2).Draw(t, "meter"), rapid.ByteRange(0, 1).Draw(t, "key")
+			m.NwkSKey = m.session.NwkSKey[:]
+			counters := rapid.SliceOfN(rapid.Uint32Range(0, 20), 0, 4).Draw(t, "counters")
+			buried, elected := rapid.IntRange(0, 3).Draw(t, "buried") > 0, rapid.Bool().Draw(t, "elected")
+			for _, r := range []*rig{plain, spilling} {
+				r.put(m)
+				r.send(m, counters...)
+				r.remove(m)
+				if buried {
+					r.wait(KeepEnded)
+				}
+				if elected {
+					r.elect()
+				}
+			}
+			if !slices.EqualFunc(plain.readings, spilling.readings, slices.Equal) {
+				t.Fatalf("delivered %v, and not %v", spilling.delivered(), plain.delivered())
+			}
+		}
+	})
+}
+
+func TestTheArchiveKeepsTheHighestCounterClosed(t *testing.T) {
+	r, m := newSpillingRig(t), newMeter(1, frame.Lean, math.MaxUint32)
+	for range 3 {
+		r.put(m)
+		r.offer(r.heard(m, math.MaxUint32, 0))
+		r.remove(m)
+		r.wait(KeepEnded)
+	}
+	if len(r.readings) != 1 || r.state.tombstones.used() != 0 || r.state.spills != 3 {
+		t.Fatalf("%d readings, %d tombstones in memory, and %d spills", len(r.readings), r.state.tombstones.used(), r.state.spills)
+	}
+}
+
+func TestAPutThatASpillHasOvertakenDoesNothing(t *testing.T) {
+	r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.send(m, 0, 1)
+	r.remove(m)
+	early := r.prepare(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}})
+	r.wait(KeepEnded)
+	r.leader.Execute(mustTake+1, early)
+	r.commit()
+	if answer := pop(&r.answers); answer.Result != Stale || r.state.sessions.used() != 0 {
+		t.Fatalf("the result is %v, and %d rows are in use", answer.Result, r.state.sessions.used())
+	}
+	r.put(m)
+	if got := r.send(m, 0, 1, 2); !slices.Equal(got, [][2]uint64{{1, 2}}) {
+		t.Fatalf("delivered %v", got)
+	}
+}
+
+func TestASessionThatCameBackFromTheArchiveIsNotOutdated(t *testing.T) {
+	r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.remove(m)
+	r.wait(KeepEnded)
+	r.put(m)
+	r.remove(m)
+	r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}}}})
+	if got := r.send(m, 0); len(got) != 1 {
+		t.Fatalf("delivered %v", got)
+	}
+}
