@@ -88,7 +88,7 @@ func TestOfTwinsThatArePutAtOnceOneIsTaken(t *testing.T) {
 }
 
 // pass lets time go by, in steps in which each shard has an entry.
-func (c *cluster) pass(t *testing.T, d time.Duration) {
+func (c *cluster) pass(t testing.TB, d time.Duration) {
 	t.Helper()
 	const steps = 4
 	for range steps {
@@ -115,9 +115,14 @@ func (c *cluster) storedBytes(t *testing.T) int {
 	return stored.Len()
 }
 
-func TestARejoinLeavesOnlyATombstone(t *testing.T) {
-	const meters, joins, settled, tombstone = 200, 40, 5, 18
+func TestARejoinLeavesOnlyATombstone(t *testing.T) { rejoinOften(t, 0, 18) }
+
+func TestARejoinLeavesNothingOutsideTheArchive(t *testing.T) { rejoinOften(t, 100, 0) }
+
+func rejoinOften(t *testing.T, spillAt uint32, tombstone int) {
+	const meters, joins, settled = 200, 40, 5
 	c, g := newCluster(1)
+	c.leaders[0].Burial.SpillAt = spillAt
 	var before int
 	for join := range uint32(joins) {
 		var fleet []*api.Meter

@@ -13,17 +13,19 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/store/archive"
 )
 
 // cluster is shards in memory, which stop answering after `left` commands.
 type cluster struct {
-	mu      sync.Mutex
-	states  []*shard.State
-	leaders []*shard.Leader
-	orders  []*Order
-	clock   uint64
-	now     time.Duration
-	left    int
+	mu       sync.Mutex
+	states   []*shard.State
+	leaders  []*shard.Leader
+	orders   []*Order
+	archives []*archive.Archive
+	clock    uint64
+	now      time.Duration
+	left     int
 }
 
 func newCluster(shards int) (*cluster, Registry) {
@@ -32,6 +34,8 @@ func newCluster(shards int) (*cluster, Registry) {
 		state := shard.New(frame.Default(), nil, nil)
 		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
 		c.orders = append(c.orders, NewOrder(1, 0))
+		c.archives = append(c.archives, archive.New(nil, ""))
+		state.SpillInto(c.archives[len(c.archives)-1])
 		c.leaders[len(c.leaders)-1].Raise()
 	}
 	return c, Registry{Shards: control.Shards{Count: shards, Execute: c.execute}}
@@ -47,6 +51,11 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 	encoded, err := command.MarshalVT()
 	if err != nil {
 		return nil, err
+	}
+	if inquiry := c.leaders[number].Inquire(encoded); inquiry != nil {
+		if encoded, err = inquiry.Answer(c.archives[number]); err != nil {
+			return nil, err
+		}
 	}
 	c.clock++
 	if refusal := c.orders[number].Admit(c.clock, encoded); refusal != nil {

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+const dir, checkpointPath = "/tables/0", "/checkpoint"
+
+var le = binary.LittleEndian
+
+// store saves a state of bytes that only grows, as a shard saves its tables.
+type store struct {
+	*Ledger
+	files vfs.FS
+	state []byte
+	saved int // how much of it the ledger has
+}
+
+func open(disk *fake.Disk) (*store, error) {
+	files := disk.Mount(loop.System)
+	s := &store{Ledger: New(files, dir), files: files}
+	checkpoint, err := vfs.ReadFile(files, checkpointPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, s.Reset()
+	}
+	var mark Mark
+	if _, err := binary.Decode(checkpoint, le, &mark); err != nil {
+		return nil, err
+	}
+	err = s.Read(mark, func(r io.Reader) error {
+		var size uint32
+		if err := binary.Read(r, le, &size); err != nil {
+			return err
+		}
+		part, err := io.ReadAll(io.LimitReader(r, int64(size)))
+		s.state = append(s.state, part...)
+		return err
+	})
+	s.saved = len(s.state)
+	return s, errors.Join(err, vfs.Sync(files, "/"))
+}
+
+func (s *store) checkpoint(whole bool) error {
+	write, part := s.Append, s.state[s.saved:]
+	if whole || s.Bytes() == 0 {
+		write, part = s.Begin, s.state
+	}
+	mark, err := write(func(w io.Writer) error {
+		_, err := w.Write(append(le.AppendUint32(nil, uint32(len(part))), part...))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.saved = len(s.state)
+	if err := vfs.Replace(s.files, checkpointPath, 0, func(w io.Writer) error { return binary.Write(w, le, mark) }); err != nil {
+		return err
+	}
+	return s.Prune()
+}
+
+func TestACrashOrAFullDiskLeavesTheLastCheckpointOrALaterOne(t *testing.T) {
+	crashes := 0
+	for seed := range uint64(100) {
+		disk, random := fake.New(seed), rand.New(rand.NewPCG(seed, 0))
+		s, err := open(disk)
+		possible := [][]byte{nil} // the last that was durable, and those tried since
+		for range 20 {
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			for range 1 + random.IntN(1000) {
+				s.state = le.AppendUint64(s.state, random.Uint64())
+			}
+			left, ended := random.IntN(40), false
+			end := []func(){disk.Crash, disk.Crash, disk.Kill, nil}[random.IntN(4)]
+			disk.Fault = func(op fake.Op, _ string) error {
+				if left--; left == 0 && end != nil {
+					end()
+					ended = true
+				}
+				if left <= 0 && end == nil && op == fake.Write {
+					return syscall.ENOSPC
+				}
+				return nil
+			}
+			if s.checkpoint(random.IntN(3) == 0) == nil && !ended {
+				possible = nil
+			}
+			possible, disk.Fault = append(possible, slices.Clone(s.state)), nil
+			if !ended && random.IntN(4) > 0 {
+				continue
+			}
+			if !ended || random.IntN(2) == 0 {
+				disk.Crash()
+			}
+			crashes++
+			if s, err = open(disk); err == nil && !slices.ContainsFunc(possible, func(state []byte) bool { return bytes.Equal(state, s.state) }) {
+				t.Fatalf("seed %d: %d bytes came back, which are no state since the last checkpoint", seed, len(s.state))
+			} else if err == nil {
+				possible = [][]byte{slices.Clone(s.state)}
+			}
+		}
+	}
+	if crashes < 500 {
+		t.Errorf("only %d crashes", crashes)
+	}
+}

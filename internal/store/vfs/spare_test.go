@@ -1,0 +1,56 @@
+package vfs_test
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"testing"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+func TestASpareKeepsRoomForACopyOnAFullDisk(t *testing.T) {
+	const size = 1 << 20
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	disk, cramped := fake.New(1), false
+	files := disk.Mount(loop.System)
+	spare, err := vfs.NewSpare(files, loop.System, "/spare", func() bool { return cramped })
+	must(err)
+	must(vfs.WriteFile(files, "/table", make([]byte, size)))
+	must(spare.Hold(4*size, 4*size))
+	must(spare.Hold(size, 0))
+	if disk.Used() != 2*size {
+		t.Fatalf("a table and its spare take %d bytes", disk.Used())
+	}
+	disk.Taken = disk.Capacity - disk.Used()
+	borrower := spare.NewBorrower()
+	if err := vfs.WriteFile(borrower, "/table", make([]byte, size)); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("without the spare: %v", err)
+	}
+	cramped = true
+	for range 3 {
+		must(vfs.Replace(borrower, "/table", 0, func(w io.Writer) error {
+			for written := int64(0); written < size; written += size / 4 {
+				must(spare.Hold(size, size))
+				if available, _, _ := files.Space("/"); int64(available) != spare.Lacks(size) {
+					t.Errorf("after %d bytes, %d are free and it lacks %d", written, available, spare.Lacks(size))
+				}
+				if _, err := w.Write(make([]byte, size/4)); err != nil {
+					return err
+				}
+			}
+			return nil
+		}))
+		borrower.Repay()
+		if must(spare.Hold(size, size/2)); spare.Lacks(size) != size/2 {
+			t.Errorf("allowed half, it lacks %d", spare.Lacks(size))
+		}
+		must(spare.Hold(size, size))
+	}
+}
