@@ -33,9 +33,18 @@ func reserveOf(total uint64) uint64 { return min(total/16, 1<<30) }
 // Next returns what follows from a new measurement. It sets no limit to History.
 func (d *Disk) Next(available, total uint64) *Disk {
 	reserve := reserveOf(total)
-	next := &Disk{Free: available - min(available, reserve), Total: total, Filling: available < 4*reserve, Full: available < 2*reserve, History: math.MaxUint64}
+	next := &Disk{Free: Takeable(available, total), Total: total, Filling: available < 4*reserve, Full: available < 2*reserve, History: math.MaxUint64}
 	next.Exhausted = next.Free == 0 || d.Exhausted && next.Full
 	return next
+}
+
+// Takeable returns how much of the available bytes may be claimed without touching the reserve.
+func Takeable(available, total uint64) uint64 { return available - min(available, reserveOf(total)) }
+
+// CrampedFor reports whether the disk might fill if several copies of some size were written at once.
+func (d *Disk) CrampedFor(size uint64) bool {
+	const atOnce = 5 // a checkpoint, and the snapshots that a node receives
+	return d.Total > 0 && d.Free < 3*reserveOf(d.Total)+atOnce*size
 }
 
 // LimitHistory sets History, given the sizes of the feeds.

@@ -63,6 +63,11 @@ func (p PeerService) GetBlocks(_ context.Context, r *control.BlocksRequest) (*co
 	return hosted.Blocks(p.Replicas, r)
 }
 
+// GetTombstones implements control.PeerServer.
+func (p PeerService) GetTombstones(_ context.Context, r *control.TombstonesRequest) (*control.Blocks, error) {
+	return hosted.Tombstones(p.Replicas, r)
+}
+
 // GetNeeded implements control.PeerServer.
 func (p PeerService) GetNeeded(_ context.Context, r *control.Replica) (*control.Needed, error) {
 	return hosted.Needed(p.Replicas, r)

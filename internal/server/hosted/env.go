@@ -36,6 +36,7 @@ type Config struct {
 	HistoryBytes, KeptBytes, Memory uint64
 	FeedSegmentBlocks               uint64
 	RecentBytes                     int
+	Burial                          shard.Burial
 
 	FS      vfs.FS
 	Process loop.Process
@@ -61,6 +62,19 @@ type env struct {
 	disk       atomic.Pointer[space.Disk]
 	fleet      fleet
 	risk       riskTotals
+
+	spare *vfs.Spare
+	// copyBytes is the most that a shard's checkpoint may write before it deletes as much.
+	copyBytes atomic.Int64
+}
+
+func newEnv(cfg Config) (_ *env, err error) {
+	env := &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1}
+	env.disk.Store(&space.Disk{})
+	env.spare, err = vfs.NewSpare(cfg.FS, cfg.Process, filepath.Join(cfg.Dir, "spare"), func() bool {
+		return env.disk.Load().CrampedFor(uint64(env.copyBytes.Load()))
+	})
+	return env, err
 }
 
 // LogDir returns where a data directory has its log and checkpoints.
@@ -81,6 +95,10 @@ func (env *env) feedDir(shard int) string {
 
 func (env *env) tablesDir(shard int) string {
 	return filepath.Join(env.Dir, "tables", strconv.Itoa(shard))
+}
+
+func (env *env) tombstonesDir(shard int) string {
+	return filepath.Join(env.Dir, "tombstones", strconv.Itoa(shard))
 }
 
 // ticketClock is the clock that orders calls on meters: see registry.Order.

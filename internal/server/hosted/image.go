@@ -10,11 +10,13 @@ import (
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
 // shardImage is a shard at one entry. Saved or sent, it is the reading feed,
-// the verdict feed the state, and then the feed of kept frames if it has had any. A checkpoint keeps the state's tables in a ledger.
+// the verdict feed, the state, and then the feed of kept frames and the archive of tombstones, each if it has had any.
+// A checkpoint keeps the state's tables in a ledger.
 type shardImage struct {
 	service            *Shard
 	readings, verdicts feed.Image
@@ -22,11 +24,14 @@ type shardImage struct {
 	needed             uint64
 	kept               feed.Image
 	keptState          shard.Kept
+	tombstones         *archive.Image
+	spilled            bool
 }
 
 // Capture implements replica.Machine.
 func (s *Shard) Capture() replica.Image {
-	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), s.state.Capture(), s.state.Needed(), s.kept.Capture(), s.state.Kept()}
+	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), s.state.Capture(), s.state.Needed(), s.kept.Capture(), s.state.Kept(),
+		s.tombstones.Capture(), s.state.HasSpilled()}
 }
 
 // inOrder runs steps until one fails.
@@ -51,12 +56,15 @@ func onlyIf(needed func() bool, step func() error) func() error {
 
 func (im *shardImage) hasKept() bool { return im.keptState.End > 0 }
 
+func (im *shardImage) hasSpilled() bool { return im.spilled }
+
 func (im *shardImage) Save(w io.Writer) error {
 	return inOrder(
 		func() error { return im.readings.Save(w) },
 		func() error { return im.verdicts.Save(w) },
 		func() error { return im.state.Save(w, im.service.tables) },
-		onlyIf(im.hasKept, func() error { return im.kept.Save(w) }))
+		onlyIf(im.hasKept, func() error { return im.kept.Save(w) }),
+		onlyIf(im.hasSpilled, func() error { return im.tombstones.Save(w) }))
 }
 
 // Load implements replica.Machine.
@@ -68,6 +76,7 @@ func (s *Shard) Load(r io.Reader) error {
 		func() error { return s.Verdicts.Load(r) },
 		func() error { return s.state.Load(r, s.tables) },
 		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
+		onlyIf(s.state.HasSpilled, func() error { return s.tombstones.Load(r) }),
 		s.removeLeftovers)
 }
 
@@ -84,13 +93,15 @@ type holding struct {
 	ReadingBlocks, VerdictBlocks uint64
 	// The history that it keeps, in bytes. More might not fit its disk.
 	ReadingsRoom, VerdictsRoom uint64
-	KeptBlocks                 uint64
+	KeptBlocks, Spills         uint64
 }
 
 // Have implements replica.Machine.
 func (s *Shard) Have() []byte {
 	readings, verdicts := s.env.disk.Load().CopiedHistoryRoom(s.env.HistoryBytes)
-	have, _ := binary.Append(nil, binary.LittleEndian, holding{s.Readings.Have(), s.Verdicts.Have(), s.env.shardsPart(readings), s.env.shardsPart(verdicts), s.kept.Have()}) // its size is fixed
+	have, _ := binary.Append(nil, binary.LittleEndian, holding{
+		s.Readings.Have(), s.Verdicts.Have(), s.env.shardsPart(readings), s.env.shardsPart(verdicts), s.kept.Have(), s.tombstones.Batches(),
+	}) // its size is fixed
 	return have
 }
 
@@ -113,7 +124,8 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 		func() error { return im.state.Write(w) },
 		onlyIf(im.hasKept, func() error {
 			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
-		}))
+		}),
+		onlyIf(im.hasSpilled, func() error { return im.tombstones.Send(w, h.Spills) }))
 }
 
 // Receive implements replica.Machine.
@@ -127,12 +139,14 @@ func (s *Shard) Receive(r io.Reader) (func(), error) {
 
 func (s *Shard) receive(r io.Reader) (install func(), err error) {
 	var installReadings, installVerdicts func()
-	state, installKept := s.newState(), func() {}
+	state, installKept, installTombstones := s.newState(), func() {}, func() {}
+	defer s.copier.Repay()
 	err = inOrder(
 		func() (err error) { installReadings, err = s.Readings.Receive(r); return err },
 		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
 		func() error { return state.Read(r) },
-		onlyIf(state.HasKept, func() (err error) { installKept, err = s.kept.Receive(r); return err }))
+		onlyIf(state.HasKept, func() (err error) { installKept, err = s.kept.Receive(r); return err }),
+		onlyIf(state.HasSpilled, func() (err error) { installTombstones, err = s.tombstones.Receive(r); return err }))
 	if err != nil {
 		return nil, errors.Join(err, s.removeLeftovers())
 	}
@@ -142,15 +156,17 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 		installReadings()
 		installVerdicts()
 		installKept()
+		installTombstones()
 	}, nil
 }
 
 func (im *shardImage) Release(saved bool) {
 	im.state.Release()
+	defer im.service.copier.Repay()
 	if !saved {
 		return
 	}
-	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.tables.Prune()); err != nil {
+	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.tables.Prune(), im.tombstones.Saved()); err != nil {
 		im.service.env.Logger.Warn("cannot delete files that only old checkpoints need", "shard", im.service.number, "error", err)
 	}
 }
@@ -163,7 +179,7 @@ func (s *Shard) Reset() error {
 	s.state, s.appliedAt = s.newState(), s.env.Process.Now()
 	s.summary.Store(&summary{})
 	defer s.renumber()
-	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.tables.Reset())
+	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.tables.Reset(), s.tombstones.Reset())
 }
 
 // Exportable reports whether this replica is sure to have all that was acknowledged.

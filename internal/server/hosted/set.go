@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/feedserver"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -27,11 +26,10 @@ type Set struct {
 
 // Open reads the node's log. Of log it needs only what cfg does not say.
 func Open(cfg Config, log replica.Config) (set *Set, err error) {
-	set = &Set{
-		env:    &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1},
-		groups: make([]atomic.Pointer[Group], cfg.Shards+1), wanted: make([]atomic.Bool, cfg.Shards+1),
+	set = &Set{groups: make([]atomic.Pointer[Group], cfg.Shards+1), wanted: make([]atomic.Bool, cfg.Shards+1)}
+	if set.env, err = newEnv(cfg); err != nil {
+		return nil, err
 	}
-	set.env.disk.Store(&space.Disk{})
 	log.ID, log.Dir, log.FS, log.Process, log.Logger = replica.NodeID(cfg.ID), LogDir(cfg.Dir), cfg.FS, cfg.Process, cfg.Logger
 	log.Wanted, log.SideBytes = set.want, func() int64 { return tableBytes(set) }
 	log.Grown = func() { _ = measureDisk(set) } // survey reports a failure

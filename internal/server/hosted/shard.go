@@ -13,8 +13,10 @@ import (
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -38,7 +40,11 @@ type Shard struct {
 	lostBefore     atomic.Uint64 // no replica has the readings before this position, though they are needed
 	keptLostBefore atomic.Uint64 // the same for the kept frames
 
-	tables    *ledger.Ledger // also used by the one image
+	// The one image uses these too. They write through copier, which borrows the node's spare room.
+	tables     *ledger.Ledger
+	tombstones *archive.Archive // safe for concurrent use
+	copier     *vfs.Borrower
+
 	state     *shard.State
 	lessons   *historian.Queue // safe for concurrent use
 	appliedAt time.Duration
@@ -57,7 +63,10 @@ func newShard(h *Group) *Shard {
 	on.Packing = shard.KeyedVerdicts{Packing: shard.VerdictPacking, Format: env.Format}
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(s.Visit)
-	s.state, s.tables = s.newState(), ledger.New(env.FS, env.tablesDir(h.number))
+	s.copier = env.spare.NewBorrower()
+	s.tables, s.tombstones = ledger.New(s.copier, env.tablesDir(h.number)), archive.New(s.copier, env.tombstonesDir(h.number))
+	s.tables.Filling = func() bool { return env.disk.Load().Filling }
+	s.state = s.newState()
 	s.budget = verify.NewBudget(h.env.Process.Now(), 0)
 	s.summary.Store(&summary{})
 	return s
@@ -66,6 +75,7 @@ func newShard(h *Group) *Shard {
 func (s *Shard) newState() *shard.State {
 	state := shard.New(s.env.Format, s.Readings, s.Verdicts)
 	state.KeepIn(s.kept)
+	state.SpillInto(s.tombstones)
 	state.SetLearner(s.lessons)
 	state.SetArrivals(s.env.Arrivals)
 	return state
@@ -101,13 +111,13 @@ func (s *Shard) Lead() {
 	leader := shard.NewLeader(s.state, min(s.appliedAt, now-s.Replica.Quiet()), now, shard.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: cmp.Or(env.RecentBytes, recentBytes) / env.Shards,
 		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(),
-		Models: env.Historian.Models, Pressed: env.Pool.Pressed,
+		Models: env.Historian.Models, Pressed: env.Pool.Pressed, Burial: env.Burial,
 		KeepSettings: shard.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate/float64(env.Shards), leastRetryRate),
 			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
 		},
 	})
-	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leader}
+	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leader, inquire: s.newInquirer().inquire}
 	s.term.gather = func(retry *shard.Retry) { env.Process.Go(func() { s.gatherKept(index, retry) }) }
 	s.term.begin()
 	s.summarize()

@@ -19,7 +19,8 @@ import (
 // counters are still good. It fetches the bad blocks from the shard's other replicas.
 
 func (s *Shard) damaged() bool {
-	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.summary.Load().current && (s.lacksReadings() || s.lacksKept())
+	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.tombstones.Damaged() ||
+		s.summary.Load().current && (s.lacksReadings() || s.lacksKept())
 }
 
 // lacks reports whether records that are needed are missing from the start of a
@@ -39,7 +40,7 @@ func (s *Shard) lacksKept() bool {
 
 func (s *Shard) mend(ctx context.Context) error {
 	readings, verdicts, kept := s.fetcher(ctx, s.Readings), s.fetcher(ctx, s.Verdicts), s.fetcher(ctx, s.kept)
-	return errors.Join(s.Readings.Mend(readings), s.Verdicts.Mend(verdicts), s.kept.Mend(kept),
+	return errors.Join(s.Readings.Mend(readings), s.Verdicts.Mend(verdicts), s.kept.Mend(kept), s.mendTombstones(ctx),
 		s.extend(s.Readings, readings, s.lacksReadings, &s.lostBefore), s.extend(s.kept, kept, s.lacksKept, &s.keptLostBefore))
 }
 

@@ -30,6 +30,8 @@ type term struct {
 	leader *shard.Leader
 	order  *registry.Order
 	gather func(*shard.Retry)
+	// inquire brings a request back later, with what the archive has for it.
+	inquire func(routing.Request, *shard.Inquiry)
 
 	unanswered map[shard.RequestID]routing.Request
 	lastID     shard.RequestID
@@ -80,13 +82,19 @@ func (t *term) serve(r routing.Request) {
 	case r.Kind == routing.Refer:
 		t.consider(r)
 	case r.Kind == routing.Execute:
-		if refusal := t.order.Admit(t.env.ticketClock(), r.Body); refusal != nil {
-			r.Reply(control.Encode(refusal))
-			return
-		}
-		t.leader.Execute(t.await(r), r.Body)
+		t.execute(r)
 	default:
 		r.Decline()
+	}
+}
+
+func (t *term) execute(r routing.Request) {
+	if inquiry := t.leader.Inquire(r.Body); inquiry != nil {
+		t.inquire(r, inquiry)
+	} else if refusal := t.order.Admit(t.env.ticketClock(), r.Body); refusal != nil {
+		r.Reply(control.Encode(refusal))
+	} else {
+		t.leader.Execute(t.await(r), r.Body)
 	}
 }
 
@@ -100,10 +108,12 @@ func (t *term) await(r routing.Request) shard.RequestID {
 func (t *term) answer(a shard.Answer) {
 	r := t.unanswered[a.To]
 	delete(t.unanswered, a.To)
-	switch r.Kind {
-	case routing.Store:
+	switch {
+	case r.Kind == routing.Store:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{Some: a.Refused}))
-	case routing.Execute:
+	case a.Result == shard.Stale:
+		r.Decline() // so that it is sent again
+	case r.Kind == routing.Execute:
 		r.Reply(routing.EncodeResult(a.Result))
 	default:
 		r.Reply(a.Finding)

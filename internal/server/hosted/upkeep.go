@@ -23,7 +23,7 @@ const (
 
 // Upkeep returns the tasks that must run beside a Set.
 func Upkeep(set *Set) (tasks []func(context.Context)) {
-	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds} {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds, holdSpare, scrubTombstones} {
 		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
 	}
 	return tasks
@@ -38,21 +38,24 @@ func tickLeaders(ctx context.Context, set *Set) {
 }
 
 // measureDisk counts as used what waits to be written, and the copy of a shard's tables that a
-// checkpoint may need. That is on top of the reserve, which a replica that catches up may overrun.
+// checkpoint may need, but for what the spare holds. That is on top of the reserve, which a replica that catches up may overrun.
 func measureDisk(set *Set) error {
 	set.measuring.Lock()
 	defer set.measuring.Unlock()
-	owed, tables := set.env.Host.Health().UnsyncedBytes, uint64(0)
+	owed, tables := set.env.Host.Health().UnsyncedBytes, int64(0)
 	for _, s := range set.Shards() {
-		tables = max(tables, uint64(s.tables.Bytes()))
+		tables = max(tables, s.tables.Bytes()+s.tombstones.Bytes())
 		owed += s.Readings.Unwritten() + s.Verdicts.Unwritten()
 	}
+	set.env.copyBytes.Store(tables)
+	lacks := set.env.spare.Lacks(tables)
 	available, total, err := set.env.FS.Space(set.env.Dir)
 	if err != nil {
 		return err
 	}
+	owed += uint64(min(lacks, set.env.spare.Lacks(tables))) // a loan may have begun or ended meanwhile
 	was := set.env.disk.Load()
-	d := was.Next(available-min(available, owed+tables), total)
+	d := was.Next(available-min(available, owed), total)
 	limitHistory(d, set.Shards())
 	set.env.disk.Store(d)
 	set.env.Host.Full(d.Exhausted)
@@ -60,6 +63,20 @@ func measureDisk(set *Set) error {
 		set.env.Logger.Warn("disk space changed what the node accepts", "full", d.Full, "free_bytes", d.Free)
 	}
 	return nil
+}
+
+// holdSpare keeps the room for a copy from other programs, which could otherwise leave a replica no way to go on.
+func holdSpare(ctx context.Context, set *Set) {
+	env := set.env
+	loop.Every(ctx, env.Process, diskEvery, func() {
+		available, total, err := env.FS.Space(env.Dir)
+		if err == nil {
+			err = env.spare.Hold(env.copyBytes.Load(), int64(space.Takeable(available, total)))
+		}
+		if err != nil { // the room is then counted, but not held
+			env.Logger.Debug("cannot hold room for a copy of the tables", "error", err)
+		}
+	})
 }
 
 // limitHistory sets no limit while some shard has yet to load its feeds, whose size is then unknown.
@@ -152,7 +169,7 @@ func removeOrphanFeeds(set *Set) {
 		if set.groups[number].Load() != nil || slices.Contains(placement.Nodes, set.env.ID) {
 			continue
 		}
-		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number))); err != nil {
+		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number)), set.env.FS.RemoveAll(set.env.tombstonesDir(number))); err != nil {
 			set.env.Logger.Warn("cannot delete the feeds of a replica that has moved", "shard", number, "error", err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -39,6 +40,7 @@ type Config struct {
 	// These are 0, but in a simulation, which makes them small.
 	FeedSegmentBlocks uint64
 	RecentBytes       int
+	Burial            shard.Burial
 	LogSizedFor       int64 // a disk of so many bytes
 
 	FS      vfs.FS

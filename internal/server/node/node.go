@@ -81,6 +81,7 @@ func (n *Node) Open() (err error) {
 	n.replicas, err = hosted.Open(hosted.Config{
 		ID: n.ID, Dir: n.Dir, Shards: n.shards, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, Memory: n.Memory, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
+		Burial: n.Burial,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 	}, replica.Config{Transport: transport{n.mesh, n.Network}, Marks: n.Marks, DiskBytes: n.LogSizedFor})
 	if err != nil {

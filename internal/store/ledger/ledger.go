@@ -35,8 +35,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Ledger is a directory of such files. Only Bytes is safe for concurrent use.
 type Ledger struct {
-	// Cramped, if it is set, reports whether the disk is short of room.
-	Cramped func() bool
+	// Filling, if it is set, reports whether the disk is short of room.
+	Filling func() bool
 
 	fs    vfs.FS
 	dir   string
@@ -57,7 +57,7 @@ func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
 // Limit returns the size at which a file should give way to a whole copy of some size.
 // It bounds the disk and the time to load.
 func (l *Ledger) Limit(whole int64) int64 {
-	if l.Cramped != nil && l.Cramped() {
+	if l.Filling != nil && l.Filling() {
 		return whole * 33 / 32
 	}
 	return whole * 7 / 4

@@ -18,6 +18,7 @@ type Spare struct {
 
 	turn loop.Lock
 	// held is the file's size, or while it is lent, what the borrower has written.
+	// During a change it errs on the high side, since a disk that looks full for a moment stops replicas.
 	held atomic.Int64
 }
 
@@ -46,15 +47,15 @@ func (s *Spare) Hold(size, most int64) error {
 	if err != nil {
 		return err
 	}
+	s.held.Store(size)
 	if err := errors.Join(file.Reserve(size), file.Close()); err != nil {
 		return errors.Join(err, s.letGo())
 	}
-	s.held.Store(size)
 	return nil
 }
 
 func (s *Spare) letGo() error {
-	s.held.Store(0)
+	defer s.held.Store(0)
 	return s.fs.RemoveAll(s.path)
 }
 

@@ -1,0 +1,84 @@
+package hosted
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/peers"
+	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/store/archive"
+)
+
+// inquirer reads the archive for a term's commands, off the group's goroutine.
+type inquirer struct {
+	shard *Shard
+	last  chan struct{} // closed once the last request is back in the inbox
+}
+
+func (s *Shard) newInquirer() *inquirer {
+	first := make(chan struct{})
+	close(first)
+	return &inquirer{s, first}
+}
+
+// inquire brings requests back in the order in which they came, so that none is overtaken by its own resend.
+func (i *inquirer) inquire(r routing.Request, inquiry *shard.Inquiry) {
+	s, before, done := i.shard, i.last, make(chan struct{})
+	i.last = done
+	s.env.Process.Go(func() {
+		defer close(done)
+		var err error
+		r.Body, err = inquiry.Answer(s.tombstones)
+		loop.Await(s.env.Process, before)
+		if err != nil || !s.enqueue(r) { // damage is mended, and the request sent again
+			r.Decline()
+		}
+	})
+}
+
+// scrubTombstones reads a megabyte a second, of each shard in turn.
+func scrubTombstones(ctx context.Context, set *Set) {
+	turn := 0
+	loop.Every(ctx, set.env.Process, time.Second, func() {
+		if shards := set.Shards(); len(shards) > 0 {
+			turn++
+			shards[turn%len(shards)].tombstones.Scrub()
+		}
+	})
+}
+
+func (s *Shard) mendTombstones(ctx context.Context) error {
+	return s.tombstones.Mend(s.env.FS, func(spills uint64) archive.Fetch {
+		return func(after *archive.Record) ([]byte, error) {
+			self, others := s.siblings()
+			request, failure := &control.TombstonesRequest{Replica: self, Spills: spills, After: after[:]}, errors.New("no other replica has given its tombstones")
+			for _, id := range others {
+				page, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetTombstones, request)
+				if err == nil {
+					return page.Data, nil
+				}
+				failure = errors.Join(failure, err)
+			}
+			return nil, failure
+		}
+	})
+}
+
+// Tombstones answers a replica whose archive is damaged.
+func Tombstones(set *Set, r *control.TombstonesRequest) (*control.Blocks, error) {
+	if len(r.After) != archive.RecordBytes {
+		return nil, status.Error(codes.InvalidArgument, "that is no tombstone")
+	}
+	page := &control.Blocks{}
+	return page, onSibling(set, r.Replica, func(s *Shard) (err error) {
+		page.Data, err = s.tombstones.Page(r.Spills, archive.Record(r.After))
+		return err
+	})
+}
