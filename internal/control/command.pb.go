@@ -222,7 +222,7 @@ func (x *Command) GetDescribe() *SessionRefs {
 	return nil
 }
 
-func (x *Command) GetBury() *Bury {
+func (x *Command) GetBury() *Rows {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Bury); ok {
 			return x.Bury
@@ -403,7 +403,7 @@ type Command_Describe struct {
 
 type Command_Bury struct {
 	// From a shard's own leader: frees the rows of sessions that ended long ago. Second level only.
-	Bury *Bury `protobuf:"bytes,31,opt,name=bury,proto3,oneof"`
+	Bury *Rows `protobuf:"bytes,31,opt,name=bury,proto3,oneof"`
 }
 
 type Command_Register struct {
@@ -792,7 +792,7 @@ func (x *Put) GetReplaces() []bool {
 	return nil
 }
 
-type Bury struct {
+type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []uint32               `protobuf:"varint,1,rep,packed,name=rows,proto3" json:"rows,omitempty"`
 	// How long before they are due, in nanoseconds.
@@ -803,20 +803,20 @@ type Bury struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bury) Reset() {
-	*x = Bury{}
+func (x *Rows) Reset() {
+	*x = Rows{}
 	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bury) String() string {
+func (x *Rows) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bury) ProtoMessage() {}
+func (*Rows) ProtoMessage() {}
 
-func (x *Bury) ProtoReflect() protoreflect.Message {
+func (x *Rows) ProtoReflect() protoreflect.Message {
 	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -828,26 +828,26 @@ func (x *Bury) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bury.ProtoReflect.Descriptor instead.
-func (*Bury) Descriptor() ([]byte, []int) {
+// Deprecated: Use Rows.ProtoReflect.Descriptor instead.
+func (*Rows) Descriptor() ([]byte, []int) {
 	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Bury) GetRows() []uint32 {
+func (x *Rows) GetRows() []uint32 {
 	if x != nil {
 		return x.Rows
 	}
 	return nil
 }
 
-func (x *Bury) GetEarly() int64 {
+func (x *Rows) GetEarly() int64 {
 	if x != nil {
 		return x.Early
 	}
 	return 0
 }
 
-func (x *Bury) GetSpillAt() uint32 {
+func (x *Rows) GetSpillAt() uint32 {
 	if x != nil {
 		return x.SpillAt
 	}
@@ -1461,7 +1461,7 @@ const file_command_proto_rawDesc = "" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
-	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.BuryH\x00R\x04bury\x12\x1c\n" +
+	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x12\x1c\n" +
 	"\bregister\x18\b \x01(\tH\x00R\bregister\x12 \n" +
 	"\n" +
 	"unregister\x18\t \x01(\tH\x00R\n" +
@@ -1504,7 +1504,7 @@ const file_command_proto_rawDesc = "" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
 	"\breplaces\x18\x05 \x03(\bR\breplaces\"K\n" +
-	"\x04Bury\x12\x12\n" +
+	"\x04Rows\x12\x12\n" +
 	"\x04rows\x18\x01 \x03(\rR\x04rows\x12\x14\n" +
 	"\x05early\x18\x02 \x01(\x03R\x05early\x12\x19\n" +
 	"\bspill_at\x18\x03 \x01(\rR\aspillAt\"A\n" +
@@ -1586,7 +1586,7 @@ var file_command_proto_goTypes = []any{
 	(*SessionRef)(nil),         // 4: reweave.control.v1.SessionRef
 	(*SessionRefs)(nil),        // 5: reweave.control.v1.SessionRefs
 	(*Put)(nil),                // 6: reweave.control.v1.Put
-	(*Bury)(nil),               // 7: reweave.control.v1.Bury
+	(*Rows)(nil),               // 7: reweave.control.v1.Rows
 	(*Exhumed)(nil),            // 8: reweave.control.v1.Exhumed
 	(*Meters)(nil),             // 9: reweave.control.v1.Meters
 	(*Position)(nil),           // 10: reweave.control.v1.Position
@@ -1613,7 +1613,7 @@ var file_command_proto_depIdxs = []int32{
 	5,  // 5: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
 	5,  // 6: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	5,  // 7: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	7,  // 8: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Bury
+	7,  // 8: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
 	10, // 9: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
 	11, // 10: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
 	13, // 11: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance

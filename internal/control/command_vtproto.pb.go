@@ -879,7 +879,7 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Bury) MarshalVT() (dAtA []byte, err error) {
+func (m *Rows) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -892,12 +892,12 @@ func (m *Bury) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Bury) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Rows) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Bury) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Rows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1898,7 +1898,7 @@ func (m *Put) SizeVT() (n int) {
 	return n
 }
 
-func (m *Bury) SizeVT() (n int) {
+func (m *Rows) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2952,7 +2952,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &Bury{}
+				v := &Rows{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -3918,7 +3918,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Bury) UnmarshalVT(dAtA []byte) error {
+func (m *Rows) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3941,10 +3941,10 @@ func (m *Bury) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Bury: wiretype end group for non-group")
+			return fmt.Errorf("proto: Rows: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Bury: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Rows: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -64,8 +64,8 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 				if toTheLastByte {
 					defer small.fillDisk()()
 				}
-				r.awaitDemotion(small)
-				time.Sleep(audit.Deadline)
+				r.await("the node has stopped copying", patience, func() bool { return !small.in(r.status()).GetReady() })
+				time.Sleep(audit.Deadline * 3 / 2)
 				r.awaitService(audit.Deadline)
 				r.catchUpArchive()
 				r.awaitReady(r.nodes...)

@@ -99,7 +99,7 @@ func (t tombstone) absorb(other tombstone) {
 }
 
 // bury frees those of some rows that are due.
-func (s *State) bury(b *control.Bury) *control.Result {
+func (s *State) bury(b *control.Rows) *control.Result {
 	for _, r := range b.GetRows() {
 		if int64(r) < int64(s.sessions.rows) && session(s.sessions.at(row(r))).isDue(s.clock+time.Duration(b.Early)) {
 			s.addTombstone(s.sessions.at(row(r)))
@@ -168,7 +168,7 @@ func (l *Leader) buryDue(clock time.Duration) {
 		return
 	}
 	const perCommand = 1 << 16
-	bury := &control.Bury{Early: int64(KeepEnded - burial.After), SpillAt: burial.SpillAt}
+	bury := &control.Rows{Early: int64(KeepEnded - burial.After), SpillAt: burial.SpillAt}
 	for ; rows > 0 && len(bury.Rows) < perCommand; rows-- {
 		l.sweep.next = (l.sweep.next + 1) % row(s.sessions.rows)
 		if session(s.sessions.at(l.sweep.next)).isDue(clock + time.Duration(bury.Early)) {
