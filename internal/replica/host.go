@@ -53,6 +53,10 @@ type Config struct {
 	Grown func()
 }
 
+// Short says whether the node refuses work for want of room. Its log may then stop before the
+// disk is Full, so it makes checkpoints all the same, since only what they cover can be trimmed.
+func (h *Host) Short(on bool) { h.short.Store(on) }
+
 // Health describes the log and the disk under a Host.
 type Health struct {
 	wal.Stats
@@ -84,6 +88,7 @@ type Host struct {
 	shedding  atomic.Bool
 	slow      atomic.Bool   // the disk, as of the last tick
 	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
+	short     atomic.Bool
 	taken     atomic.Int64  // bytes of records and snapshots
 	syncDue   atomic.Bool   // at the end of this round
 	oldest    atomic.Uint64 // the lowest position that the log keeps

@@ -72,6 +72,20 @@ func (t *trimmer) lately(head uint64) uint64 {
 	return max(t.growth, head-t.cycleHead)
 }
 
+func (t *trimmer) allButIdle(head uint64) bool {
+	return t.lately(head) < uint64(segmentSize(t.cfg.DiskBytes)/8)
+}
+
+// stoppedAt returns where the log stood a moment ago, if it has stopped on a disk that is short of room, and else 0.
+func (t *trimmer) stoppedAt(head uint64) uint64 {
+	if !t.short.Load() || !t.allButIdle(head) {
+		return 0
+	}
+	t.cycle.Lock()
+	defer t.cycle.Unlock()
+	return t.cycleHead
+}
+
 func (t *trimmer) checkpoint() {
 	for t.ctx.Err() == nil {
 		_, head := t.log.Bounds()
@@ -103,7 +117,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 		return false
 	}
 	// On a full disk the log may have stopped, and a checkpoint is what lets it and the side files be trimmed.
-	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < t.fullSince.Load()
+	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < max(t.fullSince.Load(), t.stoppedAt(head))
 	// On a slow disk, its several syncs would hold up the log's.
 	bearable := 2 * target
 	if t.pace.outpaced.Load() {
@@ -131,7 +145,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 // prepare keeps spare segments ready, unless the log is all but idle.
 func (t *trimmer) prepare() {
 	_, head := t.log.Bounds()
-	if t.lately(head) < uint64(segmentSize(t.cfg.DiskBytes)/8) {
+	if t.allButIdle(head) {
 		return
 	}
 	if err := t.log.Prepare(t.ctx); err != nil {
@@ -144,7 +158,7 @@ func (t *trimmer) release() {
 	_, head := t.log.Bounds()
 	target := t.target(head)
 	spare := min(target+retainBytes, uint64(t.cfg.DiskBytes/4))
-	if t.log.Stats().Stalled != nil || t.fullSince.Load() != 0 {
+	if t.log.Stats().Stalled != nil || t.fullSince.Load() != 0 || t.stoppedAt(head) != 0 {
 		spare = 0
 	}
 	keep := t.log.Durable()
