@@ -56,6 +56,9 @@ type Assessment struct {
 	Peers          map[uint32]Peer
 }
 
+// fullRemembered keeps shards from coming back to a full disk each time that a trim or a checkpoint frees a little.
+const fullRemembered = 5 * time.Second
+
 // Judge remembers what an Assessment needs of the past. Its zero value is a node that has just started.
 type Judge struct {
 	last     time.Duration
@@ -63,6 +66,7 @@ type Judge struct {
 	grace    time.Duration // how much longer a shard may lack a leader, as one that changes hands does
 	door     door
 	disk     slowness
+	full     time.Duration // for how long its disk still counts as full
 	distance distance
 	crowded  time.Duration // for how long it has had too many stations
 	peers    map[uint32]Peer
@@ -89,12 +93,16 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	a.Door = j.door.judge(o, passed)
 	a.Ready = ready && a.Door != Shut && !o.Stopping
 	a.MoveStations = j.excessStations(o, passed)
+	j.full = max(0, j.full-passed)
+	if o.Disk.Full {
+		j.full = fullRemembered
+	}
 	switch slow := j.disk.judge(o, passed); {
 	case o.Stopping:
 		a.Unfit = "stopping"
 	case !j.started:
 		a.Unfit = "starting"
-	case o.Disk.Full:
+	case j.full > 0:
 		a.Unfit = "full disk"
 	case slow:
 		a.Unfit = "slow or failing disk"

@@ -162,3 +162,18 @@ func TestASlowDiskIsNotExcusedByTheLoadThatItCauses(t *testing.T) {
 		t.Error("it takes its groups back")
 	}
 }
+
+func TestADiskThatHoversAtFullStaysUnfit(t *testing.T) {
+	r := newRig()
+	for range 5 {
+		r.Disk.Full = true
+		r.look()
+		r.Disk.Full = false
+		if r.after(2*time.Second).Unfit == "" {
+			t.Fatal("it is fit between two moments of being full")
+		}
+	}
+	if unfit := r.after(fullRemembered).Unfit; unfit != "" {
+		t.Fatalf("with room it stays unfit: %s", unfit)
+	}
+}

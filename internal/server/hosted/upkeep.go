@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
@@ -48,12 +49,12 @@ func measureDisk(set *Set) error {
 		owed += s.Readings.Unwritten() + s.Verdicts.Unwritten()
 	}
 	set.env.copyBytes.Store(tables)
-	lacks := set.env.spare.Lacks(tables)
-	available, total, err := set.env.FS.Space(set.env.Dir)
-	if err != nil {
+	available, total, err := set.env.spare.Space(tables)
+	if errors.Is(err, vfs.ErrChanging) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	owed += uint64(min(lacks, set.env.spare.Lacks(tables))) // a loan may have begun or ended meanwhile
 	was := set.env.disk.Load()
 	d := was.Next(available-min(available, owed), total)
 	limitHistory(d, set.Shards())

@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"fernmoor.example/reweave/internal/loop"
@@ -18,8 +19,9 @@ type Spare struct {
 
 	turn loop.Lock
 	// held is the file's size, or while it is lent, what the borrower has written.
-	// During a change it errs on the high side, since a disk that looks full for a moment stops replicas.
 	held atomic.Int64
+	// changes is odd while room passes between the file system and held.
+	changes atomic.Uint64
 }
 
 // NewSpare deletes the file, if an earlier process has left it.
@@ -27,8 +29,23 @@ func NewSpare(files FS, p loop.Process, path string, cramped func() bool) (*Spar
 	return &Spare{fs: files, path: path, process: p, cramped: cramped, turn: loop.NewLock(1)}, files.RemoveAll(path)
 }
 
-// Lacks returns how much of the disk's free room a copy of some size would need as well.
-func (s *Spare) Lacks(size int64) int64 { return max(0, size-s.held.Load()) }
+// ErrChanging reports a measurement that would be wrong by up to a copy, and should be made again later.
+var ErrChanging = errors.New("the spare room is changing")
+
+// Space is FS.Space, less what a copy of some size would need beyond the spare.
+func (s *Spare) Space(size int64) (available, total uint64, err error) {
+	changes, lacks := s.changes.Load(), max(0, size-s.held.Load())
+	available, total, err = s.fs.Space(filepath.Dir(s.path))
+	if changes%2 == 1 || changes != s.changes.Load() {
+		return 0, 0, ErrChanging
+	}
+	return available - min(available, uint64(lacks)), total, err
+}
+
+func (s *Spare) change() (done func()) {
+	s.changes.Add(1)
+	return func() { s.changes.Add(1) }
+}
 
 // Hold brings the file near a size, and takes at most `most` more bytes for that. It does nothing during a loan.
 func (s *Spare) Hold(size, most int64) error {
@@ -43,20 +60,17 @@ func (s *Spare) Hold(size, most int64) error {
 	} else if held >= size {
 		return nil
 	}
+	defer s.change()()
 	file, err := s.fs.Open(s.path, flag)
 	if err != nil {
 		return err
 	}
-	s.held.Store(size)
 	if err := errors.Join(file.Reserve(size), file.Close()); err != nil {
-		return errors.Join(err, s.letGo())
+		s.held.Store(0)
+		return errors.Join(err, s.fs.RemoveAll(s.path))
 	}
+	s.held.Store(size)
 	return nil
-}
-
-func (s *Spare) letGo() error {
-	defer s.held.Store(0)
-	return s.fs.RemoveAll(s.path)
 }
 
 // Borrower is the file system for one writer at a time, whose writes take the spare's room if they need it.
@@ -74,7 +88,7 @@ func (b *Borrower) Open(path string, flag int) (File, error) {
 	if flag&os.O_WRONLY != 0 && !b.owes.Load() && b.spare.cramped() {
 		loop.Await(b.spare.process, b.spare.turn)
 		b.owes.Store(true)
-		if err := b.spare.letGo(); err != nil {
+		if err := b.RemoveAll(b.spare.path); err != nil {
 			return nil, err
 		}
 	}
@@ -83,6 +97,15 @@ func (b *Borrower) Open(path string, flag int) (File, error) {
 		return file, err
 	}
 	return borrowedFile{file, b.spare}, nil
+}
+
+// RemoveAll gives back what was borrowed, since a borrower deletes only the old copy, or a new one that has failed.
+func (b *Borrower) RemoveAll(path string) error {
+	if b.owes.Load() {
+		defer b.spare.change()()
+		b.spare.held.Store(0)
+	}
+	return b.FS.RemoveAll(path)
 }
 
 // Repay ends the loan, if there is one. The copies that were replaced should be gone.

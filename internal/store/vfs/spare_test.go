@@ -28,7 +28,14 @@ func TestASpareKeepsRoomForACopyOnAFullDisk(t *testing.T) {
 	if disk.Used() != 2*size {
 		t.Fatalf("a table and its spare take %d bytes", disk.Used())
 	}
-	disk.Taken = disk.Capacity - disk.Used()
+	const left = size / 8
+	disk.Taken = disk.Capacity - disk.Used() - left
+	steady := func() {
+		t.Helper()
+		if available, _, err := spare.Space(size); available != left || err != nil {
+			t.Errorf("%d bytes count as free: %v", available, err)
+		}
+	}
 	borrower := spare.NewBorrower()
 	if err := vfs.WriteFile(borrower, "/table", make([]byte, size)); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("without the spare: %v", err)
@@ -38,9 +45,7 @@ func TestASpareKeepsRoomForACopyOnAFullDisk(t *testing.T) {
 		must(vfs.Replace(borrower, "/table", 0, func(w io.Writer) error {
 			for written := int64(0); written < size; written += size / 4 {
 				must(spare.Hold(size, size))
-				if available, _, _ := files.Space("/"); int64(available) != spare.Lacks(size) {
-					t.Errorf("after %d bytes, %d are free and it lacks %d", written, available, spare.Lacks(size))
-				}
+				steady()
 				if _, err := w.Write(make([]byte, size/4)); err != nil {
 					return err
 				}
@@ -48,8 +53,10 @@ func TestASpareKeepsRoomForACopyOnAFullDisk(t *testing.T) {
 			return nil
 		}))
 		borrower.Repay()
-		if must(spare.Hold(size, size/2)); spare.Lacks(size) != size/2 {
-			t.Errorf("allowed half, it lacks %d", spare.Lacks(size))
+		steady()
+		must(spare.Hold(size, size/2))
+		if steady(); disk.Used() != size+size/2 {
+			t.Errorf("a table and half a spare take %d bytes", disk.Used())
 		}
 		must(spare.Hold(size, size))
 	}
