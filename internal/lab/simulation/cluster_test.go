@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
@@ -39,6 +40,8 @@ type shape struct {
 	// rate is transmissions a second, and damaged the share of their copies that are.
 	rate, damaged               float64
 	usualSync, pulse, deadAfter time.Duration
+	// burial, if set, is so quick that some meters come and go throughout.
+	burial shard.Burial
 }
 
 // cluster is one run.
@@ -69,6 +72,7 @@ type cluster struct {
 type counts struct {
 	readings, recovered, crashes, rekeys, moves int
 	snapshots, mends, drops                     int
+	returns                                     int
 	holders, doubts, forced                     int
 	refusals                                    [8]int // by reason
 	simulated                                   time.Duration
@@ -79,6 +83,7 @@ func (c *counts) add(o counts) {
 	c.rekeys, c.moves, c.simulated = c.rekeys+o.rekeys, c.moves+o.moves, c.simulated+o.simulated
 	c.snapshots, c.mends, c.drops = c.snapshots+o.snapshots, c.mends+o.mends, c.drops+o.drops
 	c.holders, c.doubts, c.forced = c.holders+o.holders, c.doubts+o.doubts, c.forced+o.forced
+	c.returns += o.returns
 	for reason, n := range o.refusals {
 		c.refusals[reason] += n
 	}
@@ -282,6 +287,9 @@ func (c *cluster) begin() {
 	var playing context.Context
 	playing, c.stopLoad = context.WithCancel(c.ctx)
 	c.clients.Go(func() { c.play(playing) })
+	if c.burial.SpillAt > 0 {
+		c.chores.Go(c.comeAndGo)
+	}
 	c.wait(time.Second)
 }
 

@@ -95,7 +95,7 @@ func (m *machine) start() {
 	m.life, m.off = l, false
 	cfg := node.Config{
 		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: time.Hour, DeadAfter: c.deadAfter, Pulse: c.pulse},
-		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: 4 << 20, LogSizedFor: c.logSizedFor,
+		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: 4 << 20, LogSizedFor: c.logSizedFor, Burial: c.burial,
 		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
 	l.Go(func() {

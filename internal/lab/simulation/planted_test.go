@@ -35,6 +35,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a leader queues without limit", "TestLeaderThatCannotCommitTakesFewCommands", []edit{{"server/hosted/term.go", "> maxUnsent", "> maxUnsent<<20"}}},
 		{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/steering/watch.go", "w.Router.AbandonReports()", "_ = w.Router"}}},
 		{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
+		{"the archive is not searched", "TestArchivedCountersStayClosed", []edit{{"core/shard/put.go", "if old != nil && !live", "if old != nil && false"}}},
+		{"a put that a spill has overtaken is applied", "TestArchivedCountersStayClosed", []edit{{"core/shard/apply.go", "GetSpills() != s.spills", "GetSpills() > s.spills"}}},
+		{"a snapshot lacks its tombstones", "TestArchivedCountersStayClosed", []edit{{"store/archive/image.go", "im.archive.merged(lacked,", "im.archive.merged(nil,"}}},
+		{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 		{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

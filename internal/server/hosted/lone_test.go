@@ -40,11 +40,20 @@ func (noPeers) Flush() {}
 
 func newLone(t *testing.T) *lone {
 	t.Parallel()
-	l := &lone{t: t}
+	top, cfg := loneCluster(t)
+	cfg.Layout = must(bootstrap(cfg, top, 0))
+	return startLone(t, cfg)
+}
+
+func loneCluster(t *testing.T) (*api.Topology, Config) {
 	top := must(topology.Genesis([]*api.Node{{Id: 1, Address: "one.invalid:1"}, {Id: 2, Address: "two.invalid:1"}, {Id: 3, Address: "three.invalid:1"}}, 1, 40))
 	top.Shards[0].Nodes = []uint32{1}
-	cfg := Config{ID: 1, Dir: t.TempDir(), Shards: 1, Format: frame.Default(), FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler)}
-	cfg.Layout, cfg.Metrics = must(bootstrap(cfg, top, 0)), metrics.New(nil)
+	return top, Config{ID: 1, Dir: t.TempDir(), Shards: 1, Format: frame.Default(), FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func startLone(t *testing.T, cfg Config) *lone {
+	l := &lone{t: t}
+	cfg.Metrics = metrics.New(nil)
 	cfg.Router = routing.New(routing.Config{
 		Process: cfg.Process, Mesh: mesh.New(mesh.Config{Process: cfg.Process}), Self: 1, Groups: 2,
 		Accept: func(r routing.Request, group int) bool { return l.Accept(r, group) },
@@ -86,15 +95,17 @@ func (l *lone) inTurn(f func()) {
 	<-done
 }
 
-func (l *lone) run(command *control.Command) {
+func (l *lone) run(command *control.Command) (result *control.Result) {
 	l.t.Helper()
 	done := make(chan error, 1)
 	go func() {
-		_, err := l.env.Router.Execute(context.Background(), 0, command)
+		var err error
+		result, err = l.env.Router.Execute(context.Background(), 0, command)
 		done <- err
 	}()
 	l.pulseUntil("a command's result", func() bool { return len(done) > 0 })
 	l.check(<-done)
+	return result
 }
 
 // offer hands the shard one report, and returns where its outcome will come.

@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// lodger is a session that is removed and added again, always with counter 0.
+type lodger struct {
+	meter
+	// replay has a station hear its last frame again.
+	replay func()
+}
+
+func (c *cluster) hasteBurials() {
+	c.burial = shard.Burial{After: 300 * ms, Sweep: 300 * ms, SpillAt: 1 + c.Uint32N(4)}
+}
+
+// insistInOrder repeats a call on meters under fresh tickets, so that no try can undo a later call.
+func (c *cluster) insistInOrder(what string, call func(context.Context, api.AdminClient, []byte) error) {
+	c.insist(what, func(ctx context.Context, ch channel) error {
+		admin := api.NewAdminClient(ch)
+		ticket, err := admin.GetTicket(ctx, &api.GetTicketRequest{})
+		if err == nil {
+			err = call(ctx, admin, ticket.Ticket)
+		}
+		if status.Code(err) == codes.Aborted {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+		return err
+	})
+}
+
+// comeAndGo keeps adding sessions, new and old, and removing them once they have delivered. An old
+// one's last frame is heard again, and the audit finds it doubled if its tombstone has been lost.
+func (c *cluster) comeAndGo() {
+	const atOnce, until = 4, 45 * time.Second
+	var gone []*lodger
+	for round := uint64(0); c.Now() < until; round++ {
+		var lodgers []*lodger
+		put, remove := &api.PutMetersRequest{}, &api.RemoveMetersRequest{}
+		for i := range uint64(atOnce) {
+			l := &lodger{meter: meter{eui: 1<<32 + round*atOnce + i, session: c.newSession()}}
+			l.session.Profile = frame.Lean
+			if len(gone) > 0 && c.chance(0.7) {
+				at := []int{c.IntN(len(gone)), len(gone) - 1}[c.IntN(2)] // the last is being buried about now
+				l = gone[at]
+				gone = slices.Delete(gone, at, at+1)
+				c.counts.returns++
+			}
+			lodgers, put.Meters, remove.DevEuis = append(lodgers, l), append(put.Meters, l.listing()), append(remove.DevEuis, l.eui)
+		}
+		c.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+			put.Ticket = ticket
+			_, err := admin.PutMeters(ctx, put)
+			return err
+		})
+		for _, l := range lodgers {
+			if l.replay != nil {
+				l.replay()
+			}
+			c.sendClean(l)
+		}
+		for _, l := range lodgers {
+			c.awaitCounter(l)
+		}
+		c.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+			remove.Ticket = ticket
+			_, err := admin.RemoveMeters(ctx, remove)
+			return err
+		})
+		gone = append(gone, lodgers...)
+		if !loop.Sleep(c.ctx, c.clients, c.upTo(700*ms)) {
+			return
+		}
+	}
+}
+
+func (c *cluster) sendClean(l *lodger) {
+	uplink := frame.Uplink{FCnt: l.fcnt, Header: l.session.Usual, Payload: c.randomBytes(frame.DefaultReadingLen)}
+	l.fcnt++
+	sent, _, err := frame.Default().Encode(nil, &l.session, uplink)
+	c.check(err)
+	origin := c.history.Sent(audit.Transmission{DevEUI: l.eui, Session: shard.SessionID(l.listing()), FCnt: uplink.FCnt, Payload: uplink.Payload, Frame: sent})
+	l.replay = func() {
+		c.stations[c.IntN(len(c.stations))].hear(&api.Report{Frame: sent, FrequencyHz: 868_100_000, DataRate: 9}, origin)
+	}
+	l.replay()
+}
+
+func (c *cluster) awaitCounter(l *lodger) {
+	c.insist("GetMeter", func(ctx context.Context, ch channel) error {
+		info, err := api.NewAdminClient(ch).GetMeter(ctx, &api.GetMeterRequest{DevEui: l.eui})
+		if err == nil && !slices.ContainsFunc(info.Sessions, func(s *api.SessionInfo) bool { return s.NextFcnt == l.fcnt }) {
+			return status.Error(codes.Unavailable, "its reading has not come")
+		}
+		return err
+	})
+}
+
+func TestArchivedCountersStayClosed(t *testing.T) {
+	total := forSeeds(t, *seeds/4, func(c *cluster) error {
+		c.hasteBurials()
+		return []func(*cluster) error{singleFaults, overlappingFaults}[c.IntN(2)](c)
+	})
+	if *seeds >= 100 && min(total.returns, total.crashes, total.snapshots) == 0 {
+		t.Errorf("some kind of event never happened: %+v", total)
+	}
+}
+
+// Every replica that held the shard is replaced, so all that the last ones know has come in snapshots.
+func TestArchiveMovesWithItsShard(t *testing.T) {
+	forSeeds(t, *seeds/50, func(c *cluster) error {
+		c.nodes, c.shards, c.logSizedFor = 3, 1, 256<<10
+		c.hasteBurials()
+		return c.run(func() {
+			c.wait(8 * time.Second)
+			for _, m := range c.active() {
+				c.addNode()
+				c.drainNode(m)
+				c.settle()
+			}
+			for _, m := range c.machines {
+				c.await("the archive's move", patience, func() bool { return (len(m.disk.Files(dataDir+"/tombstones")) > 0) == (m.id > 3) })
+			}
+		})
+	})
+}
+
+func TestLeadersArchiveRots(t *testing.T) {
+	forSeeds(t, *seeds/50, func(c *cluster) error {
+		c.nodes, c.shards, c.logSizedFor = 3, 1, 256<<10
+		c.hasteBurials()
+		return c.run(func() {
+			leader := c.leader()
+			for _, damage := range []func(string){func(dir string) { leader.disk.Rot(dir) }, leader.disk.Delete} {
+				dir, mends := fmt.Sprintf("%s/tombstones/0", dataDir), c.counts.mends
+				c.wait(10 * time.Second)
+				for began := c.Now(); c.counts.mends == mends && c.Now() < began+20*time.Second; c.wait(5 * time.Second) {
+					damage(dir)
+				}
+			}
+			c.await("the mending of both", patience, func() bool { return c.counts.mends >= 2 })
+		})
+	})
+}

@@ -1,0 +1,45 @@
+package hosted
+
+import (
+	"bufio"
+	"bytes"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+func TestABackupHasTheArchive(t *testing.T) {
+	t.Parallel()
+	top, cfg := loneCluster(t)
+	cfg.Layout, cfg.Burial = must(bootstrap(cfg, top, 0)), shard.Burial{After: time.Millisecond, Sweep: time.Millisecond, SpillAt: 1}
+	lost := startLone(t, cfg)
+	meter := &api.Meter{DevEui: 1, DevAddr: 2, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16), Profile: api.Profile_PROFILE_LEAN, NextFcnt: 70}
+	put := &control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{meter}}}}
+	refs := &control.SessionRefs{Refs: []*control.SessionRef{shard.RefOf(meter)}}
+	lost.run(put)
+	lost.run(&control.Command{Op: &control.Command_End{End: refs}})
+	lost.pulseUntil("a spill", func() bool {
+		lost.shard.tick()
+		return lost.shard.tombstones.Batches() == 1
+	})
+	var backup bytes.Buffer
+	lost.check(lost.shard.Export(t.Context(), bufio.NewWriter(&backup)))
+
+	top, cfg = loneCluster(t)
+	restorer := must(NewRestorer(cfg, top))
+	restored := must(restorer.Receive(0, &backup))
+	restored.State().Reopen()
+	lost.check(restored.Save(t.Context(), 1, 1))
+	restored.Close()
+	lost.check(restorer.Close())
+	cfg.Layout = restorer.env.Layout
+	l := startLone(t, cfg)
+	meter.NextFcnt = 0
+	l.run(put)
+	if got := l.run(&control.Command{Op: &control.Command_Describe{Describe: refs}}).Sessions; len(got) != 1 || got[0].NextFcnt != 70 {
+		t.Errorf("the session came back as %v", got)
+	}
+}
