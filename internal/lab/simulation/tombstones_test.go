@@ -44,7 +44,7 @@ func (c *cluster) insistInOrder(what string, call func(context.Context, api.Admi
 }
 
 // comeAndGo keeps adding sessions, new and old, and removing them once they have delivered. An old
-// one's last frame is heard again, and the audit finds it doubled if its tombstone has been lost.
+// one must go on from its last counter, and its last frame is heard again.
 func (c *cluster) comeAndGo() {
 	const atOnce, until = 4, 45 * time.Second
 	var gone []*lodger
@@ -69,12 +69,16 @@ func (c *cluster) comeAndGo() {
 		})
 		for _, l := range lodgers {
 			if l.replay != nil {
+				if next := c.nextCounter(l); next != l.fcnt {
+					c.fail("meter %x came back at counter %d, and had used those under %d", l.eui, next, l.fcnt)
+				}
 				l.replay()
 			}
 			c.sendClean(l)
 		}
 		for _, l := range lodgers {
-			c.awaitCounter(l)
+			for c.nextCounter(l) != l.fcnt && loop.Sleep(c.ctx, c.clients, 100*ms) {
+			}
 		}
 		c.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
 			remove.Ticket = ticket
@@ -100,14 +104,15 @@ func (c *cluster) sendClean(l *lodger) {
 	l.replay()
 }
 
-func (c *cluster) awaitCounter(l *lodger) {
+func (c *cluster) nextCounter(l *lodger) (next uint32) {
 	c.insist("GetMeter", func(ctx context.Context, ch channel) error {
 		info, err := api.NewAdminClient(ch).GetMeter(ctx, &api.GetMeterRequest{DevEui: l.eui})
-		if err == nil && !slices.ContainsFunc(info.Sessions, func(s *api.SessionInfo) bool { return s.NextFcnt == l.fcnt }) {
-			return status.Error(codes.Unavailable, "its reading has not come")
+		for _, session := range info.GetSessions() {
+			next = session.NextFcnt
 		}
 		return err
 	})
+	return next
 }
 
 func TestArchivedCountersStayClosed(t *testing.T) {
