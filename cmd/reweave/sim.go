@@ -135,7 +135,7 @@ func (c *simScoreCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	result := score.Log(fleet, log)
+	result := score.Timed(fleet, log)
 	if c.JSON {
 		return cmp.Or(json.NewEncoder(os.Stdout).Encode(result), result.Err())
 	}

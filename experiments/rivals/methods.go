@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 )
 
@@ -17,10 +16,10 @@ type rival struct {
 	propose func(l *frame.Layout, copies []repair.Copy) [][]byte
 }
 
-// Candidates implements score.Method. A rival searches once, when all copies are
+// candidates is a score.Rival. A rival searches once, when all copies are
 // in, which is the cheapest for it in time and trials.
-func (r rival) Candidates(l *frame.Layout, copies []repair.Copy, _ *infer.Match, _ repair.Hints, effort repair.Effort) (found []repair.Candidate) {
-	if effort == repair.Quick || len(copies) < 2 {
+func (r rival) candidates(l *frame.Layout, copies []repair.Copy) (found []repair.Candidate) {
+	if len(copies) < 2 {
 		return nil
 	}
 	for _, f := range r.propose(l, copies) {
@@ -30,12 +29,6 @@ func (r rival) Candidates(l *frame.Layout, copies []repair.Copy, _ *infer.Match,
 	}
 	return found
 }
-
-// Noise implements score.Method. No rival has a test for noise.
-func (rival) Noise(*frame.Layout, repair.Copy, repair.Hints) bool { return false }
-
-// Learn implements score.Method. No rival learns.
-func (rival) Learn(*repair.Habits, *frame.Layout, repair.Copy, []byte) {}
 
 func drop(*frame.Layout, []repair.Copy) [][]byte { return nil }
 

@@ -31,7 +31,7 @@ func TestRivalsRecoverWhatTheyShould(t *testing.T) {
 	} {
 		log := []sim.Transmission{{Meter: 5, FCnt: 100, SF: 7, Copies: c.copies}}
 		for i, m := range methods {
-			r := score.With(fleet, log, func() score.Method { return rival{m.propose} })
+			r := score.With(fleet, log, rival{m.propose}.candidates)
 			if r.Recovered != c.want[i] {
 				t.Errorf("%s: %s recovered %d, want %d", c.name, m.name, r.Recovered, c.want[i])
 			}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -22,9 +24,9 @@ var reweave = method{name: "Reweave"}
 
 func (m method) score(fleet sim.Fleet, log []sim.Transmission) score.Result {
 	if m.propose == nil {
-		return score.Log(fleet, log)
+		return score.Timed(fleet, log)
 	}
-	return score.With(fleet, log, func() score.Method { return rival{m.propose} })
+	return score.With(fleet, log, rival{m.propose}.candidates)
 }
 
 // study says how much to measure.
@@ -41,22 +43,29 @@ type runs []score.Result
 // to hold s.Lost readings with no clean copy.
 func (s study) measure(p frame.Profile, name string, adjust func(*sim.Scenario), methods ...method) ([]runs, error) {
 	all := make([]runs, len(methods))
-	for i := range uint64(s.Seeds) {
-		fleet := sim.Fleet{Seed: s.Seed + i, Format: frame.Default(), Profile: p}
-		log, err := s.generate(fleet, name, adjust)
-		if err != nil {
-			return nil, err
-		}
-		for j, m := range methods {
-			r := m.score(fleet, log)
-			if err := r.Err(); err != nil {
-				return nil, fmt.Errorf("%s on %s, seed %d: %w", m.name, name, fleet.Seed, err)
-			}
-			all[j] = append(all[j], r)
-		}
-		fmt.Fprint(os.Stderr, ".")
+	for j := range all {
+		all[j] = make(runs, s.Seeds)
 	}
-	return all, nil
+	var logs errgroup.Group
+	for i := range uint64(s.Seeds) {
+		logs.Go(func() error {
+			fleet := sim.Fleet{Seed: s.Seed + i, Format: frame.Default(), Profile: p}
+			log, err := s.generate(fleet, name, adjust)
+			if err != nil {
+				return err
+			}
+			for j, m := range methods {
+				r := m.score(fleet, log)
+				if err := r.Err(); err != nil {
+					return fmt.Errorf("%s on %s, seed %d: %w", m.name, name, fleet.Seed, err)
+				}
+				all[j][i] = r
+			}
+			fmt.Fprint(os.Stderr, ".")
+			return nil
+		})
+	}
+	return all, logs.Wait()
 }
 
 func (s study) generate(fleet sim.Fleet, name string, adjust func(*sim.Scenario)) (log []sim.Transmission, err error) {
@@ -97,16 +106,17 @@ func (s study) measureModel(p frame.Profile, model string, methods ...method) ([
 // measureWeathers is measure in both weathers.
 func (s study) measureWeathers(p frame.Profile, adjust func(*sim.Scenario), methods ...method) ([]pair, error) {
 	pairs := make([]pair, len(methods))
+	var both errgroup.Group
 	for w, weather := range weathers {
-		all, err := s.measure(p, weather, adjust, methods...)
-		if err != nil {
-			return nil, err
-		}
-		for i := range all {
-			pairs[i][w] = all[i]
-		}
+		both.Go(func() error {
+			all, err := s.measure(p, weather, adjust, methods...)
+			for i := range all {
+				pairs[i][w] = all[i]
+			}
+			return err
+		})
 	}
-	return pairs, nil
+	return pairs, both.Wait()
 }
 
 // A figure is one number of a result.

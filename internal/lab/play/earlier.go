@@ -11,7 +11,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
@@ -171,19 +170,8 @@ func (c *uploader) offer(m *member, turn int) error {
 	r.Id += maxShares
 	r.Frame = m.fleet.AppendFrame(r.Frame[:0], m.EarlierLine(m.meter, m.Earlier[turn]))
 	r.FrequencyHz, r.DataRate, r.RssiDbm, r.Tmst = 868_100_000, 7+m.meter%6, -100, uint32(time.Now().UnixMicro())
-	r.Crc = radioCRC(m.fleet.Profile, true)
+	r.Crc = m.fleet.RadioCRC(true)
 	return c.station.Offer(r, time.Time{})
-}
-
-// radioCRC is what a radio says of a copy. Only plain frames are sent with its CRC on.
-func radioCRC(p frame.Profile, clean bool) api.RadioCRC {
-	switch {
-	case p != frame.Plain:
-		return api.RadioCRC_RADIO_CRC_ABSENT
-	case clean:
-		return api.RadioCRC_RADIO_CRC_GOOD
-	}
-	return api.RadioCRC_RADIO_CRC_BAD
 }
 
 // awaitEarlier waits until no report lacks its verdict, so that none shows in the

@@ -109,19 +109,14 @@ func (c *cast) baseMember(meter uint32, withEarlier bool) member {
 // register stores the meters that the cluster lacks, and returns their number.
 func (c *cast) register(ctx context.Context, admin *client.Client, progress func(stored int)) (count int, err error) {
 	_, err = admin.LoadMeters(ctx, func(yield func(*api.Meter) bool) {
-		row := api.Meter{Type: new(string)}
+		var row api.Meter
 		for place := range c.places() {
 			m, ok := c.member(place, false)
 			if !ok {
 				continue
 			}
-			s := m.fleet.Session(m.meter)
-			row.DevEui, row.DevAddr, row.Profile = uint64(m.fleet.EUI(m.meter)), uint32(s.Addr), apiProfile(s.Profile)
-			row.NwkSKey, row.AppSKey = append(row.NwkSKey[:0], s.NwkSKey[:]...), append(row.AppSKey[:0], s.AppSKey[:]...)
-			row.Fport, row.Confirmed, row.Adr, row.NextFcnt = uint32(s.Usual.Port), s.Usual.Confirmed, s.Usual.ADR, m.next
-			*row.Type, row.ReadingBytes = m.Type, uint32(m.fleet.FormatFor(m.ReadingBytes).ReadingLen())
 			count++
-			if !yield(&row) {
+			if !yield(m.fleet.Register(&row, m.meter, m.Sender, m.next)) {
 				return
 			}
 		}

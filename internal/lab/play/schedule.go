@@ -164,7 +164,7 @@ func (w *worker) encode(t *sim.Transmission) {
 		b.frames = append(b.frames, w.heard...)
 		b.copies = append(b.copies, waiting{
 			due: due, station: c.Station, origin: origin, repeat: int32(c.Repeat), size: uint8(len(w.heard)),
-			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(radioCRC(w.fleet.Profile, c.Clean())), marks: layout.Marks(w.heard),
+			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(w.fleet.RadioCRC(c.Clean())), marks: layout.Marks(w.heard),
 			rssi: int16(math.Round(float64(c.RSSI))), snrQuarter: int16(math.Round(4 * float64(c.SNR))),
 			// Each concentrator's counter began at a time of its own.
 			tmst: uint32((t.At + c.ClockErr).Microseconds()) + c.Station*0x9e3779b1,

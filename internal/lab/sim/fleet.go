@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 )
 
@@ -66,6 +67,30 @@ func (f Fleet) Session(meter uint32) frame.Session {
 		Profile: f.Profile,
 		Usual:   frame.Header{Confirmed: h%4 == 0, ADR: h>>2%8 != 0, Port: 1 + uint8(h>>5%4)},
 	}
+}
+
+// Register fills in and returns the row that registers a meter, whose memory it uses again.
+func (f Fleet) Register(row *api.Meter, meter uint32, sender Sender, next uint32) *api.Meter {
+	s := f.Session(meter)
+	row.DevEui, row.DevAddr, row.Profile = uint64(f.EUI(meter)), uint32(s.Addr), api.Profile_PROFILE_PLAIN+api.Profile(s.Profile)
+	row.NwkSKey, row.AppSKey = append(row.NwkSKey[:0], s.NwkSKey[:]...), append(row.AppSKey[:0], s.AppSKey[:]...)
+	row.Fport, row.Confirmed, row.Adr, row.NextFcnt = uint32(s.Usual.Port), s.Usual.Confirmed, s.Usual.ADR, next
+	if row.Type == nil {
+		row.Type = new(string)
+	}
+	*row.Type, row.ReadingBytes = sender.Type, uint32(f.FormatFor(sender.ReadingBytes).ReadingLen())
+	return row
+}
+
+// RadioCRC is what a radio says of a copy. Only plain frames are sent with its CRC on.
+func (f Fleet) RadioCRC(clean bool) api.RadioCRC {
+	switch {
+	case f.Profile != frame.Plain:
+		return api.RadioCRC_RADIO_CRC_ABSENT
+	case clean:
+		return api.RadioCRC_RADIO_CRC_GOOD
+	}
+	return api.RadioCRC_RADIO_CRC_BAD
 }
 
 // LastCounter is the counter to register a meter with: 1 to 16 below its lowest

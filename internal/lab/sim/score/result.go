@@ -96,7 +96,7 @@ func share[T int | float64 | time.Duration](part, whole T) float64 {
 	return float64(part) / float64(whole)
 }
 
-// tally holds one shard's counts.
+// tally holds a run's counts.
 type tally struct {
 	verify.Totals
 	readings, recovered, late, idealSplice, wrong, cleanMissed int
@@ -109,21 +109,29 @@ type tally struct {
 	noiseTime  time.Duration
 }
 
-func (t *tally) countReading(fleet sim.Fleet, r sim.Reading, delivered bool, took time.Duration) {
+func (t *tally) count(fleet sim.Fleet, r *subject) {
+	t.slowest = max(t.slowest, r.took)
+	if r.Sent[0].Noise {
+		t.noiseLines, t.noiseTime = t.noiseLines+1, t.noiseTime+r.took
+		return
+	}
 	t.readings++
 	for _, sent := range r.Sent {
 		t.airtime += fleet.LayoutOf(sent).Airtime(sent.SF).Seconds()
 		t.plainAirtime += fleet.FormatOf(sent).Layout(frame.Plain).Airtime(sent.SF).Seconds()
 	}
 	if r.HasCleanCopy() {
-		if !delivered {
+		if !r.delivered {
 			t.cleanMissed++
 		}
 		return
 	}
-	t.times = append(t.times, took)
-	if delivered {
+	t.times = append(t.times, r.took)
+	if r.delivered {
 		t.recovered++
+	}
+	if r.late {
+		t.late++
 	}
 	if r.IdealSplice() {
 		t.idealSplice++
@@ -142,25 +150,10 @@ func (t *tally) countMarks(l *frame.Layout, marks frame.Marks, flip []byte) {
 	}
 }
 
-func (t *tally) add(u *tally) {
+func (t *tally) addTrials(u verify.Totals) {
 	t.FailedTrials += u.FailedTrials + u.PlainFailedTrials
 	t.Risk += u.Risk + u.PlainRisk
 	t.Starved += u.Starved
-	t.readings += u.readings
-	t.recovered += u.recovered
-	t.late += u.late
-	t.idealSplice += u.idealSplice
-	t.wrong += u.wrong
-	t.cleanMissed += u.cleanMissed
-	t.markedChunks += u.markedChunks
-	t.damagedChunks += u.damagedChunks
-	t.markedDamaged += u.markedDamaged
-	t.airtime += u.airtime
-	t.plainAirtime += u.plainAirtime
-	t.times = append(t.times, u.times...)
-	t.slowest = max(t.slowest, u.slowest)
-	t.noiseLines += u.noiseLines
-	t.noiseTime += u.noiseTime
 }
 
 func (t *tally) result(l *frame.Layout) Result {

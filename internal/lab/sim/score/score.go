@@ -1,137 +1,164 @@
-// Package score measures repair alone on a reception log.
+// Package score measures repair on a reception log, with no network and all the CPU that it needs.
 //
-// The method under test is told which copies belong together, but not who sent
-// them. It sees what a node would see: each copy's bytes, the station's marks, the
-// signal quality, and the readings delivered so far. Candidates go through the real
-// tag check and risk budget, against a registry of the whole fleet. The truth is
-// used only to count.
+// The log's reports go to the real shards and search, on a virtual clock. These see
+// what a node would: each copy's bytes, the station's marks and the signal quality.
+// The truth is used only to count.
 package score
 
 import (
-	"runtime"
-	"sync"
-	"sync/atomic"
+	"bytes"
+	"math"
+	"slices"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
-// Method proposes frames for a group of damaged copies. The product's is an
-// *infer.Searcher and its *repair.Solver, which document the calls.
-type Method interface {
-	Candidates(*frame.Layout, []repair.Copy, *infer.Match, repair.Hints, repair.Effort) []repair.Candidate
-	Noise(*frame.Layout, repair.Copy, repair.Hints) bool
-	Learn(*repair.Habits, *frame.Layout, repair.Copy, []byte)
-}
-
-type product struct {
-	*infer.Searcher
-	solver *repair.Solver
-}
-
-func (p product) Noise(l *frame.Layout, c repair.Copy, hints repair.Hints) bool {
-	return p.solver.For(l).Noise(l.Profile(), c, hints)
-}
-
-func (p product) Learn(h *repair.Habits, l *frame.Layout, c repair.Copy, sent []byte) {
-	p.solver.For(l).Learn(h, l.Profile(), c, sent)
-}
-
 // Log scores the product's repair. All of the result but the times depends only
 // on the fleet and the log.
-func Log(fleet sim.Fleet, log []sim.Transmission) Result {
-	return With(fleet, log, productFor(fleet))
+func Log(fleet sim.Fleet, log []sim.Transmission) Result { return With(fleet, log, nil) }
+
+// Timed is Log with better times. It plays the log twice side by side, and keeps the lesser time
+// of each line, or the longest would only show a pause of the scheduler or the collector.
+// A long log is played once, to spare memory.
+func Timed(fleet sim.Fleet, log []sim.Transmission) Result {
+	const long = 600_000
+	if len(log) > long {
+		return Log(fleet, log)
+	}
+	again := make(chan []subject)
+	go func() { again <- play(fleet, log, nil).subjects }()
+	r := play(fleet, log, nil)
+	for i, s := range <-again {
+		r.subjects[i].took = min(r.subjects[i].took, s.took)
+	}
+	return r.result()
 }
 
 // Deliveries runs a log as Log does. For each reading that was delivered right, it
-// gives the time in the log at which the copy that sufficed was offered.
+// gives the time in the log at which the last copy before that was offered.
 func Deliveries(fleet sim.Fleet, log []sim.Transmission) map[sim.ReadingID]time.Duration {
 	all := map[sim.ReadingID]time.Duration{}
-	run(fleet, log, productFor(fleet), func(d delivery) { all[d.ReadingID] = d.offered })
+	for id, s := range play(fleet, log, nil).byID {
+		if s.delivered {
+			all[id] = s.offered
+		}
+	}
 	return all
 }
 
-func productFor(fleet sim.Fleet) func() Method {
-	return func() Method {
-		solver := repair.NewSolver(fleet.Format)
-		return product{infer.NewSearcher(solver), solver}
+// Rival proposes frames in place of the search. It is told which damaged copies belong
+// together, and is asked when a transmission's last has come.
+type Rival func(*frame.Layout, []repair.Copy) []repair.Candidate
+
+// With scores a rival.
+func With(fleet sim.Fleet, log []sim.Transmission, rival Rival) Result {
+	return play(fleet, log, rival).result()
+}
+
+func (r *run) result() Result {
+	for i := range r.subjects {
+		r.tally.count(r.fleet, &r.subjects[i])
+	}
+	for _, s := range r.node.shards {
+		r.tally.addTrials(s.leader.Budget.Totals())
+	}
+	return r.tally.result(r.fleet.Layout())
+}
+
+// subject is a reading, or a line of noise, and what became of it.
+type subject struct {
+	sim.Reading
+	delivered bool
+	late      bool          // Quick did not find it
+	offered   time.Duration // in the log, when its last copy before then was
+	took      time.Duration // to search and verify
+	heard     []uint64      // for a rival: its damaged copies, by their place among the offers
+}
+
+// run is one playing of a log.
+type run struct {
+	fleet    sim.Fleet
+	subjects []subject
+	byID     map[sim.ReadingID]*subject
+	offers   []offer
+	node     *node
+	tally    tally
+}
+
+func play(fleet sim.Fleet, log []sim.Transmission, rival Rival) *run {
+	r := &run{fleet: fleet, subjects: subjectsOf(log), byID: map[sim.ReadingID]*subject{}}
+	for i := range r.subjects {
+		if s := &r.subjects[i]; !s.Sent[0].Noise {
+			r.byID[s.ReadingID] = s
+		}
+	}
+	var pace float64
+	r.offers, pace = schedule(r.subjects, len(r.byID))
+	r.node = newNode(newMeters(fleet, log), pace, len(r.offers), r)
+	r.node.searches = rival == nil
+	for id := range r.offers {
+		o := &r.offers[id]
+		if o.of.delivered && o.copy.Clean() { // it would only get its verdict
+			continue
+		}
+		r.node.waitUntil(o.at)
+		if !o.of.delivered {
+			o.of.offered = o.line.At + o.copy.Lag
+		}
+		report := r.report(uint64(id))
+		if !o.line.Noise && !o.copy.Clean() {
+			r.tally.countMarks(fleet.LayoutOf(o.line), frame.Marks(report.Marks), o.copy.Flip)
+		}
+		r.node.offer(report, uint64(o.copy.Station))
+		if rival != nil && !o.of.delivered && fleet.Profile != frame.Plain {
+			r.ask(rival, uint64(id))
+		}
+	}
+	r.node.waitUntil(math.MaxInt64)
+	return r
+}
+
+// report does a station's part.
+func (r *run) report(id uint64) *api.Report {
+	t, c := r.offers[id].line, r.offers[id].copy
+	heard := c.AppendHeard(nil, r.fleet.AppendFrame(nil, t))
+	return &api.Report{
+		Id: id, Frame: heard, Marks: uint32(r.node.meters.layoutOf(heard).Marks(heard)), Crc: r.fleet.RadioCRC(c.Clean()), FrequencyHz: t.FreqHz, DataRate: uint32(t.SF),
+		RssiDbm: int32(math.Round(float64(c.RSSI))), SnrQuarterDb: int32(math.Round(4 * float64(c.SNR))),
 	}
 }
 
-// With scores another method. Each that newMethod returns is used by one goroutine at a time.
-func With(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method) Result {
-	return run(fleet, log, newMethod, func(delivery) {})
+func (r *run) ask(rival Rival, id uint64) {
+	o := &r.offers[id]
+	o.of.heard = append(o.of.heard, id)
+	if !o.lastOfLine {
+		return
+	}
+	var copies []repair.Copy
+	for _, id := range o.of.heard {
+		c := r.report(id)
+		if !slices.ContainsFunc(copies, func(other repair.Copy) bool { return bytes.Equal(other.Frame, c.Frame) }) {
+			copies = append(copies, repair.Copy{Frame: c.Frame, Marks: frame.Marks(c.Marks), SF: uint8(c.DataRate), RSSI: float32(c.RssiDbm), SNR: float32(c.SnrQuarterDb) / 4})
+		}
+	}
+	began := time.Now()
+	candidates := rival(r.node.meters.layoutOf(copies[0].Frame), copies)
+	r.worked(id, time.Since(began))
+	r.node.propose(r.report(id), uint64(o.copy.Station), candidates)
 }
 
-func run(fleet sim.Fleet, log []sim.Transmission, newMethod func() Method, delivered func(delivery)) Result {
-	meters := newRegistry(fleet, log)
-	shards := make([]*shard, topology.DefaultShards)
-	for i := range shards {
-		shards[i] = newShard(meters, len(shards))
-	}
-	methods := make([]Method, min(runtime.GOMAXPROCS(0), len(shards)))
-	for i := range methods {
-		methods[i] = newMethod()
-	}
+func (r *run) worked(report uint64, took time.Duration) { r.offers[report].of.took += took }
 
-	// The shards work side by side on a batch, while the registry stands still. No
-	// meter is in a batch twice, so each reading finds the one before it delivered.
-	const maxBatch = 4096
-	batch := map[uint32]bool{}
-	work := func() {
-		runAll(shards, methods)
-		for _, s := range shards {
-			for _, d := range s.delivered {
-				delivered(d)
-			}
-		}
+// delivered compares a reading with the truth.
+func (r *run) delivered(id sim.ReadingID, payload []byte, late bool) {
+	s := r.byID[id]
+	if s == nil || s.delivered || !bytes.Equal(payload, r.fleet.AppendPayload(nil, s.Sent[0])) {
+		r.tally.wrong++
+		return
 	}
-	finish := func() {
-		work()
-		for _, s := range shards {
-			meters.deliver(s.delivered)
-		}
-		meters.fit()
-		clear(batch)
-	}
-	readings := sim.Readings(log)
-	for i := range log {
-		t := &log[i]
-		if len(readings) > 0 && readings[0].Sent[0] == t {
-			if batch[t.Meter] || len(batch) >= min(maxBatch, meters.history.fitEvery()) {
-				finish()
-			}
-			s := shards[int(fleet.Addr(t.Meter))%len(shards)]
-			s.work, readings, batch[t.Meter] = append(s.work, readings[0]), readings[1:], true
-		} else if t.Noise && len(t.Copies) > 0 {
-			s := shards[i%len(shards)]
-			s.work = append(s.work, sim.Reading{Sent: []*sim.Transmission{t}})
-		}
-	}
-	work()
-
-	var sum tally
-	for _, s := range shards {
-		s.tally.Totals = s.budget.Totals()
-		sum.add(&s.tally)
-	}
-	return sum.result(fleet.Layout())
-}
-
-// runAll does the work of every shard, with a goroutine for each method.
-func runAll(shards []*shard, methods []Method) {
-	var workers sync.WaitGroup
-	var next atomic.Int32
-	for _, method := range methods {
-		workers.Go(func() {
-			for i := int(next.Add(1)); i <= len(shards); i = int(next.Add(1)) {
-				shards[i-1].run(method)
-			}
-		})
-	}
-	workers.Wait()
+	s.delivered, s.late = true, late
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -77,23 +76,14 @@ func TestStormIsScoredTheSameEachTime(t *testing.T) {
 	}
 }
 
-// forger proposes a valid frame that was never sent.
-type forger struct{ frame []byte }
-
-func (f forger) Candidates(*frame.Layout, []repair.Copy, *infer.Match, repair.Hints, repair.Effort) []repair.Candidate {
-	return []repair.Candidate{{Frame: f.frame, Likely: true}}
-}
-
-func (forger) Learn(*repair.Habits, *frame.Layout, repair.Copy, []byte) {}
-
-func (forger) Noise(*frame.Layout, repair.Copy, repair.Hints) bool { return false }
-
 func TestAWrongDeliveryIsCaught(t *testing.T) {
 	fleet := fleetOf(frame.Lean)
 	const absent = 20_000_000 // registered, though not in the log
 	forged := fleet.AppendFrame(nil, &sim.Transmission{Meter: absent, FCnt: sim.FirstCounter(fleet.Seed, absent)})
-	r := With(fleet, stormLog(t, fleet), func() Method { return forger{forged} })
-	if r.Wrong < r.NoCleanCopy || r.Recovered != 0 || r.Err() == nil {
+	r := With(fleet, stormLog(t, fleet), func(*frame.Layout, []repair.Copy) []repair.Candidate {
+		return []repair.Candidate{{Frame: forged, Likely: true}}
+	})
+	if r.Wrong != 1 || r.Recovered != 0 || r.Err() == nil { // its counter is then closed
 		t.Fatalf("%+v", r)
 	}
 }

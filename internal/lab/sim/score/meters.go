@@ -1,0 +1,94 @@
+package score
+
+import (
+	"maps"
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+// meters is the whole fleet, however few are in the log, so that a wrong candidate meets
+// as many keys and histories as it would in service. Those that are not in the log are
+// silent, and are registered when their address first comes up.
+type meters struct {
+	fleet   sim.Fleet
+	lengths frame.Lengths
+	listed  []meter // the log's, in order
+	byIndex map[uint32]*meter
+	visited map[frame.NwkAddr]bool
+}
+
+type meter struct {
+	sim.Sender // with Earlier kept up to date, as far as a silent meter borrows it
+	index      uint32
+	next       uint32 // the counter to register it with
+}
+
+// borrowed readings fill a trace.
+const borrowed = 2
+
+func newMeters(fleet sim.Fleet, log []sim.Transmission) *meters {
+	senders := sim.Senders(log)
+	ms := &meters{
+		fleet: fleet, lengths: frame.Lengths{fleet.Format.ReadingLen()}, listed: make([]meter, len(senders)),
+		byIndex: make(map[uint32]*meter, len(senders)), visited: map[frame.NwkAddr]bool{},
+	}
+	for i, index := range slices.Sorted(maps.Keys(senders)) {
+		s := senders[index]
+		ms.listed[i] = meter{Sender: s, index: index, next: fleet.NextCounter(index, s)}
+		ms.byIndex[index] = &ms.listed[i]
+		if n := fleet.FormatFor(s.ReadingBytes).ReadingLen(); !slices.Contains(ms.lengths, n) {
+			ms.lengths = append(ms.lengths, n)
+		}
+	}
+	return ms
+}
+
+// layoutOf returns the layout that a station takes a frame for.
+func (ms *meters) layoutOf(data []byte) *frame.Layout {
+	if l := ms.lengths.Guess(data); l != nil && ms.fleet.Profile != frame.Plain {
+		return l
+	}
+	return ms.fleet.Layout()
+}
+
+// note remembers a delivered reading.
+func (ms *meters) note(id sim.ReadingID, payload []byte) {
+	if m := ms.byIndex[id.Meter]; m != nil {
+		older := m.Earlier[max(0, len(m.Earlier)-borrowed+1):]
+		m.Earlier = append(slices.Clip(older), sim.Sent{FCnt: id.FCnt, Payload: slices.Clone(payload)})
+	}
+}
+
+// visit returns the silent meters at an address, the first time that it is asked.
+func (ms *meters) visit(addr frame.NwkAddr, withHistory bool) (silent []meter) {
+	if ms.visited[addr] {
+		return nil
+	}
+	ms.visited[addr] = true
+	for index := range ms.fleet.MetersAt(sim.AddrPrefix | frame.DevAddr(addr)) {
+		if index < sim.FleetMeters && ms.byIndex[index] == nil {
+			silent = append(silent, ms.silent(index, withHistory))
+		}
+	}
+	return silent
+}
+
+// silent returns a meter that is like one in the log, and has sent that one's last readings at other counters.
+func (ms *meters) silent(index uint32, withHistory bool) meter {
+	m := meter{index: index, next: ms.fleet.NextCounter(index, sim.Sender{Lowest: sim.FirstCounter(ms.fleet.Seed, index)})}
+	if len(ms.listed) == 0 {
+		return m
+	}
+	like := &ms.listed[int(index)%len(ms.listed)]
+	m.Type, m.ReadingBytes = like.Type, like.ReadingBytes
+	if withHistory {
+		readings := like.Earlier[max(0, len(like.Earlier)-borrowed):]
+		m.next -= min(m.next, uint32(len(readings)))
+		for i, e := range readings {
+			m.Earlier = append(m.Earlier, sim.Sent{FCnt: m.next + uint32(i), Payload: e.Payload})
+		}
+	}
+	return m
+}

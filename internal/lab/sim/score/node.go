@@ -1,0 +1,262 @@
+package score
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/core/verify"
+	"fernmoor.example/reweave/internal/lab/sim"
+)
+
+// observer hears what a node does.
+type observer interface {
+	delivered(id sim.ReadingID, payload []byte, late bool)
+	worked(report uint64, took time.Duration)
+}
+
+// node connects shards to a search, as a server does. It leads them all, its entries
+// commit at once, and its clock stands still while it works.
+type node struct {
+	observer
+	meters   *meters
+	history  *fleetHistory
+	shards   []*replica
+	pool     *search.Pool
+	worker   *search.Worker
+	searches bool
+
+	now, idleAt time.Duration
+	requests    []func() // from the search to the leaders
+	late        bool     // the last search was not a Quick one
+	earlier     bool     // what is delivered now came before the log
+}
+
+type replica struct {
+	number int
+	state  *shard.State
+	leader *shard.Leader
+}
+
+const (
+	self  = 1
+	pulse = 20 * time.Millisecond
+)
+
+// newNode has room for a number of reports, and earns its risk budget at pace readings a second.
+func newNode(ms *meters, pace float64, reports int, o observer) *node {
+	const shards, poolEach, recentEach = topology.DefaultShards, 1000, 100 // bytes for each report
+	n, arrivals := &node{observer: o, meters: ms, history: newHistory(ms)}, shard.NewArrivals()
+	n.pool = search.New(search.Config{
+		Format: ms.fleet.Format, Shards: shards, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
+		Try: n.sendCandidates, Resolve: n.sendResolution, Seek: n.seek, Refer: n.sendReferral,
+		Now:      func() time.Duration { return n.now },
+		Searched: func(effort string, _ time.Duration) { n.late = effort != "quick" },
+		Gatherer: func(uint64) uint32 { return self }, SeekElsewhere: func(*control.Stray) {},
+		Busy: func() bool { return false }, Wake: func() {}, Dropped: func() {},
+	})
+	n.pool.SetHints(repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix})
+	n.worker = n.pool.NewWorker()
+	for _, length := range ms.lengths { // until their tables are built, nothing counts as noise
+		for _, profile := range []frame.Profile{frame.Lean, frame.Strong} {
+			repair.NewSolver(ms.fleet.Format).For(frame.FormatOf(length).Layout(profile))
+		}
+	}
+	noise := n.pool.NoiseTest()
+	for number := range shards {
+		state := shard.New(ms.fleet.Format, feedFunc(n.read), feedFunc(func([]byte) {}))
+		state.SetLearner(n.history)
+		state.SetArrivals(arrivals)
+		leader := shard.NewLeader(state, 0, 0, shard.Settings{
+			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Models: n.history.models,
+		})
+		leader.Raise()
+		n.shards = append(n.shards, &replica{number, state, leader})
+	}
+	n.register(ms.listed)
+	n.history.fit(n.shards)
+	return n
+}
+
+type feedFunc func(record []byte)
+
+func (f feedFunc) Append(record []byte) { f(record) }
+
+func (n *node) read(record []byte) {
+	if n.earlier {
+		return
+	}
+	reading := must(new(shard.Decoder).Reading(0, record))
+	meter, _ := n.meters.fleet.Meter(frame.EUI64(reading.DevEui))
+	id := sim.ReadingID{Meter: meter, FCnt: reading.Fcnt}
+	n.meters.note(id, reading.Payload)
+	n.delivered(id, reading.Payload, n.late)
+}
+
+// must is for reading what this process has just written.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (n *node) shardAt(addr frame.NwkAddr) *replica {
+	return n.shards[shard.OfAddr(addr, len(n.shards))]
+}
+
+// commit returns the leader's answers.
+func (n *node) commit(s *replica) []shard.Answer {
+	out := must(s.leader.RunAlone(n.now))
+	for _, suspect := range out.Suspects {
+		if n.searches {
+			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: self, Suspect: suspect})
+			n.idleAt = n.now + timing.Hold
+		}
+	}
+	return out.Answers
+}
+
+// register stores meters, and delivers their earlier readings in turns.
+func (n *node) register(ms []meter) {
+	fleet, turns := n.meters.fleet, 0
+	for _, m := range ms {
+		s, put := n.shardAt(fleet.Addr(m.index).NwkAddr()), &control.Put{Meters: []*api.Meter{fleet.Register(new(api.Meter), m.index, m.Sender, m.next)}}
+		s.leader.Execute(shard.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: put}}))
+		n.commit(s)
+		turns = max(turns, len(m.Earlier))
+	}
+	n.earlier = true
+	for turn := range turns {
+		for _, m := range ms {
+			if turn < len(m.Earlier) {
+				n.admit(&api.Report{Frame: fleet.AppendFrame(nil, m.EarlierLine(m.index, m.Earlier[turn])), Crc: fleet.RadioCRC(true), DataRate: 7}, 0)
+			}
+		}
+	}
+	n.earlier = false
+}
+
+// visit must come before a leader looks at an address.
+func (n *node) visit(addr frame.NwkAddr) { n.register(n.meters.visit(addr, n.history.predicts)) }
+
+func (n *node) stored(r *api.Report, station uint64) (shard.Report, *replica) {
+	kind := shard.KindOf(n.meters.fleet.Format, n.meters.lengths, r)
+	return kind.AppendReport(nil, r, station, 0), n.shards[kind.Shard(r, len(n.shards))]
+}
+
+func (n *node) admit(r *api.Report, station uint64) {
+	stored, s := n.stored(r, station)
+	s.leader.Admit(n.now, shard.Nobody, stored)
+	n.commit(s)
+	if n.history.due() {
+		n.history.fit(n.shards)
+	}
+}
+
+// offer takes one report of the log.
+func (n *node) offer(r *api.Report, station uint64) {
+	n.visit(n.meters.layoutOf(r.Frame).NwkAddr(r.Frame))
+	n.late = false
+	n.admit(r, station)
+	n.work()
+}
+
+// waitUntil lets time pass, in pulses for as long as a search may be waiting.
+func (n *node) waitUntil(t time.Duration) {
+	for next := n.now.Truncate(pulse) + pulse; next <= min(t, n.idleAt); next += pulse {
+		n.now = next
+		n.work()
+	}
+	n.now = t
+}
+
+// work searches until nothing more is due.
+func (n *node) work() {
+	for more := n.searches; more; {
+		began := time.Now()
+		more = n.worker.Step()
+		if more {
+			n.worked(n.worker.Last().ID(), time.Since(began))
+		}
+		more = more || len(n.requests) > 0
+		for i := 0; i < len(n.requests); i++ { // it grows meanwhile
+			n.requests[i]()
+		}
+		n.requests = n.requests[:0]
+	}
+}
+
+func (n *node) sendCandidates(number int, candidates *control.Candidates, found func(finding []byte)) {
+	encoded := control.Encode(candidates)
+	n.requests = append(n.requests, func() {
+		request := new(control.Candidates)
+		must(0, request.UnmarshalVT(encoded))
+		if finding := n.try(n.shards[number], request); finding != nil {
+			found(finding)
+		}
+	})
+}
+
+func (n *node) try(s *replica, request *control.Candidates) (finding []byte) {
+	first := shard.Report(request.Reports)
+	for _, c := range request.Candidates {
+		n.visit(first.Layout(n.meters.fleet.Format).NwkAddr(c.Frame))
+	}
+	began := time.Now()
+	s.leader.Try(n.now, 1, request)
+	n.worked(first.ID(), time.Since(began))
+	for _, a := range n.commit(s) {
+		finding = a.Finding
+	}
+	return finding
+}
+
+// propose tries a rival's candidates for a report, until one holds.
+func (n *node) propose(r *api.Report, station uint64, candidates []repair.Candidate) {
+	stored, _ := n.stored(r, station)
+	n.late = true
+	for _, c := range candidates {
+		s := n.shardAt(stored.Layout(n.meters.fleet.Format).NwkAddr(c.Frame))
+		if n.try(s, &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: c.Frame, Likely: c.Likely}}}) != nil {
+			return
+		}
+	}
+}
+
+func (n *node) sendResolution(number int, resolution *control.Resolution) {
+	n.requests = append(n.requests, func() {
+		finding := must(shard.ParseFinding(resolution.Finding))
+		for _, held := range resolution.Held {
+			n.shards[number].leader.Resolve(held, &finding)
+		}
+	})
+}
+
+func (n *node) seek(stray *control.Stray) {
+	n.history.batch.Flush()
+	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, shard.Report(stray.Report).Frame()) {
+		stray.Sender = uint32(addr)
+		n.sendReferral(stray)
+	}
+}
+
+func (n *node) sendReferral(stray *control.Stray) {
+	addr, c := frame.NwkAddr(stray.Sender), &search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: stray.Report, Origin: self}
+	n.requests = append(n.requests, func() {
+		n.visit(addr)
+		finding, senders := n.shardAt(addr).leader.Consider(addr, c.Report)
+		if finding != nil {
+			n.shards[c.Shard].leader.Resolve(c.Number, finding)
+		} else if len(senders) > 0 {
+			c.Referred = senders
+			n.pool.Add(c)
+		}
+	})
+}
