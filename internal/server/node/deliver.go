@@ -16,7 +16,7 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 	case mesh.Reply:
 		n.router.HearReply(from, body)
 	case mesh.Gathered:
-		n.pulse.Gathered(from)
+		n.pulse.Gathered(from, body)
 	case mesh.Beacon:
 		if beacon := new(control.Beacon); beacon.UnmarshalVT(body) == nil {
 			n.router.Hear(from, beacon)

@@ -141,10 +141,8 @@ func (n *Node) phases() pulse.Config {
 	return pulse.Config{
 		Process: n.Process, Period: n.Pulse, Strained: n.intake.Strained, Self: n.ID, Living: n.router.Living,
 		Answered: n.intake.Answered(), Beat: n.feeds.Beat, BeatEvery: feedserver.BeatEvery,
-		Gather: func() {
-			n.intake.Gather()
-			n.mesh.Broadcast(mesh.Gathered, nil)
-		},
+		RoundTrip: n.mesh.RoundTrip, Gather: n.intake.Gather,
+		Tell: func(stamp []byte) { n.mesh.Broadcast(mesh.Gathered, stamp) },
 		Propose: func() {
 			n.router.Pulse()
 			n.replicas.Pulse()

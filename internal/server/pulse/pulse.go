@@ -6,9 +6,9 @@
 //  3. When all the leaders have answered, a node sends its receipts.
 //
 // A report therefore waits for the clock only once, before the first phase.
-// Pulses begin on multiples of the period by the wall clock, which puts nodes in
-// step with no messages. Neither later phase waits over half a period for a
-// straggler, so a wrong or stepped clock costs at most one period.
+// Pulses begin on multiples of the period by one node's clock, which the others
+// follow. Neither later phase waits over half a period for a straggler, so a node
+// that is out of step costs at most one period.
 package pulse
 
 import (
@@ -29,8 +29,12 @@ type Config struct {
 	Self     uint32
 	// Living returns the nodes that answer, this one included.
 	Living func() []uint32
-	// Gather makes the first phase, and tells the other nodes. Answered signals when the leaders have answered all of it.
+	// RoundTrip returns how long a message to a node and its answer take, if that is known.
+	RoundTrip func(node uint32) (time.Duration, bool)
+	// Gather makes the first phase, and Tell sends the other nodes what their Gathered needs.
+	// Answered signals when the leaders have answered all of it.
 	Gather   func()
+	Tell     func(stamp []byte)
 	Answered <-chan struct{}
 	// Propose makes the second phase, and Answer the third.
 	Propose, Answer func()
@@ -43,10 +47,11 @@ type Config struct {
 type Pulse struct {
 	cfg  Config
 	roll *rollCall
+	step step
 }
 
 // New returns a pulse that begins with RunStations and RunLeaders.
-func New(cfg Config) *Pulse { return &Pulse{cfg, newRollCall()} }
+func New(cfg Config) *Pulse { return &Pulse{cfg: cfg, roll: newRollCall()} }
 
 // strainedPeriod spares a node two thirds of its reads, entries and messages, when it needs the CPU most.
 const strainedPeriod = 60 * time.Millisecond
@@ -71,9 +76,10 @@ func (p *Pulse) RunStations(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		period := p.period()
-		next = nextPhase(p.cfg.Process.Wall(), period, 0)
+		next = p.step.next(p.cfg.Process.Wall(), period, 0)
 		p.cfg.Gather()
-		p.Gathered(p.cfg.Self)
+		p.cfg.Tell(p.step.stamp(p.cfg.Process.Wall()))
+		p.Gathered(p.cfg.Self, nil)
 		// With a shard that lags, the others' receipts go out every half period.
 		answered := false
 		for until := next.Add(-period / 2); ; until = next {
@@ -95,13 +101,26 @@ func (p *Pulse) RunStations(ctx context.Context) {
 }
 
 // Gathered notes that a node has made its first phase.
-func (p *Pulse) Gathered(node uint32) { p.roll.hear(p.cfg.Process.Wall(), node, p.cfg.Living()) }
+func (p *Pulse) Gathered(node uint32, stamp []byte) {
+	wall, living := p.cfg.Process.Wall(), p.cfg.Living()
+	p.roll.hear(wall, node, living)
+	if !p.setsTheTime(node, living) {
+		return
+	}
+	if trip, known := p.cfg.RoundTrip(node); known {
+		p.step.follow(node, stamp, trip, wall, p.cfg.Process.Now())
+	}
+}
+
+func (p *Pulse) setsTheTime(node uint32, living []uint32) bool {
+	return node < p.cfg.Self && len(living) > 0 && node == slices.Min(living)
+}
 
 // RunLeaders makes the second phase.
 func (p *Pulse) RunLeaders(ctx context.Context) {
 	for opens := p.cfg.Process.Wall(); ctx.Err() == nil; {
 		period := p.period()
-		closes := nextPhase(opens, period, period/2)
+		closes := p.step.next(opens, period, period/2)
 		p.cfg.Process.Wait(ctx, p.roll.complete, closes.Sub(p.cfg.Process.Wall()))
 		now := p.cfg.Process.Wall()
 		opens = now.Add(max(0, closes.Sub(now)))
