@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
@@ -31,6 +32,12 @@ func usage() (cpuSeconds float64, resident uint64) {
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &used) == nil {
 		cpuSeconds = time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds()
 	}
+	if self, err := procfs.Self(); err == nil {
+		if stat, err := self.Stat(); err == nil {
+			return cpuSeconds, uint64(stat.ResidentMemory())
+		}
+	}
+	// The runtime's own count misses what the kernel has added to its pages.
 	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	metrics.Read(memory)
 	return cpuSeconds, memory[0].Value.Uint64() - memory[1].Value.Uint64()
