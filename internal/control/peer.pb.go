@@ -627,7 +627,9 @@ type Beacon struct {
 	// The newest level of formats that it reads; 0 stands for 1.
 	Level uint32 `protobuf:"varint,12,opt,name=level,proto3" json:"level,omitempty"`
 	// A bit for each address prefix that the meters of its shards have.
-	Prefixes      []byte `protobuf:"bytes,20,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Prefixes []byte `protobuf:"bytes,20,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// How many shards' replicas its memory has room for, in all; 0 if it does not know.
+	MostReplicas  uint32 `protobuf:"varint,21,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +746,13 @@ func (x *Beacon) GetPrefixes() []byte {
 		return x.Prefixes
 	}
 	return nil
+}
+
+func (x *Beacon) GetMostReplicas() uint32 {
+	if x != nil {
+		return x.MostReplicas
+	}
+	return 0
 }
 
 // Lead is a group that a node leads.
@@ -1094,7 +1103,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"I\n" +
 	"\x14ShardAccountsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tsince_day\x18\x02 \x01(\rR\bsinceDay\"\xf6\x02\n" +
+	"\tsince_day\x18\x02 \x01(\rR\bsinceDay\"\x9b\x03\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1109,7 +1118,8 @@ const file_peer_proto_rawDesc = "" +
 	" \x01(\bR\tgoBetween\x12\"\n" +
 	"\rround_trip_us\x18\v \x01(\rR\vroundTripUs\x12\x14\n" +
 	"\x05level\x18\f \x01(\rR\x05level\x12\x1a\n" +
-	"\bprefixes\x18\x14 \x01(\fR\bprefixes\"J\n" +
+	"\bprefixes\x18\x14 \x01(\fR\bprefixes\x12#\n" +
+	"\rmost_replicas\x18\x15 \x01(\rR\fmostReplicas\"J\n" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +

@@ -566,6 +566,13 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MostReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostReplicas))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.Prefixes) > 0 {
 		i -= len(m.Prefixes)
 		copy(dAtA[i:], m.Prefixes)
@@ -1223,6 +1230,9 @@ func (m *Beacon) SizeVT() (n int) {
 	l = len(m.Prefixes)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MostReplicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MostReplicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2735,6 +2745,25 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				m.Prefixes = []byte{}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostReplicas", wireType)
+			}
+			m.MostReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MostReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,6 +19,13 @@ func memory() uint64 {
 	return bytes
 }
 
+// memoryUsed returns what the last collection left of the heap.
+func memoryUsed() uint64 {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return live[0].Value.Uint64()
+}
+
 // heap is what decides how much garbage may gather between collections.
 type heap struct {
 	live, scanned uint64

@@ -53,7 +53,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopHTTP()
 	n, err := node.Join(ctx, node.Config{
 		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger,
-		FS: vfs.System, Process: loop.System, Network: s, SearchWorkers: max(1, runtime.GOMAXPROCS(0)/2), Memory: memory(),
+		FS: vfs.System, Process: loop.System, Network: s, SearchWorkers: max(1, runtime.GOMAXPROCS(0)/2), Memory: memory(), MemoryUsed: memoryUsed,
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,9 @@
 package space
 
 import (
+	"math"
+	"slices"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -22,12 +25,42 @@ func MaxHeld(top *api.Topology, f *frame.Format, room int) int {
 	if longest := topology.LongestFormat(top); longest != nil && longest.ReadingLen() > f.ReadingLen() {
 		f = longest
 	}
-	replicas, most := map[uint32]int{}, 1
+	most := 1
+	for _, replicas := range replicasByNode(top) {
+		most = max(most, replicas)
+	}
+	return room / HeldBytes(f) / most
+}
+
+func replicasByNode(top *api.Topology) map[uint32]int {
+	replicas := map[uint32]int{}
 	for _, shard := range top.Shards {
 		for _, node := range shard.Nodes {
 			replicas[node]++
-			most = max(most, replicas[node])
 		}
 	}
-	return room / HeldBytes(f) / most
+	return replicas
+}
+
+// MostReplicas returns how many replicas fit a machine's memory, given what the
+// present ones keep in use, or 0 if that is unknown. Shards are of a size.
+func MostReplicas(memory, used uint64, replicas int) uint32 {
+	if memory == 0 || used == 0 || replicas == 0 {
+		return 0
+	}
+	usable := memory - memory/16 - min(memory/8, 512<<20) // less the kernel's share, and garbage
+	return uint32(min(max(usable*uint64(replicas)/used, 1), math.MaxUint32))
+}
+
+// Overfilled returns the nodes to which next would add more replicas than they have
+// memory for. They would be killed, and their own replicas would then fall on the rest.
+func Overfilled(now, next *api.Topology, mostReplicas func(node uint32) uint32) (nodes []uint32) {
+	before := replicasByNode(now)
+	for node, replicas := range replicasByNode(next) {
+		if most := int(mostReplicas(node)); most > 0 && replicas > max(most, before[node]) {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }

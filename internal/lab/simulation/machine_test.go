@@ -23,6 +23,7 @@ const (
 	dataDir = "/data"
 	// feedSegmentBlocks makes feeds turn over in seconds.
 	feedSegmentBlocks = 4
+	machineMemory     = 1 << 30
 )
 
 // machine outlives its processes.
@@ -39,6 +40,8 @@ type machine struct {
 	syncs               int
 	// readOnly is a folder that takes no writes, if any.
 	readOnly string
+	// memoryUsed is what its node finds in use, or 0 for unknown.
+	memoryUsed uint64
 }
 
 // life is one run of a node, and its node.Network.
@@ -96,6 +99,7 @@ func (m *machine) start() {
 	cfg := node.Config{
 		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: time.Hour, DeadAfter: c.deadAfter, Pulse: c.pulse},
 		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: 4 << 20, LogSizedFor: c.logSizedFor, Burial: c.burial,
+		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
 		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
 	l.Go(func() {

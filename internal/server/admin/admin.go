@@ -36,6 +36,8 @@ type Node struct {
 	Replicas  *hosted.Set
 	// Assessment returns the node's latest judgement of itself.
 	Assessment func() *fitness.Assessment
+	// PlacementAlerts says why silent nodes keep their replicas.
+	PlacementAlerts func() []string
 	// Describe adds what there is to say of credentials to the node's status.
 	Describe func(*api.NodeStatus)
 }

@@ -128,7 +128,7 @@ func (n *Node) notices() (alerts []string) {
 		alerts = append(alerts, "Its network is much slower than the other nodes', so they have taken its shards and stations. "+
 			"It takes them back when its round trips recover.")
 	}
-	return append(alerts, hosted.SetAsideNotice(n.Replicas)...)
+	return slices.Concat(alerts, n.PlacementAlerts(), hosted.SetAsideNotice(n.Replicas))
 }
 
 // recentRecoveries returns the recovered readings among the shard's last few.

@@ -34,6 +34,8 @@ type Config struct {
 	SearchWorkers int
 	// Memory is the bytes that its machine or container has, or 0 if that is unknown.
 	Memory uint64
+	// MemoryUsed, if set, returns the bytes of that which are in use, without garbage.
+	MemoryUsed func() uint64
 	// Marks may be nil.
 	Marks replica.Marks
 

@@ -92,7 +92,7 @@ func (n *Node) Open() (err error) {
 	n.pulse = pulse.New(n.phases())
 
 	steered := steering.Node{
-		ID: n.ID, Shards: n.shards, Process: n.Process, Logger: n.Logger,
+		ID: n.ID, Shards: n.shards, Process: n.Process, Logger: n.Logger, MostReplicas: n.mostReplicas,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
 	}
 	steered.UseLengths(n.layout.Get())
@@ -101,7 +101,7 @@ func (n *Node) Open() (err error) {
 	n.admin = &admin.Node{
 		ID: n.ID, Shards: n.shards, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
-		Assessment: n.watcher.Assessment, Describe: n.Network.Describe,
+		Assessment: n.watcher.Assessment, PlacementAlerts: placer.Alerts, Describe: n.Network.Describe,
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
@@ -135,6 +135,13 @@ func (n *Node) openFront() {
 		Process: n.Process, Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.Servers, KeepsRadio: n.layout.Raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
+}
+
+func (n *Node) mostReplicas() uint32 {
+	if n.MemoryUsed == nil {
+		return 0
+	}
+	return space.MostReplicas(n.Memory, n.MemoryUsed(), len(n.replicas.Shards()))
 }
 
 func (n *Node) phases() pulse.Config {

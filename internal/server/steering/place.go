@@ -2,12 +2,15 @@ package steering
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -28,6 +31,9 @@ type Placer struct {
 	fit     []uint32 // the nodes that leaders was computed for
 	leaders []uint32
 	marking loop.Lock // held while a node's state is being changed
+
+	without map[uint32]*api.Topology // what top would be if a silent node were dead
+	alerts  atomic.Pointer[[]string]
 }
 
 // Run places until ctx ends.
@@ -42,6 +48,7 @@ func (p *Placer) Step(ctx context.Context) {
 	changed := top != p.top
 	p.top = top
 	if changed {
+		p.without = map[uint32]*api.Topology{}
 		p.meetPeers()
 		p.TopologyChanged()
 		p.Intake.SetBarred(topology.Barred(top))
@@ -70,12 +77,13 @@ func (p *Placer) meetPeers() {
 // followFitness marks nodes dead or active, and returns those that are fit to lead.
 func (p *Placer) followFitness(ctx context.Context, alive map[uint32]*control.Beacon) (fit []uint32) {
 	a := p.Watcher.Assessment()
+	var alerts []string
 	for _, node := range p.top.Nodes {
 		peer, self := a.Peers[node.Id], node.Id == p.ID
 		if self || alive[node.Id] != nil {
 			p.mark(ctx, node, api.NodeState_NODE_STATE_DEAD, api.NodeState_NODE_STATE_ACTIVE)
 		} else if peer.Silent >= p.DeadAfter {
-			p.mark(ctx, node, api.NodeState_NODE_STATE_ACTIVE, api.NodeState_NODE_STATE_DEAD)
+			alerts = append(alerts, p.giveUp(ctx, node, alive)...)
 		}
 		if peer.Lost() && alive[node.Id] == nil {
 			p.Router.Forget(node.Id)
@@ -84,7 +92,38 @@ func (p *Placer) followFitness(ctx context.Context, alive map[uint32]*control.Be
 			fit = append(fit, node.Id)
 		}
 	}
+	p.alerts.Store(&alerts)
 	return fit
+}
+
+// giveUp marks a silent node dead, so that its replicas are rebuilt on the others.
+// If they would not fit, it says so instead.
+func (p *Placer) giveUp(ctx context.Context, node *api.Node, alive map[uint32]*control.Beacon) (alerts []string) {
+	if p.Router.Leader(p.Shards).Node != p.ID {
+		return nil
+	}
+	if p.without[node.Id] == nil {
+		p.without[node.Id] = topology.Mark(p.top, node.Id, api.NodeState_NODE_STATE_DEAD)
+	}
+	overfilled := space.Overfilled(p.top, p.without[node.Id], func(other uint32) uint32 {
+		if other == p.ID {
+			return p.MostReplicas()
+		}
+		return alive[other].GetMostReplicas()
+	})
+	if len(overfilled) > 0 {
+		return []string{fmt.Sprintf("Node %d's replicas are not being rebuilt, because nodes %v lack the memory for them. Start it, or replace it.", node.Id, overfilled)}
+	}
+	p.mark(ctx, node, api.NodeState_NODE_STATE_ACTIVE, api.NodeState_NODE_STATE_DEAD)
+	return nil
+}
+
+// Alerts says why silent nodes keep their replicas.
+func (p *Placer) Alerts() []string {
+	if alerts := p.alerts.Load(); alerts != nil {
+		return *alerts
+	}
+	return nil
 }
 
 // mark changes a node's state, if this node leads the metadata group.

@@ -31,6 +31,8 @@ type Node struct {
 	Shards  int // and so the number of the metadata group
 	Process loop.Process
 	Logger  *slog.Logger
+	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.
+	MostReplicas func() uint32
 
 	Layout   *layout.Layout
 	Mesh     *mesh.Mesh
@@ -88,7 +90,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.TopologyVersion, b.DiskLow, b.Stations, b.Unreachable = top.Version, o.Disk.Full, uint32(o.Stations), o.Unreachable
 	b.FsyncUs, b.RoundTripUs = uint32(a.Fsync.Microseconds()), uint32(a.RoundTrip.Microseconds())
 	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
-	b.Prefixes = w.Replicas.Prefixes()
+	b.Prefixes, b.MostReplicas = w.Replicas.Prefixes(), w.MostReplicas()
 
 	w.Intake.SetDoor(a.Door)
 	w.Intake.SetRoundTrip(a.LeastRoundTrip)
