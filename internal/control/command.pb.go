@@ -86,6 +86,7 @@ type Command struct {
 	//	*Command_Strike
 	//	*Command_List
 	//	*Command_Unlist
+	//	*Command_Forget
 	//	*Command_Put
 	//	*Command_Supersede
 	//	*Command_End
@@ -181,6 +182,15 @@ func (x *Command) GetUnlist() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Unlist); ok {
 			return x.Unlist
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetForget() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Forget); ok {
+			return x.Forget
 		}
 	}
 	return nil
@@ -384,6 +394,11 @@ type Command_Unlist struct {
 	Unlist *SessionRefs `protobuf:"bytes,30,opt,name=unlist,proto3,oneof"`
 }
 
+type Command_Forget struct {
+	// The same for buried sessions that were struck, and for no others.
+	Forget *SessionRefs `protobuf:"bytes,61,opt,name=forget,proto3,oneof"`
+}
+
 type Command_Put struct {
 	// In the shard of a session's address.
 	Put *Put `protobuf:"bytes,4,opt,name=put,proto3,oneof"`
@@ -472,6 +487,8 @@ func (*Command_Strike) isCommand_Op() {}
 func (*Command_List) isCommand_Op() {}
 
 func (*Command_Unlist) isCommand_Op() {}
+
+func (*Command_Forget) isCommand_Op() {}
 
 func (*Command_Put) isCommand_Op() {}
 
@@ -1451,12 +1468,13 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xae\t\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xe9\t\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
 	"\x04list\x18\x03 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x04list\x129\n" +
-	"\x06unlist\x18\x1e \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06unlist\x12+\n" +
+	"\x06unlist\x18\x1e \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06unlist\x129\n" +
+	"\x06forget\x18= \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06forget\x12+\n" +
 	"\x03put\x18\x04 \x01(\v2\x17.reweave.control.v1.PutH\x00R\x03put\x12?\n" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
@@ -1609,38 +1627,39 @@ var file_command_proto_depIdxs = []int32{
 	9,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
 	9,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	5,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	6,  // 4: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	5,  // 5: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	5,  // 6: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	5,  // 7: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	7,  // 8: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	10, // 9: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	11, // 10: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	13, // 11: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	14, // 12: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	12, // 13: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	17, // 14: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	18, // 15: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 16: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	3,  // 17: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	8,  // 18: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	16, // 19: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	4,  // 20: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	19, // 21: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	20, // 22: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 23: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 24: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	21, // 25: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	20, // 26: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	22, // 27: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	23, // 28: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 29: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	4,  // 30: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	6,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	5,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	5,  // 7: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	5,  // 8: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	7,  // 9: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	10, // 10: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	11, // 11: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	13, // 12: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	14, // 13: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	12, // 14: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	17, // 15: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	18, // 16: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 17: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	3,  // 18: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	8,  // 19: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	16, // 20: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	4,  // 21: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	19, // 22: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	20, // 23: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 24: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 25: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	21, // 26: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	20, // 27: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	22, // 28: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	23, // 29: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 30: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	4,  // 31: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1653,6 +1672,7 @@ func file_command_proto_init() {
 		(*Command_Strike)(nil),
 		(*Command_List)(nil),
 		(*Command_Unlist)(nil),
+		(*Command_Forget)(nil),
 		(*Command_Put)(nil),
 		(*Command_Supersede)(nil),
 		(*Command_End)(nil),

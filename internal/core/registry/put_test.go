@@ -150,3 +150,54 @@ func rejoinOften(t *testing.T, spillAt uint32, tombstone int) {
 		t.Errorf("after a removal it gave %v, and then %v", r, sessionsOf(t, g, 1))
 	}
 }
+
+func TestAReplacedFleetLeavesNothingOutsideTheArchive(t *testing.T) {
+	const meters, fleets, parts = 200, 20, 3
+	c, g := newCluster(1)
+	c.leaders[0].Burial.SpillAt = meters
+	forget := func() {
+		for part := range parts {
+			if err := g.Forget(t.Context(), c.states[0].Struck(part, parts)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	var sizes []int
+	for fleet := range uint64(fleets) {
+		var all []*api.Meter
+		removal := &api.RemoveMetersRequest{}
+		for eui := fleet*meters + 1; eui <= (fleet+1)*meters; eui++ {
+			all, removal.DevEuis = append(all, joined(eui, 1)), append(removal.DevEuis, eui)
+		}
+		mustPut(t, g, all...)
+		if _, err := g.RemoveMeters(t.Context(), removal); err != nil {
+			t.Fatal(err)
+		}
+		forget()
+		if got := sessionsOf(t, g, all[0].DevEui); len(got) != 1 {
+			t.Fatalf("a meter that was just removed has the sessions %v", got)
+		}
+		c.pass(t, 14*24*time.Hour)
+		forget()
+		sizes = append(sizes, c.storedBytes(t))
+	}
+	if sizes[fleets-1] > sizes[0] {
+		t.Errorf("the state's size went %v", sizes)
+	}
+}
+
+func TestAMeterThatIsBeingAddedAgainIsNotForgotten(t *testing.T) {
+	c, g := newCluster(1)
+	mustPut(t, g, joined(1, 1))
+	if _, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1}}); err != nil {
+		t.Fatal(err)
+	}
+	c.pass(t, 14*24*time.Hour)
+	refs := c.states[0].Struck(0, 1)
+	if _, err := g.enrol(t.Context(), refs); err != nil || g.Forget(t.Context(), refs) != nil {
+		t.Fatal(err)
+	}
+	if r := mustPut(t, g, joined(1, 1)); r.Known != 1 || len(c.states[0].Struck(0, 1)) > 0 {
+		t.Errorf("it gave %v, and %v are struck", r, c.states[0].Struck(0, 1))
+	}
+}

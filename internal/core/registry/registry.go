@@ -98,6 +98,18 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	return response, err
 }
 
+// Forget takes those of some removed meters' sessions that are buried off their lists.
+func (g Registry) Forget(ctx context.Context, struck []*control.SessionRef) error {
+	buried, err := g.describe(ctx, struck, func(uint64, *api.SessionInfo) {})
+	if err != nil {
+		return err
+	}
+	_, err = g.inHomeShards(ctx, buried, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Forget{Forget: refs}}
+	})
+	return err
+}
+
 // GetMeter describes a meter's sessions, but for those that ended over shard.KeepEnded ago.
 func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.MeterInfo, error) {
 	home, err := g.Shards.Execute(ctx, g.homeOf(r.DevEui), &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: []uint64{r.DevEui}}}})
@@ -105,7 +117,7 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 		return nil, err
 	}
 	if len(home.Refs) == 0 {
-		return nil, status.Errorf(codes.NotFound, "meter %s has never been registered", frame.EUI64(r.DevEui))
+		return nil, status.Errorf(codes.NotFound, "meter %s has never been registered, or was removed over three days ago", frame.EUI64(r.DevEui))
 	}
 	info := &api.MeterInfo{DevEui: r.DevEui}
 	newest := home.Refs[len(home.Refs)-1]

@@ -303,6 +303,8 @@ func (s *State) execute(command *control.Command) *control.Result {
 		return s.list(op.List.GetDevEuis(), false)
 	case *control.Command_Unlist:
 		return s.unlist(op.Unlist.GetRefs())
+	case *control.Command_Forget:
+		return s.forget(op.Forget.GetRefs())
 	case *control.Command_Bury:
 		return s.bury(op.Bury)
 	case *control.Command_Put:

@@ -180,6 +180,32 @@ func (s *State) unlist(refs []*control.SessionRef) *control.Result {
 	return &control.Result{}
 }
 
+// forget unlists sessions where they are struck. One that has been added again stays listed.
+func (s *State) forget(refs []*control.SessionRef) *control.Result {
+	for _, ref := range refs {
+		r := s.rollOf(ref.DevEui)
+		r.struck = slices.DeleteFunc(r.struck, func(l listing) bool { return listingOf(l.ref()) == listingOf(ref) })
+		s.setRoll(ref.DevEui, r)
+	}
+	return &control.Result{}
+}
+
+// Struck returns the sessions of removed meters in one of so many parts of the directory.
+func (s *State) Struck(part, parts int) (refs []*control.SessionRef) {
+	if !s.modern() {
+		return nil
+	}
+	const stripe = 64 // rows, so that a part does not change as the directory grows
+	for first := part * stripe; first < s.directory.rows; first += parts * stripe {
+		for r := first; r < min(first+stripe, s.directory.rows); r++ {
+			if l := listing(s.directory.at(row(r))); l.struck() {
+				refs = append(refs, l.ref())
+			}
+		}
+	}
+	return refs
+}
+
 // list returns the meters' sessions, and may strike them.
 func (s *State) list(euis []uint64, strike bool) *control.Result {
 	result := &control.Result{}

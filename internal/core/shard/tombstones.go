@@ -151,14 +151,15 @@ type Burial struct {
 	SpillAt uint32
 }
 
-func (b Burial) orUsual() Burial {
+// OrUsual fills in what is not set.
+func (b Burial) OrUsual() Burial {
 	return Burial{cmp.Or(b.After, KeepEnded), cmp.Or(b.Sweep, 10*time.Minute), cmp.Or(b.SpillAt, 1<<15)}
 }
 
 // buryDue is the leader's work, and not Apply's, because a proof names a row. The
 // leader proves nothing for a row that it sees ended, so no proof can follow the row's burial in the log.
 func (l *Leader) buryDue(clock time.Duration) {
-	s, burial := l.state, l.Burial.orUsual()
+	s, burial := l.state, l.Burial.OrUsual()
 	if !s.modern() || uint64(s.sessions.used()) == s.totals.sessions {
 		l.sweep.at = clock
 		return

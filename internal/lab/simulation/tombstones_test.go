@@ -144,6 +144,30 @@ func TestArchiveMovesWithItsShard(t *testing.T) {
 	})
 }
 
+func TestRemovedMetersAreForgotten(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.burial = 3, 2, shard.Burial{After: 300 * ms, Sweep: 100 * ms} }, func(c *cluster) {
+		var euis []uint64
+		for i := range uint64(20) {
+			euis = append(euis, 1<<32+i)
+			c.do("a meter", func() { c.register(&meter{eui: 1<<32 + i, session: c.newSession()}) })
+		}
+		c.do("their removal", func() {
+			c.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+				_, err := admin.RemoveMeters(ctx, &api.RemoveMetersRequest{DevEuis: euis, Ticket: ticket})
+				return err
+			})
+		})
+		c.wait(20 * time.Second)
+		c.do("a look at them", func() {
+			for _, eui := range euis {
+				if info, err := api.NewAdminClient(c.anyChannel()).GetMeter(c.ctx, &api.GetMeterRequest{DevEui: eui}); status.Code(err) != codes.NotFound {
+					c.fail("a meter that was removed long ago is still listed: %v, %v", info, err)
+				}
+			}
+		})
+	})
+}
+
 func TestLeadersArchiveRots(t *testing.T) {
 	forSeeds(t, *seeds/50, func(c *cluster) error {
 		c.nodes, c.shards, c.logSizedFor = 3, 1, 256<<10

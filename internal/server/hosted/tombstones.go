@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/peers"
@@ -41,6 +42,33 @@ func (i *inquirer) inquire(r routing.Request, inquiry *shard.Inquiry) {
 			r.Decline()
 		}
 	})
+}
+
+// forgetRemoved has each leader go through its directory once a day. What fails is done on another.
+func forgetRemoved(ctx context.Context, set *Set) {
+	const parts = 144
+	env := set.env
+	part := int(env.ticketBase % parts) // so that frequent restarts leave none out
+	loop.Every(ctx, env.Process, env.Burial.OrUsual().Sweep, func() {
+		part = (part + 1) % parts
+		for _, s := range set.Shards() {
+			if s.Replica.Status().Leading {
+				s.forgetRemoved(ctx, part, parts)
+			}
+		}
+	})
+}
+
+func (s *Shard) forgetRemoved(ctx context.Context, part, parts int) {
+	const patience = 2 * time.Second
+	env, read := s.env, make(chan struct{})
+	ticket := &control.Ticket{Clocks: map[uint32]uint64{env.ID: env.ticketClock()}} // only this leader reads it
+	var struck []*control.SessionRef
+	if !s.Visit(func(state *shard.State) { struck = state.Struck(part, parts); close(read) }) || !env.Process.Wait(ctx, read, patience) || len(struck) == 0 {
+		return
+	}
+	err := registry.Registry{Shards: env.Router.Shards().Under(ticket)}.Forget(ctx, struck)
+	env.Logger.Debug("looked for removed meters to forget", "shard", s.number, "sessions", len(struck), "error", err)
 }
 
 // scrubTombstones reads a megabyte a second, of each shard in turn.

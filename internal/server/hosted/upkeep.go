@@ -24,7 +24,7 @@ const (
 
 // Upkeep returns the tasks that must run beside a Set.
 func Upkeep(set *Set) (tasks []func(context.Context)) {
-	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds, holdSpare, scrubTombstones} {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds, holdSpare, scrubTombstones, forgetRemoved} {
 		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
 	}
 	return tasks
