@@ -30,3 +30,6 @@ a station's spool, a cursors file, credentials, and what the API answered before
 
 **Its keys are test keys, and public.** Its certificates last 250 years. The test moves the cluster to free
 ports by changing the addresses in the `topology` files and credentials.
+
+From the third on, an archive also has a backup from between the halves, which the test restores, and a spool for the network server.
+The small files of `sync`, Kafka and `CREDENTIAL.barred` are spelled out in the test. For printed JSON, a sample must still decode with no unknown key.

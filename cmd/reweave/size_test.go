@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestSizesAreReadAsPeopleWriteThem(t *testing.T) {
 	for text, want := range map[string]size{"2TB": 2e12, "2 tb": 2e12, "1.5GiB": 3 << 29, "500M": 5e8, "12000000": 12e6, "0": 0} {
@@ -14,4 +17,14 @@ func TestSizesAreReadAsPeopleWriteThem(t *testing.T) {
 			t.Errorf("%q was taken", text)
 		}
 	}
+}
+
+func FuzzSize(f *testing.F) {
+	f.Add("1.5GiB")
+	f.Fuzz(func(t *testing.T, text string) {
+		var got, again size
+		if got.UnmarshalText([]byte(text)) == nil && got < 1<<53 && (again.UnmarshalText(fmt.Append(nil, got)) != nil || again != got) {
+			t.Fatalf("%q gave %d, and that %d", text, got, again)
+		}
+	})
 }

@@ -30,14 +30,19 @@ import (
 // nodes were killed at once.
 func openStored(t *testing.T, golden string) *site {
 	t.Parallel()
-	dir := t.TempDir()
+	dir := unpackStored(t, golden)
+	moveToFreePorts(t, dir)
+	return start(t, localcluster.Config{Dir: dir})
+}
+
+func unpackStored(t *testing.T, golden string) (dir string) {
+	dir = t.TempDir()
 	archive := must(zip.OpenReader(filepath.Join(golden, "test-cluster.zip")))
 	defer archive.Close()
 	if err := os.CopyFS(dir, archive); err != nil {
 		t.Fatal(err)
 	}
-	moveToFreePorts(t, dir)
-	return start(t, localcluster.Config{Dir: dir})
+	return dir
 }
 
 // moveToFreePorts changes each address for a free one of the same length, in

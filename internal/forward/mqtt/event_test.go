@@ -68,3 +68,16 @@ func TestMACCommandsAreNotPublishedAsData(t *testing.T) {
 		t.Errorf("published %s", payload)
 	}
 }
+
+// A station chooses the radio details, and must not be able to spoil a reading with them.
+func FuzzAnyRadioDetailsGiveTheReading(f *testing.F) {
+	push, _ := semtech.ParsePush([]byte(`{"rxpk":[{"stat":1,"data":"AQI=","time":"2020-10-01T09:30:52.592567Z","lsnr":5.1,"modu":"LR-FHSS","datr":"M0CW137","codr":"2/6","hpw":8}]}`))
+	f.Add(push.Uplinks[0].Report.Radio, uint32(7), int32(-14))
+	f.Fuzz(func(t *testing.T, radio []byte, dataRate uint32, snr int32) {
+		report := &api.Report{Radio: radio, DataRate: dataRate, SnrQuarterDb: snr}
+		_, payload := message("a", &api.Reading{Fport: new(uint32(1)), Payload: []byte{1, 2, 3}, Receptions: []*api.Reception{{Report: report}}}, false)
+		if !strings.Contains(string(payload), `"data":"AQID"`) {
+			t.Fatalf("published %q", payload)
+		}
+	})
+}

@@ -109,3 +109,15 @@ func TestAHistoryShowsTheGapAtEachEnd(t *testing.T) {
 		t.Errorf("the history is\n%s", h)
 	}
 }
+
+func FuzzSince(f *testing.F) {
+	for _, text := range []string{"90m", "65535d", "2026-11-30", "2026-11-30T08:00:00Z"} {
+		f.Add(text)
+	}
+	now := time.Unix(1_800_000_000, 0)
+	f.Fuzz(func(t *testing.T, text string) {
+		if since, err := ParseSince(text, now); err == nil && since.After(now) {
+			t.Fatalf("%q is %v, which is in the future", text, since)
+		}
+	})
+}
