@@ -59,7 +59,8 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	defaults.NewMeters = c.NewMeters
 	list, err := meterlist.Check(io.TeeReader(first, bar), defaults)
 	_ = bar.Finish()
-	if err = cmp.Or(ctx.Err(), err); err != nil {
+	err = cmp.Or(ctx.Err(), err)
+	if err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File.Name(), err)
 	}
 	describe(list, defaults)
@@ -91,7 +92,8 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	if status.Code(err) == codes.AlreadyExists {
 		err = nil
 	}
-	if err = cmp.Or(err, list.Err()); err != nil {
+	err = cmp.Or(err, list.Err())
+	if err != nil {
 		return fmt.Errorf("the import stopped part way, and is safe to run again: %w", err)
 	}
 	if len(done.Conflicts) > 0 {

@@ -165,7 +165,7 @@ groups:
         annotations:
           summary: Frames with no keys are dropped for want of room.
       - alert: ReweavePlainContested
-        # Twice what plain's purses earn in a day at 30,000 packets a second.
+        # Twice what plain's buckets earn in a day at 30,000 packets a second.
         expr: sum(increase(reweave_expected_wrong_deliveries_total{check="mic"}[1d])) > 1e-6
         labels: {severity: warning}
         annotations:

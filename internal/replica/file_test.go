@@ -44,7 +44,8 @@ func TestACrashOrAFullDiskLeavesTheOldCheckpointOrTheNew(t *testing.T) {
 			body := bytes.Repeat([]byte{byte(round), 1, 2}, 1+random.IntN([]int{100, 100, 10_000, 500_000}[random.IntN(4)]))
 			left, crashed, full := 1+random.IntN(8), false, random.IntN(4) == 0
 			disk.Fault = func(op fake.Op, _ string) error {
-				if left--; left == 0 && !full {
+				left--
+				if left == 0 && !full {
 					disk.Crash()
 					crashed = true
 				}
@@ -67,7 +68,8 @@ func TestACrashOrAFullDiskLeavesTheOldCheckpointOrTheNew(t *testing.T) {
 			if err != nil || !isNew && !(isOld && (crashed || failure != nil)) {
 				t.Fatalf("seed %d, round %d: %d bytes came back: %v", seed, round, len(got), err)
 			}
-			if durable = got; crashed {
+			durable = got
+			if crashed {
 				outcomes[isNew]++
 			}
 		}

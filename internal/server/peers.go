@@ -63,7 +63,8 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	config.DynamicRecordSizingDisabled = true
 	under := &corked{Conn: raw}
 	conn := tls.Client(under, config)
-	if err = conn.HandshakeContext(ctx); err == nil {
+	err = conn.HandshakeContext(ctx)
+	if err == nil {
 		err = admissible(p.topology(), conn.ConnectionState().PeerCertificates[0])
 	}
 	if err != nil {

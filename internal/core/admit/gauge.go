@@ -21,7 +21,7 @@ import (
 // A node that has been calm has not shown what it can do. So for the first
 // graceFor of a rush its limit is at least rushLimit, unless it was lately full.
 const (
-	queueFor      = 500 * time.Millisecond
+	queueFor      = timing.Queue
 	nearTrip      = 50 * time.Millisecond
 	tripsAllowed  = 8
 	rateEvery     = 100 * time.Millisecond

@@ -1,13 +1,17 @@
 package fitness
 
-import "time"
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
 
 // A disk is slow once its syncs have taken over slowSync, and slowFactor times a
 // peer's, for slowAfter. A busy node's syncs also wait for a core, and its leaders
 // would only overload its peers, so it must be slower still,
 // unless it was slow already: then it may well be the cause.
 const (
-	slowSync, busySlowSync = 100 * time.Millisecond, time.Second
+	slowSync, busySlowSync = timing.DiskSlow, timing.DiskSlowIfBusy
 	slowFactor             = 8
 	slowAfter              = 2 * time.Second
 	slowRemembered         = 10 * time.Second

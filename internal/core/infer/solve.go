@@ -10,9 +10,9 @@ import (
 // are least sure, and the next few are flipped in small sets.
 
 const (
-	// A move's cost is counted in steps, and is less than dearest.
+	// A move's cost is counted in steps, and is less than costLimit.
 	stepsPerBit = 8
-	dearest     = 12 * stepsPerBit
+	costLimit   = 12 * stepsPerBit
 
 	maxSpares = 64
 	maxMoves  = 128 + maxSpares
@@ -69,8 +69,8 @@ type doubt struct {
 	chance   float32
 }
 
-// leastChance is that of the dearest move.
-const leastChance = 1.0 / (1<<(dearest/stepsPerBit) - 1)
+// leastChance is that of the most expensive move.
+const leastChance = 1.0 / (1<<(costLimit/stepsPerBit) - 1)
 
 // doubtsOf lists, cell by cell, the bits that a burst would make into moves.
 // wrong has the chance that each bit is wrong if it is in one.
@@ -103,13 +103,13 @@ func (s *system) pose(c *code, h *heard, doubts []doubt, erased []float32, first
 	}
 	s.unsorted, s.moves = resize(s.unsorted, n), resize(s.moves, n)
 	unsorted, moves := s.unsorted, s.moves
-	var starts [dearest + 1]uint16
+	var starts [costLimit + 1]uint16
 	for i := range unsorted {
 		cost := stepsAgainst(posed[i].chance)
 		unsorted[i] = move{posed[i].at, uint8(cost)}
 		starts[cost+1]++
 	}
-	for cost, sum := 0, uint16(0); cost <= dearest; cost++ {
+	for cost, sum := 0, uint16(0); cost <= costLimit; cost++ {
 		sum += starts[cost]
 		starts[cost] = sum
 	}
@@ -248,7 +248,7 @@ func weigh(set, ones, twos, fours, eights uint64) int {
 
 // spareBound returns the highest cost, in half bits, that at most n sets of spares stay within.
 func (s *system) spareBound(n int) int32 {
-	var sets [4 * dearest / stepsPerBit]int64 // by their cost
+	var sets [4 * costLimit / stepsPerBit]int64 // by their cost
 	sets[0] = 1
 	bound, total := len(sets)-1, int64(1)
 	for _, sp := range s.spares {

@@ -53,7 +53,8 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 		return nil, err
 	}
 	if inquiry := c.leaders[number].Inquire(encoded); inquiry != nil {
-		if encoded, err = inquiry.Answer(c.archives[number]); err != nil {
+		encoded, err = inquiry.Answer(c.archives[number])
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/hugepage"
 )
 
@@ -31,7 +32,7 @@ var sweeps = [...]sweep{
 	// The longest wait lets a retransmission meet the copies of the first try.
 	{30 * time.Second, 10 * time.Second, always},
 	// The rest are kept for the uplinks' lag, or until nearly all siblings have come.
-	{3500 * time.Millisecond, patience, func(c *Copy) bool { return c.group.known() != nil || c.foreign() && !c.group.worthSearching() }},
+	{timing.UplinkLag + 500*time.Millisecond, patience, func(c *Copy) bool { return c.group.known() != nil || c.foreign() && !c.group.worthSearching() }},
 	// Nobody tells a gatherer when a stray is explained, and most are.
 	{shard.HoldFor, 1500 * time.Millisecond, func(c *Copy) bool { return !c.group.worthSearching() }},
 	{30 * time.Second, 0, always},

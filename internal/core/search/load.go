@@ -3,6 +3,8 @@ package search
 import (
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // A search that starts at once is prompt, but two in five prove needless, since
@@ -17,7 +19,7 @@ const (
 	// pressedFor is the least time for which it lasts.
 	pressedFor = 2 * time.Second
 	// overdueAfter outlasts the rush after a failover, and leaves time for a copy's verdict.
-	overdueAfter = 2 * time.Second
+	overdueAfter = timing.SearchOverdue
 )
 
 // load follows how hard the workers are driven. Their waits for a core count as work.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -26,19 +28,19 @@ var (
 	hints  = repair.HintsFor(&repair.Prefixes{0x13: 1})
 )
 
-// rig is three real pools on a fake clock. Its shards know what was sent, which
-// stands in for the tag.
+// rig is three pools and their shards, on a fake clock. Entries commit at once.
 type rig struct {
 	*rand.Rand
 	pools [nodes]*search.Pool
-	noise func(shard.Report, *frame.Layout) bool
+	began time.Time
 	// cost is how long each search holds its worker, by effort.
 	cost map[string]time.Duration
 	busy atomic.Bool
 
 	mu        sync.Mutex
 	gatherer  uint32
-	sent      map[string]bool
+	leaders   [shards]*shard.Leader
+	meters    uint64
 	delivered map[string]time.Time
 	held      []*held
 	searches  map[string]int
@@ -47,9 +49,8 @@ type rig struct {
 }
 
 type held struct {
-	*shard.Suspect
-	shard   int
-	verdict []byte // the frame that it was found to be
+	*shard.Suspect        // nil if its leader knew it at once
+	verdict        []byte // the frame that it was found to be
 }
 
 func leaderOf(number int) uint32 { return uint32(number % nodes) }
@@ -60,15 +61,21 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{
 			Rand: rand.New(rand.NewPCG(1, 0)), cost: map[string]time.Duration{},
-			sent: map[string]bool{}, delivered: map[string]time.Time{}, searches: map[string]int{},
+			began: time.Now(), delivered: map[string]time.Time{}, searches: map[string]int{},
 		}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		for node := range uint32(nodes) {
 			pool, work := newPool(r.config(node))
 			pool.SetHints(hints)
-			r.pools[node], r.noise = pool, pool.NoiseTest()
+			r.pools[node] = pool
 			running.Go(func() { work(ctx) })
+		}
+		for number := range r.leaders {
+			state := shard.New(format, feedFunc(func([]byte) {}), feedFunc(r.noteVerdict))
+			r.leaders[number] = shard.NewLeader(state, 0, 0, shard.Settings{
+				Budget: verify.NewBudget(0, 2500), MaxHeld: 1 << 16, RecentBytes: 1 << 16, Noise: r.pools[leaderOf(number)].NoiseTest(),
+			})
 		}
 		test(t, r)
 		stop()
@@ -110,6 +117,7 @@ func (r *rig) config(node uint32) search.Config {
 			r.pools[to-1].Add(&search.Copy{Shard: int(s.Shard), Number: s.Held, Report: s.Report, Origin: node + 1})
 		},
 		Searched: func(effort string, _ time.Duration) {
+			effort = strings.Replace(effort, "deep", "full", 1)
 			var cost time.Duration
 			r.locked(func() { r.searches[effort], cost = r.searches[effort]+1, r.cost[effort] })
 			time.Sleep(cost)
@@ -123,28 +131,45 @@ func layoutOf(data []byte) *frame.Layout {
 	return format.Layout(p)
 }
 
+type feedFunc func(record []byte)
+
+func (f feedFunc) Append(record []byte) { f(record) }
+
+func (r *rig) noteVerdict(record []byte) {
+	if report, f, err := shard.ParseVerdict(record); err == nil && len(f.Frame) > 0 {
+		r.held[report.ID()].verdict = slices.Clone(f.Frame)
+	}
+}
+
+// commit needs r.mu.
+func (r *rig) commit(number int) *shard.Output {
+	out, err := r.leaders[number].RunAlone(time.Since(r.began))
+	if err != nil {
+		panic(err)
+	}
+	return out
+}
+
 func (r *rig) try(number int, request *control.Candidates, found func([]byte)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, c := range request.Candidates {
-		if r.sent[string(c.Frame)] && shardOf(layoutOf(c.Frame), c.Frame) == number {
-			if r.delivered[string(c.Frame)].IsZero() {
-				r.delivered[string(c.Frame)] = time.Now()
-			}
-			found((&shard.Finding{Frame: c.Frame}).Append(nil))
+	r.leaders[number].Try(time.Since(r.began), 1, request)
+	for _, a := range r.commit(number).Answers {
+		if f, _ := shard.ParseFinding(a.Finding); r.delivered[string(f.Frame)].IsZero() {
+			r.delivered[string(f.Frame)] = time.Now()
 		}
+		found(a.Finding)
 	}
 }
 
 func (r *rig) resolve(number int, resolution *control.Resolution) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	f, err := shard.ParseFinding(resolution.Finding)
-	for _, n := range resolution.Held {
-		if h := r.held[n]; err == nil && h.shard == number {
-			h.verdict = f.Frame
-		}
+	f, _ := shard.ParseFinding(resolution.Finding)
+	for _, held := range resolution.Held {
+		r.leaders[number].Resolve(held, &f)
 	}
+	r.commit(number)
 }
 
 // wait lets time pass, with the pulses that a node gives its pool.
@@ -165,10 +190,17 @@ func (r *rig) random(n int) []byte {
 	return data
 }
 
+// sendFrom registers a meter, and returns its first frame.
 func (r *rig) sendFrom(p frame.Profile, addr frame.DevAddr) []byte {
-	s := &frame.Session{Addr: addr, NwkSKey: frame.Key(r.random(16)), Profile: p}
-	data, _, _ := format.Encode(nil, s, frame.Uplink{Payload: r.random(format.ReadingLen())})
-	r.locked(func() { r.sent[string(data)] = true })
+	s := &frame.Session{Addr: addr, NwkSKey: frame.Key(r.random(16)), Profile: p, Usual: frame.Header{Port: 1}}
+	data, _, _ := format.Encode(nil, s, frame.Uplink{Header: s.Usual, Payload: r.random(format.ReadingLen())})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.meters++
+	m := &api.Meter{DevEui: r.meters, DevAddr: uint32(addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: api.Profile_PROFILE_PLAIN + api.Profile(p), Fport: 1}
+	number := shardOf(layoutOf(data), data)
+	r.leaders[number].Execute(shard.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m}}}}))
+	r.commit(number)
 	return data
 }
 
@@ -194,16 +226,22 @@ func (r *rig) misaddressed(data []byte, to int) []byte {
 	}
 }
 
-// hear holds a station's copy in the shard that its address names.
+// hear gives a station's copy to the shard that its address names.
 func (r *rig) hear(station uint64, data []byte) *held {
-	l := layoutOf(data)
-	report := shard.Report(shard.AppendReport(nil, &api.Report{
-		Frame: data, Marks: uint32(l.Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 9, FrequencyHz: 868_100_000,
-	}, station, 0))
-	h := &held{Suspect: &shard.Suspect{Held: &shard.Held{Report: report}, Foreign: r.noise(report, l)}, shard: shardOf(l, data)}
-	r.locked(func() { h.Number, r.held = uint64(len(r.held)), append(r.held, h) })
-	node := leaderOf(h.shard)
-	r.pools[node].Add(&search.Copy{Shard: h.shard, Number: h.Number, Report: report, Origin: node + 1, Suspect: h.Suspect})
+	l, h := layoutOf(data), new(held)
+	number := shardOf(l, data)
+	r.locked(func() {
+		r.leaders[number].Admit(time.Since(r.began), shard.Nobody, shard.AppendReport(nil, &api.Report{
+			Id: uint64(len(r.held)), Frame: data, Marks: uint32(l.Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 9, FrequencyHz: 868_100_000,
+		}, station, 0))
+		r.held = append(r.held, h)
+		for _, suspect := range r.commit(number).Suspects {
+			h.Suspect = suspect
+		}
+	})
+	if node := leaderOf(number); h.Suspect != nil {
+		r.pools[node].Add(&search.Copy{Shard: number, Number: h.Number, Report: h.Report, Origin: node + 1, Suspect: h.Suspect})
+	}
 	return h
 }
 

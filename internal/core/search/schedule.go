@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // A lane is a queue of groups that wait for the same kind of search. A lane is
@@ -44,7 +45,7 @@ const (
 	// 40 µs for each voter's Quick one, that keeps any transmission under 2 ms.
 	maxFulls = 3
 	// A search this late is shed. Its reading would be near the 10 s deadline.
-	maxLate = 7 * time.Second
+	maxLate = timing.SearchLate
 	// eagerRate is each worker's eager searches a second: about 2% of its time.
 	eagerRate = 100
 	// leanEagerPrice is what one on a lean frame counts for, since it wastes tag

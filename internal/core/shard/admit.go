@@ -37,7 +37,7 @@ func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
 	count := 0
 	l.unknown, l.addrs = l.unknown[:0], l.addrs[:0]
 	l.recent.age(now)
-	l.room.age(now)
+	l.room.Age(now)
 	l.warmReports(reports)
 	for r := range Reports(reports) {
 		if reason := l.sort(count, r); reason != taken {
@@ -93,10 +93,10 @@ func (l *Leader) sort(index int, r Report) api.RefusalReason {
 		return taken
 	}
 	// Copies outstay their charge only while commits are slow.
-	if !l.room.has(r.Station(), l.MaxHeld) || l.heldCount() >= l.MaxHeld {
+	if !l.room.Allows(r.Station(), l.MaxHeld) || l.heldCount() >= l.MaxHeld {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
-	l.room.charge(r.Station())
+	l.room.Charge(r.Station())
 	if f, ok := l.sibling(layout, data); ok {
 		l.judge(r, &f)
 		return taken
@@ -174,7 +174,8 @@ func (l *Leader) choose(u *unknown) {
 		if _, ok := l.state.usualFor(m, u.layout); !ok {
 			continue
 		}
-		if found++; found == 2 {
+		found++
+		if found == 2 {
 			counter = verify.CounterOf(u.layout, u.report.Frame())
 		}
 		if found == 1 || counter.Distance(m.next()) < counter.Distance(u.likeliest.next()) {

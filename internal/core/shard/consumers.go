@@ -87,10 +87,10 @@ func (s *State) raiseNeeded() {
 }
 
 // HolderTieBits are the low bits of a holder number. A node fills them at
-// random, since two registrations at once may draw the same ticket.
+// random, since two registrations at once may draw the same holder number.
 const HolderTieBits = 24
 
-// register adds a consumer if it is new, and draws a ticket. Tickets are the
+// register adds a consumer if it is new, and draws a holder number. Holder numbers are the
 // shard's and not the consumer's, so they go on rising if it is removed and
 // registered again.
 func (s *State) register(name string) *control.Result {
@@ -100,10 +100,10 @@ func (s *State) register(name string) *control.Result {
 		}
 		s.consumers = append(s.consumers, &consumer{name: name, confirmed: s.needed, sent: s.needed})
 	}
-	s.tickets++
+	s.holders++
 	result := s.withConsumer(name, nil)
-	// The present holder's ticket may be another shard's, which has since lost data.
-	result.Holder = max(s.tickets, s.consumer(name).holder>>HolderTieBits+1) << HolderTieBits
+	// The present holder's number may be another shard's, which has since lost data.
+	result.Holder = max(s.holders, s.consumer(name).holder>>HolderTieBits+1) << HolderTieBits
 	return result
 }
 

@@ -21,7 +21,7 @@ func (e Expiry) Plus(other Expiry) Expiry {
 	return Expiry{e.Expiring + other.Expiring, e.Expired + other.Expired}
 }
 
-// IsNews reports whether more are about to expire than the usual strangers explain.
+// IsNews reports whether more are about to expire than other networks' frames usually explain.
 // Another network's meters under the fleet's prefix lose about as many each day, and no import helps.
 func (e Expiry) IsNews() bool {
 	const growth, deviations = 1.125, 4

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -57,7 +58,7 @@ func (l *Leader) searchFar(addr frame.DevAddr, r Report, ofRetry bool) {
 		own = &stationSearches{}
 		s.byStation[station], s.turns = own, append(s.turns, station)
 	}
-	if own.count >= mostFarFrames-s.count {
+	if room := (admit.Quota[int]{Limit: mostFarFrames, Used: s.count}); !room.Allows(own.count) {
 		l.postpone(addr)
 		return
 	}

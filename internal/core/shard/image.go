@@ -19,7 +19,7 @@ import (
 // Each part of a checkpoint's ledger is one for each table, in the order of State.tables.
 //
 // The head holds, in this order: the clock, the needed offset,
-// the tickets, the totals, and counted lists of the expiries, consumers and held copies.
+// the count of holders, the totals, and counted lists of the expiries, consumers and held copies.
 // Versions 3 and 4 are 1 and 2 with forks: see forkedImage. Versions 5 and 6 are those of the
 // second level: see appendModernHead.
 type Image struct {
@@ -62,7 +62,7 @@ func appendWords(dst []byte, words ...uint64) []byte {
 // Capture returns the present state, sharing the tables' memory with it until
 // Release. There may be one image at a time.
 func (s *State) Capture() *Image {
-	head := appendWords(nil, uint64(s.clock), s.needed, s.tickets)
+	head := appendWords(nil, uint64(s.clock), s.needed, s.holders)
 	for _, field := range s.totalFields() {
 		head = appendWords(head, *field)
 	}
@@ -244,7 +244,7 @@ func (s *State) readLedger(r io.Reader, from Ledger) error {
 
 func (s *State) readHead(c *cursor) error {
 	s.clock = time.Duration(c.u64())
-	s.needed, s.tickets = c.u64(), c.u64()
+	s.needed, s.holders = c.u64(), c.u64()
 	for _, field := range s.totalFields() {
 		*field = c.u64()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -41,7 +42,7 @@ type keeper struct {
 
 	work             float64 // trials that it may still make
 	workedAt, toldAt time.Duration
-	savedAt          time.Duration // plain's purses
+	savedAt          time.Duration // plain's buckets
 }
 
 func (l *Leader) resumeKeeping(now time.Duration) {
@@ -74,10 +75,10 @@ func (h *Held) intact() bool {
 // networks' frames must not cost a damaged copy its place.
 func (l *Leader) unverified(r Report, reason api.Reason, next follows) {
 	l.keep(r, next)
-	if l.room.all >= l.MaxHeld/4 {
+	if l.room.Used() >= l.MaxHeld/4 {
 		l.judge(r, &Finding{Reason: reason})
 	} else {
-		l.room.charge(r.Station())
+		l.room.Charge(r.Station())
 		l.hold(r, reason)
 	}
 }
@@ -100,14 +101,14 @@ func (l *Leader) isNew(r Report) bool {
 	return l.keeper.copies.Add(r.Frame(), station, 0)
 }
 
-// keep adds a frame if its station has taken less than is left. So one station
-// alone gets half of the room, and is shut out before any other is.
+// keep adds a frame if its station's share has room.
 func (l *Leader) keep(r Report, next follows) {
 	k := &l.state.kept
 	if !l.keeps(r) {
 		return
 	}
-	if k.byStation[r.Station()]+k.bytes()+2*(l.keeper.unapplied+keptBytes(r)) > l.KeptRoom {
+	room := admit.Quota[int64]{Limit: int64(l.KeptRoom), Used: int64(k.bytes())}.Room(int64(k.byStation[r.Station()]))
+	if l.keeper.unapplied+keptBytes(r) > uint64(room) {
 		if !l.keeper.copies.Has(r.Frame(), 0, 0) && l.keeper.copies.Add(r.Frame(), 0, 1) {
 			l.keptStep(keptDrop, nil, nil)
 		}

@@ -203,7 +203,7 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 			}
 			sent[m.DevEui]++
 		}
-		some := rapid.SampledFrom(fleet[1:]) // the first stays a stranger
+		some := rapid.SampledFrom(fleet[1:]) // the first stays unknown
 		t.Repeat(map[string]func(*rapid.T){
 			"send":     func(t *rapid.T) { send(rapid.SampledFrom(fleet).Draw(t, "sender")) },
 			"import":   func(t *rapid.T) { m := some.Draw(t, "meter"); r.put(m); imported[m.DevEui] = true },
@@ -294,15 +294,15 @@ func TestKeptFramesStayOwedUntilTheyAreSettled(t *testing.T) {
 }
 
 func TestALoneOldFrameIsDeliveredWhenFarGuessesCannotBePaidFor(t *testing.T) {
-	r, m, stranger := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Lean, 0)
-	stranger.session.NwkSKey[9] = 1
+	r, m, unrelated := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Lean, 0)
+	unrelated.session.NwkSKey[9] = 1
 	r.leader.Budget = verify.NewBudget(0, 0)
 	r.put(m)
 	for _, fcnt := range append(count(0, 10), count(11, 400)...) {
 		r.offer(r.heard(m, fcnt, 0))
 	}
 	for salt := range byte(40) {
-		r.offer(r.heard(stranger, 20, salt))
+		r.offer(r.heard(unrelated, 20, salt))
 	}
 	old, jump := r.heard(m, 10, 0), r.heard(m, 5000, 0)
 	r.offer(old)
@@ -338,14 +338,14 @@ func TestKeptFramesAreDeliveredBehindSlowCommits(t *testing.T) {
 	r.wantCounters(late, 0)
 }
 
-func TestOnlyNewStrangersAreNews(t *testing.T) {
-	r, strangers := newRig(t), uint64(20)
+func TestOnlyNewOtherMetersAreNews(t *testing.T) {
+	r, others := newRig(t), uint64(20)
 	var news []int
 	for hour := range 13 * 24 {
 		if hour == 7*24 {
-			strangers = 30
+			others = 30
 		}
-		for eui := range strangers {
+		for eui := range others {
 			r.offer(r.heard(newMeter(1+eui, frame.Plain, 0), uint32(hour), 0))
 		}
 		r.wait(time.Hour)
@@ -413,10 +413,10 @@ func TestOneStationCannotTakeAnothersRoom(t *testing.T) {
 	r.wantCounters(honest, count(0, 200)...)
 }
 
-func TestDeliveredFramesGiveBackTheirRoomBehindAStranger(t *testing.T) {
-	r, stranger, late := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+func TestDeliveredFramesGiveBackTheirRoomBehindAnUnknownOne(t *testing.T) {
+	r, unrelated, late := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.leader.KeptRoom = 4 << 20
-	r.offer(r.heard(stranger, 0, 0))
+	r.offer(r.heard(unrelated, 0, 0))
 	for fcnt := range uint32(3 * stretchFrames) {
 		r.offer(r.heard(late, fcnt, 0))
 	}
@@ -426,9 +426,9 @@ func TestDeliveredFramesGiveBackTheirRoomBehindAStranger(t *testing.T) {
 	if k := r.state.Kept(); k.Waiting != 1 || k.Bytes > 1000 {
 		t.Errorf("%+v", k)
 	}
-	r.put(stranger)
+	r.put(unrelated)
 	r.run(time.Second)
-	r.wantCounters(stranger, 0)
+	r.wantCounters(unrelated, 0)
 }
 
 // One shard of 48, with its real budget. Year-old meters were imported with no

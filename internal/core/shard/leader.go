@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -47,10 +48,12 @@ type Leader struct {
 	compactor    *compactor
 	spareCompact []byte
 
-	full    [][]byte // entries that come before entry
-	entry   []byte
-	spare   []byte // memory for the next entry
-	room    room
+	full  [][]byte // entries that come before entry
+	entry []byte
+	spare []byte // memory for the next entry
+	// room charges a damaged copy for as long as it could be held, however soon it is explained.
+	// Otherwise a station could tell from what is refused whether its copies had matched their meters' history.
+	room    admit.Window
 	holding int // opHolds that are not applied yet
 	// Requests wait in the order of their operations.
 	waiting    []Answer   // on entry
@@ -61,7 +64,7 @@ type Leader struct {
 
 	givenUp   uint64 // the last opGiveUp's number
 	recent    recent
-	suspects  lineup
+	suspects  suspectIndex
 	postponed []*Suspect // oldest first
 	worst     worst
 	sweep     sweep
@@ -80,15 +83,15 @@ type Leader struct {
 // NewLeader takes over a State that has applied every earlier entry, the last
 // of them at appliedAt. It resumes the search for each held copy.
 func NewLeader(s *State, appliedAt, now time.Duration, settings Settings) *Leader {
-	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: newLineup(settings.MaxHeld)}
-	l.room = newRoom(now)
+	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: newSuspectIndex(settings.MaxHeld)}
+	l.room = admit.NewWindow(now, HoldFor)
 	l.since, l.sweep.at = now+l.skew, now+l.skew
 	l.recent = newRecent(settings.RecentBytes)
 	l.resumeKeeping(now)
 	for _, h := range s.held {
 		if h != nil {
 			l.holding++
-			l.room.charge(h.Report.Station())
+			l.room.Charge(h.Report.Station())
 			l.watch(h)
 		}
 	}

@@ -133,8 +133,8 @@ func TestOneStationCannotTakeAllTheRoomForHeldCopies(t *testing.T) {
 		t.Fatalf("the flooder had %d refusals, and another station %d", flood, other)
 	}
 	r.wait(holdAtMost)
-	r.leader.room.age(r.now)
-	if len(r.leader.room.byStation) != 0 || r.leader.room.all != 0 {
+	r.leader.room.Age(r.now)
+	if r.leader.room.Used() != 0 {
 		t.Fatalf("counts were left behind: %v", r.leader.room)
 	}
 }

@@ -48,7 +48,7 @@ type State struct {
 	kept      kept
 	consumers []*consumer
 	needed    uint64 // readings before it are confirmed by all, for good
-	tickets   uint64 // how many holder numbers have been given out
+	holders   uint64 // how many holder numbers have been given out
 	totals    totals
 	accounts  accounts
 

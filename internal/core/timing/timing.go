@@ -8,12 +8,24 @@ import "time"
 // Deadline is promise 4: the time from a report's acknowledgement to its verdict.
 const Deadline = 10 * time.Second
 
+// A damaged copy.
+const (
+	// SiblingsCome is when nine in ten of its siblings have come, if they will, and UplinkLag when all have.
+	SiblingsCome = 400 * time.Millisecond
+	UplinkLag    = 3 * time.Second
+	// A search that has waited SearchOverdue gets more cores, and one that has waited SearchLate is shed.
+	SearchOverdue = 2 * time.Second
+	SearchLate    = 7 * time.Second
+)
+
 // A shard's leader.
 const (
 	// Hold is how long a damaged copy waits for its siblings and its search.
 	Hold = 4 * time.Second
 	// HoldAtMost bounds that, when an election has interrupted it.
 	HoldAtMost = 5200 * time.Millisecond
+	// Resume is how long a new leader searches before it gives up on a copy that has time left.
+	Resume = time.Second
 	// ShardTick is how often it looks at the time, though no request comes.
 	ShardTick = 100 * time.Millisecond
 	// CommitWait is the age of its oldest uncommitted entry at which it refuses reports.
@@ -49,6 +61,20 @@ const (
 	RetainEntries = 90 * time.Second
 )
 
+// A slow disk. Each step up from DiskSlow to DiskStalled costs more.
+const (
+	// DiskSlow is the sync time at which a node hands over its shards, if its peers are far quicker.
+	DiskSlow       = 100 * time.Millisecond
+	DiskSlowIfBusy = time.Second
+	// DiskStretched is that at which its log spends fewer syncs.
+	DiskStretched = 150 * time.Millisecond
+	// LogFirst is the age of the log's oldest unsynced record at which its other writes wait.
+	LogFirst = 700 * time.Millisecond
+	// Hush is how long they wait after a change of leader, and Forbear how long a leader that needs it changes nothing.
+	Hush    = 8 * time.Second
+	Forbear = 10 * time.Second
+)
+
 // The links between nodes.
 const (
 	Ping = 100 * time.Millisecond
@@ -68,6 +94,11 @@ const (
 	// PeerFit is how long a peer must look well to be given groups, and PeerUnfit how long silent to lose them.
 	PeerFit   = 500 * time.Millisecond
 	PeerUnfit = 2 * time.Second
+	// Place is how often it makes its replicas follow the topology. It leads a group for LeadAtLeast before
+	// it passes it on, and drops a replica once its group has been settled elsewhere for MovedAway.
+	Place       = 100 * time.Millisecond
+	LeadAtLeast = 500 * time.Millisecond
+	MovedAway   = 2 * time.Second
 	// HandOver bounds a stopping node's wait for its groups and stations to leave.
 	HandOver = 5 * time.Second
 )
@@ -91,6 +122,9 @@ const (
 
 // Stations and consumers.
 const (
+	// Queue is how long reports may wait in a node before it refuses more, and Receipt how long an acknowledgement waits for others.
+	Queue   = 500 * time.Millisecond
+	Receipt = 75 * time.Millisecond
 	// KeepAlive and FeedHeartbeat are how often an idle stream of receipts, and of a feed, says so.
 	KeepAlive     = 250 * time.Millisecond
 	FeedHeartbeat = 200 * time.Millisecond

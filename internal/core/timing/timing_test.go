@@ -23,6 +23,14 @@ func TestOrder(t *testing.T) {
 		{Demote, RetainEntries, "a demoted member can still catch up without a snapshot"},
 		{2 * Tick, StatusLasts, "a status outlasts one late tick"},
 
+		{DiskSlow, DiskStretched, "a node gives up its shards before its log spends fewer syncs"},
+		{DiskStretched, DiskLagging, "a log is known to be slow before its groups plan round it"},
+		{DiskLagging, LogFirst, "a slow disk's other writes wait only if its log is far behind"},
+		{LogFirst, DiskStalled, "and before the log counts as stalled"},
+		{DiskSlowIfBusy, DiskStalled, "even a busy node hands over before its disk counts as stalled"},
+		{HoldAtMost + failover, Hush, "a slow disk is left to the log until the verdicts of a failover are out"},
+		{Hush, Forbear, "and its leader changes nothing meanwhile"},
+
 		{3 * Ping, Alive, "two lost pings do not make a peer dead"},
 		{Alive, Redial, "a peer is known to be silent before its connection is dropped"},
 		{2 * Ping, Fresh, "one late ping does not disqualify a go-between"},
@@ -34,15 +42,24 @@ func TestOrder(t *testing.T) {
 		{failover, PeerUnfit, "a silent node has lost its groups before the rest are shared out again"},
 		{PeerFit + failover, HandOver, "a stopping node outlasts the move of its groups"},
 
+		{Watch + Place, LeadAtLeast, "two nodes that disagree on who is fit hear each other before a group goes back"},
+		{failover + Watch + Place, MovedAway, "a claim under the last topology drops no replica"},
+
+		{Queue + failover, Store, "a report outlasts a full queue and a failover"},
 		{failover + Resend, Store, "a report outlasts a failover"},
 		{CommitWait, Store, "a leader that is behind says so before the report times out"},
 		{HoldAtMost, Try, "a candidate outlasts the copies that it was built from"},
 		{Paused + Waking + failover, Execute, "a command outlasts a short pause and a failover"},
 
 		{3 * KeepAlive, ClientSilence, "two late keep-alives move no station"},
+		{Queue + Receipt, ClientSilence, "a full queue moves no station"},
 		{3 * FeedHeartbeat, ClientSilence, "two late heartbeats move no consumer"},
 		{Election + Heartbeat, OutOfTouch, "a stream outlasts an election"},
 
+		{UplinkLag + SiblingsCome, Hold, "the last sibling is searched before the first is given up"},
+		{SiblingsCome, Resume, "a new leader's searches are due before it gives up on any"},
+		{SiblingsCome + SearchOverdue, Hold, "a search gets more cores while its copy is held"},
+		{SiblingsCome + SearchLate + CommitWait + failover, Deadline, "a search that is not shed can deliver in time"},
 		{Hold + failover, HoldAtMost, "an election does not cut a search short"},
 		{HoldAtMost + ShardTick + CommitWait + failover, Deadline, "a verdict is in time across a failover"},
 		{HoldAtMost + StatusLasts + OutOfTouch, Deadline, "and when its consumer's replica is blocked"},
@@ -56,7 +73,7 @@ func TestOrder(t *testing.T) {
 }
 
 func TestReplicasTimersAreWholeTicks(t *testing.T) {
-	for _, d := range []time.Duration{Heartbeat, Lease, Election, Abdicate, DiskLagging, DiskStalled, Behind, Patience, DemoteSilent, Demote, RetainEntries} {
+	for _, d := range []time.Duration{Heartbeat, Lease, Election, Abdicate, DiskLagging, DiskStalled, Behind, Patience, DemoteSilent, Demote, RetainEntries, Forbear} {
 		if d%Tick != 0 {
 			t.Errorf("%v is not a multiple of %v", d, Tick)
 		}

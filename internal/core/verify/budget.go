@@ -15,20 +15,20 @@ const RiskPerTransmission = 1e-15
 // Station identifies whoever a failed trial is charged to.
 type Station = uint64
 
-// A Budget is split into purses, so that nothing starves the clean copies. What
-// their purses have no room for goes to the searches. These are for frames with
+// A Budget is split into buckets, so that nothing starves the clean copies. What
+// their buckets have no room for goes to the searches. These are for frames with
 // a tag, and with plainShares they add up to 1.
 const (
-	cleanPurse  = iota // Window guesses for clean copies
-	farPurse           // Far guesses for clean copies
-	searchPurse        // candidates from repair
-	purseCount
+	cleanBucket  = iota // Window guesses for clean copies
+	farPurse            // Far guesses for clean copies
+	searchBucket        // candidates from repair
+	bucketCount
 )
 
-var terms = [purseCount]struct{ share, opening float64 }{
-	cleanPurse:  {0.08, 1e-11},
-	farPurse:    {0.02, 2e-11},
-	searchPurse: {0.70, 2e-12},
+var terms = [bucketCount]struct{ share, opening float64 }{
+	cleanBucket:  {0.08, 1e-11},
+	farPurse:     {0.02, 2e-11},
+	searchBucket: {0.70, 2e-12},
 }
 
 // Totals counts what a Budget has been used for.
@@ -47,8 +47,8 @@ type Totals struct {
 // Times are readings of any one monotonic clock. A Budget is not safe for
 // concurrent use.
 type Budget struct {
-	tagged [purseCount]purse
-	plain  plainPurses
+	tagged [bucketCount]bucket
+	plain  plainBuckets
 	totals Totals
 }
 
@@ -58,10 +58,10 @@ type Budget struct {
 func NewBudget(now time.Duration, perSecond float64) *Budget {
 	b := &Budget{}
 	for i, t := range terms {
-		b.tagged[i] = newPurse(now, t.opening)
+		b.tagged[i] = newBucket(now, t.opening)
 	}
-	b.plain = newPlainPurses(now, &b.tagged[searchPurse])
-	b.tagged[cleanPurse].overflow, b.tagged[farPurse].overflow = &b.tagged[searchPurse], &b.tagged[searchPurse]
+	b.plain = newPlainBuckets(now, &b.tagged[searchBucket])
+	b.tagged[cleanBucket].overflow, b.tagged[farPurse].overflow = &b.tagged[searchBucket], &b.tagged[searchBucket]
 	b.SetRate(now, perSecond)
 	return b
 }
@@ -77,12 +77,12 @@ func (b *Budget) SetRate(now time.Duration, perSecond float64) {
 // Totals returns the counts since NewBudget.
 func (b *Budget) Totals() Totals { return b.totals }
 
-// Spare reports whether the searches' purse can afford the longest shots: it is
+// Spare reports whether the searches' bucket can afford the least likely candidates: it is
 // not low, and spends under half of its income. So it still saves for a storm,
 // and in one they stop. It is as of the last frame that was tried.
 func (b *Budget) Spare() bool {
-	p := &b.tagged[searchPurse]
-	p.advance(b.tagged[cleanPurse].at)
+	p := &b.tagged[searchBucket]
+	p.advance(b.tagged[cleanBucket].at)
 	return p.spare > 0 && p.level >= p.opening
 }
 
@@ -122,11 +122,11 @@ func lookAround(l *frame.Layout, data []byte, meters []Meter) (behind, matched b
 }
 
 // windowPayer returns who pays for some Window guesses on a clean copy. If their
-// purse is short, the searches' does, since a refused reading is worse than a missed repair.
+// bucket is short, the searches' does, since a refused reading is worse than a missed repair.
 func (b *Budget) windowPayer(now time.Duration, from Station, l *frame.Layout, guesses int) payer {
-	p := b.payer(now, from, l, cleanPurse, 0)
+	p := b.payer(now, from, l, cleanBucket, 0)
 	if p.allowance < guesses {
-		if lender := b.payer(now, from, l, searchPurse, 0); lender.allowance > p.allowance {
+		if lender := b.payer(now, from, l, searchBucket, 0); lender.allowance > p.allowance {
 			return lender
 		}
 	}
@@ -138,7 +138,7 @@ func (b *Budget) windowPayer(now time.Duration, from Station, l *frame.Layout, g
 // nothing, so after a failure the caller must call Clean, which makes the same
 // trial again and counts it. A plain frame gets none, since it must match only one meter.
 func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, likeliest Meter) Result {
-	p := &b.tagged[cleanPurse]
+	p := &b.tagged[cleanBucket]
 	p.advance(now)
 	if l.Profile() == frame.Plain || (p.level-p.mostOwed)/2 < trialRisk(l) {
 		return Result{}
@@ -149,32 +149,32 @@ func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, like
 // Candidate finds the sender of a frame that repair proposed, charging the
 // station whose copy set off the search. Rank is the candidate's place in its
 // list, from 0. A likely candidate gets the whole Window, and any other only
-// Near guesses. As the purse runs low, the worst ranks are the first to go.
+// Near guesses. As the bucket runs low, the worst ranks are the first to go.
 func (b *Budget) Candidate(now time.Duration, from Station, l *frame.Layout, data []byte, meters []Meter, likely bool, rank int) Result {
 	if l.Profile() == frame.Plain {
 		return Result{} // a MIC is too short to judge a guess
 	}
 	if likely {
-		return b.payer(now, from, l, searchPurse, 0).try(data, meters, Window)
+		return b.payer(now, from, l, searchBucket, 0).try(data, meters, Window)
 	}
-	reserve := terms[searchPurse].opening * (0.75 - 4/float64(8+rank))
-	return b.payer(now, from, l, searchPurse, reserve).try(data, meters, Near)
+	reserve := terms[searchBucket].opening * (0.75 - 4/float64(8+rank))
+	return b.payer(now, from, l, searchBucket, reserve).try(data, meters, Near)
 }
 
-// payer is a station's claim on one purse.
+// payer is a station's claim on one bucket.
 type payer struct {
 	totals    *Totals
-	purse     *purse
+	bucket    *bucket
 	station   Station
 	layout    *frame.Layout
 	cost      float64 // of one trial
 	allowance int
 }
 
-// payer returns a claim that leaves at least reserve in the purse.
+// payer returns a claim that leaves at least reserve in the bucket.
 func (b *Budget) payer(now time.Duration, from Station, l *frame.Layout, which int, reserve float64) payer {
-	p := payer{totals: &b.totals, purse: &b.tagged[which], station: from, layout: l, cost: trialRisk(l)}
-	p.allowance = int(min(p.purse.available(now, from, reserve)/p.cost, math.MaxInt32))
+	p := payer{totals: &b.totals, bucket: &b.tagged[which], station: from, layout: l, cost: trialRisk(l)}
+	p.allowance = int(min(p.bucket.available(now, from, reserve)/p.cost, math.MaxInt32))
 	return p
 }
 
@@ -184,7 +184,7 @@ func (p payer) try(data []byte, meters []Meter, reach Reach) Result {
 	r := Try(p.layout, data, meters, reach, p.allowance)
 	if r.Failed > 0 {
 		risk := float64(r.Failed) * p.cost
-		p.purse.spend(p.station, risk)
+		p.bucket.spend(p.station, risk)
 		p.totals.FailedTrials += uint64(r.Failed)
 		p.totals.Risk += risk
 	}

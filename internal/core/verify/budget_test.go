@@ -76,7 +76,7 @@ func TestSearchesAndFarGuessesCannotStarveCleanCopies(t *testing.T) {
 		b.Clean(0, station, l, forged, meters)
 	}
 	if r := b.Candidate(0, 99, l, good, meters, true, 0); !r.Starved {
-		t.Errorf("the searches' purse should be empty: %+v", r)
+		t.Errorf("the searches' bucket should be empty: %+v", r)
 	}
 	if r := b.Clean(0, 1, l, good, meters); !r.OK {
 		t.Errorf("a clean copy got %+v", r)

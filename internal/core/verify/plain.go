@@ -15,7 +15,7 @@ import (
 // only if a match would have been believed and no other meter explains the frame.
 // docs/risk.md has the arithmetic.
 
-// grounds is a set of reasons to expect a counter. Each has a purse, so that
+// grounds is a set of reasons to expect a counter. Each has a bucket, so that
 // frames which empty one leave the others.
 type grounds uint8
 
@@ -39,10 +39,10 @@ const (
 
 	plainBehind = 512 // counters, which is five days of readings
 	micRisk     = 0x1p-32
-	// plainOpening is what each purse starts with, once in a shard's life: see AppendPlain.
+	// plainOpening is what each bucket starts with, once in a shard's life: see AppendPlain.
 	plainOpening = 640 * micRisk
 	// A frame needs an allowance of one trial for each meter at its address, or of
-	// this many. The purse is charged in full, so any excess is paid back.
+	// this many. The bucket is charged in full, so any excess is paid back.
 	mostStaked = 64
 
 	// Computing the MICs of a frame that nobody sent takes only time, but much of
@@ -50,9 +50,9 @@ const (
 	workOpening, workPerTransmission = 100_000, 32
 )
 
-type plainPurses struct {
-	risk    [groundsCount]purse
-	work    purse
+type plainBuckets struct {
+	risk    [groundsCount]bucket
+	work    bucket
 	unsaved []byte // the charges since AppendPlain or AppendCharges
 	// charged has the failed trials that are paid for: the same one is no new
 	// risk. contested has the stations that heard a stranger near a meter's counter.
@@ -61,16 +61,16 @@ type plainPurses struct {
 	guesses            []guess // scratch
 }
 
-func newPlainPurses(now time.Duration, overflow *purse) plainPurses {
-	p := plainPurses{work: newPurse(now, workOpening), matches: (*frame.Layout).Verify}
+func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {
+	p := plainBuckets{work: newBucket(now, workOpening), matches: (*frame.Layout).Verify}
 	for i := range p.risk {
-		p.risk[i] = newPurse(now, plainOpening)
+		p.risk[i] = newBucket(now, plainOpening)
 		p.risk[i].overflow = overflow
 	}
 	return p
 }
 
-func (p *plainPurses) setRate(now time.Duration, perSecond float64) {
+func (p *plainBuckets) setRate(now time.Duration, perSecond float64) {
 	for i, share := range plainShares {
 		p.risk[i].setRate(now, share*RiskPerTransmission*perSecond)
 	}
@@ -150,7 +150,7 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 // guessBesideDoubted adds the guesses with which a frame that has failed would have
 // made a pair. A match sets off a Settler and a failure does not, so it must pay now.
 // The result says whether its station has lately heard another such frame.
-func (p *plainPurses) guessBesideDoubted(f Frame) (contested grounds) {
+func (p *plainBuckets) guessBesideDoubted(f Frame) (contested grounds) {
 	counter, before := CounterOf(f.Layout, f.Data), len(p.guesses)
 	for i := range f.Meters {
 		m := &f.Meters[i]
@@ -169,9 +169,9 @@ func (p *plainPurses) guessBesideDoubted(f Frame) (contested grounds) {
 	return 0
 }
 
-// reserve returns what a guess must leave in a purse. A station that hears a stranger
+// reserve returns what a guess must leave in a bucket. A station that hears a stranger
 // at the address leaves more, so that however many strangers there are, other frames are
-// still believed. As the overdue purse runs low, the longest jumps are the first to go.
+// still believed. As the overdue bucket runs low, the longest jumps are the first to go.
 func reserve(which int, contested bool, ahead uint32) (part float64) {
 	if which == overdue {
 		part = 0.04 * float64(bits.Len32(ahead/PlainStep/2))
@@ -187,7 +187,7 @@ func reserve(which int, contested bool, ahead uint32) (part float64) {
 
 // payers returns those of a guess's grounds on which it may be believed. It
 // must not depend on whether the frame matched.
-func (p *plainPurses) payers(now time.Duration, f Frame, g guess, contested grounds) (all grounds) {
+func (p *plainBuckets) payers(now time.Duration, f Frame, g guess, contested grounds) (all grounds) {
 	stake := float64(min(len(f.Meters), mostStaked)) * micRisk
 	for which := range p.risk {
 		bit := grounds(1) << which
@@ -210,12 +210,12 @@ func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested g
 		trial := uint64(f.Meters[g.meter].ID)<<32 | uint64(g.fcnt)
 		switch {
 		case payers[i] != 0 && p.charged.Add(f.Data, trial, 0):
-			p.enter(debit{purse: bits.TrailingZeros8(uint8(payers[i])), station: f.Station})
+			p.enter(debit{bucket: bits.TrailingZeros8(uint8(payers[i])), station: f.Station})
 			paid++
 		// A meter has one Doubted counter. Beside another, a failure is found only at
 		// the next look, and a station must not gain by being shut out in between.
 		case payers[i] == 0 && g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):
-			p.enter(debit{purse: paired, station: f.Station, onlyOwed: true})
+			p.enter(debit{bucket: paired, station: f.Station, onlyOwed: true})
 		}
 	}
 	b.totals.PlainFailedTrials += uint64(paid)

@@ -224,7 +224,7 @@ func TestStrangersInStepWithMetersLeaveOtherFramesBelieved(t *testing.T) {
 	}
 }
 
-func TestNoRestartRenewsPlainsPurses(t *testing.T) {
+func TestNoRestartRenewsPlainsBuckets(t *testing.T) {
 	b, m := verify.NewBudget(0, perSecond), meter(frame.Plain, 1, 1000)
 	for key := range 2000 {
 		m.Session.Addr++

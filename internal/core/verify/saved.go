@@ -8,53 +8,53 @@ import (
 	"time"
 )
 
-// Plain's purses take months to fill, so a shard keeps them in its replicated
+// Plain's buckets take months to fill, so a shard keeps them in its replicated
 // state, and no restart or election renews them. Each is stored as 8-byte words,
 // little-endian, with amounts as IEEE 754 doubles:
 //
 //	| level | rate | income since debts were reduced | debtors | each: station, debt |
 //
-// Later charges may follow the last purse:
+// Later charges may follow the last bucket:
 //
-//	| purse, with bit 8 set if the trial is only owed | station |
+//	| bucket, with bit 8 set if the trial is only owed | station |
 
 // debit is the price of one failed trial.
 type debit struct {
-	purse    int
+	bucket   int
 	station  Station
 	onlyOwed bool
 }
 
 const onlyOwedBit = 1 << 8
 
-func (p *plainPurses) apply(d debit) {
+func (p *plainBuckets) apply(d debit) {
 	if d.onlyOwed {
-		p.risk[d.purse].owe(d.station, micRisk)
+		p.risk[d.bucket].owe(d.station, micRisk)
 	} else {
-		p.risk[d.purse].spend(d.station, micRisk)
+		p.risk[d.bucket].spend(d.station, micRisk)
 	}
 }
 
-func (p *plainPurses) enter(d debit) {
+func (p *plainBuckets) enter(d debit) {
 	p.apply(d)
-	first := uint64(d.purse)
+	first := uint64(d.bucket)
 	if d.onlyOwed {
 		first |= onlyOwedBit
 	}
 	p.unsaved = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(p.unsaved, first), d.station)
 }
 
-// PlainChanged reports whether plain's purses were charged since AppendPlain or AppendCharges.
+// PlainChanged reports whether plain's buckets were charged since AppendPlain or AppendCharges.
 func (b *Budget) PlainChanged() bool { return len(b.plain.unsaved) > 0 }
 
-// AppendCharges appends what brings the last saved purses up to date, if it is put after them.
+// AppendCharges appends what brings the last saved buckets up to date, if it is put after them.
 func (b *Budget) AppendCharges(dst []byte) []byte {
 	dst = append(dst, b.plain.unsaved...)
 	b.plain.unsaved = nil
 	return dst
 }
 
-// AppendPlain appends plain's purses as they are now.
+// AppendPlain appends plain's buckets as they are now.
 func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 	const mostDebtors = 1 << 14 // keeps the result within a megabyte
 	word := func(w uint64) { dst = binary.LittleEndian.AppendUint64(dst, w) }
@@ -87,7 +87,7 @@ func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) {
 		return w
 	}
 	for i := 0; i < groundsCount && len(saved) > 0; i++ {
-		p := newPurse(now-ago, plainOpening)
+		p := newBucket(now-ago, plainOpening)
 		p.level = math.Float64frombits(word())
 		p.rate = math.Float64frombits(word())
 		p.unforgiven = math.Float64frombits(word())

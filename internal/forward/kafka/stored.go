@@ -166,7 +166,8 @@ func (f *shardFile) each(visit func(storedReading)) error {
 	}
 	for in := bufio.NewReader(f); err == nil; {
 		var r storedReading
-		if err = binary.Read(in, binary.LittleEndian, &r); err == nil {
+		err = binary.Read(in, binary.LittleEndian, &r)
+		if err == nil {
 			visit(r)
 		}
 	}

@@ -85,7 +85,8 @@ func TestOneClusterServesManyRuns(t *testing.T) {
 		s.Seed, s.Share = seed, share
 		config := running
 		var err error
-		if config.Traffic, err = FromScenario(fleet, s); err != nil {
+		config.Traffic, err = FromScenario(fleet, s)
+		if err != nil {
 			t.Fatal(err)
 		}
 		return config

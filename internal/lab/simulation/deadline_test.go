@@ -36,7 +36,8 @@ func timeVerdicts(t *testing.T, script func(c *cluster)) {
 			}
 		})
 	})
-	if slices.Sort(slowest); len(slowest) > 0 {
+	slices.Sort(slowest)
+	if len(slowest) > 0 {
 		n := len(slowest)
 		t.Logf("slowest verdict of a run: median %v, 90%% %v, worst %v", slowest[n/2].Round(ms), slowest[n*9/10].Round(ms), slowest[n-1].Round(ms))
 	}

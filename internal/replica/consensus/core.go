@@ -122,7 +122,7 @@ type Core struct {
 	now     ticks
 
 	boot     uint64
-	standing Standing
+	trust    Trust
 	fencedAt uint64 // the term that made this replica Fenced
 
 	role         raft.StateType
@@ -271,8 +271,8 @@ func (c *Core) send(to NodeID, m Message) {
 
 func (c *Core) stamp(m *Message) {
 	m.Boot = c.boot
-	if m.Kind != VoteReply && m.Kind != PreVoteReply { // those carry the standing at the time of the vote
-		m.Standing = c.standing
+	if m.Kind != VoteReply && m.Kind != PreVoteReply { // those carry the trust at the time of the vote
+		m.Trust = c.trust
 	}
 	if c.shedding {
 		m.Flags |= flagShedding

@@ -18,7 +18,7 @@ type election struct {
 	failures    int    // campaigns since there was a leader
 	elections   uint64
 	// grants holds the votes of the present round, which Raft sees only once they suffice.
-	grants map[NodeID]Standing
+	grants map[NodeID]Trust
 	// blanks lists the blank voters of that round. Only the first is among the grants.
 	blanks []NodeID
 	// rival was last granted a pre-vote, for rivalTerm. gaveWay is the last term that was left to it.
@@ -74,7 +74,7 @@ func (c *Core) maybeCampaign() {
 	if c.deferring { // Raft reads all that is not applied, to look for changes of membership
 		c.campaignAt += ticks(min(c.commit-c.applied.Index, 20_000) / 1000)
 	}
-	c.grants, c.blanks = map[NodeID]Standing{}, nil
+	c.grants, c.blanks = map[NodeID]Trust{}, nil
 	_ = c.stir().Campaign() // cannot fail
 }
 
@@ -103,12 +103,12 @@ func (c *Core) rankDelay() ticks {
 // would show that, so it leads only in a new lineage.
 func (c *Core) stranded() bool {
 	alone := !c.members.joint() && slices.Equal(c.members.voters, []NodeID{c.opts.ID})
-	return alone && c.standing != Trusted && !c.forced && !slices.Equal(c.placement(), c.members.voters)
+	return alone && c.trust != Trusted && !c.forced && !slices.Equal(c.placement(), c.members.voters)
 }
 
 // openBallot begins a real election. The boots known now predate every vote in it.
 func (c *Core) openBallot() {
-	c.grants, c.blanks = map[NodeID]Standing{}, nil
+	c.grants, c.blanks = map[NodeID]Trust{}, nil
 	for _, p := range c.peers {
 		p.fence = p.boot
 	}
@@ -168,8 +168,8 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 			return
 		}
 	}
-	c.grants[from] = weight(m.Standing, m.Commit == 1)
-	granted := func(id NodeID) (Standing, bool) {
+	c.grants[from] = weight(m.Trust, m.Commit == 1)
+	granted := func(id NodeID) (Trust, bool) {
 		s, ok := c.grants[id]
 		return weight(s, id == c.opts.ID && c.intact), ok
 	}

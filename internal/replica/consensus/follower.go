@@ -4,14 +4,14 @@ import "go.etcd.io/raft/v3"
 
 // peer is what this replica last heard of another.
 type peer struct {
-	boot     uint64
-	earlier  uint64 // the boot before
-	standing Standing
-	intact   bool
-	flags    Flags
-	heard    ticks
-	lagged   ticks // when it last said that its disk lags
-	gone     bool
+	boot    uint64
+	earlier uint64 // the boot before
+	trust   Trust
+	intact  bool
+	flags   Flags
+	heard   ticks
+	lagged  ticks // when it last said that its disk lags
+	gone    bool
 	// blank, full and bridge are as of its last reply to this replica as its leader.
 	blank, full, bridge bool
 
@@ -42,10 +42,10 @@ func (c *Core) hear(from NodeID, m *Message) {
 	p := c.peer(from)
 	p.flags, p.heard, p.gone = m.Flags, c.now, false
 	if p.boot != m.Boot {
-		p.earlier, p.boot, p.standing, p.intact, p.answered, p.lagged = p.boot, m.Boot, Suspect, false, 0, 0
+		p.earlier, p.boot, p.trust, p.intact, p.answered, p.lagged = p.boot, m.Boot, Suspect, false, 0, 0
 		c.meet()
 	}
-	p.standing = max(p.standing, m.Standing)
+	p.trust = max(p.trust, m.Trust)
 	if m.has(flagLagging) {
 		p.lagged = c.now
 	}
@@ -57,8 +57,8 @@ func (c *Core) hear(from NodeID, m *Message) {
 
 // fence records that term's leader was elected after this replica started.
 func (c *Core) fence(term uint64) {
-	if c.standing == Suspect {
-		c.standing, c.fencedAt = Fenced, term
+	if c.trust == Suspect {
+		c.trust, c.fencedAt = Fenced, term
 	}
 }
 
@@ -67,7 +67,7 @@ func (c *Core) follows(from NodeID, m *Message) bool {
 	if m.Term < c.Term {
 		return false
 	}
-	if c.standing == Suspect && m.Echo != c.boot {
+	if c.trust == Suspect && m.Echo != c.boot {
 		if m.Kind == Heartbeat {
 			c.hello(from, flagAnswer)
 		}
@@ -131,7 +131,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 	p := c.peer(from)
 	p.greeted, p.last, p.led = c.now, m.Log, m.has(flagLed)
 	c.review = true
-	if from == c.leader && !p.led && (m.Term >= c.Term || m.Standing == Suspect) {
+	if from == c.leader && !p.led && (m.Term >= c.Term || m.Trust == Suspect) {
 		c.leaderLost()
 		c.drain()
 	}

@@ -126,7 +126,7 @@ func (c *Core) dead(id NodeID) bool {
 
 // current says whether a member is Trusted, working, and holds what was committed lag ago.
 func (c *Core) current(id NodeID, lag ticks) bool {
-	if standing, _ := c.present(id); standing != Trusted || !c.working(id) {
+	if trust, _ := c.present(id); trust != Trusted || !c.working(id) {
 		return false
 	}
 	then := c.commits[max(c.now-lag, c.ledSince+1)%ticks(len(c.commits))]
@@ -174,7 +174,7 @@ func (c *Core) govern() {
 func (c *Core) mustFence() bool {
 	restarted := first(c.members.all, func(id NodeID) bool {
 		_, here := c.present(id)
-		return id != c.opts.ID && here && c.peer(id).standing == Suspect && c.peer(id).boot != c.peer(id).fence
+		return id != c.opts.ID && here && c.peer(id).trust == Suspect && c.peer(id).boot != c.peer(id).fence
 	})
 	return restarted != 0 && (c.members.elects(c.present) || !c.members.majority(c.working) && c.members.elects(c.reachable))
 }

@@ -97,8 +97,8 @@ func (c *Core) disown() {
 	c.env.Keep(&c.mark)
 }
 
-// trust notes that the replica has forgotten nothing, on better grounds than a mark.
-func (c *Core) trust() {
+// becomeTrusted notes that the replica has forgotten nothing, on better grounds than a mark.
+func (c *Core) becomeTrusted() {
 	c.intact, c.lost, c.inherited = true, false, false
 	c.ownBoot()
 }
@@ -146,10 +146,10 @@ func (c *Core) meet() {
 	}
 }
 
-// weight is the standing that a vote counts with.
-func weight(standing Standing, intact bool) Standing {
+// weight is the trust that a vote counts with.
+func weight(trust Trust, intact bool) Trust {
 	if intact {
 		return Trusted
 	}
-	return standing
+	return trust
 }

@@ -60,13 +60,13 @@ func (m *membership) electorate() []NodeID {
 }
 
 // elects is invariant 1: it says whether these votes win an election.
-func (m *membership) elects(vote func(NodeID) (Standing, bool)) bool {
+func (m *membership) elects(vote func(NodeID) (Trust, bool)) bool {
 	for _, half := range [][]NodeID{m.voters, m.outgoing} {
 		var granted, trusted int
 		for _, id := range half {
-			if standing, ok := vote(id); ok {
+			if trust, ok := vote(id); ok {
 				granted++
-				if standing == Trusted {
+				if trust == Trusted {
 					trusted++
 				}
 			}
@@ -80,7 +80,7 @@ func (m *membership) elects(vote func(NodeID) (Standing, bool)) bool {
 
 // majority says whether ok holds for most voters of each half.
 func (m *membership) majority(ok func(NodeID) bool) bool {
-	return m.elects(func(id NodeID) (Standing, bool) { return Trusted, ok(id) })
+	return m.elects(func(id NodeID) (Trust, bool) { return Trusted, ok(id) })
 }
 
 // placement is the members wanted: those given to Place, or else the present ones.

@@ -37,12 +37,12 @@ var raftTypes = [kinds]pb.MessageType{
 // testifies says whether messages of this kind speak of marks.
 func (k Kind) testifies() bool { return k == Hello || PreVote <= k && k <= VoteReply }
 
-// Standing says how far a replica has come since it started. It only rises.
-type Standing uint8
+// Trust says how far a replica has come since it started. It only rises.
+type Trust uint8
 
 const (
 	// Suspect replicas may have forgotten votes and entries, and follow no leader.
-	Suspect Standing = iota
+	Suspect Trust = iota
 	// Fenced replicas follow a leader that was elected after they started.
 	Fenced
 	// Trusted replicas hold an entry of such a leader on disk, and so all that
@@ -72,9 +72,9 @@ const (
 // Message passes between two replicas of a group. On the wire it is the format
 // version and then the fields in this order, as varints.
 type Message struct {
-	Kind     Kind
-	Flags    Flags
-	Standing Standing
+	Kind  Kind
+	Flags Flags
+	Trust Trust
 	// Boot is the sender's nonce, drawn at each start.
 	Boot uint64
 	// Echo is a boot of the receiver. A leader gives the one that it knew before
@@ -95,7 +95,7 @@ type Message struct {
 
 // AppendTo appends the wire form of m to b.
 func (m *Message) AppendTo(b []byte) []byte {
-	b = appendNumbers(b, formatVersion, uint64(m.Kind), uint64(m.Flags), uint64(m.Standing), m.Boot, m.Echo,
+	b = appendNumbers(b, formatVersion, uint64(m.Kind), uint64(m.Flags), uint64(m.Trust), m.Boot, m.Echo,
 		m.Term, m.Log.Term, m.Log.Index, m.Commit, m.Hint, m.Config.Term, m.Config.Index)
 	return appendEntries(b, m.Entries)
 }
@@ -105,7 +105,7 @@ func ParseMessage(b []byte) (Message, error) {
 	d := newDecoder(b)
 	m := Message{
 		Kind: Kind(d.atMost(uint64(kinds - 1))), Flags: Flags(d.atMost(math.MaxUint8)),
-		Standing: Standing(d.atMost(uint64(Trusted))), Boot: d.number(), Echo: d.number(),
+		Trust: Trust(d.atMost(uint64(Trusted))), Boot: d.number(), Echo: d.number(),
 		Term: d.number(), Log: d.id(), Commit: d.number(), Hint: d.number(), Config: d.id(),
 	}
 	m.Entries = d.entries(m.Log.Index)

@@ -175,7 +175,7 @@ func (c *Core) promising() bool { return len(c.unsynced) > 0 && c.unsynced[0].at
 // hold keeps a reply back until everything written so far is durable. The answer to a
 // pre-vote, and a refusal of entries, vouch only for the term, and so wait for no entries.
 func (c *Core) hold(to NodeID, m Message) {
-	m.Standing, m.Echo = c.standing, c.boot
+	m.Trust, m.Echo = c.trust, c.boot
 	if c.blank() {
 		m.Flags |= flagBlank
 	}
@@ -215,9 +215,9 @@ func (c *Core) Durable(end Position) {
 	n := 0
 	for ; n < len(c.unsynced) && c.unsynced[n].at < end; n++ {
 		c.unsyncedBytes -= c.unsynced[n].bytes
-		if c.standing == Fenced && c.unsynced[n].last.Term >= c.fencedAt {
-			c.standing = Trusted
-			c.trust()
+		if c.trust == Fenced && c.unsynced[n].last.Term >= c.fencedAt {
+			c.trust = Trusted
+			c.becomeTrusted()
 		}
 	}
 	c.keep(&c.unsynced[n-1])

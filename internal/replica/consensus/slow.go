@@ -1,5 +1,7 @@
 package consensus
 
+import "fernmoor.example/reweave/internal/core/timing"
+
 // A slow disk that a majority can do without costs nothing. Once it is needed,
 // every vote and commit waits for it, so the rules here spend as few of its syncs
 // as they can. They change only when things are tried, never what is allowed.
@@ -9,7 +11,7 @@ const (
 	slowFor = 3 * second
 	// forbearFor is how long a leader puts off work that can wait, once it needs a
 	// slow disk. By then the reports from before the trouble have their verdicts.
-	forbearFor = 10 * second
+	forbearFor = ticks(timing.Forbear / TickInterval)
 )
 
 // Slow says whether the node's disk is slow. A group with nothing to write cannot tell.
@@ -25,41 +27,41 @@ func (c *Core) stalled() bool {
 	return c.standsAside() || len(c.unsynced) > 0 && c.now-max(c.unsynced[0].since, c.syncedAt) > stalledAfter
 }
 
-// reachable gives the standing of each replica that could vote if its disk let it.
-func (c *Core) reachable(id NodeID) (Standing, bool) {
+// reachable gives the trust of each replica that could vote if its disk let it.
+func (c *Core) reachable(id NodeID) (Trust, bool) {
 	if id == c.opts.ID {
-		return weight(c.standing, c.intact), true
+		return weight(c.trust, c.intact), true
 	}
 	p := c.peer(id)
-	return weight(p.standing, p.intact), !p.gone && c.now-p.heard < electionAfter
+	return weight(p.trust, p.intact), !p.gone && c.now-p.heard < electionAfter
 }
 
 // present is reachable, with a disk that takes writes.
-func (c *Core) present(id NodeID) (Standing, bool) {
-	standing, ok := c.reachable(id)
+func (c *Core) present(id NodeID) (Trust, bool) {
+	trust, ok := c.reachable(id)
 	if id == c.opts.ID {
-		return standing, !c.stalled()
+		return trust, !c.stalled()
 	}
-	return standing, ok && c.peer(id).flags&flagStalled == 0
+	return trust, ok && c.peer(id).flags&flagStalled == 0
 }
 
 // prompt is present, with no write held up just now.
-func (c *Core) prompt(id NodeID) (Standing, bool) {
-	standing, ok := c.present(id)
+func (c *Core) prompt(id NodeID) (Trust, bool) {
+	trust, ok := c.present(id)
 	if id == c.opts.ID {
-		return standing, !c.lagging()
+		return trust, !c.lagging()
 	}
-	return standing, ok && c.peer(id).flags&flagLagging == 0
+	return trust, ok && c.peer(id).flags&flagLagging == 0
 }
 
 // brisk is present, with a disk that has not been slow lately.
-func (c *Core) brisk(id NodeID) (Standing, bool) {
-	standing, ok := c.present(id)
+func (c *Core) brisk(id NodeID) (Trust, bool) {
+	trust, ok := c.present(id)
 	lagged := c.laggedAt
 	if id != c.opts.ID {
 		lagged = c.peer(id).lagged
 	}
-	return standing, ok && c.now-lagged >= slowFor
+	return trust, ok && c.now-lagged >= slowFor
 }
 
 // ballotAwaitsDisk says whether this term's election may yet be won by a vote that

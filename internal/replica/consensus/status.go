@@ -50,16 +50,18 @@ func (c *Core) Status() Status {
 	s := Status{
 		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.applied.Index,
 		LastIndex: last.Index, LastTerm: last.Term, Lineage: Lineage(c.Term),
-		Voters: m.voters, Learners: m.learners, Trusted: c.standing == Trusted, Elections: c.elections, Vouchable: c.vouchable(),
+		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Elections: c.elections, Vouchable: c.vouchable(),
 		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && len(m.all) > 0 && !m.has(c.opts.ID)),
 	}
 	s.Outpaced = c.slow && c.shedding && c.role == raft.StateFollower && c.leader != 0 && c.peer(c.leader).flags&flagShedding == 0
 	if m.joint() {
 		s.Voters = m.electorate()
 	}
-	if s.Removed {
-		s.Waiting = "removed from the group"
-	} else if s.Waiting = c.waitingForLog(); s.Waiting == "" {
+	s.Waiting = "removed from the group"
+	if !s.Removed {
+		s.Waiting = c.waitingForLog()
+	}
+	if s.Waiting == "" {
 		s.Current, s.Waiting = true, c.waitingForVote()
 	}
 	s.Ready = s.Waiting == ""
@@ -87,7 +89,7 @@ func (c *Core) waitingForLog() string {
 		return "waiting for a second copy on " + nodes(c.acquaintances(), "or")
 	case c.role == raft.StateLeader && (!c.leading || !c.members.majority(c.confirming)):
 		return "waiting for a majority to confirm this leader"
-	case c.standing != Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.behind():
+	case c.trust != Trusted || c.applied.Term != c.Term || c.role != raft.StateLeader && c.behind():
 		return fmt.Sprintf("catching up from node %d", c.leader)
 	}
 	return ""

@@ -164,13 +164,13 @@ func TestBriefAbsenceNeedsNoSnapshot(t *testing.T) {
 		}
 		w.wait(500 * ms)
 		n, leader := w.follower(), w.leader()
-		old := consensus.Message{Kind: consensus.Heartbeat, Standing: consensus.Trusted, Term: leader.status().Term}
+		old := consensus.Message{Kind: consensus.Heartbeat, Trust: consensus.Trusted, Term: leader.status().Term}
 		n.kill()
 		w.wait(500 * ms)
 		w.intercept = func(from, to id, m consensus.Message) bool {
 			if from == leader.id && m.Term > old.Term && m.Kind == consensus.Append && to == n.id && old.Boot == 0 {
 				old.Boot = m.Boot
-				w.send(from, to, consensus.Message{Kind: consensus.Heartbeat, Standing: m.Standing, Boot: m.Boot, Echo: m.Echo, Term: m.Term})
+				w.send(from, to, consensus.Message{Kind: consensus.Heartbeat, Trust: m.Trust, Boot: m.Boot, Echo: m.Echo, Term: m.Term})
 				w.after(ms/4, func() { w.send(from, to, old) })
 				return true
 			}

@@ -212,7 +212,7 @@ func (w *world) await(what string, limit time.Duration, done func() bool) {
 
 func (w *world) send(from, to id, m consensus.Message) {
 	if w.bug == voteBeforeCatchingUp && (m.Kind == consensus.VoteReply || m.Kind == consensus.PreVoteReply) {
-		m.Standing = consensus.Trusted
+		m.Trust = consensus.Trusted
 	}
 	if *traceMessages {
 		w.note("%d to %d: %+v", from, to, m)

@@ -30,7 +30,8 @@ func TestACrashLosesNoDurableRecord(t *testing.T) {
 			cutShort.Add(int64(c.lost))
 		})
 	}
-	if seeds.Wait(); cutShort.Load() < 100 {
+	seeds.Wait()
+	if cutShort.Load() < 100 {
 		t.Errorf("only %d records were lost before they were durable", cutShort.Load())
 	}
 }

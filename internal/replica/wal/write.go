@@ -7,13 +7,14 @@ import (
 	"syscall"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 )
 
 const (
 	retryInterval = 100 * time.Millisecond
 	maxIdleBuffer = 16 << 20
-	slowSync      = 150 * time.Millisecond
+	slowSync      = timing.DiskStretched
 )
 
 func (l *Log) writeLoop() {

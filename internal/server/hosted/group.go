@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/trend"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -80,7 +81,7 @@ func (h *Group) OutSince(top *api.Topology, now time.Duration) bool {
 	if h.outOf != top {
 		h.outOf, h.outAt = top, now
 	}
-	return now-h.outAt > 2*time.Second
+	return now-h.outAt > timing.MovedAway
 }
 
 // enqueue reports false if too much is waiting.

@@ -27,7 +27,8 @@ type Set struct {
 // Open reads the node's log. Of log it needs only what cfg does not say.
 func Open(cfg Config, log replica.Config) (set *Set, err error) {
 	set = &Set{groups: make([]atomic.Pointer[Group], cfg.Shards+1), wanted: make([]atomic.Bool, cfg.Shards+1)}
-	if set.env, err = newEnv(cfg); err != nil {
+	set.env, err = newEnv(cfg)
+	if err != nil {
 		return nil, err
 	}
 	log.ID, log.Dir, log.FS, log.Process, log.Logger = replica.NodeID(cfg.ID), LogDir(cfg.Dir), cfg.FS, cfg.Process, cfg.Logger

@@ -25,7 +25,7 @@ const (
 	// So one goes receiptAfter its first report was read, unless the station had been
 	// idle, or may be holding reports back for it: it has had plenty answered, or has
 	// lately been refused or behind.
-	receiptAfter = 75 * time.Millisecond
+	receiptAfter = timing.Receipt
 	idleAfter    = 200 * time.Millisecond
 	plenty       = 32
 	behindAfter  = 100 * time.Millisecond

@@ -11,13 +11,12 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/hosted"
 )
-
-const placeEvery = 100 * time.Millisecond
 
 // Placer makes this node's replicas and leaderships follow the topology.
 type Placer struct {
@@ -39,7 +38,7 @@ type Placer struct {
 // Run places until ctx ends.
 func (p *Placer) Run(ctx context.Context) {
 	p.marking = loop.NewLock(1)
-	loop.Every(ctx, p.Process, placeEvery, func() { p.Step(ctx) })
+	loop.Every(ctx, p.Process, timing.Place, func() { p.Step(ctx) })
 }
 
 // Step is one round of Run.
@@ -155,7 +154,7 @@ func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint3
 	}
 	// Nodes that disagree on who is fit would pass a group back and forth.
 	preferred := p.leaders[group]
-	if p.Process.Now()-h.LedSince() < 500*time.Millisecond && !p.Watcher.stopping.Load() {
+	if p.Process.Now()-h.LedSince() < timing.LeadAtLeast && !p.Watcher.stopping.Load() {
 		preferred = 0
 	}
 	h.Place(hosted.MembersOf(placement), replica.NodeID(preferred))

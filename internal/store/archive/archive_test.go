@@ -129,12 +129,14 @@ func TestNoRecordIsLostWhateverHappensToOneDisk(t *testing.T) {
 			var log [][]Record
 			for range 40 {
 				log = append(log, newBatch(random, 1+random.IntN(400), keys))
-				if sound.follow(log); random.IntN(2) == 0 {
+				sound.follow(log)
+				if random.IntN(2) == 0 {
 					sound.must(sound.checkpoint())
 				}
 				left, crashed, full := random.IntN(60), false, random.IntN(4) == 0
 				r.disk.Fault = func(op fake.Op, _ string) error {
-					if left--; left == 0 && !full {
+					left--
+					if left == 0 && !full {
 						r.disk.Crash()
 						crashed = true
 					}
@@ -155,7 +157,8 @@ func TestNoRecordIsLostWhateverHappensToOneDisk(t *testing.T) {
 					r.follow(log)
 					_ = r.checkpoint()
 				}
-				if r.disk.Fault = nil; crashed {
+				r.disk.Fault = nil
+				if crashed {
 					r.restart()
 				}
 				sought := keysUnder(keys+1, 1+random.Uint32N(min(keys, 50)))

@@ -78,7 +78,8 @@ func (c *cursor) read() (err error) {
 		if len(c.buf) > blockBytes {
 			flag |= vfs.Direct
 		}
-		if c.file, err = c.archive.fs.Open(c.archive.path(c.run.File), flag); err != nil {
+		c.file, err = c.archive.fs.Open(c.archive.path(c.run.File), flag)
+		if err != nil {
 			return err
 		}
 	}

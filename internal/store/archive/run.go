@@ -69,10 +69,12 @@ func (a *Archive) write(files vfs.FS, e extent, records source) (*run, error) {
 		return nil, err
 	}
 	w := &runWriter{run: &run{extent: e}, to: vfs.NewWriter(io.NewOffsetWriter(file, 0))}
-	if err = records(w.put); err == nil {
+	err = records(w.put)
+	if err == nil {
 		err = errors.Join(w.endBlock(), w.to.Flush(), file.Sync())
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = errors.Join(vfs.Sync(files, a.dir), vfs.Sync(files, filepath.Dir(a.dir)))
 	}
 	if err != nil {

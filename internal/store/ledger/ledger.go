@@ -103,7 +103,8 @@ func (l *Ledger) extend(mark Mark, flag int, write func(io.Writer) error) (Mark,
 		return mark, err
 	}
 	w := vfs.NewWriter(summed{file, &mark})
-	if err = write(w); err == nil {
+	err = write(w)
+	if err == nil {
 		err = errors.Join(w.Flush(), file.Sync())
 	}
 	return mark, errors.Join(err, file.Close())

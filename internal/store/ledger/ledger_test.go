@@ -87,7 +87,8 @@ func TestACrashOrAFullDiskLeavesTheLastCheckpointOrALaterOne(t *testing.T) {
 			left, ended := random.IntN(40), false
 			end := []func(){disk.Crash, disk.Crash, disk.Kill, nil}[random.IntN(4)]
 			disk.Fault = func(op fake.Op, _ string) error {
-				if left--; left == 0 && end != nil {
+				left--
+				if left == 0 && end != nil {
 					end()
 					ended = true
 				}
@@ -107,7 +108,8 @@ func TestACrashOrAFullDiskLeavesTheLastCheckpointOrALaterOne(t *testing.T) {
 				disk.Crash()
 			}
 			crashes++
-			if s, err = open(disk); err == nil && !slices.ContainsFunc(possible, func(state []byte) bool { return bytes.Equal(state, s.state) }) {
+			s, err = open(disk)
+			if err == nil && !slices.ContainsFunc(possible, func(state []byte) bool { return bytes.Equal(state, s.state) }) {
 				t.Fatalf("seed %d: %d bytes came back, which are no state since the last checkpoint", seed, len(s.state))
 			} else if err == nil {
 				possible = [][]byte{slices.Clone(s.state)}

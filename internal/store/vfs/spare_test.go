@@ -14,7 +14,8 @@ import (
 func TestASpareKeepsRoomForACopyOnAFullDisk(t *testing.T) {
 	const size = 1 << 20
 	must := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -55,7 +56,8 @@ func TestASpareKeepsRoomForACopyOnAFullDisk(t *testing.T) {
 		borrower.Repay()
 		steady()
 		must(spare.Hold(size, size/2))
-		if steady(); disk.Used() != size+size/2 {
+		steady()
+		if disk.Used() != size+size/2 {
 			t.Errorf("a table and half a spare take %d bytes", disk.Used())
 		}
 		must(spare.Hold(size, size))

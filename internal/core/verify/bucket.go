@@ -3,32 +3,32 @@ package verify
 import (
 	"math"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/admit"
 )
 
 const (
-	// savingTime is how much income a purse can hold, beyond its opening balance.
+	// savingTime is how much income a bucket can hold, beyond its opening balance.
 	savingTime = 5 * time.Minute
-	// spareTime is how much income purse.spare remembers, either way.
+	// spareTime is how much income bucket.spare remembers, either way.
 	spareTime = time.Second
-	// maxDebtors bounds a purse's memory. It is several times the largest fleet
+	// maxDebtors bounds a bucket's memory. It is several times the largest fleet
 	// of stations; past it, the smallest debts are forgiven.
 	maxDebtors = 1 << 16
 )
 
-// purse is a token bucket of risk that stations share.
+// bucket is a token bucket of risk that stations share.
 //
-// A station may spend only while its debt, what it has spent lately, is below
-// what is left in the purse. So one station alone can take at most half, and
-// however many overspend, something is left for a station that has not. Debts
-// are forgiven in proportion as income arrives, so that one station's lasting
-// share of the income is at most half too.
-type purse struct {
+// They share it by the rule of package admit. What a station has is its debt, what it
+// has spent lately. Debts are forgiven in proportion as income arrives, so that one
+// station's lasting share of the income is at most half too.
+type bucket struct {
 	opening float64
 	rate    float64 // income a second
 	level   float64
 	at      time.Duration // when level was last brought up to date
-	// overflow, if set, gets the income that comes while this purse is full.
-	overflow *purse
+	// overflow, if set, gets the income that comes while this bucket is full.
+	overflow *bucket
 	// spare is half of the recent income, less all the recent spending.
 	spare float64
 
@@ -37,18 +37,18 @@ type purse struct {
 	unforgiven float64 // income since debts were last reduced
 }
 
-func newPurse(now time.Duration, opening float64) purse {
-	return purse{opening: opening, level: opening, at: now, debts: map[Station]float64{}}
+func newBucket(now time.Duration, opening float64) bucket {
+	return bucket{opening: opening, level: opening, at: now, debts: map[Station]float64{}}
 }
 
-func (p *purse) capacity() float64 { return p.opening + p.rate*savingTime.Seconds() }
+func (p *bucket) capacity() float64 { return p.opening + p.rate*savingTime.Seconds() }
 
-func (p *purse) setRate(now time.Duration, rate float64) {
+func (p *bucket) setRate(now time.Duration, rate float64) {
 	p.advance(now)
 	p.rate = rate
 }
 
-func (p *purse) advance(now time.Duration) {
+func (p *bucket) advance(now time.Duration) {
 	if now <= p.at {
 		return
 	}
@@ -61,7 +61,7 @@ func (p *purse) advance(now time.Duration) {
 	p.spare = min(max(p.spare+income/2, -p.rate*spareTime.Seconds()), p.rate*spareTime.Seconds())
 }
 
-func (p *purse) receive(income float64) {
+func (p *bucket) receive(income float64) {
 	capacity := p.capacity()
 	p.level = min(p.level+income, capacity)
 	// Forgiving visits every debtor, so it waits until there is enough to forgive.
@@ -73,7 +73,7 @@ func (p *purse) receive(income float64) {
 }
 
 // forgive scales every debt by keep, and drops those that end up below least.
-func (p *purse) forgive(keep, least float64) {
+func (p *bucket) forgive(keep, least float64) {
 	p.mostOwed *= keep
 	for station, debt := range p.debts {
 		debt *= keep
@@ -87,18 +87,18 @@ func (p *purse) forgive(keep, least float64) {
 
 // available returns the most that a station can spend and still owe no more
 // than is left above the reserve.
-func (p *purse) available(now time.Duration, station Station, reserve float64) float64 {
+func (p *bucket) available(now time.Duration, station Station, reserve float64) float64 {
 	p.advance(now)
-	return max(0, p.level-reserve-p.debts[station]) / 2
+	return admit.Quota[float64]{Limit: p.level, Used: reserve}.Room(p.debts[station])
 }
 
-func (p *purse) spend(station Station, risk float64) {
+func (p *bucket) spend(station Station, risk float64) {
 	p.level, p.spare = p.level-risk, p.spare-risk
 	p.owe(station, risk)
 }
 
 // owe adds to a station's debt, and takes nothing from the others.
-func (p *purse) owe(station Station, risk float64) {
+func (p *bucket) owe(station Station, risk float64) {
 	p.debts[station] += risk
 	p.mostOwed = max(p.mostOwed, p.debts[station])
 	for least := risk; len(p.debts) > maxDebtors; least *= 2 {
