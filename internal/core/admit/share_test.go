@@ -55,3 +55,30 @@ func TestAChargeLastsForTheWindowAndLeavesNothingBehind(t *testing.T) {
 		t.Errorf("counts were left behind: %v", w)
 	}
 }
+
+func TestAWindowAgreesWithAListOfItsCharges(t *testing.T) {
+	type charge struct {
+		station uint64
+		ends    time.Duration
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		const length = 2 * sliceTime
+		w, now, limit := NewWindow(0, length), time.Duration(0), rapid.IntRange(1, 30).Draw(t, "limit")
+		var charges []charge
+		for range 200 {
+			now += rapid.SampledFrom([]time.Duration{0, 0, 0, 0, 0, 0, sliceTime}).Draw(t, "wait")
+			w.Age(now)
+			charges = slices.DeleteFunc(charges, func(c charge) bool { return c.ends <= now })
+			station := rapid.Uint64Range(0, 3).Draw(t, "station")
+			own := slices.DeleteFunc(slices.Clone(charges), func(c charge) bool { return c.station != station })
+			want := Quota[int]{Limit: limit, Used: len(charges)}.Allows(len(own))
+			if w.Allows(station, limit) != want {
+				t.Fatalf("station %d with %v: want %t", station, charges, want)
+			}
+			if want {
+				w.Charge(station)
+				charges = append(charges, charge{station, now + length + sliceTime})
+			}
+		}
+	})
+}

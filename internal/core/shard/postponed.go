@@ -83,11 +83,7 @@ func (l *Leader) search(s, neighbour *Suspect) {
 	layout, size := s.Report.Layout(l.state.format), len(s.Report.Frame())
 	s.postponed, s.Spare = false, l.Budget.Spare()
 	if s.reason == api.Reason_REASON_NOISE {
-		registered := l.registered(s.addr) // if so, it has failed the test already
-		if !registered && l.pressed() && !l.showsPrefix(layout, s.Report.Frame()) {
-			return // neither of its ends is a meter's
-		}
-		s.Foreign = registered || l.Noise(s.Report, layout)
+		s.Foreign = l.registered(s.addr) || l.Noise(s.Report, layout) // if registered, it has failed the test already
 	}
 	if neighbour != nil && len(neighbour.Report.Frame()) == size {
 		s.Senders = neighbour.Senders
@@ -98,6 +94,13 @@ func (l *Leader) search(s, neighbour *Suspect) {
 		s.Counters = l.countersAt(layout, s.addr)
 	}
 	l.out.Suspects = append(l.out.Suspects, s)
+}
+
+// hopeless reports whether neither end of a copy is a meter's. Most noise is like that.
+// It is held all the same, since a few real copies are too, and their siblings may explain them.
+func (l *Leader) hopeless(h *Held, layout *frame.Layout) bool {
+	data := h.Report.Frame()
+	return h.reason == api.Reason_REASON_NOISE && !l.showsPrefix(layout, data) && !l.registered(layout.NwkAddr(data))
 }
 
 // showsPrefix reports whether the bits of an address prefix that only damage at a

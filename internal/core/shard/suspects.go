@@ -59,9 +59,13 @@ func (l *Leader) watch(h *Held) {
 		l.resolve(h, &f)
 		return
 	}
+	repairable := layout.Profile() != frame.Plain && !h.intact()
+	if repairable && l.pressed() && l.hopeless(h, layout) {
+		return
+	}
 	s := &Suspect{Held: h, addr: layout.NwkAddr(data)}
 	l.suspects.add(s)
-	if layout.Profile() != frame.Plain && !h.intact() {
+	if repairable {
 		l.want(s)
 	}
 }
