@@ -124,6 +124,13 @@ func (t *table) restore(c change, stored []byte) {
 }
 
 func (im *tableImage) writePart(w io.Writer, p part, packed bool) error {
+	// Rows that an import adds stay plain, which is quicker.
+	if packed && p.firstRow == 0 {
+		p = part{im.rows, make([]change, im.rows)}
+		for r := range p.changes {
+			p.changes[r] = change(r << 1)
+		}
+	}
 	if err := im.writeRows(w, p.firstRow); err != nil {
 		return err
 	}
@@ -140,7 +147,7 @@ func (t *table) readPart(r io.Reader, packed bool) error {
 	if err := t.readRows(r); err != nil {
 		return err
 	}
-	count, err := readCount(r, t.rows)
+	count, err := readCount(r, maxRows)
 	if err != nil {
 		return err
 	}

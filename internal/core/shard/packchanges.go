@@ -8,7 +8,8 @@ import (
 )
 
 // At the second level a part's changes are compressed. After their count (4) come batches
-// of up to changesInBatch, each a column.Set after its size (4).
+// of up to changesInBatch, each a column.Set after its size (4). An entire change
+// of the row after the last adds that row, and a whole table is stored so.
 const changesInBatch = 1 << 13
 
 // changeColumns hold a batch of changes.
@@ -72,8 +73,12 @@ func (t *table) readPackedChanges(r io.Reader, count int) error {
 		if p.set.Parse(p.data) != nil || p.steps.Len() != min(count, changesInBatch) {
 			return ErrMalformed
 		}
-		for range p.steps.Len() {
+		for done := range p.steps.Len() {
 			c += change(p.steps.Next())
+			if c == change(t.rows<<1) && t.rows < maxRows {
+				t.reserve(min(count-done, chunkRows-t.rows%chunkRows))
+				t.rows++
+			}
 			if int(c.row()) >= t.rows {
 				return ErrMalformed
 			}

@@ -116,57 +116,19 @@ func (n *Numbers) encode(c *coder) {
 	}
 }
 
-// split writes the values' four low planes, or all eight, a stride apart. It transposes 8 values at a time.
-func split(planes []byte, values []uint64, stride int, all bool) {
-	var last [8]uint64
-	for at := 0; at < len(values); at += 8 {
-		v := &last
-		if at+8 <= len(values) {
-			v = (*[8]uint64)(values[at:])
-		} else {
-			copy(last[:], values[at:])
-		}
-		const low = 1<<32 - 1
-		put4(planes[at:], stride, v[0]&low|v[4]<<32, v[1]&low|v[5]<<32, v[2]&low|v[6]<<32, v[3]&low|v[7]<<32)
-		if all {
-			put4(planes[at+4*stride:], stride, v[0]>>32|v[4]&^low, v[1]>>32|v[5]&^low, v[2]>>32|v[6]&^low, v[3]>>32|v[7]&^low)
-		}
-	}
-}
-
-// put4 transposes the two squares of 4 by 4 bytes that the words' halves make, and writes the rows a stride apart.
-func put4(dst []byte, stride int, a, b, c, d uint64) {
-	const pairs, singles = 0x0000ffff0000ffff, 0x00ff00ff00ff00ff
-	a, c = a&pairs|c&pairs<<16, a>>16&pairs|c&^pairs
-	b, d = b&pairs|d&pairs<<16, b>>16&pairs|d&^pairs
-	binary.LittleEndian.PutUint64(dst, a&singles|b&singles<<8)
-	binary.LittleEndian.PutUint64(dst[stride:], a>>8&singles|b&^singles)
-	binary.LittleEndian.PutUint64(dst[2*stride:], c&singles|d&singles<<8)
-	binary.LittleEndian.PutUint64(dst[3*stride:], c>>8&singles|d&^singles)
-}
-
 func (n *Numbers) decode(c *coder) {
 	count, first, varying := c.count(), c.number(), c.number()
-	for shift := 0; shift < 64; shift += 8 {
-		if byte(varying>>shift) != 0 {
-			first &^= 0xff << shift
+	stride := (count + 7) &^ 7
+	planes := c.scratchPlane(8 * stride)
+	for i := range 8 {
+		if plane := planes[i*stride:][:count]; byte(varying>>(8*i)) != 0 {
+			c.plane(plane)
+		} else {
+			fill(plane, byte(first>>(8*i)))
 		}
 	}
-	values := slices.Grow(n.values, count)[:count]
-	for i := range values {
-		values[i] = first
-	}
-	plane := c.scratchPlane(count)[:len(values)]
-	for shift := uint(0); shift < 64; shift += 8 {
-		if byte(varying>>shift) == 0 {
-			continue
-		}
-		c.plane(plane)
-		for i, b := range plane {
-			values[i] |= uint64(b) << shift
-		}
-	}
-	n.values = values
+	n.values = slices.Grow(n.values, stride)[:count]
+	join(n.values[:stride], planes)
 }
 
 // Raw is a column of bytes that will not compress, such as encrypted ones. Their lengths are not kept.

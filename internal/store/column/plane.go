@@ -140,9 +140,7 @@ func (c *coder) plane(into []byte) {
 	c.gaps, c.others = slices.Grow(c.gaps[:0], count)[:count], slices.Grow(c.others[:0], count)[:count]
 	c.dense(c.gaps, c.number())
 	c.dense(c.others, c.number())
-	for i := range into {
-		into[i] = usual
-	}
+	fill(into, usual)
 	for i, gap := range c.gaps {
 		if int(gap) >= len(into) {
 			c.failed = true
