@@ -1,15 +1,17 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
-	"slices"
+
+	"fernmoor.example/reweave/frame"
 )
 
 // Most of an entry has been in the log shortly before: a further copy's frame and
 // finding, a station, a channel. So at the second level the leader compacts each entry,
 // and every replica expands it to the very same operations before it applies them.
 //
-//	| version (1) | clock (8) | operations, after their size (4) | phrases of each ring |
+//	| version (1) | clock (8) | operations, after their size (4) | phrases | headers |
 //
 // Each operation keeps its code, and has these in place of its fields:
 //
@@ -21,78 +23,96 @@ import (
 //	opResolve    held copy's number | frame, or an empty one | finding
 //	opVerbatim   any other operations, after their length (4)
 //
-//	finding      reason, EUI, session and counter | flags (1) | standard frame, if flagged
-//	report       channel | station | id's low bytes (2) | tmst (4) | ms since the last | marks | rssi | snr | radio
+//	proof        session row | counter | usual header (2)
+//	finding      reason, EUI, session and counter | standard frame, if any
+//	report       radio, if it has one
 //	heard        bytes as in the frame at the start (1) and the end (1) | the rest, after its length (1)
 //
-// Numbers without a size are varints. Phrases take no room among the operations.
-// One ring has the frames that have no length here, and a finding's first part.
-// In the other are the channel, which is a report's flags, data rate and frequency,
-// and the station with the high bytes of the id.
+// Numbers without a size are varints. Reports' headers and phrases take no room among the
+// operations. The frames that have no length here are phrases, and so are both parts of a finding.
 const (
 	opVerbatim = 0
 
-	findingHasFrame, findingHasRepeat = 1, 2
+	// The rest of the code's byte describes a finding.
+	codeBits        = 0x0f
+	findingHasFrame = 0x10
+	// It may have a standard frame: whole, or less the payload that the frame has in one of the repeatProfiles.
+	repeatShift                        = 5
+	noRepeat, wholeRepeat, shortRepeat = 0, 1, 2
 
-	// usualRSSI is left out, so that most take one byte.
-	usualRSSI = -100
+	// standardHeader and micBytes are what a standard frame has around such a payload.
+	standardHeader, micBytes = 9, 4
 )
+
+var repeatProfiles = [...]frame.Profile{frame.Lean, frame.Spread, frame.Strong}
 
 // vocabulary is what compact entries refer to. It is part of the replicated state.
 type vocabulary struct {
-	frames, stations phrases
+	frames  phrases
+	headers headers
 	// Scratch.
-	ops, sent []byte
-	finding   [1 + identityBytes + 2*256]byte
+	ops, sent, reports []byte
 }
 
-// The frames' ring holds some 3,000 transmissions, and the other as many stations.
-func newVocabulary() vocabulary {
-	return vocabulary{frames: phrases{size: mostPhraseBytes, usual: 56}, stations: phrases{size: 64 << 10, usual: 14}}
+// The ring holds some 3,000 transmissions.
+func newVocabulary() vocabulary { return vocabulary{frames: phrases{size: mostPhraseBytes, usual: 56}} }
+
+func (v *vocabulary) appendImage(head []byte) []byte {
+	return v.headers.appendImage(v.frames.appendImage(head))
+}
+
+func (v *vocabulary) readImage(c *cursor) {
+	v.frames.readImage(c)
+	v.headers.readImage(c)
 }
 
 // compactor writes a term's entries. It relies on their being applied in order, with none left out.
 type compactor struct {
-	frames, stations phraseWriter
-	unixMs           int64
+	frames  phraseWriter
+	headers headerWriter
+	scratch []byte
 }
 
-func (v *vocabulary) newCompactor() *compactor {
-	return &compactor{frames: v.frames.newWriter(), stations: v.stations.newWriter()}
-}
+func (v *vocabulary) newCompactor() *compactor { return &compactor{frames: v.frames.newWriter()} }
 
 // compact appends the compact form of an entry.
 func (k *compactor) compact(dst, entry []byte) []byte {
 	dst = append(append(dst, modernEntryVersion), entry[1:entryHeader]...)
 	dst = append(dst, 0, 0, 0, 0)
 	start := len(dst)
-	k.unixMs = 0
 	for c := (cursor{data: entry[entryHeader:]}); len(c.data) > 0; {
 		dst = k.appendOp(dst, &c)
 	}
 	le.PutUint32(dst[start-4:], uint32(len(dst)-start))
-	return k.stations.appendPhrases(k.frames.appendPhrases(dst))
+	return k.headers.appendHeaders(k.frames.appendPhrases(dst))
 }
 
 const proofBytes = 10
+
+func (p proof) appendCompact(dst []byte) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(dst, uint64(p.session)), uint64(p.fcnt)), p.usual[:]...)
+}
+
+func (c *cursor) compactProof() proof {
+	return proof{row(c.uvarint()), uint32(c.uvarint()), usual(c.take(2))}
+}
 
 func (k *compactor) appendOp(dst []byte, c *cursor) []byte {
 	whole := c.data
 	switch code := c.u8(); code {
 	case opClean:
-		proof, r := c.take(proofBytes), c.report()
+		p, r := c.proof(), c.report()
 		k.frames.put(r.Frame())
-		return k.appendReport(append(append(dst, code), proof...), r)
+		return k.appendReport(p.appendCompact(append(dst, code)), r)
 	case opRecovered, opInferred:
 		if code == opInferred {
 			c.small()
 		}
-		c.take(proofBytes)
 		start := whole[:len(whole)-len(c.data)]
-		rebuilt, reports := c.small(), c.large()
+		p, rebuilt, reports := c.proof(), c.small(), c.large()
 		if count, ok := countReports(reports); ok {
 			k.frames.put(rebuilt)
-			dst = binary.AppendUvarint(append(dst, start...), count)
+			dst = binary.AppendUvarint(p.appendCompact(append(dst, start...)), count)
 			for r := range Reports(reports) {
 				dst = appendHeard(k.appendReport(dst, r), r.Frame(), rebuilt)
 			}
@@ -102,10 +122,10 @@ func (k *compactor) appendOp(dst []byte, c *cursor) []byte {
 		r, identity, rebuilt, repeat := c.report(), c.take(1+identityBytes), c.small(), c.small()
 		if len(rebuilt) == 0 {
 			k.frames.put(r.Frame())
-			return k.appendReport(k.appendFinding(append(dst, code), identity, nil, repeat), r)
+			return k.appendReport(append(dst, code|k.putFinding(identity, r.Frame(), repeat)), r)
 		}
 		k.frames.put(rebuilt)
-		dst = k.appendFinding(append(dst, code), identity, rebuilt, repeat)
+		dst = append(dst, code|findingHasFrame|k.putFinding(identity, rebuilt, repeat))
 		return appendHeard(k.appendReport(dst, r), r.Frame(), rebuilt)
 	case opHold:
 		reason, r := c.u8(), c.report()
@@ -113,7 +133,7 @@ func (k *compactor) appendOp(dst []byte, c *cursor) []byte {
 	case opResolve:
 		number, identity, rebuilt, repeat := c.u64(), c.take(1+identityBytes), c.small(), c.small()
 		k.frames.put(rebuilt)
-		return k.appendFinding(binary.AppendUvarint(append(dst, code), number), identity, rebuilt, repeat)
+		return binary.AppendUvarint(append(dst, code|findingHasFrame|k.putFinding(identity, rebuilt, repeat)), number)
 	case opGiveUp:
 		c.u64()
 	case opCleanHeld:
@@ -134,27 +154,30 @@ func countReports(reports []byte) (count uint64, whole bool) {
 	return count, !c.short
 }
 
-func (k *compactor) appendFinding(dst, identity, rebuilt, repeat []byte) []byte {
-	var flags byte
-	if len(rebuilt) > 0 {
-		flags = findingHasFrame
-	}
+// putFinding returns the form of its standard frame, as the code has it.
+func (k *compactor) putFinding(identity, sent, repeat []byte) (form byte) {
 	k.frames.put(identity)
 	if len(repeat) == 0 {
-		return append(dst, flags)
+		return noRepeat
+	}
+	for i, p := range repeatProfiles {
+		l := frame.LayoutOf(p, len(sent))
+		if l == nil || len(repeat) != standardHeader+l.ReadingLen()+micBytes {
+			continue
+		}
+		k.scratch = l.AppendCipher(k.scratch[:0], sent)
+		if bytes.HasPrefix(repeat[standardHeader:], k.scratch) {
+			k.frames.put(append(append(k.scratch[:0], repeat[:standardHeader]...), repeat[len(repeat)-micBytes:]...))
+			return byte(shortRepeat+i) << repeatShift
+		}
 	}
 	k.frames.put(repeat)
-	return append(dst, flags|findingHasRepeat)
+	return wholeRepeat << repeatShift
 }
 
 // appendReport leaves out the frame.
 func (k *compactor) appendReport(dst []byte, r Report) []byte {
-	k.stations.put([]byte{r[1], r[2], r[9], r[10], r[11], r[12]})
-	k.stations.put(r[19:33])
-	dst = append(dst, r[17], r[18], r[13], r[14], r[15], r[16])
-	dst = binary.AppendUvarint(binary.AppendVarint(dst, r.unixMs()-k.unixMs), uint64(r.Marks()))
-	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(r.RSSI())-usualRSSI), int64(r.snrQuarters()))
-	k.unixMs = r.unixMs()
+	k.headers.reports = append(k.headers.reports, r)
 	return append(dst, r[r.frameEnd():]...)
 }
 
@@ -173,20 +196,20 @@ func appendHeard(dst, heard, sent []byte) []byte {
 // expansion reads one compact entry, from after its clock.
 type expansion struct {
 	*cursor
-	frames, stations phraseReader
-	scratch          *vocabulary
-	unixMs           int64
+	frames  phraseReader
+	headers []byte // of the reports to come
+	scratch *vocabulary
 }
 
 // expand leaves c at the operations, for next to take.
 func (v *vocabulary) expand(c *cursor) expansion {
-	ops := c.large()
-	e := expansion{cursor: c, frames: v.frames.newReader(c), stations: v.stations.newReader(c), scratch: v}
+	ops, frames := c.large(), v.frames.newReader(c)
+	v.reports = v.headers.read(v.reports[:0], c)
 	c.data = ops
-	if c.short || e.frames.failed || e.stations.failed {
+	if c.short || frames.failed {
 		c.data, c.short = nil, true
 	}
-	return e
+	return expansion{cursor: c, frames: frames, headers: v.reports, scratch: v}
 }
 
 // next returns some more of the operations, which are valid until the next call, or none if they are malformed.
@@ -200,7 +223,7 @@ func (e *expansion) next() []byte {
 		ops = e.appendOp(ops)
 	}
 	e.scratch.ops = ops
-	if e.short || e.frames.failed || e.stations.failed {
+	if e.short || e.frames.failed {
 		e.data, e.short = nil, true
 		return nil
 	}
@@ -214,17 +237,18 @@ func (e *expansion) frame() []byte {
 }
 
 func (e *expansion) appendOp(dst []byte) []byte {
-	code := e.u8()
+	flags := e.u8()
+	code := flags & codeBits
 	dst = append(dst, code)
 	switch code {
 	case opClean:
-		dst = append(dst, e.take(proofBytes)...)
+		dst = e.compactProof().append(dst)
 		return e.appendReport(dst, e.frames.next(), false)
 	case opRecovered, opInferred:
 		if code == opInferred {
 			dst = appendSmall(dst, e.small())
 		}
-		dst = append(dst, e.take(proofBytes)...)
+		dst = e.compactProof().append(dst)
 		rebuilt := e.frames.next()
 		dst = append(appendSmall(dst, rebuilt), 0, 0, 0, 0)
 		start := len(dst)
@@ -235,55 +259,49 @@ func (e *expansion) appendOp(dst []byte) []byte {
 		return dst
 	case opJudged:
 		sent := e.frame()
-		finding, rebuilt := e.appendFinding(e.scratch.finding[:0], sent)
-		return append(e.appendReport(dst, sent, rebuilt), finding...)
+		return e.appendFinding(e.appendReport(dst, sent, flags&findingHasFrame != 0), sent, flags)
 	case opHold:
 		dst = append(dst, e.u8())
 		return e.appendReport(dst, e.small(), false)
 	case opResolve:
 		dst = le.AppendUint64(dst, e.uvarint())
-		dst, _ = e.appendFinding(dst, e.frame())
-		return dst
+		return e.appendFinding(dst, e.frame(), flags)
 	}
 	e.short = true
 	return dst
 }
 
-func (e *expansion) appendFinding(dst, sent []byte) (_ []byte, rebuilt bool) {
+func (e *expansion) appendFinding(dst, sent []byte, flags byte) []byte {
 	dst = append(dst, e.frames.next()...)
-	flags := e.u8()
 	if flags&findingHasFrame == 0 {
-		sent = nil
+		dst = append(dst, 0)
+	} else {
+		dst = appendSmall(dst, sent)
 	}
-	dst = appendSmall(dst, sent)
-	if flags&findingHasRepeat == 0 {
-		return append(dst, 0), sent != nil
+	form := int(flags >> repeatShift)
+	switch form {
+	case noRepeat:
+		return append(dst, 0)
+	case wholeRepeat:
+		return appendSmall(dst, e.frames.next())
 	}
-	return appendSmall(dst, e.frames.next()), sent != nil
+	l, ends := frame.LayoutOf(repeatProfiles[min(form-shortRepeat, len(repeatProfiles)-1)], len(sent)), e.frames.next()
+	if l == nil || len(ends) != standardHeader+micBytes {
+		e.short = true
+		return dst
+	}
+	dst = append(append(dst, byte(len(ends)+l.ReadingLen())), ends[:standardHeader]...)
+	return append(l.AppendCipher(dst, sent), ends[standardHeader:]...)
 }
 
 // appendReport gives the report a frame, or if it differs, the one that follows it.
 func (e *expansion) appendReport(dst, sent []byte, differs bool) []byte {
-	at := len(dst)
-	dst = slices.Grow(dst, reportHeader)[:at+reportHeader]
-	r := (*[reportHeader]byte)(dst[at:])
-	channel := e.stations.next()
-	if len(channel) != 6 {
+	if len(e.headers) == 0 {
 		e.short = true
 		return dst
 	}
-	r[1], r[2], *(*[4]byte)(r[9:]) = channel[0], channel[1], [4]byte(channel[2:])
-	station, counters := e.stations.next(), e.take(6)
-	if len(station) != 14 {
-		e.short = true
-		return dst
-	}
-	*(*[14]byte)(r[19:]), *(*[2]byte)(r[17:]), *(*[4]byte)(r[13:]) = [14]byte(station), [2]byte(counters), [4]byte(counters[2:])
-	e.unixMs += e.varint()
-	le.PutUint64(r[33:], uint64(e.unixMs))
-	le.PutUint16(r[3:], uint16(e.uvarint()))
-	le.PutUint16(r[5:], uint16(e.varint()+usualRSSI))
-	le.PutUint16(r[7:], uint16(e.varint()))
+	at, r := len(dst), e.headers[:reportHeader]
+	dst, e.headers = append(dst, r...), e.headers[reportHeader:]
 	var radio []byte
 	if r[1]&hasRadio != 0 {
 		radio = e.small()

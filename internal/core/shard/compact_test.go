@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -35,6 +36,9 @@ func drawOp(t *rapid.T, frames [][]byte) []byte {
 	}
 	number := rapid.Uint64().Draw(t, "number")
 	finding := &Finding{api.Reason(number % 2), number % 3, 7, 9, some(), some()}
+	if l := frame.LayoutOf(repeatProfiles[number%3], len(finding.Frame)); l != nil && number%5 > 0 {
+		finding.Repeat = l.AppendPHYPayload(nil, finding.Frame, &frame.Session{Addr: frame.DevAddr(number), Profile: l.Profile()}, 9)
+	}
 	proof := proof{row(number), uint32(number >> 32), usual{1, 2}}.append(nil)
 	op := []byte{rapid.ByteRange(opClean, opKept).Draw(t, "code")}
 	switch op[0] {
@@ -60,11 +64,11 @@ func drawOp(t *rapid.T, frames [][]byte) []byte {
 	return appendLarge(op, some())
 }
 
-// The rings are so small that they wrap all the time, and both leaders and readers change.
+// The ring is so small that it wraps all the time, and both leaders and readers change.
 func TestEntriesExpandToWhatWasCompacted(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		frames := append(rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 255), 1, 4).Draw(t, "frames"), nil)
-		small := vocabulary{frames: phrases{size: 4 * rapid.IntRange(64, 300).Draw(t, "size")}, stations: phrases{size: 64}}
+		small := vocabulary{frames: phrases{size: 4 * rapid.IntRange(64, 300).Draw(t, "size")}}
 		v := small
 		k := v.newCompactor()
 		for range rapid.IntRange(1, 10).Draw(t, "entries") {
@@ -79,13 +83,30 @@ func TestEntriesExpandToWhatWasCompacted(t *testing.T) {
 			case 0:
 				k = v.newCompactor()
 			case 1:
-				image := cursor{data: v.stations.appendImage(v.frames.appendImage(nil))}
+				image := cursor{data: v.appendImage(nil)}
 				v = small
-				v.frames.readImage(&image)
-				v.stations.readImage(&image)
+				v.readImage(&image)
 			}
 		}
 	})
+}
+
+func TestHeadersComeBackFromMoreStationsAndChannelsThanAreRemembered(t *testing.T) {
+	var w headerWriter
+	var h headers
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 300 { // more than the turns
+		var want []byte
+		for range random.IntN(600) {
+			r := &api.Report{Id: random.Uint64() >> random.IntN(64), Tmst: random.Uint32(), FrequencyHz: random.Uint32N(mostChannels + 20), Marks: random.Uint32N(3)}
+			report := AppendReport(nil, r, random.Uint64N(2*mostStations), random.Int64())
+			w.reports, want = append(w.reports, report), append(want, report...)
+		}
+		c := cursor{data: w.appendHeaders(nil)}
+		if got := h.read(nil, &c); c.short || !bytes.Equal(got, want) || len(h.stations) > mostStations {
+			t.Fatalf("at turn %d, with %d stations, the headers did not come back", h.turn, len(h.stations))
+		}
+	}
 }
 
 func TestAFurtherCopyIsLoggedWithoutItsFrame(t *testing.T) {
@@ -100,7 +121,7 @@ func TestAFurtherCopyIsLoggedWithoutItsFrame(t *testing.T) {
 		r.admit(r.heard(m, 1, 0))
 	}
 	r.commit()
-	if size := len(slices.Concat(r.log[before:]...)); size > 100*22 || len(r.verdicts) != 103 {
+	if size := len(slices.Concat(r.log[before:]...)); size > 100*17 || len(r.verdicts) != 103 {
 		t.Errorf("100 copies took %d bytes of log, and there are %d verdicts", size, len(r.verdicts))
 	}
 }

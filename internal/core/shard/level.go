@@ -27,11 +27,11 @@ func (s *State) raise() {
 
 // appendModernHead ends the head of a raised shard's image. After the forks it has
 // the kinds, the kept frames, the digests' head, the gaps' hand (8), the accounts' head, the lengths that have traces,
-// the rings of phrases, and the count of spills (8) unless it is 0.
+// the vocabulary, and the count of spills (8) unless it is 0.
 func (s *State) appendModernHead(head []byte) []byte {
 	head = s.kept.append(s.kinds.append(head))
 	head = appendWords(s.digests.append(head), uint64(s.gaps.hand))
-	head = s.vocabulary.stations.appendImage(s.vocabulary.frames.appendImage(s.traces.append(s.accounts.append(head))))
+	head = s.vocabulary.appendImage(s.traces.append(s.accounts.append(head)))
 	if s.HasSpilled() {
 		head = appendWords(head, s.spills)
 	}
@@ -44,8 +44,7 @@ func (s *State) readModernHead(c *cursor) error {
 	s.digests, s.gaps.hand = readDigests(c), row(c.u64())
 	s.accounts.read(c)
 	s.traces.read(c)
-	s.vocabulary.frames.readImage(c)
-	s.vocabulary.stations.readImage(c)
+	s.vocabulary.readImage(c)
 	if len(c.data) > 0 {
 		s.spills = c.u64()
 	}

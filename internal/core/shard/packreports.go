@@ -22,6 +22,10 @@ type latestReport struct {
 	drift uint32
 }
 
+func latestOf(r Report) latestReport { return latestReport{r.ID(), r.tmst() - uint32(r.unixMs()*1000)} }
+
+func (l latestReport) tmstAt(unixMs int64) uint32 { return l.drift + uint32(unixMs*1000) }
+
 func (p *reportColumns) all() []column.Column {
 	return []column.Column{
 		&p.stations, &p.channels, &p.firstIDs, &p.firstTmsts, &p.ids, &p.tmsts, &p.times, &p.qualities,
@@ -37,7 +41,7 @@ func (p *reportColumns) add(r Report, like []byte, differs bool) {
 	p.qualities.Add(le.Uint64(r[3:])&(1<<48-1) + qualityBias)
 	p.times.AddSigned(r.unixMs() - p.unixMs)
 	p.unixMs = r.unixMs()
-	now := latestReport{r.ID(), r.tmst() - uint32(p.unixMs*1000)}
+	now := latestOf(r)
 	if number, known := p.stations.Add(r.Station()); known {
 		p.ids.AddSigned(int64(now.id - p.latest[number].id))
 		p.tmsts.AddSigned(int64(int32(now.drift - p.latest[number].drift)))
@@ -73,7 +77,7 @@ func (p *reportColumns) appendNext(dst, like []byte, differs bool) []byte {
 	le.PutUint32(r[:], uint32(channel))
 	le.PutUint64(r[3:], p.qualities.Next()-qualityBias)
 	le.PutUint32(r[9:], uint32(channel>>32))
-	le.PutUint32(r[13:], p.latest[number].drift+uint32(p.unixMs*1000))
+	le.PutUint32(r[13:], p.latest[number].tmstAt(p.unixMs))
 	le.PutUint64(r[17:], p.latest[number].id)
 	le.PutUint64(r[25:], station)
 	le.PutUint64(r[33:], uint64(p.unixMs))

@@ -5,7 +5,7 @@ import "bytes"
 // phrases is a ring of the byte strings that the log has spelled out lately, so that
 // it can name one by its place. Each lies after its length (1), at a multiple of phraseAlign.
 //
-// An entry has, for each ring, where it ends (4), the names of its phrases (2 each), and those
+// An entry has where the ring ends (4), the names of its phrases (2 each), and those
 // that it spells out, each after its length (1). Both lists follow their size (4). A name is
 // a place over phraseAlign, plus one, or else 0 for the next that is spelled out.
 type phrases struct {
@@ -68,7 +68,7 @@ func (p *phrases) warm(names []byte) {
 	p.warmed += sum
 }
 
-// phraseReader reads one entry's phrases of one ring.
+// phraseReader reads one entry's phrases.
 type phraseReader struct {
 	*phrases
 	names, spelled []byte

@@ -1,0 +1,202 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"fernmoor.example/reweave/internal/store/column"
+)
+
+// headers is what the log has said lately of stations and channels, so that a report's
+// header can be a few steps from its station's last. An entry's headers lie together:
+//
+//	| turn (1) | a name (2) for each, after their size (4) | the rest of each, after its size (4) |
+//
+//	name     the station's number (14 bits) | whether its channel is spelled out | whether it has marks
+//	rest     channel's number (1) | channel (6) | station (8) | id | tmst | ms | marks | rssi | snr
+//
+// The channel is a report's flags, data rate and frequency. It and the station are spelled out
+// when they take the next number, or the place of all the others. Fields without a size are
+// varints. The id and tmst are steps from the station's last, and the time from the header before.
+// The turn counts a leader's entries from 1 to 255, over and over. Its first has 0, and begins afresh.
+type headers struct {
+	turn     byte
+	stations []lastHeard
+	channels []uint64
+	warmed   byte
+}
+
+type lastHeard struct {
+	station uint64
+	latestReport
+}
+
+const (
+	mostStations, mostChannels = 1<<14 - 1, 1 << 8
+	// firstStation is the number of one that takes the place of all the others.
+	firstStation                 = mostStations
+	nameHasChannel, nameHasMarks = 1 << 14, 1 << 15
+
+	// These are left out, so that most steps take one byte.
+	usualIDStep, usualRSSI = 64, -100
+)
+
+func nextTurn(turn byte) byte { return turn%255 + 1 }
+
+func channelOf(r Report) uint64 { return uint64(le.Uint16(r[1:])) | uint64(r.Frequency())<<16 }
+
+func (h *headers) appendImage(head []byte) []byte {
+	head = appendWords(append(head, h.turn), uint64(len(h.channels)))
+	head = appendWords(appendWords(head, h.channels...), uint64(len(h.stations)))
+	for _, last := range h.stations {
+		head = le.AppendUint32(appendWords(head, last.station, last.id), last.drift)
+	}
+	return head
+}
+
+func (h *headers) readImage(c *cursor) {
+	*h = headers{turn: c.u8()}
+	c.counted(func() { h.channels = append(h.channels, c.u64()) })
+	c.counted(func() { h.stations = append(h.stations, lastHeard{c.u64(), latestReport{c.u64(), c.u32()}}) })
+}
+
+// read appends an entry's headers, without their frames' lengths. It makes c short if they are malformed.
+func (h *headers) read(dst []byte, c *cursor) []byte {
+	turn, names, rest := c.u8(), c.large(), cursor{data: c.large()}
+	if turn == 0 {
+		h.stations, h.channels = h.stations[:0], h.channels[:0]
+	} else if turn != nextTurn(h.turn) {
+		c.short = true
+		return dst
+	}
+	h.turn = turn
+	for at := 0; at+1 < len(names); at += 2 { // as table.warm does
+		if number := int(le.Uint16(names[at:]) & mostStations); number < len(h.stations) {
+			h.warmed += byte(h.stations[number].station)
+		}
+	}
+	var unixMs int64
+	for ; len(names) >= 2 && !rest.short; names = names[2:] {
+		name := le.Uint16(names)
+		channel, last := h.readChannel(&rest, name&nameHasChannel != 0), h.readStation(&rest, int(name&mostStations))
+		last.id += uint64(rest.varint() + usualIDStep)
+		last.drift += uint32(rest.varint())
+		unixMs += rest.varint()
+		var marks uint64
+		if name&nameHasMarks != 0 {
+			marks = rest.uvarint()
+		}
+		dst = slices.Grow(dst, reportHeader)[:len(dst)+reportHeader]
+		r := (*[reportHeader]byte)(dst[len(dst)-reportHeader:])
+		le.PutUint16(r[1:], uint16(channel))
+		le.PutUint16(r[3:], uint16(marks))
+		le.PutUint16(r[5:], uint16(rest.varint()+usualRSSI))
+		le.PutUint16(r[7:], uint16(rest.varint()))
+		le.PutUint32(r[9:], uint32(channel>>16))
+		le.PutUint32(r[13:], last.tmstAt(unixMs))
+		le.PutUint64(r[17:], last.id)
+		le.PutUint64(r[25:], last.station)
+		le.PutUint64(r[33:], uint64(unixMs))
+	}
+	c.short = c.short || rest.short
+	return dst
+}
+
+func (h *headers) readChannel(c *cursor, spelled bool) uint64 {
+	number := int(c.u8())
+	if spelled && number <= len(h.channels) {
+		h.channels = append(h.channels[:number], word(c.take(6)...))
+	}
+	if number >= len(h.channels) {
+		c.short = true
+		return 0
+	}
+	return h.channels[number]
+}
+
+func (h *headers) readStation(c *cursor, number int) *lastHeard {
+	if number == firstStation {
+		number, h.stations = 0, h.stations[:0]
+	}
+	if number == len(h.stations) {
+		h.stations = append(h.stations, lastHeard{station: c.u64()})
+	}
+	if number >= len(h.stations) {
+		c.short = true
+		return new(lastHeard)
+	}
+	return &h.stations[number]
+}
+
+// headerWriter writes one leader's headers. The zero value begins afresh.
+type headerWriter struct {
+	turn               byte
+	stations, channels column.Index
+	latest             []latestReport // by the station's number
+
+	reports []Report // of the entry so far
+}
+
+// appendHeaders ends the entry.
+func (w *headerWriter) appendHeaders(dst []byte) []byte {
+	dst = le.AppendUint32(append(dst, w.turn), uint32(2*len(w.reports)))
+	w.turn = nextTurn(w.turn)
+	names := len(dst)
+	for _, r := range w.reports { // by itself, so that its cache misses overlap
+		dst = le.AppendUint16(dst, w.numberOf(r.Station()))
+	}
+	dst = append(dst, 0, 0, 0, 0)
+	rest := len(dst)
+	var unixMs int64
+	for i, r := range w.reports {
+		name := le.Uint16(dst[names+2*i:])
+		var flags uint16
+		dst, flags = w.appendChannel(dst, channelOf(r))
+		dst = w.appendSteps(dst, int(name), r)
+		dst = binary.AppendVarint(dst, r.unixMs()-unixMs)
+		unixMs = r.unixMs()
+		if r.Marks() != 0 {
+			dst, flags = binary.AppendUvarint(dst, uint64(r.Marks())), flags|nameHasMarks
+		}
+		dst = binary.AppendVarint(binary.AppendVarint(dst, int64(r.RSSI())-usualRSSI), int64(r.snrQuarters()))
+		le.PutUint16(dst[names+2*i:], name|flags)
+	}
+	le.PutUint32(dst[rest-4:], uint32(len(dst)-rest))
+	clear(w.reports)
+	w.reports = w.reports[:0]
+	return dst
+}
+
+func (w *headerWriter) numberOf(station uint64) uint16 {
+	number, _ := w.stations.Number(station)
+	if number == firstStation {
+		w.stations.Reset()
+		w.stations.Number(station)
+	}
+	return uint16(number)
+}
+
+func (w *headerWriter) appendChannel(dst []byte, channel uint64) (_ []byte, flags uint16) {
+	number, known := w.channels.Number(channel)
+	if known {
+		return append(dst, byte(number)), 0
+	}
+	if number == mostChannels {
+		w.channels.Reset()
+		number, _ = w.channels.Number(channel)
+	}
+	spelled := fieldsOf(channel)
+	return append(append(dst, byte(number)), spelled[:6]...), nameHasChannel
+}
+
+func (w *headerWriter) appendSteps(dst []byte, number int, r Report) []byte {
+	if number == firstStation {
+		number, w.latest = 0, w.latest[:0]
+	}
+	if number == len(w.latest) {
+		dst, w.latest = le.AppendUint64(dst, r.Station()), append(w.latest, latestReport{})
+	}
+	last, now := w.latest[number], latestOf(r)
+	w.latest[number] = now
+	return binary.AppendVarint(binary.AppendVarint(dst, int64(now.id-last.id)-usualIDStep), int64(int32(now.drift-last.drift)))
+}
