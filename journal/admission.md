@@ -74,3 +74,23 @@ is now 4 s, and 6 at most.
 The load is judged by the median shard, so one in trouble does not count against the rest. A stream
 that was told to hold back is not read for half the retry time. Stations' TLS handshakes are paced, and
 slow down when the node is busy. A node that is cut off, stopping, crowded or on a slow network asks its stations to move.
+
+## One rule for shares
+
+Six limits divided something among stations, by three rules.
+
+| limit | rule until then |
+|---|---|
+| Kept frames, far searches, risk | A station may have more while it has less than is left |
+| In flight to a shard, held copies | The second half is for stations with under an eighth |
+| In flight at a node | Above the limit, only stations with under an equal part of it |
+
+All now use the first, in `core/admit`. It is the only one that needs no constant, and the second had a hole: eight greedy
+stations could fill the room, and shut out a ninth that asked for one place. Under the first, n of them leave 1/(n+1).
+It differs from the second in that two greedy stations now get two thirds between them, where they got a half.
+For the node's limit a station's reports are multiplied by the number of stations. Equal stations then settle at
+the limit, as before. Without that weight they would settle at twice the limit, and wait twice as long.
+
+Four limits stay apart, since they divide nothing among stations. A station's rate is its own bucket. A handshake is paced before
+anyone knows whose it is. A leader's oldest entry and the free disk refuse everyone. The quota on consumers' names is part of the
+replicated state, where a new rule would need a new level.

@@ -12,7 +12,7 @@ rest: three or four syncs a pulse, and about eight writes to each peer. Each of 
 
 ## What was chosen
 
-- **One worker takes all waiting groups** (`internal/replica/crew.go`), and only then flushes the log and the links.
+- **One worker takes all waiting groups** (`internal/replica/scheduler.go`), and only then flushes the log and the links.
   Replies to stations' requests, and the reports that a node passes on, wait for a flush too.
 - **More workers join a round after 1 ms**, and a round flushes after 2 ms regardless. A fixed set of loops would be simpler, but a
   machine may block, on a full disk for one, and would silence its neighbours' heartbeats. Under overload this becomes a worker for

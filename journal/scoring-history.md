@@ -64,3 +64,36 @@ The commands are in `docs/recovery.md`. Cells are normal / storm. The machine wa
 | `scattered` | 96 / 97 | 96 / 98 | 93 / 96 |
 | `symbols` | 96 / 97 | 99 / 100 | 99 / 100 |
 | `symbols-aligned` | 96 / 97 | 100 / 100 | 99 / 100 |
+
+## On the real core
+
+**Problem.** The score had its own 360 lines for the leader and the search: when to search, how hard, and whose counters and
+history to look up. It was told which copies belong together. So the published tables described a model, and a change to the
+real search did not show in them.
+
+**Choice.** The log's reports go through 48 real leaders and one real pool, on a virtual clock that stands still while they work.
+The batches described above are gone. A silent meter is registered when its address first comes up, and sends two borrowed readings.
+Rivals are still told the grouping, and their candidates go to the real leaders.
+
+Seed 7101, about 5,900 / 9,800 readings with no clean copy (normal / storm), from `sim generate` and `sim score`:
+
+| logs | profile | recovered, model | real | failed trials a reading, model | real |
+|---|---|---|---|---|---|
+| Households, `bytes` | `lean` | 90.8 / 93.8 | 90.8 / 93.9 | 0.33 / 1.55 | 0.62 / 2.40 |
+| | `strong` | 96.9 / 98.3 | 96.9 / 98.4 | 0.01 / 0.04 | 0.03 / 0.09 |
+| Households, `lost-tail` | `lean` | 35.4 / 42.1 | 35.6 / 42.6 | 1.41 / 8.41 | 1.56 / 8.91 |
+| | `strong` | 77.3 / 83.5 | 77.3 / 83.6 | 0.18 / 1.04 | 0.45 / 2.47 |
+| Random, `bytes` | `lean` | 47.5 / 64.5 | 47.3 / 64.7 | 1.45 / 2.50 | 1.50 / 2.88 |
+| | `strong` | 83.2 / 88.9 | 83.4 / 89.0 | 0.06 / 0.15 | 0.09 / 0.30 |
+| Random, `symbols` | `lean` | 66.8 / 77.8 | 66.6 / 78.0 | 0.79 / 1.70 | 0.89 / 2.64 |
+| | `strong` | 95.2 / 97.2 | 95.5 / 97.4 | 0.05 / 0.08 | 0.05 / 0.10 |
+
+The shares hold to half a point, so knowing the true grouping was worth nothing. The model understated the failed trials, by up to 2.5 times.
+It ran a Full search only after a transmission's last copy, which a node cannot know. That is the likely cause, and I did not isolate it.
+
+**Cost.** It runs on one core. A million lines took 11 s and 1.2 GB on a share of 18 cores, and now take 50 s and 3.1 GB. The profile is flat.
+A stateful search cannot be timed again, as the model's was. Timed once, the longest line took 1 to 20 ms. Two runs side by side, keeping
+the lesser time of each line, gave 0.5 to 10 ms with twice as many threads as cores, and took 5.5 GB for a million lines. So only logs of up to 600,000 are run twice.
+
+**The log's own clock** was the first idea. The search learns from 400 copies a second, so two seconds at full rate would teach it little, and the
+risk budget is earned by time. So a log is spread over at least a minute. A fleet of a few meters takes longer still, and its budget is then too generous.
