@@ -5,10 +5,11 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // SiblingsCome is when nine in ten of a copy's siblings have come, if they will.
-const SiblingsCome = 400 * time.Millisecond
+const SiblingsCome = timing.SiblingsCome
 
 // mostResumed bounds the postponed copies of one Tick, to a few milliseconds.
 const mostResumed = 2048

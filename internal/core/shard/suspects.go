@@ -17,7 +17,7 @@ const (
 	HoldFor = timing.Hold
 	// A new leader searches for resumeFor before it gives up on any copy, unless
 	// the copy has been held for holdAtMost.
-	resumeFor  = time.Second
+	resumeFor  = timing.Resume
 	holdAtMost = timing.HoldAtMost
 )
 
@@ -36,7 +36,7 @@ type Suspect struct {
 
 	addr      frame.NwkAddr
 	postponed bool
-	next      *Suspect // in its lineup
+	next      *Suspect // in its suspectIndex
 }
 
 // Finding returns the encoded finding once the leader has found the copy's

@@ -97,8 +97,8 @@ func (c *Core) disown() {
 	c.env.Keep(&c.mark)
 }
 
-// becomeTrusted notes that the replica has forgotten nothing, on better grounds than a mark.
-func (c *Core) becomeTrusted() {
+// markIntact notes that the replica has forgotten nothing, on better grounds than a mark.
+func (c *Core) markIntact() {
 	c.intact, c.lost, c.inherited = true, false, false
 	c.ownBoot()
 }

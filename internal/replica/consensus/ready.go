@@ -217,7 +217,7 @@ func (c *Core) Durable(end Position) {
 		c.unsyncedBytes -= c.unsynced[n].bytes
 		if c.trust == Fenced && c.unsynced[n].last.Term >= c.fencedAt {
 			c.trust = Trusted
-			c.becomeTrusted()
+			c.markIntact()
 		}
 	}
 	c.keep(&c.unsynced[n-1])

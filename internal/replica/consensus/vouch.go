@@ -28,7 +28,7 @@ type vouching struct {
 // nothing if the group has a leader, or the replica knows better.
 func (c *Core) Vouch() {
 	if c.leader == 0 && !c.halted && c.credible() {
-		c.becomeTrusted()
+		c.markIntact()
 		c.vouchEnds = c.now + vouchLasts
 		c.write(c.log.last(), nil) // which renews the mark
 		c.helloAll()
