@@ -115,6 +115,29 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 	})
 }
 
+// The readings that the node can trim are smaller than the copy of its tables that it must write.
+func TestAnotherProgramTakesTheLastByte(t *testing.T) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 1000, 128<<20 }, func(c *cluster) {
+		var silent []*meter
+		for i := range uint64(50_000) {
+			silent = append(silent, &meter{eui: 1<<32 + i, session: c.newSession()})
+		}
+		c.do("a large fleet", func() { c.register(silent...) })
+		small := c.anyMachine()
+		small.shutDown()
+		small.disk.Capacity = 28 << 20
+		small.start()
+		c.settle()
+		c.archive.stalled = true
+		c.await("a full disk", 2*patience, func() bool { return c.exhausted(small) })
+		c.wait(20 * time.Second)
+		small.disk.Taken = small.disk.Capacity - small.disk.Used()
+		c.wait(10 * time.Second)
+		c.archive.stalled = false
+		c.await("the node's return", patience, small.ready)
+	})
+}
+
 func TestStalledConsumerFillsAllDisks(t *testing.T) {
 	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 300, 6<<20 }, func(c *cluster) {
 		c.fillWithUnconfirmedReadings("a refusal", func() bool {
