@@ -34,15 +34,15 @@ type heap struct {
 
 // headroom is small beside a large node's heap. Nearly all of that is the meter
 // table, which holds no pointers and is almost free to collect, so Go's default of
-// doubling it would waste gigabytes. It grows with the copies that wait in a surge,
-// which are expensive to collect. And a node with few meters, whose tables leave much
-// of its memory unused, spends some on collecting less often.
+// doubling it would waste gigabytes. It grows with the fleet, as traffic does, and with the copies
+// that wait in a surge, which are expensive to collect. And a node with few meters, whose
+// tables leave much of its memory unused, spends some on collecting less often.
 func (h heap) headroom(memory uint64) uint64 {
 	const least, most, seconds, roomy = 256 << 20, 2 << 30, 5, 5 << 30
 	const usualScanned = 256 << 20 // what an ordinary storm comes to
 	unused := max(min(memory/3, roomy), h.live) - h.live
 	surge := 5 * (max(h.scanned, usualScanned) - usualScanned)
-	return min(max(least, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused)), most)
+	return min(max(least, h.live/24, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused)), most)
 }
 
 // limit is the most that the runtime should hold of the system's memory, given what

@@ -11,6 +11,7 @@ func TestHeadroomGrowsOnlyWhereItPaysAndFits(t *testing.T) {
 		"a large fleet's import":    {heap{live: 5500 * mb, scanned: 30 * mb, churn: gb}, 64 * gb, 256 * mb},
 		"its usual storm":           {heap{live: 5800 * mb, scanned: 200 * mb, churn: gb}, 16 * gb, 256 * mb},
 		"its worst storm":           {heap{live: 6 * gb, scanned: 456 * mb, churn: gb}, 16 * gb, 1000 * mb},
+		"twice that fleet's storm":  {heap{live: 12 * gb, scanned: 200 * mb, churn: gb}, 16 * gb, 512 * mb},
 		"a small fleet's flood":     {heap{live: gb, scanned: 30 * mb, churn: gb}, 16 * gb, gb},
 		"that on a small machine":   {heap{live: gb, scanned: 200 * mb, churn: gb}, 2 * gb, 256 * mb},
 		"a machine of unknown size": {heap{live: gb, scanned: 200 * mb, churn: gb}, 0, 256 * mb},
