@@ -51,7 +51,7 @@ The first test failed on an idle shard: the state's clock stands still there, so
 Buckets were saved once a second, so an election forgot the last charges. Now each charge is logged where the delivery would have been.
 
 A match sets off a look at the address and a failure does not, so a forger had one free trial beside each true frame that waited. Vouching now counts only from
-a frame that came later, whose look is the same either way. For pairs, the state keeps each meter's waiting counter, and a failure beside it pays as it comes.
+a frame that came later, or in the look that an import sets off, since those are the same either way. For pairs, the state keeps each meter's waiting counter, and a failure beside it pays as it comes.
 Setting off a look for every failure was simpler, but gives a forger thousands of frames of work for each of its own.
 Beside a meter's second waiting counter, or within a pulse or two of the first, a failure still only becomes a debt at the next look.
 

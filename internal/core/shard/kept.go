@@ -71,6 +71,8 @@ const (
 	dueChanged
 	// dueAdvanced says that kept plain frames were delivered there, so that others may now be expected.
 	dueAdvanced
+	// duePut says that a change to a session made it due, and no frame did.
+	duePut
 )
 
 // bitmap is a set of offsets, none below base.
@@ -226,7 +228,7 @@ func (k *kept) expire(clock time.Duration) {
 // sessionChanged says that a session may now verify frames that it did not.
 func (k *kept) sessionChanged(addr frame.DevAddr) {
 	*k.changesAt(addr)++
-	k.retry(dueAddr(addr) | dueChanged)
+	k.retry(dueAddr(addr) | dueChanged | duePut)
 }
 
 func (k *kept) changesAt(addr frame.DevAddr) *uint32 {

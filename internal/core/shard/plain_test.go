@@ -128,6 +128,17 @@ func TestAMeterThatSendsOftenAndIsSeldomHeardWaitsOnlyAtFirst(t *testing.T) {
 	}
 }
 
+func TestAnImportSettlesScatteredFramesThatCameNewestFirst(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	for _, fcnt := range []uint32{5400, 5300, 4000} {
+		r.offer(r.heard(m, fcnt, 0))
+	}
+	r.run(holdAtMost)
+	r.put(m)
+	r.run(time.Second)
+	r.wantCounters(m, 4000, 5300)
+}
+
 func TestAMeterThatIsHeardAgainIsNoLongerOverdue(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Plain, 0)
 	foreign, _ := falseMIC(&m, 30_000, 30_000)

@@ -169,6 +169,7 @@ func (l *Leader) newSettling(r *Retry) *settling {
 		frames[i].Meters = s.meters[i].meters
 	}
 	s.settler = l.Budget.NewSettler(frames, l.keeper.leads[addr])
+	s.settler.Unprompted = r.why[addr]&duePut != 0
 	return s
 }
 

@@ -39,6 +39,9 @@ type Settlement struct {
 // the Window of each meter, of each lead that a FarSearch gave, and of each frame
 // that verifies, so it follows a run of any length from any one of its frames.
 type Settler struct {
+	// Unprompted says that this look would have been taken whichever frames match.
+	Unprompted bool
+
 	result  Settlement
 	budget  *Budget
 	now     time.Duration
@@ -320,8 +323,8 @@ func (s *Settler) doubt(m Match) {
 // a frame arrives, or the meter is Unproven: its counter comes to that of any frame
 // that waits long enough. Nor is being overdue a ground for a second look.
 //
-// A higher counter at any distance vouches for a frame, even if it must wait itself. But
-// it must be among those that came later, which set off a look whether this one matched or not.
+// A higher counter at any distance vouches for a frame, even if it must wait itself. Unless the look is
+// Unprompted, it must be among those that came later, which set off a look whether this one matched or not.
 func (s *Settler) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
 	for i := range guesses {
 		g := &guesses[i]
@@ -333,7 +336,11 @@ func (s *Settler) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
 		if s.hasNeighbour(m.ID, g.fcnt, PlainStep) {
 			g.grounds |= 1 << paired
 		}
-		higher := later[m.ID][sort.Search(len(later[m.ID]), func(i int) bool { return later[m.ID][i] > g.fcnt }):]
+		vouching := later[m.ID]
+		if s.Unprompted {
+			vouching = s.matched[m.ID]
+		}
+		higher := vouching[sort.Search(len(vouching), func(i int) bool { return vouching[i] > g.fcnt }):]
 		if len(higher) > 0 && higher[0]-g.fcnt <= plainBehind {
 			g.grounds |= 1 << skipped
 		} else if len(higher) > 0 {
