@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // A node is outpaced while its disk is slow and it leaves leading to the others. They
@@ -35,13 +38,15 @@ func (h *Host) tickPace() {
 	hushed := outpaced && now < p.hushEnds
 	p.outpaced.Store(outpaced)
 	p.hushed.Store(hushed)
-	// Nothing may wait for a log that is going nowhere: its disk is full, or the group that was to flush it waits itself.
+	// To hold other writes is no help to a log that has no room, or to a group that is waiting for them.
 	log := h.log.Stats()
-	behind := log.UnsyncedFor >= logFirstAfter
-	if behind {
-		h.log.Flush()
-	}
-	h.gate.Hold(log.Stalled == nil && (hushed || outpaced && behind))
+	logFirst := hushed || outpaced && log.UnsyncedFor >= logFirstAfter
+	h.gate.Hold(logFirst && log.Stalled == nil && !slices.ContainsFunc(h.inOrder(), (*Group).blocked))
+}
+
+// blocked says whether a group has missed several turns.
+func (g *Group) blocked() bool {
+	return g.loaded.Load() && g.process.Awake()-time.Duration(g.statusAt.Load()) > timing.DiskLagging
 }
 
 // Backlogger is a Machine whose Apply may wait for its own writes.
