@@ -3,6 +3,7 @@ package feedserver
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,6 +15,14 @@ import (
 
 // A batch takes whole runs until it has batchBytes, or a filter has passed over batchRuns.
 const batchBytes, batchRuns = 32 << 10, 32
+
+// gRPC takes 64 KB from a stream, or one larger message, and then has it wait for the connection's
+// writer. On an overloaded node that is a wait for a core, behind all the reports, and small batches
+// would fall ever further behind. So for largeFor after a send that took heldUp, they are large.
+const (
+	largeBatchBytes  = 512 << 10
+	heldUp, largeFor = 10 * time.Millisecond, 5 * time.Second
+)
 
 // batch is an api.ReadingBatch or api.VerdictBatch whose records are encoded
 // already. A message's fields may come in any order, so they go first.
@@ -44,7 +53,11 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
 	b.records = b.records[:0]
-	for runs := 0; runs < batchRuns && len(b.records) < batchBytes; runs++ {
+	size := batchBytes
+	if f.server.now() < f.largeUntil {
+		size = largeBatchBytes
+	}
+	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
 		run, err := f.take(limit)
 		if err != nil {
 			return false, err
@@ -73,7 +86,12 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	} else {
 		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Replay: f.replay}
 	}
-	return true, out.send(b)
+	began := f.server.now()
+	err = out.send(b)
+	if now := f.server.now(); now-began >= heldUp {
+		f.largeUntil = now + largeFor
+	}
+	return true, err
 }
 
 func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error) {

@@ -33,6 +33,7 @@ type follower struct {
 	// repeatsOnly keeps only the verdicts that have a standard frame.
 	repeatsOnly bool
 	inTouchAt   time.Duration
+	largeUntil  time.Duration
 }
 
 func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {

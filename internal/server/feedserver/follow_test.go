@@ -1,9 +1,11 @@
 package feedserver
 
 import (
+	"context"
 	"io"
 	"math"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -11,6 +13,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/lab/simulation/virtual"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -95,5 +100,44 @@ func TestABatchNeverGivesAShortEnd(t *testing.T) {
 	replaced = true
 	if _, err := f.sendBatch(out, math.MaxUint64, true); status.Code(err) != codes.Unavailable || len(sent.ends) > 1 {
 		t.Errorf("an emptied replica gave ends %v, and %v", sent.ends, err)
+	}
+}
+
+// starvedStream makes each send wait, as for a core.
+type starvedStream struct {
+	grpc.ServerStream
+	process *virtual.Process
+}
+
+func (s starvedStream) SendMsg(any) error {
+	loop.Sleep(context.Background(), s.process, 100*time.Millisecond)
+	return nil
+}
+
+func TestAStreamKeepsUpThoughEachSendWaits(t *testing.T) {
+	world, caughtUp := virtual.NewWorld(1), false
+	process := world.NewProcess()
+	records := feed.New(t.TempDir(), feed.Options{})
+	defer records.Close()
+	verdict := new(shard.Finding{Reason: api.Reason_REASON_NOISE}).Append(shard.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
+	for range 10_000 { // a second of a busy shard
+		records.Append(verdict)
+	}
+	records.Publish()
+	s := New(Config{Process: process, Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
+		return &Replica{Verdicts: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
+	}})
+	process.Go(func() {
+		f, err := s.newFollower(0, true)
+		for out := (&sharedStream{ServerStream: starvedStream{process: process}}); err == nil && f.offset < records.End(); {
+			_, err = f.sendBatch(out, math.MaxUint64, false)
+		}
+		if err != nil {
+			t.Error(err)
+		}
+		caughtUp = true
+	})
+	if !world.Run(time.Second, func() bool { return caughtUp }) {
+		t.Error("the stream fell behind")
 	}
 }
