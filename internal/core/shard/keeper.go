@@ -51,8 +51,8 @@ func (l *Leader) resumeKeeping(now time.Duration) {
 		taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue, told: k.firstDue,
 		leads: map[frame.DevAddr][]verify.Match{}, workedAt: now, savedAt: now - time.Second, written: k.stepped,
 	}
-	if len(k.plainPurses) > 0 {
-		l.Budget.RestorePlain(k.plainPurses, now, now+l.skew-k.plainAt)
+	if len(k.plainBuckets) > 0 {
+		l.Budget.RestorePlain(k.plainBuckets, now, now+l.skew-k.plainAt)
 	}
 	for _, h := range l.state.held {
 		if h != nil && h.intact() && l.keeps(h.Report) {
@@ -139,7 +139,7 @@ func (l *Leader) saveCharges(now time.Duration) {
 	case now-k.savedAt < time.Second:
 		l.keptStep(keptCharges, l.Budget.AppendCharges(nil), nil)
 	default:
-		l.keptStep(keptPurses, l.Budget.AppendPlain(nil, now), nil)
+		l.keptStep(keptBuckets, l.Budget.AppendPlain(nil, now), nil)
 		k.savedAt = now
 	}
 }

@@ -41,9 +41,9 @@ type kept struct {
 	// stepped counts the bytes of the steps that this replica has applied. It is not stored.
 	stepped uint64
 
-	// plainPurses is what verify.Budget.AppendPlain last gave, at plainAt, and then AppendCharges.
-	plainPurses []byte
-	plainAt     time.Duration
+	// plainBuckets is what verify.Budget.AppendPlain last gave, at plainAt, and then AppendCharges.
+	plainBuckets []byte
+	plainAt      time.Duration
 }
 
 // KeptCounts says what has become of a shard's kept frames. Copies of one that
@@ -251,9 +251,9 @@ func (k *kept) dueEnd() uint64 { return k.firstDue + uint64(len(k.due)) }
 //	keptDeliver  offset (8) | proof | report
 //	keptDue      dueAddr (8)
 //	keptRetried  the position before which due addresses are done (8)
-//	keptPurses   plain's purses, to the end
+//	keptBuckets   plain's buckets, to the end
 //	keptSettled  an address (4) that is dueAdvanced
-//	keptCharges  what has been charged since keptPurses, to the end
+//	keptCharges  what has been charged since keptBuckets, to the end
 //	keptDoubt    session row (4) | counter (4)
 //	keptOwing    session row (4), whose arrears are to last
 const (
@@ -263,7 +263,7 @@ const (
 	keptDeliver
 	keptDue
 	keptRetried
-	keptPurses
+	keptBuckets
 	keptSettled
 	keptCharges
 	keptDoubt
@@ -323,10 +323,10 @@ func (s *State) applyKept(body []byte) (ok bool) {
 		k.due, k.firstDue = k.due[before-k.firstDue:], before
 		k.forgetArrears(s.clock)
 		s.forgetDoubts()
-	case keptPurses:
-		k.plainPurses, k.plainAt = slices.Clone(c.data), s.clock
+	case keptBuckets:
+		k.plainBuckets, k.plainAt = slices.Clone(c.data), s.clock
 	case keptCharges:
-		k.plainPurses = append(k.plainPurses, c.data...)
+		k.plainBuckets = append(k.plainBuckets, c.data...)
 	case keptDoubt:
 		k.doubt(row(c.u32()), c.u32(), s.clock)
 	case keptOwing:
@@ -370,7 +370,7 @@ func (k *kept) words() []*uint64 {
 
 // append appends, in words of 8 bytes, those of kept.words, plainAt,
 // and counted lists of the settled bits, stretches, stations and due addresses.
-// Plain's purses follow, after their length (4), then the changes (4 each), the expired frames
+// Plain's buckets follow, after their length (4), then the changes (4 each), the expired frames
 // of each hour as | hour (4) | count (4) |, the arrears and the doubts.
 func (k *kept) append(dst []byte) []byte {
 	for _, word := range k.words() {
@@ -389,7 +389,7 @@ func (k *kept) append(dst []byte) []byte {
 	for _, addr := range k.due {
 		dst = appendWords(dst, uint64(addr))
 	}
-	dst = appendLarge(dst, k.plainPurses)
+	dst = appendLarge(dst, k.plainBuckets)
 	for _, count := range k.changes {
 		dst = le.AppendUint32(dst, count)
 	}
@@ -411,7 +411,7 @@ func (k *kept) read(c *cursor) {
 		k.byStation[station] = c.u64()
 	})
 	c.counted(func() { k.due = append(k.due, dueAddr(c.u64())) })
-	k.plainPurses = slices.Clone(c.large())
+	k.plainBuckets = slices.Clone(c.large())
 	for i := range k.changes {
 		k.changes[i] = c.u32()
 	}

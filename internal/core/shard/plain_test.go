@@ -183,7 +183,7 @@ func TestNoElectionForgetsACharge(t *testing.T) {
 		}
 	}
 	if spent != 320 {
-		t.Errorf("one station risked %d failed trials, and has half of a purse of 640", spent)
+		t.Errorf("one station risked %d failed trials, and has half of a bucket of 640", spent)
 	}
 }
 

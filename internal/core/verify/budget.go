@@ -20,14 +20,14 @@ type Station = uint64
 // a tag, and with plainShares they add up to 1.
 const (
 	cleanBucket  = iota // Window guesses for clean copies
-	farPurse            // Far guesses for clean copies
+	farBucket           // Far guesses for clean copies
 	searchBucket        // candidates from repair
 	bucketCount
 )
 
 var terms = [bucketCount]struct{ share, opening float64 }{
 	cleanBucket:  {0.08, 1e-11},
-	farPurse:     {0.02, 2e-11},
+	farBucket:    {0.02, 2e-11},
 	searchBucket: {0.70, 2e-12},
 }
 
@@ -61,7 +61,7 @@ func NewBudget(now time.Duration, perSecond float64) *Budget {
 		b.tagged[i] = newBucket(now, t.opening)
 	}
 	b.plain = newPlainBuckets(now, &b.tagged[searchBucket])
-	b.tagged[cleanBucket].overflow, b.tagged[farPurse].overflow = &b.tagged[searchBucket], &b.tagged[searchBucket]
+	b.tagged[cleanBucket].overflow, b.tagged[farBucket].overflow = &b.tagged[searchBucket], &b.tagged[searchBucket]
 	b.SetRate(now, perSecond)
 	return b
 }
@@ -98,7 +98,7 @@ func (b *Budget) Clean(now time.Duration, from Station, l *frame.Layout, data []
 	if first.OK || first.Starved {
 		return first
 	}
-	r := b.payer(now, from, l, farPurse, 0).try(data, meters, Far)
+	r := b.payer(now, from, l, farBucket, 0).try(data, meters, Far)
 	if r.Starved {
 		r.Behind, r.Doubtful = lookAround(l, data, meters)
 	}

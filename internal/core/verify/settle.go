@@ -211,7 +211,7 @@ func (s *Settler) tryFar() bool {
 		if s.triedFar || f.Layout.Profile() == frame.Plain || len(f.Meters) == 0 || s.hasMatch(i) {
 			continue
 		}
-		r := s.budget.payer(s.now, f.Station, f.Layout, farPurse, 0).try(f.Data, f.Meters, Far)
+		r := s.budget.payer(s.now, f.Station, f.Layout, farBucket, 0).try(f.Data, f.Meters, Far)
 		s.trials, s.triedFar = s.trials+r.Failed, true
 		if r.OK {
 			s.record(i, guess{meter: r.Meter, fcnt: r.FCnt, matched: true})

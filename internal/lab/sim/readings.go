@@ -45,15 +45,3 @@ func (r Reading) IdealSplice() bool {
 	}
 	return IdealSplice(copies)
 }
-
-// LowestCounters gives each meter in the log its lowest counter, for Fleet.LastCounter.
-func LowestCounters(log []Transmission) map[uint32]uint32 {
-	lowest := make(map[uint32]uint32)
-	for i := range log {
-		t := &log[i]
-		if seen, ok := lowest[t.Meter]; !t.Noise && (!ok || t.FCnt < seen) {
-			lowest[t.Meter] = t.FCnt
-		}
-	}
-	return lowest
-}

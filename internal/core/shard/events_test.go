@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"bytes"
+	"testing"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// The State builds each frame in the same scratch, and the leader hears of them only after the last.
+func TestEachRequestOfOneEntryGetsItsOwnAnswer(t *testing.T) {
+	const first, count = mustTake + 1, 2*warmBatch + 1
+	r, sent := newRig(t), map[RequestID][]byte{}
+	for eui := range uint64(count) {
+		r.put(newMeter(eui+1, frame.Lean, 0))
+	}
+	for i := range RequestID(count) {
+		m := newMeter(uint64(i)+1, frame.Lean, 0)
+		sent[first+i] = r.heard(m, 0, 0).Frame
+		request := &control.Candidates{Reports: AppendReport(nil, damaged(r.heard(m, 0, 0)), 1, 0), Candidates: []*control.Candidate{{Frame: sent[first+i], Likely: true}}}
+		if !r.leader.Try(r.now, first+i, request) {
+			t.Fatal("a true frame was not taken")
+		}
+	}
+	entries := len(r.log)
+	r.commit()
+	if len(r.log) != entries+1 || len(r.answers) != count {
+		t.Fatalf("%d entries gave %d answers", len(r.log)-entries, len(r.answers))
+	}
+	for _, a := range r.answers {
+		f, err := ParseFinding(a.Finding)
+		if err != nil || !bytes.Equal(f.Frame, sent[a.To]) {
+			t.Errorf("request %d was answered with %x: %v", a.To, f.Frame, err)
+		}
+	}
+}
+
+func TestEventsUseTheirMemoryAgain(t *testing.T) {
+	var e Events
+	f := &Finding{Frame: make([]byte, 55), Repeat: make([]byte, 53)}
+	if allocations := testing.AllocsPerRun(10, func() {
+		e.reset()
+		for range 1000 {
+			e.addFinding(eventVerified, f)
+		}
+	}); allocations > 0 {
+		t.Errorf("an entry takes %v allocations", allocations)
+	}
+}
