@@ -270,7 +270,7 @@ func (s *State) noteCopy(verdict []byte) {
 	c.report()
 	f := c.take(1 + identityBytes + 1)
 	id, fcnt, clean := le.Uint64(f[9:]), le.Uint32(f[17:]), f[21] == 0
-	if clean && s.accounts.rebuilt.mayHave(id, fcnt) {
+	if clean {
 		s.heardClean(id, fcnt)
 	}
 }
@@ -278,6 +278,9 @@ func (s *State) noteCopy(verdict []byte) {
 // heardClean notes a clean copy of a reading that has been delivered.
 func (s *State) heardClean(id uint64, fcnt uint32) {
 	as := &s.accounts
+	if !as.rebuilt.mayHave(id, fcnt) {
+		return
+	}
 	n := as.rescues.about(id, fcnt)
 	if n == nil || n[noteStateAt] == noteTakenBack {
 		return

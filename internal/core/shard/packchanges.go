@@ -16,9 +16,10 @@ const changesInBatch = 1 << 13
 type changeColumns struct {
 	steps column.Numbers // from each change to the next
 	// The bytes are kept by whether only the volatile ones changed, and cut at pieceBytes.
-	bytes [2][2]column.Rows
-	set   *column.Set
-	data  []byte
+	bytes  [2][2]column.Rows
+	set    *column.Set
+	data   []byte
+	warmed byte
 }
 
 // Two pieces hold the widest row, which is a trace.
@@ -60,8 +61,8 @@ func (im *tableImage) writePackedChanges(w io.Writer, changes []change) error {
 }
 
 func (t *table) readPackedChanges(r io.Reader, count int) error {
-	p, c := newChangeColumns(), change(0)
-	for count > 0 {
+	p, c, whole := newChangeColumns(), change(0), t.rows == 0
+	for batch := make([]change, 0, min(count, changesInBatch)); count > 0; {
 		size, err := readCount(r, 2*changesInBatch*(t.stored.width+8))
 		if err != nil {
 			return err
@@ -73,21 +74,36 @@ func (t *table) readPackedChanges(r io.Reader, count int) error {
 		if p.set.Parse(p.data) != nil || p.steps.Len() != min(count, changesInBatch) {
 			return ErrMalformed
 		}
-		for done := range p.steps.Len() {
+		batch = batch[:0]
+		for range p.steps.Len() {
 			c += change(p.steps.Next())
 			if c == change(t.rows<<1) && t.rows < maxRows {
-				t.reserve(min(count-done, chunkRows-t.rows%chunkRows))
+				t.reserve(min(count, chunkRows-t.rows%chunkRows))
 				t.rows++
 			}
 			if int(c.row()) >= t.rows {
 				return ErrMalformed
 			}
-			bytes := t.stored.storedBytes(c) - 4
-			cut := min(bytes, pieceBytes)
-			p.data = p.bytes[c&1][1].AppendNext(p.bytes[c&1][0].AppendNext(p.data[:0], byte(cut)), byte(bytes-cut))
-			t.restore(c, p.data)
+			batch, count = append(batch, c), count-1
 		}
-		count -= p.steps.Len()
+		for some := range slices.Chunk(batch, warmBatch) {
+			p.restore(t, some, !whole) // to read a new page first would fault it in twice
+		}
 	}
 	return nil
+}
+
+// restore puts the next few changes back. It may first read their rows, as table.warm does.
+func (p *changeColumns) restore(t *table, changes []change, warm bool) {
+	for _, c := range changes {
+		if data := t.at(c.row()); warm {
+			p.warmed += data[0] + data[len(data)-1]
+		}
+	}
+	for _, c := range changes {
+		bytes := t.stored.storedBytes(c) - 4
+		cut := min(bytes, pieceBytes)
+		p.data = p.bytes[c&1][1].AppendNext(p.bytes[c&1][0].AppendNext(p.data[:0], byte(cut)), byte(bytes-cut))
+		t.restore(c, p.data)
+	}
 }

@@ -42,6 +42,7 @@ type poller struct {
 	decoder       decoder
 	receipt       api.Receipt
 	writer        framedWriter
+	warmed        int // keeps the compiler from dropping the reads that only warm the cache
 }
 
 type polled struct {
@@ -150,9 +151,20 @@ func (p *poller) read() {
 	p.events = slices.Grow(p.events[:0], len(p.conns))[:len(p.conns)]
 	ready, _ := unix.EpollWait(p.epoll, p.events, 0) // if interrupted, the next pulse reads
 	now := p.conns[0].intake.now()
-	for _, event := range p.events[:max(0, ready)] {
+	events := p.events[:max(0, ready)]
+	p.warm(events)
+	for _, event := range events {
 		if c := p.byFD[event.Fd]; c != nil && !c.stopped && !c.resting(now) {
 			p.readFrom(c)
+		}
+	}
+}
+
+// warm reads what the stations with events will need, in a loop where the cache misses overlap.
+func (p *poller) warm(events []unix.EpollEvent) {
+	for _, event := range events {
+		if c := p.byFD[event.Fd]; c != nil {
+			p.warmed += c.socket.fd + int(c.restUntil) + int(c.station.eui)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (l *Ledger) Limit(whole int64) int64 {
 	if l.Filling != nil && l.Filling() {
 		return whole * 33 / 32
 	}
-	return whole * 7 / 4
+	return whole * 3 / 2
 }
 
 func (l *Ledger) moveTo(mark Mark) {
