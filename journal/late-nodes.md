@@ -45,7 +45,7 @@ On separate machines, 24 nodes of 2 cores were overloaded twice for 25 s, from 8
 | 2.66M, 1.27M | not counted | **10.04 s**: 8 verdicts were late | 1.8 to 5.0 s |
 | 1.72M, 1.10M | 0 | 8.6 s | 0.2 to 1.3 s |
 
-With no election, something else takes those verdicts from 4 s to 8.6. The load machines' own lateness and `--split-feeds` are part of it. The rest is not known.
+With no election, something else takes those verdicts from 4 s to 8.6. The load machines' own lateness and `--split-feeds` are part of it. The rest was [the verdicts' streams](slack.md#overload).
 
 ## One pause that took 1.96 s
 

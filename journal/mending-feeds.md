@@ -28,3 +28,11 @@ and for giving up leadership meanwhile, went away. The erasing version is in com
 
 The first damage puts every segment of that feed in doubt, and all are read once. Nothing reads a feed that nobody
 has asked for, so rot on all three can still go unnoticed until it is too late.
+
+## A block that nobody has
+
+A replica could send no snapshot while a block of its feeds was bad. With the other two empty or far behind, nobody could mend it, and the shard stayed
+down for the sake of 32 KB, even of old verdicts. Once mending has failed, such a block is now sent as zeros, and the receiver stores it as damage that it will
+mend if a copy turns up. Sending zeros at the first attempt would be simpler, but a move could then drop the last good copy.
+
+The search for an offset also failed if it only passed over a bad block, so one could hide half of a feed. It now goes by the next good one.

@@ -74,6 +74,7 @@ other during one election, was not closed.
 
 ## What stays open
 
+[demotion.md](demotion.md) has this as a proof.
 With voters A and B, if B dies for good and the demoted C returns, A holds every commit and could
 seemingly go on with C. It may not. Suppose it does, and its disk is then restored to before that
 moment while C is away. B, which was only cut off, sees exactly what it would see if A had merely
@@ -157,4 +158,4 @@ The runs must catch six planted bugs: an acknowledgement before fsync, a vote be
 for a bad disk, dedup outside the log, and a survivor that drops the end of its log.
 
 A long run (`-seeds 9000 -first 8100000`) broke no promise in 9,000 random runs on a toy machine, 6,000 on the real shard, 3,000 that also
-accept loss at random, 4,500 that vouch at random, and 18,000 rollbacks across membership changes. It fails on one verdict of 8.0003 s, in a test that allows 8 s.
+accept loss at random, 4,500 that vouch at random, and 18,000 rollbacks across membership changes. It fails on one verdict of 8.0003 s, in a test that allows 8 s. After [slack.md](slack.md)'s changes the same seeds took at most 7.6 s.

@@ -1,0 +1,52 @@
+# Finding two seconds of slack in the deadline
+
+## The problem
+
+A slow disk, long round trips and overload each brought verdicts to within 2 s of the 10, or past them ([late-nodes.md](late-nodes.md), [slow-disks.md](slow-disks.md)).
+Every fix so far had shortened the election. The consensus simulation had no consumer, and timed a verdict when the first replica applied it.
+So the same faults became scenarios of the whole cluster, timed at a consumer (`go test ./internal/lab/simulation -run TestDeadline -v`).
+
+## The causes
+
+I expected the time to go on the takeover. Most of it went on the way from a replica to the consumer.
+
+| cause | how it showed | change |
+|---|---|---|
+| Consumers stayed on a slow disk's node, and the Go client went back to it every 10 s. It may be 2 s behind and still count as current, and has 1 s of grace after that | 8.3 s in the simulation, of which 2.4 had passed before the second fault. On separate machines 8.7 s, with acknowledgements back at 135 ms | A node that has given up leading for its disk sends readers elsewhere, unless the leader is no better |
+| A new leader proposed nothing until its next pulse | The slow disk had begun another sync by then, so giving up took two | It takes a turn at once |
+| A new leader searched for another second, up to a hold of 6 s | Every ordinary failover gave 5.8 s | Up to 5.2 s. Only copies that had had their 3 s for siblings lose anything |
+| On long round trips a leader that is cut off waits 2 s to step down, and kept its consumers meanwhile | 7.3 s, of which 2 came after the election | It stops counting as current after 0.8 s |
+| A slow disk's feeds were held for 8 s after an election, to favour the log, though a group was blocked on them | 12.9 s, in one random run of 30,000 | Nothing is held while a group misses its turns |
+| Under overload the verdicts' streams fell behind | Below | Larger batches |
+
+| scenario, slowest verdict of a run | before (33 to 40 runs): median, worst | after the first three changes (150 new seeds) |
+|---|---|---|
+| A process restarts beside a paused node | 5.9, 7.1 s | 5.6, 7.1 s |
+| A disk with syncs of up to 0.7 s becomes needed | 7.1, **8.8 s** | 6.4, 7.1 s |
+| Round trips of 160 to 450 ms, and a node away | 6.2, 7.4 s | 5.8, 7.7 s |
+| All nodes short of CPU | 5.8, 7.9 s | 5.7, 7.7 s |
+| Rotten feeds, and another node away | 5.8, 6.5 s | 5.4, 6.3 s |
+
+## Overload
+
+The simulation has no bandwidth and no scheduler, so this took real nodes: six of one core each, with 36 shards, offered about 740,000 reports a second for 20 s.
+The slowest verdict took 13.4 s with no election. By the leaders' own count no copy was held over 5.3 s, so I timed each pass of a feed's stream. One took 7.6 s for 38,500 verdicts.
+
+gRPC takes 64 KB from a stream, or one larger message, and then makes it wait for the connection's writer. On a saturated node that is a round of Go's scheduler, about 0.1 s.
+So a stream of 32 KB batches could not pass 0.7 MB a second, however much CPU it deserved. A stream whose send has waited now makes batches of 512 KB.
+
+| | accepted a second | longest pass | verdict p99 | slowest verdict |
+|---|---|---|---|---|
+| Before | 220,000 to 320,000 | 7.6 s | 7.1 s | 13.4 s |
+| After | 300,000 to 470,000 | 2.8 s | 4.2 s | 8.7 s |
+
+That is one run each, and the second had a smaller fleet, so the rates say nothing. The second had two handovers, of under 0.2 s, on the one node that was still behind.
+
+## Options not taken
+
+| option | why not |
+|---|---|
+| Make the give-up part of a new leader's first entry | It saves one commit, but needs a new kind of entry whose time is relative to a log that is not applied yet. Taking a turn at once saved as much on a slow disk |
+| Let each replica give up by its own clock, with no commit | Verdicts have offsets, and replicas would disagree on them |
+| Hold for 3 s when there is trouble | 4 s is promised |
+| Refuse reports when a stream is behind | A node cannot tell its own lateness from a slow consumer's, and one such consumer could stop the intake |
