@@ -52,10 +52,34 @@ which was the test's own consumer: it waited for a commit after each batch, and 
 While a shard's unconfirmed readings exceed the small disk, its snapshot is begun and broken off again and again. That
 wastes work and harms nothing else.
 
-## Not fixed: a stolen reserve on a disk that the tables half fill
+## A stolen reserve on a disk that the tables half fill
 
-`TestStalledConsumerFillsOneDisk/to-the-last-byte` lets another program take the reserve. It was written with 300,000 meters on a
-128 MB disk, failed once tables grew, and runs with 100,000. At 300,000 the node does not rejoin until that program lets go. After
-trimming it holds 82 of its 97 MB (ledgers 59, log 10, feeds' tails 10, checkpoints 3), and a snapshot or a compaction first writes a
-second whole ledger of 18 to 20 MB. No threshold helps. Ledgers would have to be rewritten in pieces, which is a new format. The
-other nodes serve meanwhile, and the audit is clean.
+`TestStalledConsumerFillsOneDisk/to-the-last-byte` lets another program take all that is free on a 128 MB disk, with 300,000 meters.
+It failed once tables grew, and for a while ran with 100,000, which hid the fault. The room for a copy of the tables was counted but
+not held, so the other program took that too. After trimming, the node had 82 of its 97 MB in use, and needed 20 more for a snapshot.
+
+| option | result |
+|---|---|
+| Rewrite the ledger in pieces | On paper. It serves a compaction, but not a snapshot: old and new pieces together are the state at no entry |
+| Erase the old checkpoint first | A crash then leaves a voter with nothing, which is the bad disk that a group bears only once |
+| A ballast that is released when the disk is full | The other program takes that next |
+| **A spare file that is lent to one rewrite at a time** | Chosen. The old copy's room then refills it, so it is free only for the moment of a rewrite |
+
+It is as large as the largest shard's ledger and tombstones, and is reserved, never written. Resuming takes twice the reserve in
+readings to trim, whatever the fleet. A program that goes on taking whatever is freed still keeps the node out. With room to spare nobody borrows, so
+snapshots are still saved four at a time.
+
+That alone was not enough:
+
+- A ledger may be 1.75 times its tables, which here is most of the disk. On a filling disk the limit is now 1/32 over, for more writing.
+- Free space jumped by a whole copy whenever room passed between the spare and the file system. A measurement that overlaps that is now dropped.
+- Trims and rewrites still moved the node in and out of "full" every second, and its shards followed. One run had verdicts after 10.4 s and
+  acknowledgements after 30 s. A node now stays unfit to lead for 5 s after its disk was full.
+- The simulation found an older stall. Between "refuses reports" and "stops copying" the log stands still, so no checkpoint came,
+  and nothing after the last could be trimmed. Two such nodes refused for good. A node that refuses and whose log has stopped now makes checkpoints.
+
+With 300,000 meters the node was ready 2.3 and 2.9 s after the consumer began to catch up, in two runs, and no verdict took over 6.6 s. It was not
+run with 27M. There a copy is about 0.2 GB on 48 shards, a fifth of the reserve; in the test it is 2.4 times the reserve.
+
+Left: on a simulated disk of 5.5 MB, a quarter of the least that is supported, the entries in flight to a replica that resumes
+overran the reserve in 2 of 14 runs, and its log then left no room for a checkpoint.

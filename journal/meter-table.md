@@ -56,7 +56,7 @@ two frames' MICs is kept to tell the two apart. It only chooses the verdict's re
 | Digests of its last frames | 2 MB a shard, or 8 bytes a session if that is more |
 | Its unused counters behind those 128 | 38 bytes for a jump, or for the holes among 128 counters. An outage's are kept for at least 7 days, if the shard has room: 1 to 4 for each session, and 128 for any one |
 | Its listing in the meter's home shard, chosen by EUI, which orders re-keys for `internal/core/registry` | 16 bytes, and about 6 of index |
-| A tombstone | 18 bytes, and about 6 of index |
+| A tombstone | 18 bytes on disk, and a thousandth of that in memory |
 | Accounts of delivered, rescued and lost readings | 1 MB a shard, and at most 1.5 MB up to 2,700 stations |
 | A held copy | at most 240 bytes, for a few seconds |
 | A consumer's position, holder and spans in doubt | small |

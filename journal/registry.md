@@ -65,7 +65,5 @@ the join, and a node killed: each of the 1,600 readings is delivered once (`test
 
 ## Left open
 
-- Rows are never deleted: each join costs 96 bytes and their index entries for good, and a re-key
-  handles all of the meter's earlier sessions.
 - If two new sessions of one meter are put at the same moment, the earlier may stay accepted until the next put.
 - A client that sends no ticket is dated when a node reads its call, which a paused node may do late.

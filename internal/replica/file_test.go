@@ -65,7 +65,7 @@ func TestACrashOrAFullDiskLeavesTheOldCheckpointOrTheNew(t *testing.T) {
 			disk.Crash()
 			got, err := readState(disk.Mount(loop.System), path)
 			isNew, isOld := bytes.Equal(got, body), bytes.Equal(got, durable)
-			if err != nil || !isNew && !(isOld && (crashed || failure != nil)) {
+			if finished := !crashed && failure == nil; err != nil || !isNew && (finished || !isOld) {
 				t.Fatalf("seed %d, round %d: %d bytes came back: %v", seed, round, len(got), err)
 			}
 			durable = got

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -57,14 +57,14 @@ func (s *State) exhume(found *control.Exhumed) {
 type Inquiry struct {
 	command []byte
 	spills  uint64
-	sought  map[uint32][]sought // by address
+	sought  []sought
 }
 
 // sought is a session that is not live.
 type sought struct {
-	shortID uint32
-	print   keyPrint // only of a put
-	found   tombstone
+	addr, shortID uint32
+	print         keyPrint // only of a put
+	found         tombstone
 }
 
 // Inquire returns nil if an encoded command is ready for Execute.
@@ -74,16 +74,16 @@ func (l *Leader) Inquire(encoded []byte) *Inquiry {
 	if !s.HasSpilled() || command.UnmarshalVT(encoded) != nil || !asksAboutTombstones(&command) || command.Exhumed != nil {
 		return nil
 	}
-	q := &Inquiry{command: encoded, spills: s.spills, sought: map[uint32][]sought{}}
+	q := &Inquiry{command: encoded, spills: s.spills}
 	for _, m := range command.GetPut().GetMeters() {
 		id := SessionID(m)
 		if r, stored := s.rowOf(m, id); !stored || session(s.sessions.at(r)).is(flagEnded) {
-			q.sought[m.DevAddr] = append(q.sought[m.DevAddr], sought{shortID: ShortID(id), print: printOf(frame.DevAddr(m.DevAddr), m.NwkSKey)})
+			q.sought = append(q.sought, sought{addr: m.DevAddr, shortID: ShortID(id), print: printOf(frame.DevAddr(m.DevAddr), m.NwkSKey)})
 		}
 	}
 	for _, ref := range command.GetDescribe().GetRefs() {
 		if _, stored := s.lookUp(ref); !stored {
-			q.sought[ref.DevAddr] = append(q.sought[ref.DevAddr], sought{shortID: ref.ShortId})
+			q.sought = append(q.sought, sought{addr: ref.DevAddr, shortID: ref.ShortId})
 		}
 	}
 	return q
@@ -96,21 +96,27 @@ type Finder interface {
 
 // Answer returns the command, ready for Execute. It may run on any goroutine.
 func (q *Inquiry) Answer(from Finder) ([]byte, error) {
-	addrs := slices.Sorted(maps.Keys(q.sought))
-	err := from.Find(q.spills, addrs, func(r *archive.Record) {
-		at := q.sought[le.Uint32(r[:])]
-		for i := range at {
-			at[i].consider(r[:])
+	slices.SortFunc(q.sought, func(a, b sought) int { return cmp.Compare(a.addr, b.addr) })
+	addrs := make([]uint32, len(q.sought))
+	for i, one := range q.sought {
+		addrs[i] = one.addr
+	}
+	first := 0 // of those at the last tombstone's address
+	err := from.Find(q.spills, slices.Compact(slices.Clone(addrs)), func(r *archive.Record) {
+		addr := le.Uint32(r[:])
+		if addrs[first] != addr {
+			first, _ = slices.BinarySearch(addrs, addr)
+		}
+		for i := first; i < len(addrs) && addrs[i] == addr; i++ {
+			q.sought[i].consider(r[:])
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
 	exhumed := &control.Exhumed{Spills: q.spills}
-	for _, addr := range addrs {
-		for _, one := range q.sought[addr] {
-			exhumed.Tombstones = append(exhumed.Tombstones, one.found...)
-		}
+	for _, one := range q.sought {
+		exhumed.Tombstones = append(exhumed.Tombstones, one.found...)
 	}
 	// Two encoded messages, one after the other, are read as one.
 	return slices.Concat(q.command, control.Encode(&control.Command{Exhumed: exhumed})), nil

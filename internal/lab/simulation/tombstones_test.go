@@ -77,7 +77,8 @@ func (c *cluster) comeAndGo() {
 			c.sendClean(l)
 		}
 		for _, l := range lodgers {
-			for c.nextCounter(l) != l.fcnt && loop.Sleep(c.ctx, c.clients, 100*ms) {
+			for c.nextCounter(l) != l.fcnt && c.ctx.Err() == nil {
+				loop.Sleep(c.ctx, c.clients, 100*ms)
 			}
 		}
 		c.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {

@@ -76,7 +76,7 @@ func damageAlerts(set *Set) []string {
 	if numbers == nil {
 		return nil
 	}
-	return []string{fmt.Sprintf("Feed files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers)}
+	return []string{fmt.Sprintf("Feed or tombstone files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers)}
 }
 
 // keptAlerts warns, for the shards that this node leads, before any kept frame is lost.
