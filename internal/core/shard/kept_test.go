@@ -401,8 +401,8 @@ func TestOneStationCannotTakeAnothersRoom(t *testing.T) {
 	if k := r.state.Kept(); k.Bytes > room/2 || k.Bytes < room/2-200 || k.Waiting+k.Dropped != flood || k.Heaviest != 1 || k.Claimed() < room-400 {
 		t.Fatalf("%+v", k)
 	}
-	if held := int(r.state.totals.held); held != r.leader.MaxHeld/4 {
-		t.Errorf("%d are held, which leaves damaged copies too little", held)
+	if held := int(r.state.totals.held); held != r.leader.MaxHeld/4 || held+len(r.verdicts) != flood {
+		t.Errorf("%d are held beside damaged copies, and %d judged", held, len(r.verdicts))
 	}
 	for fcnt := range uint32(200) {
 		r.offerFrom(2, r.heard(honest, fcnt, 0))
