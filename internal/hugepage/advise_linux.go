@@ -2,6 +2,7 @@ package hugepage
 
 import (
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,11 +13,19 @@ var collapses = sync.OnceValue(func() bool {
 	return errno == 0
 })
 
-// advise is for older kernels alone, because the advice outlasts the array: the
-// kernel fills again what the runtime has given back, at 50 MB a minute. It is
-// only a hint. Go aligns a large allocation to a page, as the call needs.
+// advise gives huge pages to the parts of a new array that have never been touched, and leaves
+// the rest to CollapseHeap. Only an older kernel gets lasting advice, because that outlasts
+// the array: the kernel fills again what the runtime has given back, at 50 MB a minute.
 func advise(memory []byte) {
 	if !collapses() {
-		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Go aligns a large allocation to a page, as this needs
+		return
+	}
+	start := uintptr(unsafe.Pointer(&memory[0]))
+	for page := range pagesIn(start, start+uintptr(len(memory))) {
+		if onRequest() && eighthsInUse(page) == 0 {
+			memory[page-start] = 0 // there must be something to collapse
+			collapse(page)
+		}
 	}
 }

@@ -3,7 +3,9 @@ package hugepage
 import (
 	"bytes"
 	"context"
+	"iter"
 	"os"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -16,15 +18,23 @@ import (
 const (
 	collapseEvery = 2 * time.Second
 	// The runtime breaks a huge page up when it returns part of it, so all are looked at again after so many passes.
-	rememberFor = 30
+	rememberFor = 300
+	// A collapse is followed by a rest this many times as long. One can take 7 ms in a
+	// virtual machine, whose host must first find the memory.
+	restFor = 50
 )
 
-// CollapseHeap moves the well-filled parts of the process's memory to huge pages until ctx
-// ends, on a system that gives them only to those who ask. Advising the heap instead would
-// fill its gaps, and make whoever touches a new page wait while the kernel finds a huge one.
-func CollapseHeap(ctx context.Context) {
+// onRequest reports whether the system gives huge pages to those who ask, and to no others.
+var onRequest = sync.OnceValue(func() bool {
 	setting, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
-	if !bytes.Contains(setting, []byte("[madvise]")) {
+	return bytes.Contains(setting, []byte("[madvise]"))
+})
+
+// CollapseHeap moves the well-filled parts of the process's memory to huge pages until ctx
+// ends. Advising the heap instead would fill its gaps, and make whoever touches a
+// new page wait while the kernel finds a huge one.
+func CollapseHeap(ctx context.Context) {
+	if !onRequest() {
 		return
 	}
 	asked, passes := map[uintptr]bool{}, 0
@@ -33,32 +43,51 @@ func CollapseHeap(ctx context.Context) {
 		if passes%rememberFor == 0 {
 			clear(asked)
 		}
-		eachFilled(func(page uintptr) {
-			if !asked[page] && ctx.Err() == nil {
+		for page := range heapPages {
+			if !asked[page] && ctx.Err() == nil && eighthsInUse(page) >= 7 {
 				asked[page] = true
-				_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, pageBytes, unix.MADV_COLLAPSE) // only a hint
+				began := time.Now()
+				collapse(page)
+				loop.Sleep(ctx, loop.System, restFor*time.Since(began))
 			}
-		})
+		}
 	})
 }
 
-// eachFilled visits the places for huge pages of which seven eighths are in use.
-func eachFilled(visit func(page uintptr)) {
+// collapse is only a hint.
+func collapse(page uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, pageBytes, unix.MADV_COLLAPSE)
+}
+
+func heapPages(yield func(page uintptr) bool) {
 	self, err := procfs.Self()
 	if err != nil {
 		return
 	}
 	mappings, _ := self.ProcMaps()
-	resident := make([]byte, pageBytes/os.Getpagesize())
 	for _, m := range mappings {
-		if m.Inode != 0 || !m.Perms.Write {
-			continue
-		}
-		for page := (m.StartAddr + pageBytes - 1) &^ (pageBytes - 1); page+pageBytes <= m.EndAddr; page += pageBytes {
-			_, _, errno := unix.Syscall(unix.SYS_MINCORE, page, pageBytes, uintptr(unsafe.Pointer(&resident[0])))
-			if errno == 0 && 8*bytes.Count(resident, []byte{0}) <= len(resident) {
-				visit(page)
+		for page := range pagesIn(m.StartAddr, m.EndAddr) {
+			if m.Inode == 0 && m.Perms.Write && !yield(page) {
+				return
 			}
 		}
 	}
+}
+
+// pagesIn yields the places for huge pages between two addresses.
+func pagesIn(start, end uintptr) iter.Seq[uintptr] {
+	return func(yield func(uintptr) bool) {
+		for page := start + -start%pageBytes; page+pageBytes <= end; page += pageBytes {
+			if !yield(page) {
+				return
+			}
+		}
+	}
+}
+
+func eighthsInUse(page uintptr) int {
+	var space [pageBytes >> 12]byte
+	resident := space[:pageBytes/os.Getpagesize()]
+	_, _, _ = unix.Syscall(unix.SYS_MINCORE, page, pageBytes, uintptr(unsafe.Pointer(&resident[0]))) // or none counts
+	return 8 * (len(resident) - bytes.Count(resident, []byte{0})) / len(resident)
 }

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestOnlyWellFilledPagesAreCollapsed(t *testing.T) {
+func TestTheHeapsPagesAreFoundWithHowFullTheyAre(t *testing.T) {
 	memory, err := unix.Mmap(-1, 0, 4*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		t.Fatal(err)
@@ -20,13 +20,13 @@ func TestOnlyWellFilledPagesAreCollapsed(t *testing.T) {
 	for i, used := range []int{pageBytes / 2, pageBytes * 15 / 16, 0} {
 		copy(pages[i*pageBytes:], slices.Repeat([]byte{1}, used))
 	}
-	var filled []uintptr
-	eachFilled(func(page uintptr) {
+	var eighths []int
+	for page := range heapPages {
 		if page >= start && page < start+3*pageBytes {
-			filled = append(filled, (page-start)/pageBytes)
+			eighths = append(eighths, eighthsInUse(page))
 		}
-	})
-	if !slices.Equal(filled, []uintptr{1}) {
-		t.Errorf("the filled pages are %v, want only page 1", filled)
+	}
+	if !slices.Equal(eighths, []int{4, 7, 0}) {
+		t.Errorf("the pages have %v eighths in use, want 4, 7 and 0", eighths)
 	}
 }
