@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -23,6 +24,10 @@ const (
 	largeBatchBytes  = 512 << 10
 	heldUp, largeFor = 10 * time.Millisecond, 5 * time.Second
 )
+
+// Streams that have over farBehind records to read take turns, one for each core. If hundreds
+// were ready to run, every heartbeat and report would wait for a time slice of each.
+const farBehind = 1 << 15
 
 // batch is an api.ReadingBatch or api.VerdictBatch whose records are encoded
 // already. A message's fields may come in any order, so they go first.
@@ -52,27 +57,8 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	b.records = b.records[:0]
-	size := batchBytes
-	if f.server.now() < f.largeUntil {
-		size = largeBatchBytes
-	}
-	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
-		run, err := f.take(limit)
-		if err != nil {
-			return false, err
-		}
-		if run.First >= run.End {
-			break
-		}
-		if f.feed == f.Verdicts {
-			b.records, err = f.appendVerdicts(b.records, run)
-		} else {
-			b.records, err = f.appendReadings(b.records, run)
-		}
-		if err != nil {
-			return false, status.Error(codes.Internal, err.Error())
-		}
+	if err := f.fill(b, limit); err != nil {
+		return false, err
 	}
 	if len(b.records) == 0 && !due && !jumped {
 		return false, nil
@@ -92,6 +78,34 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 		f.largeUntil = now + largeFor
 	}
 	return true, err
+}
+
+// fill gives a batch the next records that lie before limit.
+func (f *follower) fill(b *batch, limit uint64) error {
+	if f.feed.End() > f.offset+farBehind {
+		loop.Await(f.server.cfg.Process, f.server.catchingUp)
+		defer f.server.catchingUp.Release()
+	}
+	b.records = b.records[:0]
+	size := batchBytes
+	if f.server.now() < f.largeUntil {
+		size = largeBatchBytes
+	}
+	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
+		run, err := f.take(limit)
+		if err != nil || run.First >= run.End {
+			return err
+		}
+		if f.feed == f.Verdicts {
+			b.records, err = f.appendVerdicts(b.records, run)
+		} else {
+			b.records, err = f.appendReadings(b.records, run)
+		}
+		if err != nil {
+			return status.Error(codes.Internal, err.Error())
+		}
+	}
+	return nil
 }
 
 func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error) {

@@ -141,3 +141,50 @@ func TestAStreamKeepsUpThoughEachSendWaits(t *testing.T) {
 		t.Error("the stream fell behind")
 	}
 }
+
+func TestStreamsThatAreFarBehindTakeTurns(t *testing.T) {
+	const cores, streams = 2, 20
+	world := virtual.NewWorld(1)
+	process := world.NewProcess()
+	records := feed.New(t.TempDir(), feed.Options{})
+	defer records.Close()
+	verdict := new(shard.Finding{Reason: api.Reason_REASON_NOISE}).Append(shard.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
+	for range 2 * farBehind {
+		records.Append(verdict)
+	}
+	records.Publish()
+	var reading, most, done int
+	slowly := func() bool { // a stream asks this after each read
+		reading++
+		most = max(most, reading)
+		loop.Sleep(context.Background(), process, time.Millisecond)
+		reading--
+		return true
+	}
+	s := New(Config{Process: process, Cores: cores, Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
+		return &Replica{Verdicts: records.Numbered(), InTouch: slowly, Replaced: func() bool { return false }}, nil
+	}})
+	readAtOnce := func(offset uint64) int {
+		most, done = 0, 0
+		for range streams {
+			process.Go(func() {
+				f, _ := s.newFollower(0, true)
+				f.offset = offset
+				if err := f.fill(new(batch), math.MaxUint64); err != nil {
+					t.Error(err)
+				}
+				done++
+			})
+		}
+		if !world.Run(time.Minute, func() bool { return done == streams }) {
+			t.Fatal("a stream never had its turn")
+		}
+		return most
+	}
+	if got := readAtOnce(0); got != cores {
+		t.Errorf("%d streams caught up at once on %d cores", got, cores)
+	}
+	if got := readAtOnce(records.End() - 1); got != streams {
+		t.Errorf("only %d of %d streams that keep up read at once", got, streams)
+	}
+}

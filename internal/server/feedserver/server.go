@@ -32,6 +32,8 @@ type Config struct {
 	Node     uint32
 	Shards   control.Shards
 	Topology func() *api.Topology
+	// Cores is how many the node has.
+	Cores int
 	// Replica returns this node's replica of a shard if it is fit to answer,
 	// and otherwise a gRPC status.
 	Replica func(shard uint32) (*Replica, error)
@@ -55,12 +57,13 @@ type Server struct {
 
 	beat, slowBeat beat
 	beats          int
+	catchingUp     loop.Lock
 }
 
 // New returns a server, whose streams move only on its beats.
 func New(cfg Config) *Server {
 	cfg.Process = cmp.Or(cfg.Process, loop.System)
-	s := &Server{cfg: cfg}
+	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores))}
 	s.beat.next.Store(new(make(chan struct{})))
 	s.slowBeat.next.Store(new(make(chan struct{})))
 	return s
