@@ -20,6 +20,10 @@ import (
 //
 // A node that has been calm has not shown what it can do. So for the first
 // graceFor of a rush its limit is at least rushLimit, unless it was lately full.
+//
+// A failover or a pause leaves a queue that drains by itself, and a refusal would only
+// delay those reports more. So live reports may exceed the limit by half, until the load has
+// been over it for peakFor. It must then be under it for peaksApart times as long.
 const (
 	queueFor      = timing.Queue
 	nearTrip      = 50 * time.Millisecond
@@ -31,6 +35,8 @@ const (
 	fullLasts     = 2 * time.Second
 	strainedAfter = 200 * time.Millisecond
 	strainLasts   = time.Second
+	peakFor       = time.Second
+	peaksApart    = 4
 	highestLimit  = 262_144
 )
 
@@ -42,6 +48,7 @@ type Gauge struct {
 	limit    atomic.Int64
 	trip     atomic.Int64 // a time.Duration
 	strained atomic.Bool
+	mayPeak  atomic.Bool
 
 	rate                   float64
 	acked                  uint64
@@ -49,6 +56,7 @@ type Gauge struct {
 	earned                 int64 // the limit, by the rate alone
 	calmAt, fullUntil      time.Duration
 	lightAt, strainedUntil time.Duration
+	updatedAt, patience    time.Duration
 }
 
 // Begin gives a node that starts the limit of one that has been calm.
@@ -82,6 +90,20 @@ func (g *Gauge) Update(now time.Duration, depths []int, acked uint64) {
 		g.strainedUntil = now + strainLasts
 	}
 	g.strained.Store(now < g.strainedUntil)
+	g.timePeak(now, load >= g.limit.Load())
+}
+
+func (g *Gauge) timePeak(now time.Duration, over bool) {
+	elapsed := min(now-g.updatedAt, rateEvery) // a pause of this node is no standing queue
+	g.updatedAt = now
+	if over {
+		g.patience = max(g.patience-elapsed, 0)
+	} else {
+		g.patience = min(g.patience+elapsed/peaksApart, peakFor)
+	}
+	if g.patience == 0 || g.patience == peakFor {
+		g.mayPeak.Store(g.patience > 0)
+	}
 }
 
 // Add counts reports that have just been taken.
@@ -97,6 +119,9 @@ func (g *Gauge) Allows(own, streams int, backlog bool) bool {
 	load, limit := g.load.Load(), g.limit.Load()
 	if backlog {
 		return load < limit/2
+	}
+	if g.mayPeak.Load() {
+		limit += limit / 2
 	}
 	return Quota[int64]{Limit: 2 * limit, Used: load}.Allows(int64(own * streams))
 }

@@ -49,3 +49,29 @@ func TestAHiccupIsNoStrain(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestAPassingPeakIsTakenAndAStandingQueueIsNot(t *testing.T) {
+	const ms, rate, limit = time.Millisecond, 20_000, 10_000
+	g, now := &Gauge{}, time.Duration(0)
+	for i, step := range []struct {
+		lasts  time.Duration
+		load   int
+		allows bool
+	}{
+		{5 * time.Second, limit / 2, true},
+		{800 * ms, limit * 14 / 10, true},
+		{20 * ms, limit * 16 / 10, false},
+		{300 * ms, limit * 11 / 10, false},
+		{2 * time.Second, limit * 9 / 10, true},
+		{20 * ms, limit * 11 / 10, false}, // it is hovering at the limit
+		{4 * time.Second, limit / 2, true},
+		{20 * ms, limit * 14 / 10, true},
+	} {
+		for end := now + step.lasts; now < end; now += 20 * ms {
+			g.Update(now, []int{step.load}, uint64(rate*now.Seconds()))
+		}
+		if g.Allows(2*limit, 1, false) != step.allows || g.Allows(0, 1, true) && step.load > limit/2 {
+			t.Errorf("step %d: want a heavy stream allowed: %t, and backlog refused", i, step.allows)
+		}
+	}
+}
