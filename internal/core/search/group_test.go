@@ -22,14 +22,15 @@ func TestACopyMayBeForgottenDuringItsSearch(t *testing.T) {
 	report := shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 1, 0)
 	p.Add(&Copy{Report: report, Referred: make([]infer.Sender, 1)})
 	slow, other := p.NewWorker(), p.NewWorker()
-	j, ok := slow.next(job{})
-	if !ok {
+	slow.exchange()
+	if slow.hand.left() != 1 {
 		t.Fatal("the copy is not searched")
 	}
+	g := slow.hand.next().copy.group
 	now += time.Minute
-	other.next(job{})
-	j.copy.group.match, j.match = &infer.Match{Likeness: history.Certain}, noMatch
-	if _, ok := slow.next(j); ok || len(j.copy.group.copies) > 0 {
+	other.exchange()
+	g.match = &infer.Match{Likeness: history.Certain}
+	if slow.Step() || len(g.copies) > 0 {
 		t.Error("a group that has no copies is searched")
 	}
 }

@@ -43,8 +43,8 @@ func TestAPoolIsPressedWhileItsWorkersAreShortOfTime(t *testing.T) {
 
 func TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
-		r.locked(func() { r.cost["quick"] = 10 * time.Millisecond })
-		for range 350 * nodes { // 3.5 s of work
+		r.locked(func() { r.cost["quick"] = time.Millisecond })
+		for range 3500 * nodes { // 3.5 s of work
 			r.hear(1, r.garble(r.send(frame.Lean), 10, 11))
 		}
 		for _, step := range []struct {
@@ -58,7 +58,7 @@ func TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched(t *testing.T) {
 				}
 			}
 		}
-		if len(r.delivered) != 350*nodes || r.strays > 10 {
+		if len(r.delivered) != 3500*nodes || r.strays > 100 {
 			t.Errorf("%d delivered, and %d strays", len(r.delivered), r.strays)
 		}
 	})

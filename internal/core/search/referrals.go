@@ -32,18 +32,17 @@ func (p *Pool) claim(c *Copy) bool {
 	return c.claimed
 }
 
-// noteSenders copies out what identify needs of a group. p.mu must be held.
-func (w *Worker) noteSenders(g *group) {
-	w.senders, w.unsought = w.senders[:0], w.unsought[:0]
+// noteSenders copies out what identify needs of a group. The pool's lock must be held.
+func (t *task) noteSenders(g *group, pressed bool) {
 	for _, c := range g.copies {
 		for _, s := range c.senders() {
-			if !slices.ContainsFunc(w.senders, func(other infer.Sender) bool { return other.Addr == s.Addr && other.AppKey == s.AppKey }) {
-				w.senders = append(w.senders, s)
+			if !slices.ContainsFunc(t.senders, func(other infer.Sender) bool { return other.Addr == s.Addr && other.AppKey == s.AppKey }) {
+				t.senders = append(t.senders, s)
 			}
 		}
 		// A foreign frame is a meter's only if its end was hit, and then its address seldom is too.
-		if c.unmatched && c.Suspect != nil && (!c.Suspect.Foreign || !w.Pressed()) {
-			w.unsought = append(w.unsought, c)
+		if c.unmatched && c.Suspect != nil && (!c.Suspect.Foreign || !pressed) {
+			t.unsought = append(t.unsought, c)
 		}
 		c.unmatched = false
 	}

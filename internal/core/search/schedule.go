@@ -7,7 +7,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -57,9 +56,7 @@ const (
 type job struct {
 	copy   *Copy // of the group
 	effort repair.Effort
-	late   time.Duration
-	likely bool         // once done: it gave a candidate that will probably hold
-	match  *infer.Match // once done
+	due    time.Duration
 }
 
 // schedule decides which group is searched next, and how hard.
@@ -90,7 +87,7 @@ func (s *schedule) add(g *group, l lane, now time.Duration) {
 }
 
 // after queues the Full search that follows a Quick one.
-func (s *schedule) after(j job, now time.Duration) {
+func (s *schedule) after(j job, likely bool, now time.Duration) {
 	g := j.copy.group
 	named := g.certain() || slices.ContainsFunc(g.copies, (*Copy).showsMeter)
 	strong := j.copy.Report.Layout(s.cfg.Format).Profile() == frame.Strong
@@ -108,7 +105,7 @@ func (s *schedule) after(j job, now time.Duration) {
 	if !strong {
 		price = leanEagerPrice
 	}
-	if named && !j.likely && g.fulls < maxFulls-1 && !s.load.pressed.Load() && s.eager.AllowN(instant(now), price) {
+	if named && !likely && g.fulls < maxFulls-1 && !s.load.pressed.Load() && s.eager.AllowN(instant(now), price) {
 		s.add(g, eagerLane, now)
 	}
 }
@@ -152,7 +149,7 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 						effort = repair.Deep
 					}
 				}
-				return job{copy: c, effort: effort, late: late}, true
+				return job{copy: c, effort: effort, due: now - late}, true
 			}
 		}
 	}

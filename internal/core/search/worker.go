@@ -1,8 +1,6 @@
 package search
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -17,20 +15,14 @@ var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair
 // Worker runs a pool's searches, on one goroutine.
 type Worker struct {
 	*Pool
-	done      job // the last
+	*task     // the one being searched
+	hand      hand
 	steppedAt time.Duration
 	solver    *repair.Solver
 	searcher  *infer.Searcher
 	picker    infer.Picker
 
 	// Scratch for one search.
-	hints      repair.Hints
-	blind      bool // it is worth a search with no sender
-	referred   bool
-	match      *infer.Match
-	senders    []infer.Sender
-	unsought   []*Copy // those not yet looked up in the index of senders
-	voters     []*Copy
 	copies     []repair.Copy
 	reports    []byte
 	candidates [repair.MaxCandidates]control.Candidate
@@ -47,78 +39,78 @@ func (p *Pool) NewWorker() *Worker {
 
 // Step runs the most pressing search, and reports false if none is due.
 func (w *Worker) Step() bool {
-	j, ok := w.next(w.done)
-	if ok {
-		began := w.now()
-		j.likely = w.search(j.copy.ticket, j.effort)
-		j.match = w.match
-		w.cfg.Searched(effortNames[j.effort], w.now()-began)
+	if w.hand.left() == 0 {
+		w.mu.Lock()
+		w.exchange()
+		w.mu.Unlock()
+	} else if w.hand.left() < handSize/2 && w.mu.TryLock() {
+		w.exchange()
+		w.mu.Unlock()
 	}
-	w.done = j
-	return ok
+	return w.searchNext()
 }
 
 // Rest must follow a Step that reported true, if no other will soon.
 func (w *Worker) Rest() {
+	for w.searchNext() {
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.finish(w.done)
-	w.done = job{}
+	w.giveBack()
 }
 
-// finish notes what a search gave, and queues the next. w.mu must be held.
-func (w *Worker) finish(done job) {
-	clear(w.voters)
-	clear(w.senders)
-	clear(w.unsought)
-	if done.copy != nil && done.match.Found() {
-		done.copy.group.match = betterMatch(done.copy.group.match, done.match)
+func (w *Worker) searchNext() bool {
+	if w.hand.left() == 0 {
+		return false
 	}
-	if done.copy != nil && done.effort == repair.Quick && done.copy.group.worthSearching() {
-		w.schedule.after(done, w.now())
-		if !done.likely && !w.Pressed() {
-			w.sendEarly(done.copy.group)
-		}
-	}
+	began := w.now()
+	w.task = w.hand.next()
+	w.likely = w.search(w.copy.ticket, w.effort)
+	w.cfg.Searched(effortNames[w.effort], w.now()-began)
+	return true
 }
 
-// next picks a search to follow the one just done, and notes its copies in
-// w.voters.
-func (w *Worker) next(done job) (job, bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.finish(done)
+// exchange gives back the searches that are done, tends the pool, and takes
+// more. w.mu must be held, here and below.
+func (w *Worker) exchange() {
 	now := w.now()
-	if done.copy != nil {
+	if w.giveBack() {
 		w.load.worked += now - w.steppedAt
 	}
 	w.steppedAt = now
 	w.load.weigh(now, w.cfg.Workers, w.cfg.Busy())
 	w.readInbox(now)
-	w.load.lag(w.schedule.lag(now))
+	w.load.lag(max(w.schedule.lag(now), w.hand.lag(now)))
 	w.sendStrays(now)
 	w.learn(w.solver, now)
-	j, ok := w.schedule.next(now)
-	if !ok {
-		return job{}, false
+	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(now) > takeMoreAfter {
+		j, ok := w.schedule.next(now)
+		if !ok {
+			return
+		}
+		if now-j.due > 5*time.Millisecond {
+			w.cfg.Wake() // one worker is not keeping up
+		}
+		w.prepare(w.hand.add(), j)
 	}
-	if j.late > 5*time.Millisecond {
-		w.cfg.Wake() // one worker is not keeping up
+}
+
+// giveBack notes what each search gave and queues the next. It reports whether there were any.
+func (w *Worker) giveBack() (some bool) {
+	for t := range w.hand.removeDone {
+		g := t.copy.group
+		if t.match.Found() {
+			g.match = betterMatch(g.match, t.match)
+		}
+		if t.effort == repair.Quick && g.worthSearching() {
+			w.schedule.after(t.job, t.likely, w.now())
+			if !t.likely && !w.Pressed() {
+				w.sendEarly(g)
+			}
+		}
+		some = true
 	}
-	g := j.copy.group
-	if j.effort == repair.Quick || g.habits == nil {
-		g.habits = w.habits.Load()
-	}
-	w.hints = w.hintsWith(g.habits)
-	w.match, w.blind, w.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
-	if j.effort == repair.Quick {
-		w.noteSenders(g)
-	}
-	w.voters = slices.DeleteFunc(append(w.voters[:0], g.copies...), func(c *Copy) bool { return !c.votes })
-	if len(w.voters) == 0 { // only echoes are left
-		w.voters = append(w.voters, j.copy)
-	}
-	return j, true
+	return some
 }
 
 // search sends each candidate to the shard that owns its address, and reports
@@ -143,7 +135,7 @@ func (w *Worker) search(t ticket, effort repair.Effort) (likely bool) {
 		w.reports = c.Report.AppendAs(w.reports, layout)
 	}
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range w.searcher.Candidates(layout, w.copies, w.match, w.hints, effort) {
+	for i, c := range w.searcher.Candidates(layout, w.copies, w.match, w.hintsWith(w.task.habits), effort) {
 		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))

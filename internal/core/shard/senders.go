@@ -1,16 +1,15 @@
 package shard
 
 import (
-	"slices"
-
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/infer"
 )
 
 // sendersAt returns the meters at an address that send frames of some size, and
 // whose next reading can be predicted. The result shares nothing with the state.
-func (l *Leader) sendersAt(addr frame.NwkAddr, size int) (senders []infer.Sender) {
-	s := l.state
+func (l *Leader) sendersAt(addr frame.NwkAddr, size int) []infer.Sender {
+	var space [16]infer.Sender
+	s, senders, bytes := l.state, space[:0], 0
 	if l.Models == nil || s.traces.count == 0 {
 		return nil
 	}
@@ -30,10 +29,16 @@ func (l *Leader) sendersAt(addr frame.NwkAddr, size int) (senders []infer.Sender
 		}
 		trace, _, _ := s.traces.at(place)
 		if model := l.Models.For(kind, trace); model != nil {
-			senders = append(senders, infer.Sender{Layout: layout, Addr: m.addr(), Next: m.next(), AppKey: m.appKey(), Trace: slices.Clone(trace), Model: model})
+			senders = append(senders, infer.Sender{Layout: layout, Addr: m.addr(), Next: m.next(), AppKey: m.appKey(), Trace: trace, Model: model})
+			bytes += len(trace)
 		}
 	}
-	return senders
+	traces := make([]byte, 0, bytes)
+	for i := range senders {
+		traces = append(traces, senders[i].Trace...)
+		senders[i].Trace = traces[len(traces)-len(senders[i].Trace):]
+	}
+	return append([]infer.Sender(nil), senders...)
 }
 
 // Consider is for a copy that another shard holds, and that may be from a meter
