@@ -87,6 +87,25 @@ bench_peak() {
 	done
 }
 
+# bench_disk gives the nodes a loop device of their own, and prints what each replica wrote to
+# it and stored in its feeds for a report, in each interval.
+bench_disk() {
+	local dir device
+	dir=$(mktemp -d)
+	truncate -s 200G "$dir/image"
+	mkfs.ext4 -q -E lazy_itable_init=0,lazy_journal_init=0 "$dir/image"
+	mount --mkdir -o loop "$dir/image" "$dir/disk"
+	# shellcheck disable=SC2064 # dir is local
+	trap "umount '$dir/disk' && rm -r '$dir'" EXIT
+	device=$(basename "$(findmnt -no SOURCE "$dir/disk")")
+	TMPDIR=$dir/disk play disk '' normal 20m --timeline "${INTERVAL:-1m}" --payloads "${PAYLOADS:-water}" 2> >(
+		while read -r at _ _ _ _ acked _; do
+			[[ $acked == */s ]] || continue
+			echo "$at ${acked%/s} $(awk '{print $7 * 512}' "/sys/block/$device/stat") $(du -sbc "$dir"/disk/*/*/data/feeds 2>/dev/null | tail -1)"
+		done | awk '{n = 3 * $2 * ($1 - at)} NR > 1 && n {printf "{\"t_s\":%d,\"written\":%.1f,\"stored\":%.1f}\n", $1, ($3 - w) / n, ($4 - s) / n; fflush()} {at = $1; w = $3; s = $4}'
+	)
+}
+
 bench_transport() {
 	for transport in framed grpc; do
 		for linger in 0ms 10ms 25ms; do

@@ -155,11 +155,11 @@ func mendFeeds(ctx context.Context, set *Set) {
 	})
 }
 
-// tableBytes sets the length of the log, as the checkpoints' own size does. Only a quarter
+// tableBytes sets the length of the log, as the checkpoints' own size does. Only a third
 // counts, since a byte of compact entries takes far longer to replay than one of a table to load.
 func tableBytes(set *Set) (total int64) {
 	for _, s := range set.Shards() {
-		total += s.tables.Bytes() / 4
+		total += s.tables.Bytes() / 3
 	}
 	return total
 }
