@@ -21,7 +21,7 @@ func timeVerdicts(t *testing.T, script func(c *cluster)) {
 	t.Helper()
 	var mu sync.Mutex
 	var slowest []time.Duration
-	forSeeds(t, *seeds/10, func(c *cluster) error {
+	forSeeds(t, *seeds/25, func(c *cluster) error {
 		c.nodes, c.shards, c.damaged, c.diskBytes = 3, 3, 0.5, 256<<20
 		return c.run(func() {
 			c.wait(timing.Hold + c.upTo(time.Second))

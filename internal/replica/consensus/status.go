@@ -23,8 +23,7 @@ type Status struct {
 	Current bool
 	// Ready means Current, and voting if it is placed to. Another member may then be stopped.
 	Ready bool
-	// Outpaced means that its disk is slow, and the leader is a node with no such trouble.
-	// However Current it is now, it may fall seconds behind at any moment.
+	// Outpaced means that consumers are better served by the leader, though this replica may be Current.
 	Outpaced bool
 	// Outgoing is the last leader known, while only a planned change of leader keeps the replica from being Ready.
 	Outgoing NodeID
@@ -53,7 +52,7 @@ func (c *Core) Status() Status {
 		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Elections: c.elections, Vouchable: c.vouchable(),
 		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && len(m.all) > 0 && !m.has(c.opts.ID)),
 	}
-	s.Outpaced = c.slow && c.shedding && c.role == raft.StateFollower && c.leader != 0 && c.peer(c.leader).flags&flagShedding == 0
+	s.Outpaced = c.outpaced()
 	if m.joint() {
 		s.Voters = m.electorate()
 	}
@@ -93,6 +92,14 @@ func (c *Core) waitingForLog() string {
 		return fmt.Sprintf("catching up from node %d", c.leader)
 	}
 	return ""
+}
+
+// outpaced says whether this replica is a second behind a sound leader, or on a disk so slow that it may be at any moment.
+func (c *Core) outpaced() bool {
+	if c.role != raft.StateFollower || c.leader == 0 || c.peer(c.leader).flags&flagShedding != 0 {
+		return false
+	}
+	return c.slow && c.shedding || c.applied.Index < c.owed && c.now-c.owedAt > second
 }
 
 // behind says whether a follower lacks many committed entries, or has lacked some for long.

@@ -105,3 +105,19 @@ func TestLeaderOutlastsALostPacketOnLongRoundTrips(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerThatAppliesNothingSoonSaysSo(t *testing.T) {
+	scenario(t, func(w *world) {
+		n := w.follower()
+		n.slowDown(10 * ms)
+		n.backlogged = true
+		w.wait(500 * ms)
+		if n.status().Outpaced {
+			w.fail("a moment's delay sends its consumers away")
+		}
+		w.wait(time.Second)
+		if !n.status().Outpaced {
+			w.fail("it keeps its consumers")
+		}
+	})
+}

@@ -154,7 +154,7 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 	}
 	outpaced := func() bool { return s.Replica.Status().Outpaced }
 	if outpaced() {
-		return nil, status.Errorf(codes.Unavailable, "node %d has a slow disk, and leaves the readers of shard %d to the others", set.env.ID, number)
+		return nil, status.Errorf(codes.Unavailable, "node %d is slow, and leaves the readers of shard %d to the others", set.env.ID, number)
 	}
 	return &feedserver.Replica{
 		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.lacksReadings,
