@@ -13,6 +13,7 @@ import (
 const (
 	slowSync, busySlowSync = timing.DiskSlow, timing.DiskSlowIfBusy
 	slowFactor             = 8
+	waitsInSync            = 4 // for a core
 	slowAfter              = 2 * time.Second
 	slowRemembered         = 10 * time.Second
 )
@@ -31,6 +32,7 @@ func (d Disk) latency() time.Duration { return min(max(d.Fsync, d.Unsynced/4), t
 type slowness struct {
 	lagging time.Duration // for how long it has looked slow, without a break
 	left    time.Duration // for how long it still counts as slow
+	held    time.Duration // the process's longest recent wait for a core
 }
 
 func (s *slowness) judge(o *Observations, passed time.Duration) (slow bool) {
@@ -39,7 +41,9 @@ func (s *slowness) judge(o *Observations, passed time.Duration) (slow bool) {
 		slower = slower || mine > slowSync && mine.Microseconds()/slowFactor > int64(peer.FsyncUs)
 	}
 	s.lagging += passed
-	if !slower || o.Busy && mine < busySlowSync && s.left == 0 {
+	s.held = max(min(o.Held, busySlowSync/waitsInSync), s.held-s.held/16)
+	busy := o.Busy || mine < waitsInSync*s.held // its own stations may be few, and its followers' work too much
+	if !slower || busy && mine < busySlowSync && s.left == 0 {
 		s.lagging = 0
 	}
 	s.left = max(0, s.left-passed)

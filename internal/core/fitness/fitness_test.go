@@ -153,6 +153,18 @@ func TestACrowdedNodeSendsAwayAFewStationsAtATime(t *testing.T) {
 	}
 }
 
+func TestSyncsThatWaitForACoreAreNoSlowDisk(t *testing.T) {
+	r := newRig()
+	r.Disk.Fsync, r.Held, r.Alive = time.Second/3, time.Second/10, map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
+	if r.after(10 * time.Second).Shed {
+		t.Error("a starved node gives its groups to the others")
+	}
+	r.Held = time.Second / 50
+	if !r.after(3 * time.Second).Shed {
+		t.Error("a little lateness excuses a slow disk")
+	}
+}
+
 func TestASlowDiskIsNotExcusedByTheLoadThatItCauses(t *testing.T) {
 	r := newRig()
 	r.Disk.Fsync, r.Alive = time.Second/3, map[uint32]*control.Beacon{2: {FsyncUs: 2000}}
