@@ -87,22 +87,8 @@ func TestDeadlineUnderOverload(t *testing.T) {
 		for _, m := range c.active() {
 			m.life.StepCost = 500*time.Microsecond + c.upTo(3*ms)
 		}
-		terms := c.terms()
 		c.wait(timing.Deadline)
-		if elections := c.terms() - terms; elections > 0 {
-			c.fail("%d elections", elections)
-		}
 	})
-}
-
-// terms adds up those of the shards.
-func (c *cluster) terms() (sum uint64) {
-	var s *api.NodeStatus
-	c.await("a status", patience, func() bool { s = c.statusOf(c.anyMachine()); return s != nil })
-	for _, r := range s.Replicas[:c.shards] {
-		sum += r.Term
-	}
-	return sum
 }
 
 func TestDeadlineWhenFeedsRotBesideAnOutage(t *testing.T) {

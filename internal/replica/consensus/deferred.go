@@ -18,6 +18,7 @@ type deferral struct {
 	unapplied []*pb.Message
 	// deferring holds from the first entry that had to wait, until none does.
 	deferring bool
+	appliedAt ticks
 }
 
 func (c *Core) applyWhatFits() {
@@ -28,6 +29,7 @@ func (c *Core) applyWhatFits() {
 		}
 		m := c.unapplied[0]
 		c.unapplied = append(c.unapplied[:0], c.unapplied[1:]...)
+		c.appliedAt = c.now
 		c.apply(m)
 	}
 	c.deferring = c.deferring && c.applied.Index < c.commit
@@ -42,8 +44,9 @@ func (c *Core) evictable() uint64 {
 }
 
 // relief returns the voter that should take over from a leader that cannot apply, if any.
+// One that is only overloaded soon applies some more, and meanwhile refuses reports.
 func (c *Core) relief() NodeID {
-	if !c.deferring || c.now < c.nextHandover {
+	if !c.deferring || c.now < c.nextHandover || !c.shedding && c.now-c.appliedAt < stalledAfter {
 		return 0
 	}
 	return first(c.members.voters, c.usable)

@@ -121,3 +121,22 @@ func TestFollowerThatAppliesNothingSoonSaysSo(t *testing.T) {
 		}
 	})
 }
+
+// On an overloaded node syncs look slow, and feeds are written late.
+func TestLeaderThatAppliesInBurstsKeepsItsGroup(t *testing.T) {
+	scenario(t, func(w *world) {
+		terms, leader := w.counts.terms, w.leader()
+		leader.slowDown(10 * ms)
+		for range 5 {
+			leader.backlogged = true
+			w.wait(w.upTo(1500 * ms))
+			leader.backlogged = false
+			w.wait(100 * ms)
+		}
+		if w.counts.terms != terms {
+			w.fail("the leader changed")
+		}
+		leader.backlogged = true
+		w.await("its relief", 3*time.Second, func() bool { return w.counts.terms != terms })
+	})
+}
