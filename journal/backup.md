@@ -31,6 +31,12 @@ used since the backup is open again, and a station that was cut off still has it
 A meter that joined after the backup has no row to mark. It gets the row of an ended session, with no keys, which a
 later import revives. `restore` refuses to run without the table unless told to accept repeats.
 
+## Kafka as a witness
+
+A topic is divided by meter, and a restore goes by shard. One pass of the topic for each shard would read it 48 times, and a day of 27M meters in memory
+would take 60 GB. So one pass sorts the readings into a file for each shard. It starts ten minutes before the backup's time, by the forwarder's clock. That clock is
+not trusted: the cursors say how many readings each shard must have, and a restore that finds fewer stops. It writes nothing to Kafka, so a rehearsal fences no forwarder.
+
 ## Details
 
 - **A second restore from one backup.** The table's cursors are then of an era that the backup never saw. A fork of no

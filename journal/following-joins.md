@@ -33,6 +33,11 @@ The server's counter closes everything below it for a new meter, including first
 instead would make the next frame a jump, which waits for a second. A session under 128 frames old is put twice in one call,
 from 0 and then from the counter, which gives both. A meter that is older when first seen starts at the server's counter.
 
+## Two traps
+
+The state file's default name was fixed, and the file holds the name at the broker. Two syncs started in one directory would have cut each other off there,
+so the name now depends on the server and applications. And `--ca` with an `http://` URL was ignored, which looked secure and was not. It is refused. The mocks now speak only TLS.
+
 ## Left out
 
 - Removing meters that the server no longer lists. Paging by offset can skip a device, and ChirpStack answers alike for a deleted device and a wrong key.

@@ -14,6 +14,9 @@ sees, so it commits a record of its own, and reads up to that. That commit also 
 
 With `--share`, two splits would give one shard two transactional ids, and neither would fence the other. So it is refused.
 
+New topics first took the brokers' default of replicas. On a stock broker that is one, and the forwarder confirms what Kafka has committed, so one lost disk
+would have lost readings for good. They now get up to three, of which all but one must have each write.
+
 Neither Debian nor conda-forge has a broker. The test kills the forwarder between its writes and its commit, refuses a
 commit, and wakes a frozen forwarder after another has taken over.
 

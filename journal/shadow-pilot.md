@@ -85,6 +85,25 @@ After those two changes, on seeds 11 and 13 (from `collision/storm/random` on). 
 The pilot is mostly a point or two low. Likely causes, not separated: replayed payloads have today's gaps, which recovery would close; a copy
 that no word matches is counted as a lost reading of its own; and a shorter log teaches fewer habits.
 
+## Damage that grows with the frame
+
+I had called the miss in `collision` a bias that masks of one length cannot show. But one mask does show whether its cause was a single event or one that lasted.
+If it has several bursts of at least two nibbles on average, the blocks that are added now repeat a stretch of it, and are no longer clean.
+
+To try this without a cluster, a storm's `plain` masks were cut to what a gateway reports, fitted to `strong`, and scored: 16,000 random readings, seed 1.
+
+| model | truth | clean blocks | from 4 bursts | from 3 (chosen) |
+|---|---|---|---|---|
+| `collision` | 61.5 | 65.6 | 64.4 | 62.2 |
+| `pulses` | 83.5 | 86.0 | 85.4 | 82.9 |
+| `fading` | 76.0 | 76.4 | 75.7 | 74.4 |
+| `long-bursts` | 70.6 | 72.4 | 72.4 | 72.3 |
+| `bytes` | 89.6 | 90.5 | 90.5 | 90.4 |
+| `scattered` | 92.2 | 90.2 | 90.2 | 90.1 |
+| `neighbour-bins` | 90.3 | 89.2 | 89.2 | 89.2 |
+
+It costs `fading` 2 points, on the safe side.
+
 ## Not checked
 
 Real damage, and so survivorship. Retries saved, beyond a unit test, since simulated meters do not listen for acknowledgements. A cluster

@@ -16,9 +16,8 @@ import (
 
 type pilotCmd struct {
 	connection
-	Since      time.Duration `default:"168h" help:"How far back to look, if the feeds go that far."`
+	Since      since         `default:"7d" placeholder:"WHEN" help:"A span such as 24h, or a day such as 2026-11-30. The default is 7d, if the feeds go that far."`
 	Reports    int           `default:"20000000" help:"About how many reports to read at most. Beyond that, windows of time are sampled."`
-	Seed       uint64        `default:"1" help:"Seed of the sampling."`
 	JSON       bool          `help:"Print one JSON object, with every type and station."`
 	Log        string        `type:"path" placeholder:"FILE" help:"Also write the damage as a reception log, with no keys or readings."`
 	LogProfile frame.Profile `default:"spread" placeholder:"PROFILE" help:"Fit the log's masks to this profile. Only strong differs from the rest."`
@@ -27,7 +26,7 @@ type pilotCmd struct {
 func (c *pilotCmd) Run(ctx context.Context) error {
 	const leastReports = 10_000
 	switch {
-	case c.Since <= pilot.Settling:
+	case time.Since(c.Since.time) <= pilot.Settling:
 		return fmt.Errorf("--since must be over %v, since the newest reports may yet get more copies", pilot.Settling)
 	case c.Reports < leastReports || c.Reports > pilot.MostReports:
 		return fmt.Errorf("--reports must be from %d to %d", leastReports, pilot.MostReports)
@@ -44,7 +43,7 @@ func (c *pilotCmd) Run(ctx context.Context) error {
 	return c.with(func(cluster *client.Client) error {
 		now := time.Now()
 		logf := func(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
-		sample, err := pilot.Take(ctx, cluster, pilot.Options{From: now.Add(-c.Since), To: now.Add(-pilot.Settling), Reports: c.Reports, Seed: c.Seed, Logf: logf})
+		sample, err := pilot.Take(ctx, cluster, pilot.Options{From: c.Since.time, To: now.Add(-pilot.Settling), Reports: c.Reports, Seed: 1, Logf: logf})
 		if err != nil {
 			return err
 		}

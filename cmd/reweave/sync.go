@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"strings"
@@ -33,7 +36,7 @@ type syncFlags struct {
 	Once  bool          `help:"Go round the devices once, and exit."`
 	Rate  int           `default:"1000" help:"Devices a second to ask about in a round."`
 	Every time.Duration `default:"1h" help:"Time from the start of one round to the next."`
-	State string        `default:"reweave-sync.json" type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Each sync needs its own."`
+	State string        `type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Default: reweave-sync-ID.json, with an id for these arguments."`
 	cli.Probe
 	tlsFlags
 }
@@ -51,9 +54,23 @@ func (f *syncFlags) prepare() (config metersync.Config, apiKey string, err error
 	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, Log: slog.Default()}
 	config.Defaults, err = f.ruled()
 	if err == nil {
-		config.Bookmark, err = metersync.OpenBookmark(f.State)
+		config.Bookmark, err = metersync.OpenBookmark(cmp.Or(f.State, f.defaultState()))
 	}
 	return config, apiKey, err
+}
+
+// defaultState keeps two syncs in one directory from sharing a name at the broker, where each would cut the other off.
+func (f *syncFlags) defaultState() string {
+	return fmt.Sprintf("reweave-sync-%08x.json", crc32.ChecksumIEEE(fmt.Append(nil, f.URL, f.Applications)))
+}
+
+// secure gives the TLS settings for the API and one other server, which may be "".
+func (f *syncFlags) secure(other string) (*tls.Config, error) {
+	config, err := f.tls()
+	if config != nil && !strings.HasPrefix(f.URL, "https:") && !strings.HasPrefix(other, "https:") && !strings.HasPrefix(other, "mqtts:") {
+		return nil, errors.New("certificates need a URL that starts with https://, and this one would send keys in the clear")
+	}
+	return config, err
 }
 
 func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
@@ -91,7 +108,7 @@ func (c *syncChirpStackCmd) Run(ctx context.Context) error {
 	if c.MQTT == "" && !c.Once {
 		return errors.New("joins come by MQTT: give the broker with --mqtt, or add --once")
 	}
-	secure, err := c.tls()
+	secure, err := c.secure(c.MQTT)
 	if err != nil {
 		return err
 	}
@@ -125,7 +142,7 @@ type syncThingsStackCmd struct {
 }
 
 func (c *syncThingsStackCmd) Run(ctx context.Context) error {
-	secure, err := c.tls()
+	secure, err := c.secure(c.IdentityServer)
 	if err != nil {
 		return err
 	}

@@ -7,12 +7,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -107,6 +109,14 @@ func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
 	await.Until(t, "every reading to be committed and confirmed", func() bool { return topic.count() >= sent && c.unconfirmed("kafka") == 0 })
 	if topic.count() != sent || strings.Contains(logOf(first), "secret-word") {
 		t.Errorf("%d of %d readings are committed, and the log is:\n%s", topic.count(), sent, logOf(first))
+	}
+
+	admin := kadm.NewClient(must(kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.SASL(scram.Auth{User: "ops", Pass: "secret-word"}.AsSha512Mechanism()))))
+	defer admin.Close()
+	for _, settings := range must(admin.DescribeTopicConfigs(t.Context(), "reweave.readings", "reweave.readings.cursors")) {
+		if !slices.ContainsFunc(settings.Configs, func(c kadm.Config) bool { return c.Key == "min.insync.replicas" && c.MaybeValue() == "2" }) {
+			t.Errorf("%s takes a write that only one broker has", settings.Name)
+		}
 	}
 
 	other := start(t, startCluster(t).forwardArgs(args...)...)

@@ -17,6 +17,7 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -34,25 +35,30 @@ type chirpStack struct {
 	address, brokerAt string
 	api               *grpc.Server
 	broker            *localcluster.Process
+	// brokerTLSAt is for sync, and brokerAt for the mock's own events.
+	brokerTLSAt, pem string
 }
 
 const chirpStackApplication = "17c82e96-be03-4f38-aef3-f83d48582d97"
 
 func newChirpStack(t testing.TB, f *fleet) mock {
-	return &chirpStack{fleet: f, t: t, address: must(localcluster.FreeAddress()), brokerAt: must(localcluster.FreeAddress())}
+	return &chirpStack{fleet: f, t: t, address: must(localcluster.FreeAddress()), brokerAt: must(localcluster.FreeAddress()),
+		brokerTLSAt: must(localcluster.FreeAddress()), pem: newCertificate(t)}
 }
 
 func (c *chirpStack) args() []string {
-	return []string{"chirpstack", "http://" + c.address, strings.ToUpper(chirpStackApplication), "--mqtt", "mqtt://" + c.brokerAt}
+	return []string{"chirpstack", "https://" + c.address, strings.ToUpper(chirpStackApplication), "--mqtt", "mqtts://" + c.brokerTLSAt, "--ca", c.pem}
 }
 
 func (c *chirpStack) start() {
-	c.api = grpc.NewServer(grpc.UnknownServiceHandler(c.serve))
+	c.api = grpc.NewServer(grpc.UnknownServiceHandler(c.serve), grpc.Creds(must(credentials.NewServerTLSFromFile(c.pem, c.pem))))
 	go func(api *grpc.Server, listener net.Listener) { _ = api.Serve(listener) }(c.api, must(net.Listen("tcp", c.address)))
 	host, port, _ := strings.Cut(c.brokerAt, ":")
+	_, tlsPort, _ := strings.Cut(c.brokerTLSAt, ":")
 	program, _ := exec.LookPath("mosquitto")
 	c.broker = start(c.t, cmp.Or(program, "/usr/sbin/mosquitto"), "-c",
-		file(c.t, fmt.Sprintf("user %s\nlistener %s %s\nallow_anonymous true\n", must(user.Current()).Username, port, host)))
+		file(c.t, fmt.Sprintf("user %s\nlistener %s %s\nallow_anonymous true\nlistener %s %[3]s\ncertfile %[5]s\nkeyfile %[5]s\n",
+			must(user.Current()).Username, port, host, tlsPort, c.pem)))
 	await.Until(c.t, "Mosquitto", func() bool {
 		conn, err := net.Dial("tcp", c.brokerAt)
 		return err == nil && conn.Close() == nil

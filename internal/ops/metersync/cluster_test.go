@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -42,6 +43,12 @@ func file(t testing.TB, content string) string {
 	path := filepath.Join(t.TempDir(), "file")
 	check(os.WriteFile(path, []byte(content), 0o600))
 	return path
+}
+
+// newCertificate returns a file with a key, and a certificate for loopback that it has signed itself.
+func newCertificate(t testing.TB) string {
+	return file(t, string(must(exec.Command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=lns",
+		"-addext", "subjectAltName=IP:127.0.0.1", "-keyout", "-").Output())))
 }
 
 var aSecret = regexp.MustCompile(`[[:xdigit:]]{32}|SECRET`)
@@ -272,6 +279,25 @@ func TestWhatCannotBeStoredIsNamed(t *testing.T) {
 			out, ok := once(apiKey)
 			if ok || !regexp.MustCompile(`a later session .* example=(m-00000033|70b3d57e00000021)`).MatchString(out) || !strings.Contains(strings.ToLower(out), "000000000000abcd has the same address") {
 				t.Errorf("%s", out)
+			}
+		})
+	}
+}
+
+func TestNoKeyGoesToAServerThatIsNotVouchedFor(t *testing.T) {
+	for name, server := range mocks {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, server, 5)
+			s.argv[slices.Index(s.argv, "--ca")+1] = newCertificate(t)
+			p := s.sync()
+			await.Until(t, "the cause in the log", func() bool { return strings.Contains(logOf(p), "unknown authority") })
+			if s.sessionOf(meter{}, 1) != nil {
+				t.Error("a meter was loaded")
+			}
+			s.argv[3] = strings.Replace(s.argv[3], "https:", "http:", 1)
+			if name == "things-stack" { // ChirpStack's broker still needs the certificate
+				p = s.sync()
+				await.Until(t, "a refusal", func() bool { return strings.Contains(logOf(p), "would send keys in the clear") })
 			}
 		})
 	}

@@ -20,18 +20,18 @@ import (
 // thingsStack is a mock, written from the protos and the registries of The Things Stack 3.32.1.
 type thingsStack struct {
 	*fleet
-	address string
-	server  *http.Server
-	streams sync.Map // of chan meter
-	calls   atomic.Int64
+	address, pem string
+	server       *http.Server
+	streams      sync.Map // of chan meter
+	calls        atomic.Int64
 }
 
-func newThingsStack(_ testing.TB, f *fleet) mock {
-	return &thingsStack{fleet: f, address: must(localcluster.FreeAddress())}
+func newThingsStack(t testing.TB, f *fleet) mock {
+	return &thingsStack{fleet: f, address: must(localcluster.FreeAddress()), pem: newCertificate(t)}
 }
 
 func (s *thingsStack) args() []string {
-	return []string{"things-stack", "http://" + s.address, "water"}
+	return []string{"things-stack", "https://" + s.address, "water", "--ca", s.pem}
 }
 
 type object = map[string]any
@@ -59,7 +59,7 @@ func (s *thingsStack) start() {
 			mux.ServeHTTP(w, r)
 		}
 	})}
-	go func(server *http.Server, listener net.Listener) { _ = server.Serve(listener) }(s.server, must(net.Listen("tcp", s.address)))
+	go func(server *http.Server, listener net.Listener) { _ = server.ServeTLS(listener, s.pem, s.pem) }(s.server, must(net.Listen("tcp", s.address)))
 }
 
 func (s *thingsStack) stop() { s.server.Close() }

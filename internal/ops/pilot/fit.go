@@ -8,26 +8,33 @@ import (
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 )
 
+// In nibbles: the radio's CRC, and the least clean stretch between two bursts.
+const radioCRC, near = 4, 3
+
 // fit makes a mask for a frame of another size. It adds or takes away whole
 // interleaver blocks at a place, so that damaged symbols keep their shape and damage
-// at either end stays there. What is left over, such as the radio's CRC, was never
+// at either end stays there. Added blocks are clean, unless the damage recurs. What is left over, such as the radio's CRC, was never
 // seen: damage that reaches the end goes on into it.
 func (s scar) fit(dice *rand.Rand, size int, place float64) []byte {
 	nibbles := make([]byte, 0, 2*max(size, len(s.flip)))
 	for _, b := range s.flip {
 		nibbles = append(nibbles, b&15, b>>4)
 	}
-	const radioCRC, near = 4, 3 // nibbles
 	block := frame.BitsPerSymbol(int(s.sf))
 	at := int(place * float64(len(nibbles)))
-	if more := 2*size - radioCRC - len(nibbles); more > 0 {
+	more := 2*size - radioCRC - len(nibbles)
+	added := (more + radioCRC) / block * block
+	if more > 0 && added <= len(nibbles) && recurs(nibbles) {
+		at = int(place * float64(len(nibbles)-added))
+		nibbles = slices.Insert(nibbles, at, slices.Clone(nibbles[at:at+added])...)
+	} else if more > 0 {
 		for at > 0 && damage.Flips(nibbles[max(at-near, 0):at]) && damage.Flips(nibbles[at:min(at+near, len(nibbles))]) {
 			at-- // a burst is not split
 		}
 		if at == 0 {
 			at = len(nibbles)
 		}
-		nibbles = slices.Insert(nibbles, at, make([]byte, (more+radioCRC)/block*block)...)
+		nibbles = slices.Insert(nibbles, at, make([]byte, added)...)
 	} else if more < 0 {
 		nibbles = shorten(nibbles, at, (block-1-more)/block*block)
 	}
@@ -47,6 +54,21 @@ func (s scar) fit(dice *rand.Rand, size int, place float64) []byte {
 		mask[size-2], mask[size-1] = byte(dice.UintN(256)), byte(dice.UintN(256))
 	}
 	return mask
+}
+
+// recurs reports whether damage comes again and again, as from an interferer that lasts. Lone flipped bits do not count.
+func recurs(nibbles []byte) bool {
+	var bursts, hit int
+	for i, n := range nibbles {
+		if n == 0 {
+			continue
+		}
+		hit++
+		if !damage.Flips(nibbles[max(i-near, 0):i]) {
+			bursts++
+		}
+	}
+	return bursts >= 3 && hit >= 2*bursts
 }
 
 // shorten takes n nibbles out. It lays the part after a place over the part before,

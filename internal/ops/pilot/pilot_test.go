@@ -150,6 +150,19 @@ func TestFitKeepsTheDamage(t *testing.T) {
 	}
 }
 
+func TestDamageThatRecursGrowsWithTheFrame(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for every, grows := range map[int]bool{4: true, 30: false} {
+		s := scar{flip: make([]byte, 53), sf: 8}
+		for i := 1; i < 52; i += every {
+			s.flip[i] = 0x11
+		}
+		if mask := s.fit(dice, 64, 0.5); bytes.Count(mask, []byte{0}) < 64-(53-bytes.Count(s.flip, []byte{0})) != grows {
+			t.Errorf("%x became %x", s.flip, mask)
+		}
+	}
+}
+
 func TestGapsCountBetweenTheFirstReadingAndTheLast(t *testing.T) {
 	s := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: epoch}
 	for i, fcnt := range []uint32{1, 5, 6, 9, 8, 10, 5000, 5002} {
