@@ -20,11 +20,14 @@ const (
 	pressedFor = 2 * time.Second
 	// overdueAfter outlasts the rush after a failover, and leaves time for a copy's verdict.
 	overdueAfter = timing.SearchOverdue
+	// A pool that is still further behind will have to shed searches. So it leaves out the
+	// copies that show no meter, which are mostly noise, before it has spent anything on them.
+	swampedAfter = overdueAfter + time.Second
 )
 
 // load follows how hard the workers are driven. Their waits for a core count as work.
 type load struct {
-	pressed, overdue atomic.Bool
+	pressed, overdue, swamped atomic.Bool
 
 	// The pool's lock guards these.
 	worked    time.Duration // since weighedAt
@@ -37,6 +40,7 @@ type load struct {
 func (l *load) lag(behind time.Duration) {
 	l.behind = behind
 	set(&l.overdue, behind > overdueAfter)
+	set(&l.swamped, behind > swampedAfter)
 }
 
 // set spares the readers' caches if nothing changes.

@@ -1,6 +1,7 @@
 package search_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +61,29 @@ func TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched(t *testing.T) {
 		}
 		if len(r.delivered) != 3500*nodes || r.strays > 100 {
 			t.Errorf("%d delivered, and %d strays", len(r.delivered), r.strays)
+		}
+	})
+}
+
+func TestASwampedPoolSpendsItsTimeOnCopiesThatShowAMeter(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.locked(func() { r.cost["quick"] = 2 * time.Millisecond }) // 1,500 a second in all
+		var named [][]byte
+		for step := range 160 { // 1,350 a second that show a meter, and as many that do not
+			for range 135 {
+				sent := r.send(frame.Lean)
+				r.hear(1, r.garble(sent, 10, 11))
+				r.hear(1, r.misaddressed(r.send(frame.Lean), 2))
+				if step >= 120 {
+					named = append(named, sent)
+				}
+			}
+			r.wait(100 * time.Millisecond)
+		}
+		r.wait(6 * time.Second)
+		missed := slices.DeleteFunc(slices.Clone(named), func(sent []byte) bool { return !r.delivered[string(sent)].IsZero() })
+		if len(missed) > len(named)/20 || r.dropped == 0 {
+			t.Errorf("missed %d of the last %d, and shed %d", len(missed), len(named), r.dropped)
 		}
 	})
 }

@@ -196,10 +196,11 @@ func (p *Pool) Add(c *Copy) {
 	// A new leader brings all its held copies at once. If they outrun the
 	// workers, foreign ones are left out first.
 	crowded := len(p.arrivals) > p.room()/inboxShare/2
-	if crowded && c.foreign() {
+	swamped := p.load.swamped.Load()
+	if (crowded || swamped) && c.foreign() {
 		return
 	}
-	if int(p.copies.Load()) >= p.room() {
+	if int(p.copies.Load()) >= p.room() || swamped && !c.showsMeter() {
 		p.cfg.Dropped()
 		return
 	}

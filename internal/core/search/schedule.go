@@ -29,14 +29,14 @@ const (
 )
 
 var lanes = [laneCount]struct {
-	effort repair.Effort
-	wait   time.Duration
+	effort        repair.Effort
+	wait, maxLate time.Duration
 }{
-	quickLane: {repair.Quick, 0},
-	goodLane:  {repair.Full, patience},
-	poorLane:  {repair.Full, patience},
-	faintLane: {repair.Full, patience},
-	eagerLane: {repair.Full, 20 * time.Millisecond},
+	quickLane: {repair.Quick, 0, maxQuickLate},
+	goodLane:  {repair.Full, patience, maxLate},
+	poorLane:  {repair.Full, patience, maxLate},
+	faintLane: {repair.Full, patience, maxLate},
+	eagerLane: {repair.Full, 20 * time.Millisecond, maxLate},
 }
 
 const (
@@ -45,6 +45,8 @@ const (
 	maxFulls = 3
 	// A search this late is shed. Its reading would be near the 10 s deadline.
 	maxLate = timing.SearchLate
+	// Quick ones are late only in overload, when their reports have waited too.
+	maxQuickLate = maxLate - timing.Store
 	// eagerRate is each worker's eager searches a second: about 2% of its time.
 	eagerRate = 100
 	// leanEagerPrice is what one on a lean frame counts for, since it wastes tag
@@ -135,12 +137,12 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 			g := c.group
 			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.fulls < maxFulls) &&
 				(l != eagerLane || late < patience)
-			if wanted && late <= maxLate && rationed && !s.eager.AllowN(instant(now), 1) {
+			if wanted && late <= lanes[l].maxLate && rationed && !s.eager.AllowN(instant(now), 1) {
 				break
 			}
 			s.queues[l].drop()
 			c.queued &^= 1 << l
-			if wanted && late > maxLate {
+			if wanted && late > lanes[l].maxLate {
 				s.cfg.Dropped()
 			} else if wanted {
 				if effort == repair.Full {
