@@ -89,7 +89,7 @@ func (t trial) run() (o outcome) {
 		if missed {
 			o.missed[shapeOf(sent, copies)]++
 		}
-		solver.Learn(&t.hints.Habits, t.profile, copies[0], sent) // as a node does where a clean copy follows
+		solver.Learn(&t.hints.DamagePrior, t.profile, copies[0], sent) // as a node does where a clean copy follows
 	}
 	slices.Sort(o.times)
 	return o

@@ -74,7 +74,7 @@ var (
 // or in a burst, which makes its bits random.
 type chain struct {
 	*grid
-	takes repair.Shares // how much of each of the habits' kinds is of this one
+	takes repair.Shares // how much of each of the damage prior's kinds is of this one
 
 	// The chance of a burst in the first cell, after a clear cell, and after a burst.
 	first, enter, stay float64

@@ -39,7 +39,7 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	if !m.Found() {
 		return s.blind.For(l).Candidates(l.Profile(), copies, hints, effort)
 	}
-	s.out = append(s.out[:0], s.decoder.candidates(copies, m, hints.Habits.Shares(), effort)...)
+	s.out = append(s.out[:0], s.decoder.candidates(copies, m, hints.DamagePrior.Shares(), effort)...)
 	if s.decoder.sure || m.Certain() && effort != repair.Quick && !s.needsBlind(m) {
 		return s.out
 	}

@@ -20,7 +20,7 @@ type Hints struct {
 	// repair. The odd ones get what Quick finds.
 	MostMask, MostBits frame.DevAddr
 
-	Habits Habits
+	DamagePrior DamagePrior
 }
 
 // Prefixes counts a fleet's meters, or a fair sample of them, by address prefix.

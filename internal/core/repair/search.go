@@ -68,7 +68,7 @@ func (s *search) common(prior float32) bool { return prior <= s.plan.rarest }
 func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 	s.code, s.copies, s.offers, s.offerHashes = c, s.copies[:0], s.offers[:0], s.offerHashes[:0]
 	s.work, s.sure, s.movedGain = 0, false, blindGain
-	s.priors.set(hints.Habits)
+	s.priors.set(hints.DamagePrior)
 	for _, one := range copies {
 		if len(one.Frame) == c.layout.Size() && len(s.copies) < MaxCopies {
 			s.copies = append(s.copies, one)

@@ -21,9 +21,9 @@ type group struct {
 
 	news  bool // it has gained a fresh copy since its last Full search
 	fulls uint8
-	// habits are those of its last Quick search. Full must use the same, since it
-	// leaves out what Quick would find with them.
-	habits *repair.Habits
+	// prior is that of its last Quick search. Full must use the same, since it
+	// leaves out what Quick would find with it.
+	prior *repair.DamagePrior
 }
 
 // known returns the group's finding, or that of a copy's own shard.

@@ -40,8 +40,8 @@ var sweeps = [...]sweep{
 
 func always(*Copy) bool { return true }
 
-// A ticket names a copy in the index, without keeping it in memory.
-type ticket uint32
+// A serial names a copy in the index, without keeping it in memory.
+type serial uint32
 
 // index finds the recent copies that share a band, four aligned bytes, with a
 // frame. Two damaged copies of one transmission nearly always do; unrelated frames
@@ -53,8 +53,8 @@ type ticket uint32
 type index struct {
 	ring []*Copy
 	// Copies before `old` are forgotten. Each sweep has seen those before its mark.
-	old, next    ticket
-	marks        [len(sweeps)]ticket
+	old, next    serial
+	marks        [len(sweeps)]serial
 	count        int
 	crowd, limit int
 	// A cell holds some bits of a band's hash above its copy's place in the ring.
@@ -72,12 +72,12 @@ func newIndex(copies int, dropped func()) index {
 
 func (x *index) bytes() int { return 8*len(x.ring) + 4*len(x.cells) }
 
-func (x *index) size() ticket { return ticket(len(x.ring)) }
+func (x *index) size() serial { return serial(len(x.ring)) }
 
-func (x *index) place(t ticket) ticket { return t & (x.size() - 1) }
+func (x *index) place(t serial) serial { return t & (x.size() - 1) }
 
 // at returns a copy, or nil if it is forgotten.
-func (x *index) at(t ticket) *Copy {
+func (x *index) at(t serial) *Copy {
 	if t-x.old >= x.next-x.old {
 		return nil
 	}
@@ -86,7 +86,7 @@ func (x *index) at(t ticket) *Copy {
 
 func (x *index) remove(c *Copy) {
 	c.group.drop(c)
-	x.ring[x.place(c.ticket)] = nil
+	x.ring[x.place(c.serial)] = nil
 	x.count--
 }
 
@@ -127,10 +127,10 @@ func (x *index) add(c *Copy) []*Copy {
 		x.forget(c.arrived)
 	}
 	clear(x.found)
-	c.ticket, x.found = x.next, x.found[:0]
+	c.serial, x.found = x.next, x.found[:0]
 	x.next, x.count = x.next+1, x.count+1
 	x.point(c, func(last *Copy) { x.found = append(x.found, last) })
-	x.ring[x.place(c.ticket)] = c
+	x.ring[x.place(c.serial)] = c
 	return x.found
 }
 
@@ -148,9 +148,9 @@ func (x *index) point(c *Copy, visit func(last *Copy)) {
 	for _, hash := range hashes {
 		cell, tag := &x.cells[hash/tags], uint32(hash%tags)
 		last := *cell
-		*cell = tag<<ringBits | uint32(x.place(c.ticket))
-		if last>>ringBits == tag && x.ring[x.place(ticket(last))] != nil {
-			visit(x.ring[x.place(ticket(last))])
+		*cell = tag<<ringBits | uint32(x.place(c.serial))
+		if last>>ringBits == tag && x.ring[x.place(serial(last))] != nil {
+			visit(x.ring[x.place(serial(last))])
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	// lessonsPerSecond bounds the copies that are looked at again, at a few
-	// microseconds each. It renews the habits in a few seconds.
+	// microseconds each. It renews the damage prior in a few seconds.
 	lessonsPerSecond = 400
 	// turnEvery is how many lessons pass before a station may give another, so
 	// that no one station decides what is searched for.
@@ -36,15 +36,15 @@ func (l *lessons) consider(c *Copy, now time.Duration) {
 	l.push(now+patience, c)
 }
 
-// learn updates the habits from the lessons that are due. p.mu must be held.
+// learn updates the damage prior from the lessons that are due. p.mu must be held.
 func (p *Pool) learn(solver *repair.Solver, now time.Duration) {
 	for c := range p.lessons.due(now, &p.index) {
 		if known := c.group.known(); known != nil {
 			if f, err := shard.ParseFinding(known); err == nil {
-				habits := *p.habits.Load()
+				prior := *p.prior.Load()
 				l := c.Report.Layout(p.cfg.Format)
-				solver.For(l).Learn(&habits, l.Profile(), c.forRepair(l), f.Frame)
-				p.habits.Store(&habits)
+				solver.For(l).Learn(&prior, l.Profile(), c.forRepair(l), f.Frame)
+				p.prior.Store(&prior)
 			}
 		}
 	}

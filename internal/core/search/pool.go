@@ -18,7 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
-// patience is how long dear work waits for a sibling to make it needless.
+// patience is how long expensive work waits for a sibling to make it needless.
 const patience = shard.SiblingsCome
 
 // usualBytes is as much as a pool takes for copies that are merely worth keeping.
@@ -45,7 +45,7 @@ type Copy struct {
 
 	arrived time.Duration
 	group   *group
-	ticket  ticket
+	serial  serial
 	sentTo  uint32 // the node that has it as a stray; no node is 0
 	// A copy with a vote is searched. One without is a report sent again, or one
 	// too many, and only shares the verdict. A fresh one brought new bytes.
@@ -94,7 +94,7 @@ type Config struct {
 type Pool struct {
 	cfg       Config
 	addresses atomic.Pointer[repair.Hints]
-	habits    atomic.Pointer[repair.Habits]
+	prior     atomic.Pointer[repair.DamagePrior]
 	// copies is how many there are, arrivals included, and each the most bytes that one takes.
 	copies, each atomic.Int64
 	fixedBytes   int
@@ -116,7 +116,7 @@ type Pool struct {
 
 // finding is a shard's word that one of a group's candidates held.
 type finding struct {
-	copy    ticket
+	copy    serial
 	encoded []byte
 }
 
@@ -130,7 +130,7 @@ func New(cfg Config) *Pool {
 	p.fixedBytes = p.index.bytes() + ((int(laneCount)+1)*places+lessonPlaces)*placeBytes
 	p.SetLongest(cfg.Format)
 	p.addresses.Store(&repair.Hints{})
-	p.habits.Store(&repair.Habits{})
+	p.prior.Store(&repair.DamagePrior{})
 	return p
 }
 
@@ -157,9 +157,9 @@ func (p *Pool) now() time.Duration { return p.cfg.Now() }
 // SetHints says what is known of the fleet's addresses.
 func (p *Pool) SetHints(hints repair.Hints) { p.addresses.Store(&hints) }
 
-func (p *Pool) hintsWith(habits *repair.Habits) repair.Hints {
+func (p *Pool) hintsWith(prior *repair.DamagePrior) repair.Hints {
 	hints := *p.addresses.Load()
-	hints.Habits = *habits
+	hints.DamagePrior = *prior
 	return hints
 }
 
@@ -169,7 +169,7 @@ func (p *Pool) NoiseTest() func(shard.Report, *frame.Layout) bool {
 	solver := repair.NewSolver(p.cfg.Format)
 	return func(r shard.Report, l *frame.Layout) bool {
 		// The caller cannot wait for a new length's tables. A worker will build them.
-		return repair.Ready(l) && solver.For(l).Noise(l.Profile(), repairCopy(r, l), p.hintsWith(p.habits.Load()))
+		return repair.Ready(l) && solver.For(l).Noise(l.Profile(), repairCopy(r, l), p.hintsWith(p.prior.Load()))
 	}
 }
 
@@ -216,7 +216,7 @@ func (p *Pool) Add(c *Copy) {
 func (p *Pool) Pulse() { p.cfg.Wake() }
 
 // found notes a finding for a copy's group. Work on it starts at the next Pulse.
-func (p *Pool) found(t ticket, encoded []byte) {
+func (p *Pool) found(t serial, encoded []byte) {
 	p.inboxMu.Lock()
 	defer p.inboxMu.Unlock()
 	p.findings = append(p.findings, finding{t, encoded})

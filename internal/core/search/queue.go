@@ -5,9 +5,9 @@ import "time"
 const placeBytes = 8
 
 // An item's due time is in milliseconds, and may wrap.
-type item struct{ due, ticket uint32 }
+type item struct{ due, serial uint32 }
 
-// queue holds tickets in the order of their due times.
+// queue holds serials in the order of their due times.
 type queue struct {
 	items      []item
 	head, tail uint32
@@ -24,22 +24,22 @@ func (q *queue) push(due time.Duration, c *Copy) bool {
 		return false
 	}
 	item := q.at(q.tail)
-	item.due, item.ticket = uint32(due.Milliseconds()), uint32(c.ticket)
+	item.due, item.serial = uint32(due.Milliseconds()), uint32(c.serial)
 	q.tail++
 	return true
 }
 
-// peek returns the first ticket if it is due, and by how much it is late.
-func (q *queue) peek(now time.Duration) (t ticket, late time.Duration, ok bool) {
+// peek returns the first serial if it is due, and by how much it is late.
+func (q *queue) peek(now time.Duration) (t serial, late time.Duration, ok bool) {
 	item := q.at(q.head)
 	late = time.Duration(int32(uint32(now.Milliseconds())-item.due)) * time.Millisecond
-	return ticket(item.ticket), late, q.head != q.tail && late >= 0
+	return serial(item.serial), late, q.head != q.tail && late >= 0
 }
 
-// drop removes the first ticket.
+// drop removes the first serial.
 func (q *queue) drop() { q.head++ }
 
-// due removes the tickets that are due, and yields the copies that x still has.
+// due removes the serials that are due, and yields the copies that x still has.
 func (q *queue) due(now time.Duration, x *index) func(func(*Copy) bool) {
 	return func(yield func(*Copy) bool) {
 		for t, _, ok := q.peek(now); ok; t, _, ok = q.peek(now) {

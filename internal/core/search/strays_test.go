@@ -33,11 +33,11 @@ func TestChannelsFallEvenlyOnTheNodes(t *testing.T) {
 
 func TestAQueueOutlivesItsClock(t *testing.T) {
 	q, wraps := new(newQueue(4)), time.Millisecond<<32
-	q.push(wraps+time.Second, &Copy{ticket: 7})
+	q.push(wraps+time.Second, &Copy{serial: 7})
 	if _, _, ok := q.peek(wraps - time.Second); ok {
 		t.Error("due early")
 	}
 	if got, late, ok := q.peek(wraps + 3*time.Second); !ok || got != 7 || late != 2*time.Second {
-		t.Errorf("ticket %d, late by %v, due: %v", got, late, ok)
+		t.Errorf("serial %d, late by %v, due: %v", got, late, ok)
 	}
 }

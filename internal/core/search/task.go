@@ -12,7 +12,7 @@ import (
 // task is a job with all that its search needs of the group, so that it takes no lock.
 type task struct {
 	job
-	habits   *repair.Habits
+	prior    *repair.DamagePrior
 	blind    bool // it is worth a search with no sender
 	referred bool
 	match    *infer.Match // the search may better it
@@ -25,10 +25,10 @@ type task struct {
 // prepare fills an empty task. p.mu must be held.
 func (p *Pool) prepare(t *task, j job) {
 	g := j.copy.group
-	if j.effort == repair.Quick || g.habits == nil {
-		g.habits = p.habits.Load()
+	if j.effort == repair.Quick || g.prior == nil {
+		g.prior = p.prior.Load()
 	}
-	t.job, t.habits = j, g.habits
+	t.job, t.prior = j, g.prior
 	t.match, t.blind, t.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
 	if j.effort == repair.Quick {
 		t.noteSenders(g, p.Pressed())

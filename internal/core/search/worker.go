@@ -65,7 +65,7 @@ func (w *Worker) searchNext() bool {
 	}
 	began := w.now()
 	w.task = w.hand.next()
-	w.likely = w.search(w.copy.ticket, w.effort)
+	w.likely = w.search(w.copy.serial, w.effort)
 	w.cfg.Searched(effortNames[w.effort], w.now()-began)
 	return true
 }
@@ -115,7 +115,7 @@ func (w *Worker) giveBack() (some bool) {
 
 // search sends each candidate to the shard that owns its address, and reports
 // whether the best is likely to hold.
-func (w *Worker) search(t ticket, effort repair.Effort) (likely bool) {
+func (w *Worker) search(t serial, effort repair.Effort) (likely bool) {
 	w.copies, w.reports = w.copies[:0], w.reports[:0]
 	layout := w.layout()
 	for _, c := range w.voters {
@@ -135,7 +135,7 @@ func (w *Worker) search(t ticket, effort repair.Effort) (likely bool) {
 		w.reports = c.Report.AppendAs(w.reports, layout)
 	}
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range w.searcher.Candidates(layout, w.copies, w.match, w.hintsWith(w.task.habits), effort) {
+	for i, c := range w.searcher.Candidates(layout, w.copies, w.match, w.hintsWith(w.task.prior), effort) {
 		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))

@@ -20,7 +20,7 @@ func (b *bench) expecting(sent []byte, c repair.Copy, gap uint32) repair.Copy {
 func (b *bench) learn(model string, copies int) {
 	for range copies {
 		sent := b.send()
-		b.Learn(&b.hints.Habits, b.profile, b.expecting(sent, b.hearModel(sent, model, 1)[0], 0), sent)
+		b.Learn(&b.hints.DamagePrior, b.profile, b.expecting(sent, b.hearModel(sent, model, 1)[0], 0), sent)
 	}
 }
 
@@ -42,7 +42,7 @@ func (b *bench) lone(model string, counters bool) (recovered, wrong int) {
 	return recovered, wrong
 }
 
-func TestCountersAndHabitsEachRecoverMoreForEachCandidate(t *testing.T) {
+func TestCountersAndThePriorEachRecoverMoreForEachCandidate(t *testing.T) {
 	for _, model := range []string{"bytes", "lost-tail"} {
 		b := newBench(frame.Default(), frame.Lean, 1)
 		blind, blindWrong := b.lone(model, false)
@@ -50,22 +50,22 @@ func TestCountersAndHabitsEachRecoverMoreForEachCandidate(t *testing.T) {
 		b.learn(model, 1000)
 		learnt, _ := b.lone(model, true)
 		if counted <= blind || countedWrong > blindWrong || learnt < counted+20 {
-			t.Errorf("%s: %d with %d wrong; with counters %d with %d wrong; with habits %d", model, blind, blindWrong, counted, countedWrong, learnt)
+			t.Errorf("%s: %d with %d wrong; with counters %d with %d wrong; with a prior %d", model, blind, blindWrong, counted, countedWrong, learnt)
 		}
 	}
 }
 
-func TestHabitsFollowAChangeOfDamage(t *testing.T) {
+func TestThePriorFollowsAChangeOfDamage(t *testing.T) {
 	b := newBench(frame.Default(), frame.Lean, 2)
 	fresh, _ := b.lone("symbols", true)
 	b.learn("bytes", 5000)
 	b.learn("symbols", 100)
 	if got, _ := b.lone("symbols", true); got < fresh {
-		t.Errorf("recovered %d, and %d with no habits", got, fresh)
+		t.Errorf("recovered %d, and %d with no prior", got, fresh)
 	}
 }
 
-func TestNoHabitRulesOutAKindOfDamage(t *testing.T) {
+func TestNoPriorRulesOutAKindOfDamage(t *testing.T) {
 	for model, least := range map[string]int{"bytes": 25, "symbols": 45, "scattered": 50, "lost-tail": 12} {
 		for _, other := range []string{"bytes", "symbols-aligned", "scattered"} {
 			b, recovered := newBench(frame.Default(), frame.Lean, 3), 0

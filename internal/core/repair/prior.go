@@ -31,16 +31,16 @@ const leastGap, gapLimit = -4, 28
 var usualKinds = [kindCount]float32{bitBursts: 0.46, headedSymbols: 0.22, alignedSymbols: 0.22, lostTails: 0.04, scatteredBits: 0.06}
 
 const (
-	// Habits follow about the last memory copies. The usual shares always count
+	// A DamagePrior follows about the last memory copies. The usual shares always count
 	// for as much as usualWeight copies, so no kind is ever ruled out.
 	memory      = 400
 	usualWeight = 6
 )
 
-// Habits is what has been seen of the network lately: how often each kind of
+// DamagePrior is what has been seen of the network lately: how often each kind of
 // damage occurs, and how many counters meters skip. It only decides where the
 // search spends its time and tag trials. The zero value stands for broad priors.
-type Habits struct {
+type DamagePrior struct {
 	kinds [kindCount]float32
 	gaps  [len(gapClasses)]float32
 }
@@ -53,27 +53,27 @@ type Shares struct {
 }
 
 // Shares returns how often each kind of damage is expected.
-func (h *Habits) Shares() Shares {
+func (h *DamagePrior) Shares() Shares {
 	return Shares{
 		BitBursts: h.share(bitBursts), LostTails: h.share(lostTails), ScatteredBits: h.share(scatteredBits),
 		HeadedSymbols: h.share(headedSymbols), AlignedSymbols: h.share(alignedSymbols),
 	}
 }
 
-func (h *Habits) share(k kind) float32 {
+func (h *DamagePrior) share(k kind) float32 {
 	return (h.kinds[k] + usualWeight*usualKinds[k]) / (sum(h.kinds[:]) + usualWeight)
 }
 
 // Learn adds to h a damaged copy whose transmission has been verified. A clean
 // sibling shows the damage exactly, however bad it is, so what is learnt does
 // not depend on what repair can already do.
-func (s *Solver) Learn(h *Habits, p frame.Profile, c Copy, sent []byte) {
-	if len(sent) == len(c.Frame) && s.begin(p, []Copy{c}, Hints{Habits: *h}) {
+func (s *Solver) Learn(h *DamagePrior, p frame.Profile, c Copy, sent []byte) {
+	if len(sent) == len(c.Frame) && s.begin(p, []Copy{c}, Hints{DamagePrior: *h}) {
 		s.search.learn(h, sent)
 	}
 }
 
-func (s *search) learn(h *Habits, sent []byte) {
+func (s *search) learn(h *DamagePrior, sent []byte) {
 	var truth pattern
 	truth.load(sent)
 	if s.same(&truth, &s.heard[0]) {
@@ -119,9 +119,9 @@ func sum(values []float32) (total float32) {
 	return total
 }
 
-// priors are Habits in the form that searches use.
+// priors are a DamagePrior in the form that searches use.
 type priors struct {
-	of     Habits
+	of     DamagePrior
 	shares [kindCount]float32
 	costs  [kindCount]float32
 	either float32 // the cost of both kinds of symbol together, for SF7
@@ -134,7 +134,7 @@ type priors struct {
 // noGain is for a counter that no long shot is tried with.
 const noGain = -100
 
-func (p *priors) set(h Habits) {
+func (p *priors) set(h DamagePrior) {
 	if p.of == h && p.bestGain != 0 {
 		return
 	}
