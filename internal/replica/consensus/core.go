@@ -141,7 +141,7 @@ type Core struct {
 	shedding  bool
 	slow      bool
 	full      bool
-	sparedIn  uint64 // the term whose leader last said that it can do without this replica, or 0
+	spared    bool // the last heartbeat said that its leader can do without this replica
 
 	receiving  bool   // a snapshot is replacing the machine, so nothing may be applied
 	halted     bool   // for good

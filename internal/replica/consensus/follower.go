@@ -87,10 +87,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	}
 	switch m.Kind {
 	case Heartbeat:
-		c.leaderCommit, c.sparedIn = m.Hint, 0
-		if m.has(flagSpared) {
-			c.sparedIn = m.Term
-		}
+		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
 		if c.receiving {
 			m.Commit = 0
 		}

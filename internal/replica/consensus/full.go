@@ -11,13 +11,16 @@ func (c *Core) Full(on bool) { c.full = on }
 
 // standsAside says whether this replica takes no entries or snapshots, to spare its disk.
 func (c *Core) standsAside() bool {
-	return c.full && c.role == raft.StateFollower && c.leader != 0 && c.sparedIn == c.Term
+	return c.full && c.role == raft.StateFollower && c.leader != 0 && c.spared
 }
 
 // spares says whether this leader can commit without a follower, and without any that is full.
 // The follower is told in advance, so that it can stop the moment its disk fills.
+// A new leader gives the others a moment to answer, or each election would cost that disk its backlog.
 func (c *Core) spares(follower NodeID) bool {
 	return c.members.majority(func(id NodeID) bool {
-		return id == c.opts.ID || id != follower && !c.peer(id).full && c.current(id, second)
+		trust, here := c.present(id)
+		expected := c.now-c.ledSince < leaseFor && here && trust == Trusted
+		return id == c.opts.ID || id != follower && !c.peer(id).full && (c.current(id, second) || expected)
 	})
 }

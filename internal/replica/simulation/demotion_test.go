@@ -77,3 +77,17 @@ func TestGoingOnWithADemotedNodeLosesWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestFullDiskIsSparedAcrossAHandover(t *testing.T) {
+	scenario(t, func(w *world) {
+		leader, full := w.leader(), w.follower()
+		full.full, full.shedding = true, true
+		w.wait(time.Second)
+		before := full.status().LastIndex
+		w.place(6-leader.id-full.id, trio...)
+		w.wait(2 * time.Second)
+		if w.leader() == leader || full.status().LastIndex != before {
+			w.fail("the leader did not change, or the full disk took entries")
+		}
+	})
+}
