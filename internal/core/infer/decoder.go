@@ -12,6 +12,7 @@ type decoder struct {
 	of         *frame.Layout // the code's
 	shares     repair.Shares
 	prediction history.Prediction
+	expected   []byte       // its likeliest reading, before any copy has refined it
 	ones       [][8]float32 // the chance that each bit of the clear reading is set
 
 	ranked []repair.Copy
@@ -45,6 +46,10 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Share
 		d.of, d.code = m.Layout, codeFor(m.Layout)
 	}
 	m.Model.Predict(&d.prediction, m.Trace, m.FCnt)
+	d.expected = resize(d.expected, len(d.prediction.Bytes))
+	for i := range d.expected {
+		d.expected[i] = d.prediction.Bytes[i].Best()
+	}
 	d.hear(copies, m)
 	d.sure = false
 	if len(d.copies) == 0 {

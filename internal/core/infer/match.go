@@ -35,16 +35,6 @@ func (m *Match) Found() bool { return m.stream != nil }
 // Certain reports whether it is needless to look for a better one.
 func (m *Match) Certain() bool { return m.Likeness >= history.Certain }
 
-// AppendExpected appends the reading that history expected. m must be Found.
-func (m *Match) AppendExpected(dst []byte) []byte {
-	var p history.Prediction
-	m.Model.Predict(&p, m.Trace, m.FCnt)
-	for i := range p.Bytes {
-		dst = append(dst, p.Bytes[i].Best())
-	}
-	return dst
-}
-
 // The counters that Pick tries, from a sender's next. Nearly every frame has one
 // of the first, so all senders get those before any gets the rest. The last is as
 // far as verify.Near looks.

@@ -54,7 +54,12 @@ func TestAMatchSaysWhatWasExpected(t *testing.T) {
 	r := newRig(t, frame.Spread, 40)
 	sent := r.hear(r.send(nil), span{20, 30})
 	wrong, reading := 0, waterReading(r.meters, 2, 40).Payload
-	for i, v := range r.match(sent).AppendExpected(nil) {
+	r.recovers(sent, r.match(sent), repair.Quick)
+	expected := r.searcher.Expected()
+	if len(expected) != len(reading) {
+		t.Fatalf("%d bytes were expected", len(expected))
+	}
+	for i, v := range expected {
 		if v != reading[i] {
 			wrong++
 		}

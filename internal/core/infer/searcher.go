@@ -57,6 +57,10 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	return s.out[:min(len(s.out), repair.MaxCandidates)]
 }
 
+// Expected returns the reading that history expected in the last search, whose match must
+// have been Found. It is valid until the next.
+func (s *Searcher) Expected() []byte { return s.decoder.expected }
+
 func rankOf(c repair.Candidate) int {
 	if c.Likely {
 		return 0

@@ -130,7 +130,7 @@ func (w *Worker) search(t serial, effort repair.Effort) (likely bool) {
 	if w.match.Certain() {
 		layout = w.match.Layout.Code()
 	}
-	w.request.Expected = w.request.Expected[:0]
+	w.request.Expected = nil
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, layout)
 	}
@@ -142,7 +142,7 @@ func (w *Worker) search(t serial, effort repair.Effort) (likely bool) {
 	}
 	if len(w.waiting) > 0 {
 		if w.match.Found() {
-			w.request.ExpectedFrom, w.request.Expected = uint32(w.match.Addr), w.match.AppendExpected(w.request.Expected)
+			w.request.ExpectedFrom, w.request.Expected = uint32(w.match.Addr), w.searcher.Expected()
 		}
 		w.send(func(finding []byte) { w.found(t, finding) })
 	}
