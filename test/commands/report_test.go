@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
 )
@@ -153,4 +154,29 @@ func TestAMeterThatHasGoneSilentIsCountedAndListed(t *testing.T) {
 	s.transmit(station, 9, fleet[0])
 	s.awaitFigures(figures{3, 0, 8})
 	s.run("report --json", `"silent_meters":0`)
+}
+
+func TestAWrongKeyShowsAsOverdueReadingsUntilItIsMended(t *testing.T) {
+	s := newSite(t)
+	m, station := newMeter(0, 0), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	put := func(key []byte) {
+		meter := m.joined()
+		meter.Profile, meter.Fport, meter.Confirmed, meter.NwkSKey = api.Profile_PROFILE_STRONG, 2, true, key
+		must(s.admin.PutMeters(s.ctx, meter))
+	}
+	awaitOverdue := func(want int) {
+		await.Until(s, fmt.Sprint(want, " overdue readings"), func() bool {
+			out, _ := s.command("status --json").Output()
+			return strings.Contains(string(out), fmt.Sprintf(`"overdue":%d,`, want))
+		})
+	}
+	put([]byte("not its real key"))
+	awaitOverdue(0)
+	for fcnt := range uint32(40) {
+		s.transmit(station, fcnt, m)
+	}
+	awaitOverdue(40)
+	put(m.NwkSKey[:])
+	s.delivered(40)
+	awaitOverdue(0)
 }

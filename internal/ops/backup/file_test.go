@@ -75,16 +75,15 @@ func TestALaterVersionIsNamed(t *testing.T) {
 // FuzzContent goes behind the cipher, which would refuse any changed file.
 func FuzzContent(f *testing.F) {
 	f.Add([]byte("\x00\x03\x0a\x01x\x00"))
-	quick := must(age.GenerateX25519Identity())
 	f.Fuzz(func(t *testing.T, messages []byte) {
 		var file bytes.Buffer
-		w := must(newWriter(&file, quick.Recipient()))
+		w := must(newWriter(&file, key.Recipient()))
 		must(w.packed.Write(messages))
 		must(0, w.close())
-		if _, err := Open(bytes.NewReader(file.Bytes()), quick); err == nil {
+		if _, err := Open(bytes.NewReader(file.Bytes()), key); err == nil {
 			t.Fatal("it opened with no authority")
 		}
-		content, err := io.ReadAll(&snapshot{reader: must(newReader(&file, quick))})
+		content, err := io.ReadAll(&snapshot{reader: must(newReader(&file, key))})
 		if len(content) > len(messages) || err != nil && !errors.Is(err, errDamaged) {
 			t.Fatalf("%d bytes came of %d, and %v", len(content), len(messages), err)
 		}

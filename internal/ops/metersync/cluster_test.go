@@ -100,8 +100,8 @@ func newSite(t testing.TB, server func(testing.TB, *fleet) mock, meters int) *si
 	return s
 }
 
-func (s *site) sync(more ...string) *localcluster.Process {
-	return start(s.t, append(s.argv, more...)...)
+func (s *site) sync() *localcluster.Process {
+	return start(s.t, s.argv...)
 }
 
 func (s *site) awaitRounds(p *localcluster.Process, n int) {
