@@ -78,7 +78,7 @@ That alone was not enough:
 - The simulation found an older stall. Between "refuses reports" and "stops copying" the log stands still, so no checkpoint came,
   and nothing after the last could be trimmed. Two such nodes refused for good. A node that refuses and whose log has stopped now makes checkpoints.
 
-With 300,000 meters the node was ready 2.3 and 2.9 s after the consumer began to catch up, in two runs, and no verdict took over 6.6 s. It was not
+With 300,000 meters the node was ready 2.3 to 2.9 s after the consumer began to catch up, in three runs, and no verdict took over 6.6 s. It was not
 run with 27M. There a copy is about 0.2 GB on 48 shards, a fifth of the reserve; in the test it is 2.4 times the reserve.
 
 Left: on a simulated disk of 5.5 MB, a quarter of the least that is supported, the entries in flight to a replica that resumes

@@ -26,17 +26,66 @@ The first level can keep no frame, so until the upgrade ends their reports are r
 
 Each rejoin cost 108 bytes for good, and a shard's rows ran out after 30 for each of 27M meters.
 
-Memory cannot follow the live fleet exactly while no counter ever reopens: only a record of an old session tells it from a new one.
+Only a record of an old session tells it from a new one, so something must stay for good.
 
 | option | trouble |
 |---|---|
 | Forget after some years | An old export and a replayed frame would deliver twice |
 | A Bloom filter or a sketch of fixed size | As it fills, it closes the counters of new sessions |
-| Records on disk | Exact and flat, but needs a replicated store with an index. Not built |
-| **An 18-byte tombstone, and 6 of index** | Chosen: under a quarter of the cost, and no limit but memory |
+| An 18-byte tombstone in memory, and 6 of index | Built first. 0.65 GB a node for each rejoin of 27M meters, so ten exhaust a node |
+| **The same tombstones, spilled to sorted files** | Chosen |
 
-At 27M meters that is 0.65 GB a node for each rejoin of the whole fleet. A row stays for 72 hours after its session, so that
-a meter which is removed and added again keeps its window. Its listing goes at the meter's next put.
+A row stays for 72 hours after its session, so that a meter which is removed and added again keeps its window. Its listing goes at the meter's next put.
 
 The leader proposes each burial. Doing it in `Apply` by the clock is simpler, but a proof names a row, and one that was
 on its way could then meet another meter in it.
+
+## The archive
+
+Every replica hands its tombstones to its archive at the same entry, 32,768 at a time. The next checkpoint merges them into its files.
+
+| option, on paper | trouble |
+|---|---|
+| `Apply` reads the files | Three times the reads, in the way of the clean path, and a bad block would stop the replica |
+| Sorted runs in a feed, which has snapshots and mending already | A feed cannot merge, so 30 rejoins would be 500 runs to search |
+| Pebble | Its files would have to match our checkpoints, snapshots and simulated disk. A set that only grows needs little of it |
+| A Bloom filter in front | It spares most reads, but at 1.25 bytes each is 1 GB after 30 rejoins |
+| **The leader reads them beside its turn, and puts what it finds in the command** | Chosen |
+
+What makes it safe:
+
+- A command names the count of spills that its search covered. If another has come between, it does nothing and is sent again. Later tombstones are still in memory.
+- The archive is a plain set, and a key that was buried twice has two records. So merging, overlapping snapshots and mending from a replica that is ahead are all unions,
+  and replicas need not agree on their files. I first meant to keep the newest record, which needs an order everywhere.
+- A block that cannot be read fails the search, and the command waits until the file has been fetched from a peer. Followers would never read theirs, so each node checks 1 MB a second.
+- Searches end in the order in which they began, or a slow one could land after its own resend and the call's next step.
+
+The simulation's first check was to replay an old frame and let the audit look for a double. That missed two of four planted bugs, since a leader remembers recent
+frames and does not deliver them again. It now asks for the counter as well.
+
+A removed meter's listing also stayed for good, 22 bytes each. Each leader now goes through its directory once a day, and drops those whose sessions are buried.
+
+### Measured
+
+`BenchmarkRejoins`: one shard of 27M meters' 48, with every step of an import on one goroutine, on a shared machine. Heap leaves out history.
+
+| rejoins | heap a meter, in memory | in the archive | meters a second, in memory | in the archive |
+|---|---|---|---|---|
+| 0 | 123 B | 123 B | 377,000 | 375,000 |
+| 2 | 313 B | 270 B | 169,000 | 102,000 |
+| 10 | 501 B | 271 B | 110,000 | 74,000 |
+| 20 | 733 B | 271 B | 68,000 | 57,000 |
+| 30 | 1,015 B | 271 B | 51,000 | 40,000 |
+
+The last figure is from another run, on cores with several times as much work as they could do, whose earlier rounds gave 16,000 to 23,000. A third run gave
+72,000, 57,000 and 51,000 for rejoins 2 to 20. After 30 the archive has 540 bytes a meter, and has written 127 for each rejoin. An import then makes 4.4 reads a meter. With
+each forced past the page cache, one goroutine managed 1,400 meters a second; a node searches all the shards that it leads at once. No real cluster was taken through 30 rejoins.
+
+A rejoin is slower than a first import either way, since it also describes, supersedes and unlists the earlier sessions. With addresses drawn from one prefix, each has 24 tombstones after 30 rejoins.
+
+What it costs, and what is left:
+
+- A search reads one block in each of up to five files, twice for each rejoin. Where the page cache has none of them, an import waits for the disk.
+- The first rejoin of a whole fleet within four days doubles the session rows. They are used again, and never given back.
+- A session that came back from the archive, and is then removed and added within 72 hours, loses its open gaps.
+- Mending fetches a peer's whole archive, not just the bad block.
