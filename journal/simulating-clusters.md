@@ -33,8 +33,34 @@ also checks that a node's tasks all end.
 | A full replica had no room for the copy of its tables that a checkpoint needs, and nothing after its last checkpoint could be trimmed | Disks of 4 and 6 MB |
 | A stopping node could open its links again | 3 of the first 79 runs with overlapping faults |
 
-One is left. If the only copy of a block of unconfirmed readings rots, its holder can send no snapshot, and a shard whose
-other replicas need one stays down. That takes two bad disks, so random runs now keep rot to the one that may be bad.
+## The long run
+
+Seeds from 20,000,000 on, with single and overlapping faults in equal parts, 1% on large clusters, and later some with an accepted loss.
+The code changed as it went, and so did what a seed plays. None of these runs lost, doubled or falsified a reading.
+
+| commit | runs | failed |
+|---|---|---|
+| bc3c2d2 | 13,332 | 5 |
+| 65e458a | 10,908 | 2 |
+| 3518fc7, and 606 just before it | 30,716 | 1 |
+| 9ced6f8 | 19,708 | 0 |
+| 5a5e175 | 4,200 | 0 |
+| eaf5c8b and later | 2702 | 0 |
+
+| failure | runs | cause |
+|---|---|---|
+| A node with a full disk never stopped | 1 | Its feeds waited for the log to catch up, which had no room |
+| A group was blocked for good | 1 | It waited for its feeds, they for the log, and only the end of its own turn would have flushed that. The node had no other group |
+| A needed replica did not vote for 8 s | 1 | The same wait, after a change of leader. No write is now held for the log while a group misses its turns |
+| A leader filled its disk in a second | 1 | A checkpoint writes uncommitted entries again, and that made the next one due. 48 groups may hold six times the log's usual size |
+| Verdicts were late after a hung disk | 2 | The test's fault. A second, shorter hang made it end the excuse while a write still waited out the first |
+| A panic on reading the log back | 2 | The test's fault. It rotted a disk and then killed the node in the same instant, and the killed process read its private copy. A live node would exit, as for any I/O error of its log |
+
+Rot in feeds had been kept to one disk, after a run with two stayed down. That was half right. Two bad disks may lose unconfirmed readings, and the promises say so.
+But the shard need not stop, and [no longer does](mending-feeds.md#a-block-that-nobody-has). Old verdicts now rot on any number of disks.
+
+Three in ten steps of a run also begin a new holder of a subscription, beside the old one, which replays and settles what is in doubt.
+`TestAcceptedLoss` forces groups whose survivor holds every commit, so that the audit excuses nothing. Neither found a fault.
 
 ## Wrong guesses
 

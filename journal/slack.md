@@ -42,6 +42,30 @@ So a stream of 32 KB batches could not pass 0.7 MB a second, however much CPU it
 
 That is one run each, and the second had a smaller fleet, so the rates say nothing. The second had two handovers, of under 0.2 s, on the one node that was still behind.
 
+Both handovers had a cause that the simulation then showed, with all nodes short of CPU. A sync that waits for a core looks slow, so a leader whose feeds were behind
+put off applying, and handed over at once. It now does so only after 2 s without progress, and refuses reports meanwhile. Nor does a sync count against the disk if it is under
+four times the process's own lateness. Before those two changes 2 or 3 runs in 60 had an election, and verdicts of up to 8.4 s. After them one did, and the slowest verdict took 7.1 s.
+
+## On separate machines
+
+Three nodes of 4 cores in a storm of 5,000 packets a second, and 24 nodes for overload.
+
+| fault | bc3c2d2 | 54dc181 |
+|---|---|---|
+| A process restarts while another node is away | 7.8 s | 7.0 s |
+| A disk at 10 operations a second for 30 s, and then a power loss; four times | 6.9, 8.0, 6.9, **8.7 s** | 6.5, 6.7, 6.4, **8.5 s** |
+| Round trips of up to 400 ms, and pauses | 7.2 s; acknowledgements 29 s | 6.7 s; 14.5 s |
+| Overload, twice | | 6.9, 6.4 s. The second had 2 elections, and the first 262, while tables of traces were being made |
+| Feed damage and a kill | 6.3 s | 7.1 s |
+
+54dc181 also has streams that are far behind take turns, which may account for the overload as much as the batches do.
+
+## What is left
+
+- The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
+- With round trips of 400 ms, a leader that reboots at once can split the vote several times with a follower that has the same log. One run in 300 took 8.6 s
+  (`internal/replica/simulation`, `-run TestLongRoundTripsBeside -seeds 10 -first 9300037`). Giving way needs the rival's answer, and a majority can come before it.
+
 ## Options not taken
 
 | option | why not |
