@@ -26,6 +26,13 @@ and an ordinary storm has 250 MB of that. Counting only what exceeds it gave 6.8
 runtime keeps a tenth more than its goal, and tables that grow leave holes. A large node now also sets a memory limit just above
 its goal, and the index is three quarters full where it was two thirds.
 
+That gave 6.52 GB, now reached in the storm, over 5.93 live at rest. Sampling the collector's goal showed it running away from the
+heap between two collections: 1,957, 2,233, 2,474, 2,767 and 3,034 MB with 930 live. The runtime's `/gc/scan/heap` counts what
+was allocated since the last collection too, so each byte of garbage bought five more of headroom. It is now read only just after a collection, and the
+least headroom is 192 MB where it was 256. What is live is nearly all the fleet's: 87 bytes of session, 65 of trace, 18 of sender index,
+16 of listing, 11 of table indexes and 8 of digests, or 205 a meter. The largest fixed part is 130 MB of feed blocks that wait to be packed.
+Tables outside the Go heap were considered again, and would save about 100 MB for the risk of a freed row being read. Not built.
+
 ## Models and the index are the node's, not the shard's
 
 A shard sees a 48th of a type's readings, and a pilot of 500 meters would never teach 48 models. Fitting takes 0.15 s, and

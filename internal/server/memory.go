@@ -28,8 +28,17 @@ func memoryUsed() uint64 {
 
 // heap is what decides how much garbage may gather between collections.
 type heap struct {
-	live, scanned uint64
+	live, scanned uint64 // after the last collection
 	churn         uint64 // bytes allocated in a second
+}
+
+// observe takes in one of the samples of a second. The runtime's figure of what it must scan
+// includes the garbage since the last collection, and a headroom that grew with that would never be used up.
+func (h *heap) observe(live, scannable, allocated, samples uint64) {
+	if live != h.live {
+		h.live, h.scanned = live, scannable
+	}
+	h.churn += allocated - h.churn/samples
 }
 
 // headroom is small beside a large node's heap. Nearly all of that is the meter
@@ -38,11 +47,11 @@ type heap struct {
 // that wait in a surge, which are expensive to collect. And a node with few meters, whose
 // tables leave much of its memory unused, spends some on collecting less often.
 func (h heap) headroom(memory uint64) uint64 {
-	const least, most, seconds, roomy = 256 << 20, 2 << 30, 5, 5 << 30
+	const least, most, seconds, roomy = 192 << 20, 2 << 30, 5, 5 << 30
 	const usualScanned = 256 << 20 // what an ordinary storm comes to
 	unused := max(min(memory/3, roomy), h.live) - h.live
 	surge := 5 * (max(h.scanned, usualScanned) - usualScanned)
-	return min(max(least, h.live/24, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused)), most)
+	return min(max(least, h.live/32, min(surge, memory/8), min(max(5*h.scanned, min(seconds*h.churn, most/2)), unused)), most)
 }
 
 // limit is the most that the runtime should hold of the system's memory, given what
@@ -74,14 +83,14 @@ func paceCollector(ctx context.Context) {
 	loop.Every(ctx, loop.System, time.Second/each, func() {
 		metrics.Read(samples)
 		total := samples[2].Value.Uint64()
-		h = heap{samples[0].Value.Uint64(), samples[1].Value.Uint64(), h.churn - h.churn/each + total - allocated}
+		h.observe(samples[0].Value.Uint64(), samples[1].Value.Uint64(), total-allocated, each)
 		allocated = total
 		headroom := h.headroom(machine)
 		if !limited {
 			beside := samples[3].Value.Uint64() - samples[4].Value.Uint64() - samples[5].Value.Uint64() - samples[6].Value.Uint64()
 			debug.SetMemoryLimit(h.limit(headroom, beside))
 		}
-		percent := min(max(100*headroom/(1+h.live), 4), 400)
+		percent := min(max(100*headroom/(1+h.live), 3), 400)
 		if percent != last {
 			last = percent
 			debug.SetGCPercent(int(percent))

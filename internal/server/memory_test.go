@@ -8,17 +8,34 @@ func TestHeadroomGrowsOnlyWhereItPaysAndFits(t *testing.T) {
 		heap
 		memory, want uint64
 	}{
-		"a large fleet's import":    {heap{live: 5500 * mb, scanned: 30 * mb, churn: gb}, 64 * gb, 256 * mb},
-		"its usual storm":           {heap{live: 5800 * mb, scanned: 200 * mb, churn: gb}, 16 * gb, 256 * mb},
+		"a large fleet's import":    {heap{live: 5500 * mb, scanned: 30 * mb, churn: gb}, 64 * gb, 192 * mb},
+		"its usual storm":           {heap{live: 5800 * mb, scanned: 200 * mb, churn: gb}, 16 * gb, 192 * mb},
 		"its worst storm":           {heap{live: 6 * gb, scanned: 456 * mb, churn: gb}, 16 * gb, 1000 * mb},
-		"twice that fleet's storm":  {heap{live: 12 * gb, scanned: 200 * mb, churn: gb}, 16 * gb, 512 * mb},
+		"twice that fleet's storm":  {heap{live: 12 * gb, scanned: 200 * mb, churn: gb}, 16 * gb, 384 * mb},
 		"a small fleet's flood":     {heap{live: gb, scanned: 30 * mb, churn: gb}, 16 * gb, gb},
-		"that on a small machine":   {heap{live: gb, scanned: 200 * mb, churn: gb}, 2 * gb, 256 * mb},
-		"a machine of unknown size": {heap{live: gb, scanned: 200 * mb, churn: gb}, 0, 256 * mb},
+		"that on a small machine":   {heap{live: gb, scanned: 200 * mb, churn: gb}, 2 * gb, 192 * mb},
+		"a machine of unknown size": {heap{live: gb, scanned: 200 * mb, churn: gb}, 0, 192 * mb},
 	} {
 		if got := c.headroom(c.memory); got != c.want {
 			t.Errorf("%s: %d MB, want %d", name, got/mb, c.want/mb)
 		}
+	}
+}
+
+func TestGarbageDoesNotPutOffItsOwnCollection(t *testing.T) {
+	const mb, gb = 1 << 20, 1 << 30
+	var h heap
+	h.observe(6*gb, 200*mb, 0, 5)
+	want := h.headroom(16 * gb)
+	for garbage := uint64(0); garbage <= want; garbage += 32 * mb {
+		h.observe(6*gb, 200*mb+garbage, 32*mb, 5)
+		if got := h.headroom(16 * gb); got != want {
+			t.Fatalf("%d MB of garbage raised the headroom from %d MB to %d", garbage/mb, want/mb, got/mb)
+		}
+	}
+	h.observe(6*gb+300*mb, 500*mb, 32*mb, 5)
+	if got := h.headroom(16 * gb); got <= want {
+		t.Errorf("a surge that outlived a collection left the headroom at %d MB", got/mb)
 	}
 }
 
