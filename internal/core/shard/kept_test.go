@@ -315,6 +315,10 @@ func TestALoneOldFrameIsDeliveredWhenFarGuessesCannotBePaidFor(t *testing.T) {
 	if v := r.verdictOf(jump); v.Reason != api.Reason_REASON_UNCONFIRMED {
 		t.Errorf("a frame that waits for a second got %v", v)
 	}
+	r.leader.recent = newRecent(0)
+	if v := r.offer(r.heard(m, 11, 0)); v.GetFcnt() != 11 {
+		t.Errorf("an old copy got %v", v)
+	}
 }
 
 // With round trips of 400 ms, twenty entries of live traffic are on their way at any time.

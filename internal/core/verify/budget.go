@@ -100,25 +100,31 @@ func (b *Budget) Clean(now time.Duration, from Station, l *frame.Layout, data []
 	}
 	r := b.payer(now, from, l, farBucket, 0).try(data, meters, Far)
 	if r.Starved {
-		r.Behind, r.Doubtful = lookAround(l, data, meters)
+		lookAround(l, data, meters, &r)
 	}
 	r.Failed, r.Starved = r.Failed+first.Failed, false
 	return r
 }
 
-// lookAround reports whether a frame may have a counter that a meter has left unused, and
-// whether it has one, or one a few wraps ahead. That delivers nothing, so the trials carry no risk.
-func lookAround(l *frame.Layout, data []byte, meters []Meter) (behind, matched bool) {
+// lookAround tries a few wraps on each side of the Window, for a frame whose Far guesses went
+// unpaid. It believes only a counter that is used, which delivers nothing, so the trials carry no risk.
+func lookAround(l *frame.Layout, data []byte, meters []Meter, r *Result) {
 	counter := CounterOf(l, data)
 	for i := range meters {
-		guesses := meters[i].unusedBehind(l, data)
-		behind = behind || len(guesses) > 0
-		for wrap := range int64(nearWraps) {
-			guesses = append(guesses, uint32(counter.guess(meters[i].Next)+(wrap+1)*counter.wrap))
+		m := &meters[i]
+		guesses := m.unusedBehind(l, data)
+		r.Behind = r.Behind || len(guesses) > 0
+		for wrap := int64(-nearWraps); wrap <= nearWraps; wrap++ {
+			if fcnt := counter.guess(m.Next) + wrap*counter.wrap; wrap != 0 && fcnt >= 0 && fcnt <= math.MaxUint32 {
+				guesses = append(guesses, uint32(fcnt))
+			}
 		}
-		matched = matched || slices.ContainsFunc(guesses, func(fcnt uint32) bool { return l.Verify(data, meters[i].Session, fcnt) })
+		if at := slices.IndexFunc(guesses, func(fcnt uint32) bool { return l.Verify(data, m.Session, fcnt) }); at >= 0 {
+			r.Meter, r.FCnt = i, guesses[at]
+			r.Doubtful = m.open(r.FCnt)
+			r.OK = !r.Doubtful
+		}
 	}
-	return behind, matched
 }
 
 // windowPayer returns who pays for some Window guesses on a clean copy. If their
