@@ -84,7 +84,8 @@ func (s *Searcher) Reserve(ctx context.Context) {
 		if worker == nil {
 			worker = s.pool.NewWorker()
 		}
-		for ctx.Err() == nil && s.pool.Overdue() && worker.Step() {
+		for more := true; more && ctx.Err() == nil && s.pool.Overdue(); {
+			more = worker.Step()
 		}
 		worker.Rest()
 	}
