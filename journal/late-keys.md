@@ -64,6 +64,10 @@ corrected next day. An entry now goes with its address's retry, or stays for 72 
 On machines 200 to 400 ms apart, kept frames came up to 70 s late, all at the instant of an election. The leader worked on them only while at most
 four entries were on their way, and live traffic alone kept twenty there. The limit is now on its own bytes.
 
+Retries then ran during a flush too, and `lateimport` at once saw a reading out of order. A retry that had read its frames before the lowest came was
+settled after the import. With an export's counter that would have lost the lower frame. A retry now leaves such an address to the next.
+Owed frames still go only upwards: a run that a far search finds later, over a thousand counters below one that was delivered, stays closed.
+
 ## A lone old frame
 
 A frame with a tag, over 128 counters behind, needed the far bucket or a neighbour. With the bucket empty it was `bad_tag`, and if it had no neighbour it expired.

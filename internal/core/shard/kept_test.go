@@ -272,6 +272,22 @@ func TestAnExportsCounterClosesNoKeptFrame(t *testing.T) {
 	}
 }
 
+func TestARetryThatAnImportOvertakesLeavesItsAddressToTheNext(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 12)
+	r.offer(r.heard(m, 11, 0))
+	gather := r.gather
+	var slow *Retry
+	r.gather = func(retry *Retry) { slow = retry }
+	r.leader.markDue(dueAddr(m.DevAddr))
+	r.run(time.Second)
+	r.offer(r.heard(m, 10, 0))
+	r.put(m)
+	r.gather = gather
+	gather(slow)
+	r.run(time.Second)
+	r.wantCounters(m, 10, 11)
+}
+
 func TestKeptFramesStayOwedUntilTheyAreSettled(t *testing.T) {
 	r, m, idle := newRig(t), newMeter(1, frame.Lean, 400), newMeter(2, frame.Lean, 400)
 	r.offer(r.heard(m, 100, 0))

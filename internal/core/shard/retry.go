@@ -29,6 +29,9 @@ type Retry struct {
 	why     map[frame.DevAddr]dueAddr // its flags
 	covers  uint64                    // the due addresses before this position
 	current *settling
+	// overtaken has the addresses of sessions that were put after it began, as far as position scanned.
+	overtaken map[frame.DevAddr]bool
+	scanned   uint64
 }
 
 type keptFrame struct {
@@ -82,6 +85,9 @@ func (l *Leader) stepRetry(now time.Duration, work int) (used int) {
 			f := pop(&r.frames)
 			l.keptStep(keptMove, le.AppendUint64(nil, f.offset), f.report)
 			used += deliveryWork
+		case l.isOvertaken(r, r.frames[0].addr):
+			pop(&r.frames)
+			used++
 		default:
 			r.current = l.newSettling(r)
 		}
@@ -144,6 +150,21 @@ func (l *Leader) endRetry(now time.Duration) {
 	}
 	k.writtenByRetry = k.written
 	k.retry, k.retried, k.retryFrom = nil, r.covers, now+pause+time.Duration(r.end-r.first)*pausePerFrame
+}
+
+// isOvertaken reports whether a session was put at an address after a Retry began. It may then
+// lack the lowest of the frames that are owed, which must go first. The next Retry has them all.
+func (l *Leader) isOvertaken(r *Retry, addr frame.DevAddr) bool {
+	kept := &l.state.kept
+	if r.overtaken == nil {
+		r.overtaken, r.scanned = map[frame.DevAddr]bool{}, r.covers
+	}
+	for ; r.scanned < kept.dueEnd(); r.scanned++ {
+		if due := kept.due[r.scanned-kept.firstDue]; due&duePut != 0 {
+			r.overtaken[frame.DevAddr(due)] = true
+		}
+	}
+	return r.overtaken[addr]
 }
 
 // newSettling takes the next address's frames off a Retry.
