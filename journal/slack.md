@@ -44,7 +44,13 @@ That is one run each, and the second had a smaller fleet, so the rates say nothi
 
 Both handovers had a cause that the simulation then showed, with all nodes short of CPU. A sync that waits for a core looks slow, so a leader whose feeds were behind
 put off applying, and handed over at once. It now does so only after 2 s without progress, and refuses reports meanwhile. Nor does a sync count against the disk if it is under
-four times the process's own lateness. Before those two changes 2 or 3 runs in 60 had an election, and verdicts of up to 8.4 s. After them one did, and the slowest verdict took 7.1 s.
+four times the process's own lateness. With only the second change 3 runs in 58 had an election, and a verdict took 8.4 s. With both, one in 60 did, and the slowest verdict took 7.1 s.
+
+## A leader that reboots at once
+
+New seeds of the consensus simulation gave 8.6 and 9.4 s on long round trips, about one run in 400. The old leader came back in mid-election with the best log, and needed every vote.
+A follower granted its pre-vote, won its own with the third node, and split the vote, five times running. Giving way had needed the rival's grant, which comes late or never.
+A replica now also gives way, once a term, to one that has just started. Aimed at that moment, 39 runs took up to **12.6 s** before, and 600 took up to 7.9 s after.
 
 ## On separate machines
 
@@ -63,8 +69,8 @@ Three nodes of 4 cores in a storm of 5,000 packets a second, and 24 nodes for ov
 ## What is left
 
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
-- With round trips of 400 ms, a leader that reboots at once can split the vote several times with a follower that has the same log. One run in 300 took 8.6 s
-  (`internal/replica/simulation`, `-run TestLongRoundTripsBeside -seeds 10 -first 9300037`). Giving way needs the rival's answer, and a majority can come before it.
+- One disk with syncs of a whole second took up to 9.96 s in the consensus simulation, and three at 0.5 s took 8.3 s (600 new seeds each).
+- Acknowledgements are still slow after a node returns on long round trips. The simulation, which has no bandwidth, shows at most 4.1 s.
 
 ## Options not taken
 

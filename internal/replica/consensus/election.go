@@ -24,6 +24,7 @@ type election struct {
 	// rival was last granted a pre-vote, for rivalTerm. gaveWay is the last term that was left to it.
 	rival              NodeID
 	rivalTerm, gaveWay uint64
+	rivalAhead         bool // its log is
 }
 
 func (c *Core) tickElection() {
@@ -136,7 +137,7 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 			return
 		}
 		if !m.Log.Before(c.log.last()) {
-			c.rival, c.rivalTerm = from, m.Term
+			c.rival, c.rivalTerm, c.rivalAhead = from, m.Term, c.log.last().Before(m.Log)
 		}
 		if m.Term > c.Term+1 { // invariant 2
 			c.Term, c.Vote = m.Term-1, 0
@@ -187,8 +188,14 @@ func (c *Core) givesWay(m *Message) bool {
 	if m.Kind != PreVoteReply {
 		return false
 	}
+	if c.rivalTerm != m.Term || c.gaveWay == m.Term {
+		return false
+	}
+	// One that has just started campaigns out of turn, and may need this vote. Its answer
+	// may come after a majority's, and is no grant at all if its log is the longer.
 	_, mutual := c.grants[c.rival]
-	if mutual && c.rivalTerm == m.Term && c.gaveWay != m.Term && (c.rival < c.opts.ID) == (c.opts.Spread%2 == 0) {
+	restarted, mine := c.peer(c.rival).trust == Suspect, (c.rival < c.opts.ID) == (c.opts.Spread%2 == 0)
+	if mine && (mutual || restarted) || restarted && c.rivalAhead {
 		c.gaveWay, c.campaignAt = m.Term, c.now+electionAfter
 		clear(c.grants) // its own too, which only a new round brings back
 		return true

@@ -140,3 +140,14 @@ func TestLeaderThatAppliesInBurstsKeepsItsGroup(t *testing.T) {
 		w.await("its relief", 3*time.Second, func() bool { return w.counts.terms != terms })
 	})
 }
+
+// It comes back in the middle of the election, with the best log, and needs every vote.
+func TestLeaderRebootsAtOnceOnLongRoundTrips(t *testing.T) {
+	timeVerdicts(t, func(w *world) {
+		w.weather.latency = 400 * ms
+		w.wait(5*time.Second + w.upTo(time.Second))
+		leader := w.leader()
+		leader.crash()
+		w.after(500*ms+w.upTo(600*ms), leader.start)
+	})
+}
