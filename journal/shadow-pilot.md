@@ -102,7 +102,23 @@ To try this without a cluster, a storm's `plain` masks were cut to what a gatewa
 | `scattered` | 92.2 | 90.2 | 90.2 | 90.1 |
 | `neighbour-bins` | 90.3 | 89.2 | 89.2 | 89.2 |
 
-It costs `fading` 2 points, on the safe side.
+It costs `fading` 2 points, on the safe side. On a cluster, the run that had missed by 3.8 now gives 62.9 against 61.6. These are on seed 21, which nothing was tuned on:
+
+| fleet | lost | `lean` | `spread` | `strong` |
+|---|---|---|---|---|
+| `collision/storm/random` | 32.1 / 32.3 | 48.0 / 47.6 | 48.0 / 47.6 | 61.9 / 61.6 |
+| `fading/storm/random` | 32.9 / 32.8 | 53.1 / 53.4 | 53.1 / 53.4 | 74.6 / 76.0 |
+| `pulses/storm/random` | 32.1 / 32.1 | 70.9 / 70.9 | 70.9 / 70.9 | 83.5 / 84.6 |
+| `neighbour-bins/storm/random` | 32.1 / 32.1 | 80.3 / 81.1 | 80.3 / 81.1 | 88.4 / 89.6 |
+| `scattered/storm/random` | 32.0 / 32.2 | 80.8 / 81.7 | 80.8 / 81.7 | 89.1 / 91.4 |
+| `bytes/storm/water` | 32.2 / 32.1 | 93.5 / 94.0 | 97.9 / 98.7 | 98.2 / 98.3 |
+| `symbols/storm/random` | 32.2 / 32.2 | 78.1 / 79.4 | 78.1 / 79.4 | 96.3 / 97.4 |
+| `agreeing/storm/random` | 32.3 / 32.2 | 49.9 / 52.0 | 49.9 / 52.0 | 95.1 / 95.0 |
+| `lost-tail/storm/water+gas` | 32.7 / 32.4 | 43.0 / 43.4 | 90.8 / 90.3 | 86.1 / 85.3 |
+| `symbols-aligned/storm/gas+random` | 32.3 / 32.1 | 86.2 / 87.7 | 88.2 / 89.5 | 97.3 / 98.2 |
+| `mixed/storm/water+random/retries` | 32.0 / 32.0 | 77.9 / 78.9 | 83.3 / 84.4 | 92.7 / 93.2 |
+| `long-bursts/storm/water/noise` | 32.4 / 32.1 | 81.8 / 83.2 | 87.5 / 89.9 | 90.7 / 91.2 |
+| `collision/normal/water` | 4.0 / 3.9 | 87.1 / 87.8 | 96.3 / 95.5 | 85.0 / 87.2 |
 
 ## Not checked
 

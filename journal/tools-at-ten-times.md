@@ -35,6 +35,7 @@ A fleet ten times as large sends 300,000 readings a second, and no single forwar
 It encoded a transaction's records on one core while the broker waited, and now uses all.
 
 On shared cores, `BenchmarkCommit` went from 128,000, 96,000 and 208,000 readings a second to 134,000, 161,000 and 214,000, in turn.
+That is within the noise of a busy machine, and short of 300,000. The broker is in the same process, so its share of the time says nothing of a real one.
 
 MQTT is the slowest, so I tried its settings first. On 18 cores of their own, one run each, 589,000 readings went into Mosquitto:
 
