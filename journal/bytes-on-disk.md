@@ -1,8 +1,8 @@
 # Bytes on disk
 
 62d01fb stored 193 bytes a report and wrote about 350 on each replica: the feeds, 129 of log, and the tables. History's
-traces and digests then took the tables' share to 85. The targets were 65 and 150. The first is met with water meters and
-missed with random payloads; the second is missed. [performance.md](../docs/performance.md#disk) has the figures.
+traces and digests then took the tables' share to 85. The targets were 65 and 150. With water meters the first is met, and so is the second by
+calculation. Both are missed with random payloads. [performance.md](../docs/performance.md#disk) has the figures.
 
 ## The feeds: pack behind the appender
 
@@ -60,12 +60,43 @@ A byte of log now replays over twice as many reports, so the tables count half a
 | columns | 1.5 times | 133 | 189 | 1.1–1.3 |
 | **columns** | **1.75 times** | 99 | 143 | 1.4–1.6 |
 
-A meter changes once in 15 minutes, so rarer checkpoints save nothing. Whole copies stay plain, which keeps imports as quick.
+A meter changes once in 15 minutes, so rarer checkpoints save nothing. Whole copies were still plain here.
 
-## Why 150 is missed
+## From 200 to 150
 
-With water meters the feeds, the log and the tables come to 64 + 55 + 33 = 152 before the file system's journal, the log's partial pages, and the
-early writes. Not built: verdicts that refer to readings (20 less), and a ledger that never rewrites the keys (about 10).
+All of that came to 201 bytes on a loop device (2M water meters, 40 s). Counting each write by its file gave the parts:
+
+| packs | early writes | checkpoints | log | zeros for the log's first files | tables, with no rewrite | file system |
+|---|---|---|---|---|---|---|
+| 66 | 23 | 9 | 61 | 11 | 17 | 13 |
+
+The early writes and checkpoints are an effect of the small fleet, whose log is a sixth as long as at 27M. The zeros are written once.
+The other three were measured again on recorded data, column by column and operation by operation:
+
+| change | before | after |
+|---|---|---|
+| A plane that is mostly one byte is stored as its exceptions. Huffman's code spent a bit on each of the others | 36.7 a verdict, 87.9 a reading | 35.9, 85.6, and a little quicker |
+| A report's header is logged as steps from its station's last, in place of two phrases and six bytes. A confirmed repeat is logged without its payload | 56.1 a report | 48.3 |
+| The ledger's whole copies are columns too, which halves them, and their planes are sparse as well | 94 a reading for water, 143 for random | 49, 90 |
+
+A step is wrong if an entry is missed, where a phrase was merely absent. So entries count their leader's turns, and each term begins afresh.
+
+A compressed copy left room for five or six rounds of changes under the old limit of 1.75 times the tables. That gave 47 and 85 bytes, but the
+longest load took 2.3 µs a meter on a busy core, or 15 s of a restart's 20 at 27M. At 1.5 times it takes 1.6 µs. Rows that an import adds stay plain.
+
+No run at 27M has been made since. An eighth of it was (3.4M meters, 6 shards, 3,750 packets a second, random payloads, the last 220 s of 440), on a
+machine so busy that verdicts were late. The device took 171 bytes: 74 of packs, 51 of log, 21 of tables with no rewrite, 3 of early writes and checkpoints,
+and about 15 for the log's partial pages, which full batches would cut to 5. With rewrites that makes about 170 for random payloads.
+For water meters the parts add up to 146: 64 of packs, 53 of log, 16 of tables, and 13 for the rest. That is a calculation. `benchmarks/run.sh disk` measures it.
+
+### What random payloads would need
+
+A transmission's 40 bytes are stored three times, and none compresses: plain and encrypted in the reading, and encrypted in the verdicts. By the columns'
+sizes, verdicts that cite the reading feed would save 23 bytes a report, which meets both targets. I designed it and did not build it:
+
+- A filling disk drops confirmed readings first and keeps verdicts, which would then hold twice their size in readings.
+- A pack of readings that is lost on all replicas would take three packs of verdicts with it.
+- A pack that straddles a checkpoint would cite readings that a restart has yet to replay, and that a forced recovery never does.
 
 ## Measuring
 
