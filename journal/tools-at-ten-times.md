@@ -34,8 +34,12 @@ No tool's CPU grew more than 12.4 times, and only the import's memory grows, by 
 A fleet ten times as large sends 300,000 readings a second, and no single forwarder took that. Three of them can be split with `--share`. Kafka's cannot, so it was the one hard limit.
 It encoded a transaction's records on one core while the broker waited, and now uses all.
 
-On shared cores, `BenchmarkCommit` went from 128,000, 96,000 and 208,000 readings a second to 134,000, 161,000 and 214,000, in turn.
-That is within the noise of a busy machine, and short of 300,000. The broker is in the same process, so its share of the time says nothing of a real one.
+| `BenchmarkCommit`, readings a second, three runs in turn | before | after |
+|---|---|---|
+| 8 cores of its own | 236,000, 255,000, 247,000 | 716,000, 710,000, 731,000 |
+| Cores shared with a load over 100 | 128,000, 96,000, 208,000 | 134,000, 161,000, 214,000 |
+
+That leaves out reading the feed, and the broker is franz-go's in-process one. The gain needs free cores.
 
 MQTT is the slowest, so I tried its settings first. On 18 cores of their own, one run each, 589,000 readings went into Mosquitto:
 
