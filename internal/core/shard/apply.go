@@ -68,6 +68,12 @@ func (s *State) Apply(entry []byte) (*Events, error) {
 	return &s.events, s.apply(entry)
 }
 
+// Follow is Apply for a replica with no Leader, and spares it the events.
+func (s *State) Follow(entry []byte) error {
+	s.events = Events{unwanted: true}
+	return s.apply(entry)
+}
+
 func (s *State) apply(entry []byte) error {
 	c := cursor{data: entry}
 	version := c.u8()

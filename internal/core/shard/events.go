@@ -5,11 +5,13 @@ import (
 	"fernmoor.example/reweave/internal/control"
 )
 
-// Events is what one entry did, in order. The Leader that wrote the entry needs
-// to know, and any other replica may ignore it.
+// Events is what one entry did, in order, for the Leader that wrote it.
 type Events struct {
 	list  []event
 	bytes []byte // for the frames that they refer to
+	// While they are unwanted, each is written to discard.
+	unwanted bool
+	discard  event
 }
 
 type eventKind uint8
@@ -41,11 +43,14 @@ func (e *Events) reset() {
 		*e = Events{}
 	}
 	clear(e.list)
-	e.list, e.bytes = e.list[:0], e.bytes[:0]
+	e.list, e.bytes, e.unwanted = e.list[:0], e.bytes[:0], false
 }
 
 // add returns a new event to fill in.
 func (e *Events) add(kind eventKind) *event {
+	if e.unwanted {
+		return &e.discard
+	}
 	e.list = append(e.list, event{kind: kind})
 	return &e.list[len(e.list)-1]
 }
@@ -59,7 +64,7 @@ func (e *Events) addFinding(kind eventKind, f *Finding) *event {
 }
 
 func (e *Events) copyOf(data []byte) []byte {
-	if len(data) == 0 {
+	if len(data) == 0 || e.unwanted {
 		return nil
 	}
 	e.bytes = append(e.bytes, data...)

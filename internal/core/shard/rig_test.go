@@ -122,8 +122,7 @@ func (r *rig) applyEntry(entry []byte) {
 }
 
 func applyAsFollower(s *State, entry []byte) error {
-	_, err := s.Apply(entry)
-	return err
+	return s.Follow(entry)
 }
 
 // refusals stores reports, and returns how many were refused.

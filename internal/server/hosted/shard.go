@@ -83,7 +83,13 @@ func (s *Shard) newState() *shard.State {
 
 // Apply implements replica.Machine.
 func (s *Shard) Apply(entry []byte) {
-	events, err := s.state.Apply(entry)
+	var events *shard.Events
+	var err error
+	if s.term != nil {
+		events, err = s.state.Apply(entry)
+	} else {
+		err = s.state.Follow(entry)
+	}
 	if err != nil {
 		panic(fmt.Sprintf("shard %d: %v", s.number, err))
 	}
