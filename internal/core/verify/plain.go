@@ -55,7 +55,7 @@ type plainBuckets struct {
 	work    bucket
 	unsaved []byte // the charges since AppendPlain or AppendCharges
 	// charged has the failed trials that are paid for: the same one is no new
-	// risk. contested has the stations that heard a stranger near a meter's counter.
+	// risk. contested has the stations that heard an unverified frame near a meter's counter.
 	charged, contested Seen
 	matches            func(l *frame.Layout, data []byte, s *frame.Session, fcnt uint32) bool
 	guesses            []guess // scratch
@@ -169,8 +169,8 @@ func (p *plainBuckets) guessBesideDoubted(f Frame) (contested grounds) {
 	return 0
 }
 
-// reserve returns what a guess must leave in a bucket. A station that hears a stranger
-// at the address leaves more, so that however many strangers there are, other frames are
+// reserve returns what a guess must leave in a bucket. A station that hears an unverified frame
+// at the address leaves more, so that however many unverified frames there are, other frames are
 // still believed. As the overdue bucket runs low, the longest jumps are the first to go.
 func reserve(which int, contested bool, ahead uint32) (part float64) {
 	if which == overdue {

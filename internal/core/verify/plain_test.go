@@ -134,10 +134,10 @@ func TestPlainsChargesMatchTheWrongDeliveriesOfAShortenedMIC(t *testing.T) {
 	}
 }
 
-// One shard of 48 for a month. 0.1% of 30,000 transmissions a second are strangers,
+// One shard of 48 for a month. 0.1% of 30,000 transmissions a second are unverified frames,
 // of which only those with a counter near a meter's are played. One station
 // forges with the counter that is expected, as fast as it gains anything by it.
-func TestPlainStaysUnderItsShareWithStrangersAndAForger(t *testing.T) {
+func TestPlainStaysUnderItsShareWithUnverifiedFramesAndAForger(t *testing.T) {
 	const (
 		shards, stations, forger = 48, 1800, 9999
 		days                     = 30
@@ -178,12 +178,12 @@ func TestPlainStaysUnderItsShareWithStrangersAndAForger(t *testing.T) {
 	}
 }
 
-// One shard of 48 for a year, in which a hundredth of the meters are overdue. Strangers are 0.1% of the
+// One shard of 48 for a year, in which a hundredth of the meters are overdue. Unverified frames are 0.1% of the
 // traffic. Those that keep their addresses must cost overdue meters nothing, and others only the longest jumps.
-func TestOverdueMetersAreBelievedAmongStrangers(t *testing.T) {
-	const strangersAnHour = 3600 * 30.0 / 48 * (27e6 / (1 << 25)) / 100
+func TestOverdueMetersAreBelievedAmongUnverifiedFrames(t *testing.T) {
+	const unverifiedAnHour = 3600 * 30.0 / 48 * (27e6 / (1 << 25)) / 100
 	for _, c := range []struct {
-		addresses int // of those strangers
+		addresses int // of those unverified frames
 		believed  uint32
 	}{{5, 30_000}, {1 << 24, 250}} {
 		random, b := rand.New(rand.NewPCG(1, 2)), verify.NewBudget(0, 30_000/48)
@@ -192,31 +192,31 @@ func TestOverdueMetersAreBelievedAmongStrangers(t *testing.T) {
 			m.Session.Addr, m.Overdue = m.Session.Addr+frame.DevAddr(addr), true
 			return m
 		}
-		honest, stranger := overdue(1<<24), meter(frame.Plain, 2, 0)
+		honest, unverified := overdue(1<<24), meter(frame.Plain, 2, 0)
 		for now := time.Duration(0); now < 365*24*time.Hour; now += time.Hour {
-			for range int(math.Round(strangersAnHour)) {
+			for range int(math.Round(unverifiedAnHour)) {
 				addr := random.IntN(c.addresses)
 				m := overdue(addr)
-				stranger.Session.Addr = m.Session.Addr
-				b.Clean(now, verify.Station(addr%1800), plain, bare(stranger, random.Uint32()), []verify.Meter{m})
+				unverified.Session.Addr = m.Session.Addr
+				b.Clean(now, verify.Station(addr%1800), plain, bare(unverified, random.Uint32()), []verify.Meter{m})
 			}
 			if !b.Clean(now, 9999, plain, bare(honest, honest.Next+c.believed), []verify.Meter{honest}).OK {
-				t.Fatalf("with strangers at %d addresses, a jump of %d waited after %v", c.addresses, c.believed, now)
+				t.Fatalf("with unverified frames at %d addresses, a jump of %d waited after %v", c.addresses, c.believed, now)
 			}
 		}
 		t.Logf("%d addresses: %d failed trials", c.addresses, b.Totals().PlainFailedTrials)
 	}
 }
 
-// As when a pilot imports a tenth of a young fleet: strangers are near at every turn.
-func TestStrangersInStepWithMetersLeaveOtherFramesBelieved(t *testing.T) {
+// As when a pilot imports a tenth of a young fleet: unverified frames are near at every turn.
+func TestUnverifiedFramesInStepWithMetersLeaveOtherFramesBelieved(t *testing.T) {
 	b := verify.NewBudget(0, 0)
 	for fcnt := uint32(100); fcnt < 200; fcnt++ {
 		for i := range 200 {
-			m, stranger := meter(frame.Plain, 1, fcnt), meter(frame.Plain, 2, fcnt)
+			m, unverified := meter(frame.Plain, 1, fcnt), meter(frame.Plain, 2, fcnt)
 			m.Session.Addr += frame.DevAddr(i)
-			stranger.Session.Addr = m.Session.Addr
-			b.Clean(0, verify.Station(i), plain, bare(stranger, fcnt), []verify.Meter{m})
+			unverified.Session.Addr = m.Session.Addr
+			b.Clean(0, verify.Station(i), plain, bare(unverified, fcnt), []verify.Meter{m})
 			if r := b.Clean(0, verify.Station(i+1), plain, bare(m, fcnt), []verify.Meter{m}); !r.OK {
 				t.Fatalf("counter %d of meter %d: %+v", fcnt, i, r)
 			}

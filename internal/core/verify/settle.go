@@ -248,12 +248,12 @@ func (s *Settler) judgeTagged() {
 	}
 }
 
-// strangers counts a station's plain frames that nothing matched, and those of
+// unverified counts a station's plain frames that nothing matched, and those of
 // them that lie beside one that did.
-type strangers struct{ all, paired int }
+type unverified struct{ all, paired int }
 
 // plus counts a frame that nothing matched in or out.
-func (n strangers) plus(guesses []guess, sign int) strangers {
+func (n unverified) plus(guesses []guess, sign int) unverified {
 	n.all += sign
 	if slices.ContainsFunc(guesses, func(g guess) bool { return g.grounds&(1<<paired) != 0 }) {
 		n.paired += sign
@@ -261,7 +261,7 @@ func (n strangers) plus(guesses []guess, sign int) strangers {
 	return n
 }
 
-func (n strangers) contested() (g grounds) {
+func (n unverified) contested() (g grounds) {
 	if n.all > 0 {
 		g = allGrounds &^ (1 << paired)
 	}
@@ -274,7 +274,7 @@ func (n strangers) contested() (g grounds) {
 // judgePlain takes the matches that it can believe, and pays for the failures
 // that it would have.
 func (s *Settler) judgePlain() {
-	heard, later := map[Station]strangers{}, map[uint32][]uint32{}
+	heard, later := map[Station]unverified{}, map[uint32][]uint32{}
 	for i, f := range slices.Backward(s.frames) {
 		if f.Layout.Profile() == frame.Plain {
 			s.weigh(f, s.guesses[i], later)

@@ -18,7 +18,7 @@ func settle(b *verify.Budget, frames []verify.Frame, leads ...verify.Match) *ver
 	}
 }
 
-func TestARunIsSettledInAnyOrderAmongStrangers(t *testing.T) {
+func TestARunIsSettledInAnyOrderAmongUnverifiedFrames(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p := rapid.SampledFrom([]frame.Profile{frame.Plain, frame.Lean, frame.Strong}).Draw(t, "profile")
 		meters := []verify.Meter{meter(p, 1, 1000), meter(p, 2, rapid.Uint32Range(0, 2000).Draw(t, "neighbour"))}

@@ -110,10 +110,10 @@ func TestRiskFormulaWithAShortenedTag(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	stranger, meters := meter(frame.Lean, 9, 0), []verify.Meter{meter(frame.Lean, 1, 500), meter(frame.Lean, 2, 90000)}
+	unverified, meters := meter(frame.Lean, 9, 0), []verify.Meter{meter(frame.Lean, 1, 500), meter(frame.Lean, 2, 90000)}
 	trials, wrong := 0, 0
 	for fcnt := range uint32(frames) {
-		data, _, _ := short.Encode(nil, stranger.Session, frame.Uplink{FCnt: fcnt, Payload: make([]byte, short.ReadingLen())})
+		data, _, _ := short.Encode(nil, unverified.Session, frame.Uplink{FCnt: fcnt, Payload: make([]byte, short.ReadingLen())})
 		r := verify.Try(short.Layout(frame.Lean), data, meters, verify.Window, unlimited)
 		trials += r.Failed
 		if r.OK {
