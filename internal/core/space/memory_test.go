@@ -34,7 +34,11 @@ func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
 		random, report := rand.NewChaCha8([32]byte{}), &api.Report{Frame: make([]byte, format.Layout(frame.Strong).Size()), Crc: api.RadioCRC_RADIO_CRC_ABSENT}
 		for i := range limit + 1000 {
 			_, _ = random.Read(report.Frame)
-			leader.Admit(0, shard.Nobody, shard.AppendReport(nil, report, uint64(i%1800), 0))
+			station := i % 1800
+			if i >= limit { // newcomers take the part that the others must leave
+				station = i
+			}
+			leader.Admit(0, shard.Nobody, shard.AppendReport(nil, report, uint64(station), 0))
 			if _, err := leader.RunAlone(0); err != nil {
 				t.Fatal(err)
 			}
