@@ -131,7 +131,7 @@ type priors struct {
 	bestGain float32
 }
 
-// noGain is for a counter that no long shot is tried with.
+// noGain is for a counter that no unlikely candidate is tried with.
 const noGain = -100
 
 func (p *priors) set(h DamagePrior) {
