@@ -112,3 +112,21 @@ func TestTracesAreAMapFromSessionAndLength(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirstReadingMakesNoTable(t *testing.T) {
+	r := newRig(t)
+	r.put(newMeter(1, frame.Plain, 0))
+	if len(r.state.traces.tables) > 0 {
+		t.Error("a fleet that cannot be repaired has room for traces")
+	}
+	last := newMeter(3, frame.Lean, 0)
+	r.put(newMeter(2, frame.Lean, 0))
+	r.put(last)
+	if tables := r.state.traces.tables; len(tables) != 1 || tables[0].rows != r.state.sessions.rows || r.state.Traces() != 0 {
+		t.Fatal("registering made no room for traces")
+	}
+	r.offer(r.heard(last, 5, 0))
+	if len(r.state.traces.tables) != 1 || r.state.Traces() != 1 {
+		t.Errorf("%d traces are in %d tables", r.state.Traces(), len(r.state.traces.tables))
+	}
+}

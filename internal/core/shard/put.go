@@ -97,6 +97,9 @@ func (s *State) addRow(m *api.Meter, id uint64) row {
 	if s.modern() {
 		s.digests.follow(s.sessions)
 	}
+	if s.modern() && m.Profile != api.Profile_PROFILE_PLAIN {
+		s.traces.makeRoom(r, byte(s.format.ReadingLen()))
+	}
 	return r
 }
 

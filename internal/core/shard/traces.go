@@ -71,18 +71,22 @@ func (ts *traces) find(session row, readingLen int) (_ TracePlace, found bool) {
 	return TracePlace{}, false
 }
 
-// add makes an empty trace.
-func (ts *traces) add(session row, readingLen, usualLen byte) TracePlace {
+// makeRoom gives a session its row of the first table. That is done as it is registered: left to
+// the first readings, which come in any order, all of a node's tables would be made in one moment.
+func (ts *traces) makeRoom(session row, usualLen byte) {
 	if len(ts.tables) == 0 {
 		ts.addTable(usualLen)
 	}
+	ts.tables[0].extend(int(session) + 1)
+}
+
+// add makes an empty trace.
+func (ts *traces) add(session row, readingLen, usualLen byte) TracePlace {
+	ts.makeRoom(session, usualLen)
 	ts.count++
-	if byRow := ts.tables[0]; readingLen <= ts.lengths[0] {
-		byRow.extend(int(session) + 1)
-		if byRow.at(session)[0] == 0 {
-			byRow.edit(session)[0] = readingLen
-			return TracePlace{0, session}
-		}
+	if byRow := ts.tables[0]; readingLen <= ts.lengths[0] && byRow.at(session)[0] == 0 {
+		byRow.edit(session)[0] = readingLen
+		return TracePlace{0, session}
 	}
 	i := 1 + slices.Index(ts.lengths[1:], readingLen)
 	if i == 0 {
