@@ -156,6 +156,9 @@ func (h *Historian) fit(ctx context.Context) {
 			q.count()
 			sessions, traces = sessions+int(q.sessions.Load()), traces+int(q.traces.Load())
 		}
+		if !h.Predicts() { // so there is nothing to enter
+			continue
+		}
 		if h.Index.Reserve(indexSize(sessions, traces)) || refill {
 			h.cfg.Logger.Info("filling the index of senders afresh", "new_fingerprints", refill, "traces", traces)
 			for _, q := range h.attached() {

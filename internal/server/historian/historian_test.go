@@ -88,3 +88,19 @@ func TestFewLargeReplicasRefillAsFastAsManySmall(t *testing.T) {
 		}
 	}
 }
+
+func TestAFleetThatCannotBePredictedGetsNoIndex(t *testing.T) {
+	t.Parallel()
+	h := New(Config{Logger: slog.New(slog.DiscardHandler)})
+	q := NewQueue(func(func(*shard.State)) bool { return false })
+	q.sessions.Store(1 << 20)
+	q.traces.Store(1 << 20)
+	h.Attach(q)
+	small := h.Index.Bytes()
+	ctx, stop := context.WithTimeout(t.Context(), 2*fitEvery)
+	defer stop()
+	h.fit(ctx)
+	if h.Index.Bytes() != small {
+		t.Errorf("the index grew to %d bytes", h.Index.Bytes())
+	}
+}
