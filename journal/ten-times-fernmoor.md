@@ -1,0 +1,95 @@
+# Ten times Fernmoor, with history
+
+Two targets: 270M meters on 12 nodes of 4 cores and 16 GB, and an overload of 24 nodes with a clean audit, no election, and 80% of the
+throughput that each of 6 nodes has. [scaling-out.md](scaling-out.md) has the first release's runs.
+
+The machines are those of [thirty-minutes.md](thirty-minutes.md). Of 4 cores a busy node gets 1.9 to 2.4: the tunnel and the kernel take the
+rest, and the hosts withheld 5 to 10%. Under the largest loads the same function took up to twice as long as on a quiet host. Every run is listed.
+
+## 270M meters on 12 nodes
+
+    reweave sim run --credential admin.pem --profile lean --scenario regional-storm --payloads water \
+        --meters 270000000 --stations 18000 --rate 300000 --duration 45s --share I/8 --start-at T
+
+Eight load machines of 8 cores read both feeds live. Every meter has had two readings. Nodes have 72 shards and `--history-bytes 2GB`.
+
+### Memory
+
+A replica of a meter takes 203 bytes: 86 of session, 8 of digests, 16 of listing, 65 of trace, 10 of those tables' indexes, and 18 in the
+index of senders. A node has 67.5M, so 13.7 GB, of the 16.5 that these machines offer. I expected that something would have to shrink. It did not.
+
+| could shrink | saves | why not |
+|---|---|---|
+| Index only the shards that a node leads | 0.8 GB | A new leader would find no senders until it had refilled |
+| Traces on two replicas of three | 1.5 GB | Any replica must be able to lead |
+| Tables outside Go's heap | Nothing but the collector's 3% | An image may still read a table that is freed |
+
+The danger is the minute after a kill. The dead node's 18 replicas then move to the other 11, and some take two. On an idle cluster those
+reached 16.1 GB, and lived. A slightly larger fleet would have had them killed, and their replicas would have fallen on the rest in turn.
+So each node now tells how many replicas fit its memory, and a silent node is not marked dead while that would overfill any. An alert says so.
+I first meant to let each node refuse a replica, but the topology would then name holders that hold nothing, and a node that returned could
+wait for ever to shed its old ones. The rule keeps a sixteenth and 512 MB in hand, so by its arithmetic it would have refused the rebuild above.
+
+The index refilled at 20,000 traces a second for each replica, so 18 large ones would have taken three minutes where 48 small ones take one.
+The pace is now the node's.
+
+### Runs
+
+STORM_RUNS
+
+## Overload
+
+11.25M meters and 750 stations a node, `--scenario normal --split-feeds --drain 2s --duration 25s`, random payloads, and 171,000 reports a second
+offered to each node. There were 21 load machines for 24 nodes, and 4 for 6. Each commit plays with its own `sim run`. All nodes have 4 cores, and both
+commits had the same 24 machines. Rates are from 5 to 25 s. A first run follows the import, so every reading in it is a meter's first.
+
+| nodes | commit | run | a node, a second | in the first 5 s | elections | slowest verdict | audit |
+|---|---|---|---|---|---|---|---|
+| 24 | 62d01fb | first | 129,000 | 110,000 | 0 | 5.5 s | Passed |
+| 24 | 9472578 | first | 51,000 | 17,000 | 19 | 7.1 s | Passed |
+| 24 | 9472578 | second, with 20 shares | 71,000 | 71,000 | 25 | **12.3 s** | **1,021 late**, and one mislabelled |
+| 24 | 54dc181 | first | 74,000 | 9,000 | **262** | 6.9 s | Passed |
+| 24 | 54dc181 | second | 78,000 | 79,000 | 2 | 6.4 s | Passed |
+| 6 | 62d01fb | first, second | 149,000; 153,000 | 125,000; 130,000 | 1; 0 | 6.8; 5.6 s | Passed |
+| 6 | 54dc181 | first, second | 111,000; 121,000 | 25,000; 107,000 | 13; 10 | 6.1; 6.2 s | Passed |
+SIX_RUNS
+
+So 24 nodes carry **64%** of what 6 do for each node, and the first release, on these machines, 84 to 86%. The target is missed, and a node takes 40% less than it did.
+
+| µs for each accepted report, at 24 nodes | 62d01fb | 9472578 | |
+|---|---|---|---|
+| All | 14 | 27 | From one node's profile, and the cluster's mean rate |
+| Applying, on three replicas | 2.5 | 5.5 | Traces, digests and accounts, which are all cache misses |
+| Packing the feeds | | 2.3 | |
+| The search | 1.5 | 3.1 | |
+| Checking reports | 2.4 | 2.9 | The same work, so the hosts were a fifth slower |
+
+That explains the fall, but not why it is steeper at 24. The nodes were idle for 13% of the time there, so they wait for the slowest of them, and my guess is
+that work which misses the cache suffers most from crowded hosts. Not tried: packing less while a node is strained, which would give a slow disk three times the bytes.
+
+### Readers starved the node
+
+The late verdicts of [the first release](scaling-out.md) were never explained. These all belonged to one stall of one node, of several seconds, just
+after the load, when the load machines read the shards that they had skipped. That makes some 750 streams a node, each a goroutine that never waits. Go gives
+each 10 ms in turn, so a heartbeat waits for seconds. The nodes' own histogram had no copy held for 8 s, which is why it never showed this.
+
+It needs no overload. During a normal day on three nodes, 20 of `reweave tail --audit --from oldest --station X` ran for 15 s:
+
+| | acknowledged meanwhile | slowest verdict | audit |
+|---|---|---|---|
+| Before, 27M meters at 30,000 a second | **Next to none** | 17.6 s | 434 verdicts and 79 readings late |
+| Streams that are far behind take turns, one for each core; 9M meters at 15,000 | All, with a p99 of 0.7 s | 4.4 s | Passed |
+
+Half the cores would spare the clean path more, but a live consumer that has fallen behind in an overload is such a stream too, and must catch up.
+
+### The first readings made every table at once
+
+The table of traces has a row for each session's, and grew as far as the row that a reading needed. The first readings come in any order, so each node made 2.2 GB in
+its first second, inside `Apply`. Once new arrays were given their huge pages at once, at 7 ms each on these machines, that held groups up for longer than an election takes.
+The rows are now made as meters are registered. And a fleet whose readings cannot be predicted no longer gets an index of senders, which was 600 MB a node, made twice over.
+
+### Left open
+
+- One report in 60M was called `too_damaged`, though the auditor had it as undamaged. A report is held only if it fails its checks, and the auditor compares
+  32 bits of a hash. Over the 60M damaged copies of these runs a collision has a chance of about 1 in 70. I found no other way, and did not reproduce it.
+- One share of one run ended with `ABORTED`: all 21 store the same roster, and it lost that race until its time was up.
