@@ -28,14 +28,36 @@ The danger is the minute after a kill. The dead node's 18 replicas then move to 
 reached 16.1 GB, and lived. A slightly larger fleet would have had them killed, and their replicas would have fallen on the rest in turn.
 So each node now tells how many replicas fit its memory, and a silent node is not marked dead while that would overfill any. An alert says so.
 I first meant to let each node refuse a replica, but the topology would then name holders that hold nothing, and a node that returned could
-wait for ever to shed its old ones. The rule keeps a sixteenth and 512 MB in hand, so by its arithmetic it would have refused the rebuild above.
+wait for ever to shed its old ones. The rule keeps a sixteenth and 512 MB in hand, so by its arithmetic it would have refused the rebuild above. Under load that rebuild took 17.1 GB.
 
 The index refilled at 20,000 traces a second for each replica, so 18 large ones would have taken three minutes where 48 small ones take one.
 The pace is now the node's.
 
 ### Runs
 
-STORM_RUNS
+A node is killed 15 s in. In the last two runs each node is confined to 4 cores of a machine with 8 cores and 32 GB, so that the tunnel does not compete.
+
+| commit, machines | offered, reports a second | acknowledged | recovered | slowest verdict | most memory | audit |
+|---|---|---|---|---|---|---|
+| 336fb92 with the new pulse, 4 cores | 888,000 | **390,000 to 600,000**; 6.6M were given up | 26% | 8.0 s | 15.1 GB | Passed |
+| The same, for 30 s, with the kill at 10 s | 532,000 | All, with a p99 of 15 s | 69% | 7.6 s | 15.0 GB | Passed |
+| 1c5733c and the fixes below, confined | 888,000 | All | 77%; 86 to 90% | 46 s; 7.4 s | 15.5 GB | **Failed on 5 load machines of 8** |
+| The same, on the 11 nodes left, while they rebuilt the twelfth's replicas | 888,000 | All | 84%; 89 to 92% | 40 s; 7.6 s | 17.1 GB | **Failed on 4 of 8** |
+
+So memory fits, and the CPU does not on machines of 4 cores that also run this network: 12 carry about 500,000 reports a second. Their profile is flat.
+The collector was 14%, so its headroom now grows with the fleet. Once only backlog was left, throughput fell to 220,000 with the CPU still full. By that
+rate 270M needs 22 such machines or more, which was not run.
+
+With 4 whole cores the nodes took everything, on 3.3 to 3.8 of them. That is **not a pass**. The second figures in those rows are from the load machines that were
+on time, each of which read every shard. The others were 0.15 to 2.2 s late, reconnected up to 21,000 times, and saw millions of late verdicts. I blame those
+machines and their hosts, though a client that reconnects when it is slow makes itself slower. Even on time, an acknowledgement's p99 was 1.9 to 3.1 s.
+
+In the last run, three of the late machines also flagged 5,366 verdicts for reports that they had not offered, and **4 readings as wrong**, of counters that
+the meter "never used". I infer that they belong to the run before, on the same machines and with the same report ids. They lay where that run's feeds ended.
+The verdicts were of frames already delivered, or there would have been 1,800 such readings and not 4. That is what abandoned sockets give when they
+deliver late, and a damaged copy that comes again can be rebuilt. I did not prove it. Such a run needs a new cluster, or some minutes' rest, and more load machines.
+
+The import took 170 to 180 s, the 540M earlier readings 285 to 435 s, and the index 70 to 110 s more.
 
 ## Overload
 
@@ -52,7 +74,7 @@ commits had the same 24 machines. Rates are from 5 to 25 s. A first run follows 
 | 24 | 54dc181 | second | 78,000 | 79,000 | 2 | 6.4 s | Passed |
 | 6 | 62d01fb | first, second | 149,000; 153,000 | 125,000; 130,000 | 1; 0 | 6.8; 5.6 s | Passed |
 | 6 | 54dc181 | first, second | 111,000; 121,000 | 25,000; 107,000 | 13; 10 | 6.1; 6.2 s | Passed |
-SIX_RUNS
+| 6 | with the fixes below, on other machines | first, second | 104,000; 107,000 | 97,000; 90,000 | 7; 0 | 6.7; 6.5 s | Passed |
 
 So 24 nodes carry **64%** of what 6 do for each node, and the first release, on these machines, 84 to 86%. The target is missed, and a node takes 40% less than it did.
 
@@ -86,7 +108,7 @@ Half the cores would spare the clean path more, but a live consumer that has fal
 
 The table of traces has a row for each session's, and grew as far as the row that a reading needed. The first readings come in any order, so each node made 2.2 GB in
 its first second, inside `Apply`. Once new arrays were given their huge pages at once, at 7 ms each on these machines, that held groups up for longer than an election takes.
-The rows are now made as meters are registered. And a fleet whose readings cannot be predicted no longer gets an index of senders, which was 600 MB a node, made twice over.
+The rows are now made as meters are registered, which took 6 nodes' import from 61 to 74 s. 24 nodes were not run again. And a fleet whose readings cannot be predicted no longer gets an index of senders, which was 600 MB a node, made twice over.
 
 ### Left open
 
