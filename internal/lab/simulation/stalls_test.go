@@ -56,12 +56,13 @@ func TestOnlyCopyOfAFeedRots(t *testing.T) {
 		wiped := c.machine(6 - rotten.id - away.id)
 		away.unplug()
 		c.wait(15 * time.Second)
+		for range 20 {
+			rotten.disk.Rot(dataDir + "/feeds/0/verdicts")
+		}
+		c.wait(time.Second) // the audit needs every verdict, so its reader must be past them
 		c.withoutMajority(func() {
 			wiped.unplug()
 			wiped.disk.Restore(fake.Image{})
-			for range 20 {
-				rotten.disk.Rot(dataDir + "/feeds/0/verdicts")
-			}
 		})
 	})
 }
