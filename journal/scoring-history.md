@@ -91,8 +91,8 @@ Seed 7101, about 5,900 / 9,800 readings with no clean copy (normal / storm), fro
 The shares hold to half a point, so knowing the true grouping was worth nothing. The model understated the failed trials, by up to 2.5 times.
 It ran a Full search only after a transmission's last copy, which a node cannot know. That is the likely cause, and I did not isolate it.
 
-The manual's first table, run again with 5,000 lost readings for each cell, is within 1.2 points of the model's, and within 0.7 in 34 of 36 cells.
-The rivals' table, with one such log a cell, is within 1.1. The tables of other damage models and fleets were not run again.
+The manual's first table, run again with 5,000 lost readings for each cell, is within 1.2 points of the model's, and within 0.7 in 33 of 36 cells.
+The rivals' table, with one such log a cell, is within 1.3. The tables of other damage models and fleets were not run again.
 
 **Cost.** It runs on one core. A million lines took 11 s and 1.2 GB on a share of 18 cores, and now take 50 s and 3.1 GB. The profile is flat.
 A stateful search cannot be timed again, as the model's was. Timed once, the longest line took 1 to 20 ms. Two runs side by side, keeping

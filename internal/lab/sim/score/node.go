@@ -186,10 +186,11 @@ func (n *node) work() {
 			n.worked(n.worker.Last().ID(), time.Since(began))
 		}
 		more = more || len(n.requests) > 0
-		for i := 0; i < len(n.requests); i++ { // it grows meanwhile
-			n.requests[i]()
+		for len(n.requests) > 0 { // one may add another
+			serve := n.requests[0]
+			n.requests = n.requests[1:]
+			serve()
 		}
-		n.requests = n.requests[:0]
 	}
 }
 
