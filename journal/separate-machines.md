@@ -265,3 +265,31 @@ Other faults on those machines cost more time. None broke a promise.
 | Overload keeps the deadline, and makes stations wait | Capacity was 60,000 reports a second. With 185,000 offered, 75,000 were acknowledged. Of the transmissions with no clean copy, 6% were delivered within 10 s and 13% later |
 
 Not tried this time: replacing a destroyed machine, `accept-loss`, three slow disks, delay and loss on all nodes, and more than four nodes.
+
+## Slow and overlapping faults, with history
+
+Three nodes of 4 cores for each row, side by side, under `faults.test -cluster DIR -for 5m -rate 5000 -program ./reweave`: a storm of about 6M reports, the
+meters' stories, and agents. Each run had a new cluster and seed, and the same timetable. After a power loss the marks were deleted, as a reboot would. Nothing was excused.
+Cells give the slowest verdict, whose target is 8 s, and the longest wait for an acknowledgement. [slack.md](slack.md) has what changed between them.
+
+| faults | bc3c2d2 | 54dc181 | shortly before 822f101 |
+|---|---|---|---|
+| Four times a node is paused and another's process restarted; three times one is killed during another's restart | 7.8; 3.7 s | 7.0; 3.6 s | 6.8; 4.3 s |
+| Four times a disk has 10 operations a second for 30 s, and then another node loses power for 3 to 15 s | **8.7**; 20 s | **8.5**; 17 s | 7.9; 21 s |
+| Round trips of 200 and then 400 ms, with six pauses of 6 s | 7.2; 29 s | 6.7; 14 s | Not run |
+| Twelve pauses of 4 s | 5.9; 1.0 s, and once **1.8** | 5.4; 1.0 to 1.3 s, and once **1.8** | 5.4; 1.05 s |
+| Three times a node restarts on 40 damaged feed files, and another is killed 1 to 3 s later | 6.3; 0.9 s | 7.1; 2.4 s | 6.9; 2.4 s |
+
+The slow disk's 7.9 s is one run, with little to spare, and its syncs are as they were. In the fourth and fifth rows' second run the load machine also stalled, with no fault, which gave 7.6 s.
+
+Six nodes at bc3c2d2 all lost power, and five came back. 24 groups waited until `cluster vouch`, which took 3.2 s. The audit passed, with those 18 s excused.
+A first try was void, because my script started one node before its predecessor had released the port.
+
+Six runs of those eleven failed, none of them for a late verdict:
+
+| runs | failure | cause |
+|---|---|---|
+| One at bc3c2d2, three at 54dc181 | A further copy of a backlog's old frame got `bad_tag`, 11 times | The budget for far trials was spent. Mended, and not seen in the last three runs |
+| Long round trips at bc3c2d2 | 3,051 kept frames were delivered up to 70 s late | Not seen at 54dc181 |
+| The last run with damaged feeds | One shard's feed could not be read afresh | My three damages had hit one pack on all three nodes before anything read it. The nodes said so. Nothing reads old feeds of its own accord, so such damage waits to be found |
+| The same run | The network server got one frame that no meter sent | It had no CRC and began with 0xe0, so an agent passed it on as proprietary. Probably a `lean` frame of a length that the agent did not know. Not mended |
