@@ -20,7 +20,7 @@ The waits have no room left: on separate machines a pulse of 25 ms took the rece
 
 ## Measuring on a busy machine
 
-One binary cost from 26 to 35 µs in runs minutes apart, as other work came and went on the other cores. So I compared within one run: the three nodes ran
+One binary cost from 26 to 48 µs within 80 minutes, as other work came and went on the other cores. So I compared within one run: the three nodes ran
 different builds, and then changed places. Equal nodes differ by about 3%, so smaller gains cannot be told from none.
 
 ## Options
@@ -47,4 +47,17 @@ of the strain, and leave a storm's history without the filters that `explain` se
 
 ## Where it stands
 
-Half of JetStream is missed. In turn on a busy machine, bc3c2d2 took 26 µs to its 43.
+Half of JetStream is missed. In runs of 12 to 30 s, on a machine that was never idle:
+
+| µs a report | JetStream | bc3c2d2 | 5e6f5d9 |
+|---|---|---|---|
+| With the other cores lightly used | 43 | 26 | |
+| With ten times more work than those cores | 51 | | 43 |
+| Later, in turn | | 48 | 46 |
+| Both at once, at 12,000 packets a second | | 55 | 54 |
+
+So a short run gains at most 3%. On an idle machine, three runs each of e0e434d and 65b321f gave 39.1 to 41.1 µs and 39.4 to 40.2: no gain, though other changes lie between them too. And a crowded cache slows the nodes far more than it does the broker.
+
+The million is not shown. With 6 cores for the player, bc3c2d2 took 830,000 to 910,000 reports a second at 2.6 cores a node, and the player was 2 s late.
+On the crowded machine, nodes of 3 cores took 430,000 to 680,000, and got only 2.2 cores each: `--cores-per-node` confines the nodes, but does not keep
+the player off their cores. Leave it 8 cores or more.

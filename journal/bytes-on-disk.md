@@ -82,7 +82,8 @@ The other three were measured again on recorded data, column by column and opera
 A step is wrong if an entry is missed, where a phrase was merely absent. So entries count their leader's turns, and each term begins afresh.
 
 A compressed copy left room for five or six rounds of changes under the old limit of 1.75 times the tables. That gave 47 and 85 bytes, but the
-longest load took 2.3 µs a meter on a busy core, or 15 s of a restart's 20 at 27M. At 1.5 times it takes 1.6 µs. Rows that an import adds stay plain.
+longest load took 2.3 µs a meter on a busy core, or 15 s of a restart's 20 at 27M. At 1.5 times it takes 1.6 µs. Rows that an import adds stay plain, and so does a copy that a table's new shape forces:
+compressing those was 7% of a node in the seconds after an import.
 
 No run at 27M has been made since. An eighth of it was (3.4M meters, 6 shards, 3,750 packets a second, random payloads, the last 220 s of 440), on a
 machine so busy that verdicts were late. The device took 171 bytes: 74 of packs, 51 of log, 21 of tables with no rewrite, 3 of early writes and checkpoints,

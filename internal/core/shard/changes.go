@@ -88,6 +88,8 @@ func (u *unsaved) add(later changes) {
 type part struct {
 	firstRow int
 	changes  []change
+	// compressed asks for a whole table in half the room, at three times the CPU.
+	compressed bool
 }
 
 // unsavedPart returns what the ledger lacks, and about its size.
@@ -124,9 +126,8 @@ func (t *table) restore(c change, stored []byte) {
 }
 
 func (im *tableImage) writePart(w io.Writer, p part, packed bool) error {
-	// Rows that an import adds stay plain, which is quicker.
-	if packed && p.firstRow == 0 {
-		p = part{im.rows, make([]change, im.rows)}
+	if packed && p.compressed {
+		p = part{firstRow: im.rows, changes: make([]change, im.rows)}
 		for r := range p.changes {
 			p.changes[r] = change(r << 1)
 		}

@@ -132,7 +132,9 @@ func (im *Image) Save(w io.Writer, to Ledger) error {
 	store := to.Append
 	if !extends || grown > to.Limit(whole) {
 		store = to.Begin
-		clear(parts)
+		for i := range parts {
+			parts[i] = part{compressed: extends} // a growing fleet's copies are soon replaced
+		}
 	}
 	mark, err := store(func(file io.Writer) error {
 		for i, t := range im.tables {
