@@ -19,7 +19,7 @@ same entry sees a difference.
 |---|---|
 | Events as an interface, with a type for each | Not built: an allocation for each |
 | Every replica records them, and followers ignore them | Built first. I guessed that it would cost 0.1% of a core. Three comparisons of whole clusters gave 3%, 7% and 3% more CPU a report |
-| **Followers call `Follow`, which records none** | Chosen. The figures are below |
+| **Followers call `Follow`, which records none** | Chosen, since it can only save work. The figures are below |
 
 ## Packages, not files
 
@@ -58,3 +58,7 @@ the split and the intake's [rule of shares](admission.md#one-rule-for-shares), a
 | | recovered within 10 s, % | 4.3 to 11.7 | 6.8 to 9.9 |
 
 The overloaded runs queue for about 10 s, so a few percent of CPU moves their share a long way.
+
+A fourth comparison, a storm of 20,000 a second on 2 cores a node, gave 75.8 and 72.8 µs before, and 77.0 and 72.5 after, with 65.7% to 65.8% recovered in all.
+On a later commit, that load took 77.9 and 75.8 µs with followers recording events, and 74.1 and 77.2 with `Follow`. Both differences
+are within the noise. So the change may cost up to 3%, and I have not shown that `Follow` wins it back.

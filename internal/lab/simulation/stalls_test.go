@@ -41,7 +41,8 @@ func TestEntriesThatCannotCommitAreNotCheckpointedWithoutEnd(t *testing.T) {
 			c.hangFollowers(6 * time.Second)
 			c.wait(3 * time.Second)
 			before := leader.syncs
-			if c.wait(2 * time.Second); leader.syncs > before+100 {
+			c.wait(2 * time.Second)
+			if leader.syncs > before+100 {
 				c.fail("a leader that takes no reports synced %d times", leader.syncs-before)
 			}
 		})
