@@ -61,6 +61,10 @@ The last doublings buy little because a hidden burst of 45 bits or more has hund
 The time was measured only on a machine with all cores busy: 99 µs for `lean`, where the blind search took 88 and is on
 record at 44. Readings with a surprise take three times as long. The chains' shapes are fixed, and only their weights are learnt.
 
+On a less busy machine `lean` took 62 µs on a normal day and 44 in a storm (bc3c2d2), most of it for the tenth of copies that fail. Posing and
+covering a guess without branches then saved about a tenth of the search, with the same candidates. Since `sim score` has run the real pool and leaders, it also
+counts their time and cache misses. It gave 92 and 73 µs, at most 1.5 ms, beside other work, and 131 and 106 µs, at most 2.1 ms, beside much more.
+
 ## As built
 
 1. **Who sent it.** The prediction of each meter at the address shown, or named by the sender index, is compared with

@@ -31,7 +31,8 @@ Go has no priorities. A worker that yielded every 200 µs went to the back of th
 | Not yielding once Quick is 2 s late | 23%, nearly half of it for grouping | 3,600 to 8,400 |
 | Also as many workers again, and strays wait as long as the search does (0e5acff) | 21% | 9,100 to 13,600, and one interval of 20,400 |
 | The same with half as many more `GOMAXPROCS` as cores. Not kept | | 5,800 to 9,700 |
-| Also searches taken by the handful (436e1e4) | 22%, a third of it for grouping | 12,400 to 16,800, once the search was 2 s late |
+| Also searches taken by the handful (436e1e4) | 22%, a third of it for grouping | 12,400 to 16,800, once the search was 2 s late; one interval of 9,500 |
+| Also leaving out likely noise (8654487), offered 3 times the limit | | 14,800 to 19,700, but 5,200 to 11,000 for the first 8 s |
 
 - **Strays fed the overload.** A copy that was unexplained after 400 ms went to its gatherer. Once the search was 400 ms late that was every copy,
   so the other node grouped them all again.
@@ -54,3 +55,24 @@ Not built:
 Refusals at 90,000 packets a second came in single intervals, after the kill or a hiccup, from a queue of 0.5 to 0.7 s that was draining anyway.
 Live reports may now exceed the limit by half for one second, which a node earns with four under the limit. A longer limit for good would have lengthened every
 wait in a real overload, and brought it near the 2 s after which a stored report is refused and stored again.
+
+## At 90,000 packets a second
+
+9M meters, nodes of 4 cores, 20 s. At 30,000 the shares are 94.0% and 66.6%. The load generator needed 7 or 8 cores and had 6 of its own, so it
+ran on the nodes' too. The host grew busier from row to row: one log took `sim score` 92 µs a lost transmission before the second row, and 131 before the last.
+
+| commit | water, random | refused, of 7.1M | failover, s | the generator's lateness at p99, s |
+|---|---|---|---|---|
+| 0e5acff | 92.2% | 11,000 | 3.3 | 0.03 |
+| 436e1e4 | 92.2%, 63.3% | 12,000, 128,000 | 4.0, 5.5 | 0.05, 0.05 |
+| 8654487, the generator kept off the two nodes | 78.6%, 62.9% | 95,000, 52,000 | 3.0, 5.1 | 2.0, 0.19 |
+| After 04971ac | 51.1%, 57.2% | 199,000, 97,000 | 23, 18 | 1.3, 0.18 |
+
+So no run at that size was free of refusals, and the last two rows say more about the machine than about the nodes. Where the generator had room
+(2 cores a node, 1M meters, 50,000 a second, 436e1e4) the share was 93.0%, no node refused a report, and the failover took 1.15 s.
+
+## Left
+
+- After an overload, backlog drains at about half of the rate for live reports: `TestOverload` took 102 s for it. Backlog is admitted only
+  under half of the limit, so the node never counts as busy, and Full searches are not rationed. That is a guess at the cause.
+- A pool that is pressed still makes every rebuilt reading wait 400 ms.

@@ -52,4 +52,4 @@ ticks keep step with the pulse.
 
 Three nodes accept 630,000 to 710,000 reports a second. At 180,000 packets a second of storm, two nodes delivered 74,000 to 104,000
 readings a second, but only 10,000 were recovered in time, against 18,600 at 90,000: stations' queues pass 10 s, and the search
-gets only what the clean path leaves. A fixed share of CPU for it is the next thing to try.
+gets only what the clean path leaves. [search-in-overload.md](search-in-overload.md) has what followed.
