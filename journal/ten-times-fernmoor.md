@@ -53,9 +53,10 @@ on time, each of which read every shard. The others were 0.15 to 2.2 s late, rec
 machines and their hosts, though a client that reconnects when it is slow makes itself slower. Even on time, an acknowledgement's p99 was 1.9 to 3.1 s.
 
 In the last run, three of the late machines also flagged 5,366 verdicts for reports that they had not offered, and **4 readings as wrong**, of counters that
-the meter "never used". I infer that they belong to the run before, on the same machines and with the same report ids. They lay where that run's feeds ended.
-The verdicts were of frames already delivered, or there would have been 1,800 such readings and not 4. That is what abandoned sockets give when they
-deliver late, and a damaged copy that comes again can be rebuilt. I did not prove it. Such a run needs a new cluster, or some minutes' rest, and more load machines.
+the meter "never used". They belong to the run before, on the same machines. I generated both runs again from their seeds, and the counts of
+transmissions matched. Each of the four meters sent exactly the flagged counter in the first run, with no clean copy, and nothing in the second. So did the meters of four of the verdicts
+that I looked up. The readings' bytes were not kept, so they were not compared. That they came 20 s or more after their run had ended is inferred: abandoned sockets of those starved
+machines probably delivered late, and a damaged copy that comes again can be rebuilt. Such a run needs a new cluster, or some minutes' rest, and more load machines.
 
 The import took 170 to 180 s, the 540M earlier readings 285 to 435 s, and the index 70 to 110 s more.
 

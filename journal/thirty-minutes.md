@@ -61,3 +61,27 @@ use of huge pages there. So kernels that have `MADV_COLLAPSE` get no lasting adv
 Go collects 3% under its memory limit, and b49be85 allowed for half of that. At 27M meters 165 of the 256 MB were left: 1.3 collections
 a second and 4% of a node, and 9 a second while history was loading. By the runtime's formula 40 MB would be left at 14 GB, and none
 at 17. The limit now inverts that formula.
+
+## The second run kept its memory, and missed both waits (54dc181)
+
+| | |
+|---|---|
+| Audit | Clean, of 159.8M reports, with no refusal. The slowest verdict took 4.4 s, and 90.6% were recovered |
+| Receipt p50, p99 | 87, **139 ms**; 123 to 126 in each of the first 16 minutes, and then up to 204 |
+| Delivery p50, p99 | 46, **120 ms**; 78 to 96 in those minutes, and then 94 to 194 |
+| Memory | Flat at 6.4 GB. The peak was 6.49, with the import |
+| Stored; written to the device, over 9 minutes | 67; 153 bytes a report |
+
+The same work took a node 1.1 cores at first, and up to 1.8 in the bad minutes. Profiles of minutes 7 and 21 had the same shape, the hosts then withheld 2%, and new
+clusters slowed as much at the same time. Those minutes came after my own large tests had ended, so others probably shared the hosts. These are the short runs on the new pulse:
+
+| | CPU a report, µs | receipt p99 | delivery p99 |
+|---|---|---|---|
+| 27M meters, 90 s, shortly before that run | 35 | 124 | **74** |
+| 2M meters, 40 s, during it | 45 | 128 | 88 |
+| The same with `--pulse 16ms`, on other machines | 56 | 170 | 171 |
+| 62d01fb with random payloads, in the bad minutes | 39 | 85 | 96 |
+| Then today's code on its machines, with history, twice | 51, 55 | 133, 157 | 107, 144 |
+
+So 75 ms is reached only on quiet hosts, with nothing to spare, and **not for 30 minutes**. On busy hosts the wait is no better than the first release's, which rebuilds half as many.
+A rebuilt reading's commit and search must fit in one pulse, or it takes a third. A search that began before the copy's commit would give it that room. It was not built.
