@@ -32,13 +32,15 @@ type heap struct {
 	churn         uint64 // bytes allocated in a second
 }
 
+const samplesPerSecond = 5
+
 // observe takes in one of the samples of a second. The runtime's figure of what it must scan
 // includes the garbage since the last collection, and a headroom that grew with that would never be used up.
-func (h *heap) observe(live, scannable, allocated, samples uint64) {
+func (h *heap) observe(live, scannable, allocated uint64) {
 	if live != h.live {
 		h.live, h.scanned = live, scannable
 	}
-	h.churn += allocated - h.churn/samples
+	h.churn += allocated - h.churn/samplesPerSecond
 }
 
 // headroom is small beside a large node's heap. Nearly all of that is the meter
@@ -72,7 +74,6 @@ func paceCollector(ctx context.Context) {
 		return
 	}
 	limited := os.Getenv("GOMEMLIMIT") != ""
-	const each = 5 // second
 	var h heap
 	var last, allocated uint64
 	machine := memory()
@@ -80,10 +81,10 @@ func paceCollector(ctx context.Context) {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
-	loop.Every(ctx, loop.System, time.Second/each, func() {
+	loop.Every(ctx, loop.System, time.Second/samplesPerSecond, func() {
 		metrics.Read(samples)
 		total := samples[2].Value.Uint64()
-		h.observe(samples[0].Value.Uint64(), samples[1].Value.Uint64(), total-allocated, each)
+		h.observe(samples[0].Value.Uint64(), samples[1].Value.Uint64(), total-allocated)
 		allocated = total
 		headroom := h.headroom(machine)
 		if !limited {

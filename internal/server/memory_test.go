@@ -25,15 +25,15 @@ func TestHeadroomGrowsOnlyWhereItPaysAndFits(t *testing.T) {
 func TestGarbageDoesNotPutOffItsOwnCollection(t *testing.T) {
 	const mb, gb = 1 << 20, 1 << 30
 	var h heap
-	h.observe(6*gb, 200*mb, 0, 5)
+	h.observe(6*gb, 200*mb, 0)
 	want := h.headroom(16 * gb)
 	for garbage := uint64(0); garbage <= want; garbage += 32 * mb {
-		h.observe(6*gb, 200*mb+garbage, 32*mb, 5)
+		h.observe(6*gb, 200*mb+garbage, 32*mb)
 		if got := h.headroom(16 * gb); got != want {
 			t.Fatalf("%d MB of garbage raised the headroom from %d MB to %d", garbage/mb, want/mb, got/mb)
 		}
 	}
-	h.observe(6*gb+300*mb, 500*mb, 32*mb, 5)
+	h.observe(6*gb+300*mb, 500*mb, 32*mb)
 	if got := h.headroom(16 * gb); got <= want {
 		t.Errorf("a surge that outlived a collection left the headroom at %d MB", got/mb)
 	}
