@@ -45,7 +45,10 @@ The code changed as it went, and so did what a seed plays. None of these runs lo
 | 3518fc7, and 606 just before it | 30,716 | 1 |
 | 9ced6f8 | 19,708 | 0 |
 | 5a5e175 | 4,200 | 0 |
-| eaf5c8b and later | 2702 | 0 |
+| eaf5c8b | 9,874 | 0 |
+| ec0c821 | 4,584 | 0 |
+| dbcaa80 | 6,728 | 0 |
+| all | 100,050 | 8 |
 
 | failure | runs | cause |
 |---|---|---|

@@ -69,6 +69,7 @@ Three nodes of 4 cores in a storm of 5,000 packets a second, and 24 nodes for ov
 ## What is left
 
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
+  [A third set of four](separate-machines.md) took at most 7.9 s, but nothing had been changed for it.
 - One disk with syncs of a whole second took up to 9.96 s in the consensus simulation, and three at 0.5 s took 8.3 s (600 new seeds each).
 - Acknowledgements are still slow after a node returns on long round trips. The simulation, which has no bandwidth, shows at most 4.1 s.
 
