@@ -71,6 +71,13 @@ ran on the nodes' too. The host grew busier from row to row: one log took `sim s
 So no run at that size was free of refusals, and the last two rows say more about the machine than about the nodes. Where the generator had room
 (2 cores a node, 1M meters, 50,000 a second, 436e1e4) the share was 93.0%, no node refused a report, and the failover took 1.15 s.
 
+Two comparisons in turn show a gain; both include other work of the same days:
+
+| | before | after |
+|---|---|---|
+| The busy machine, 1M meters, 75,000 a second: bc3c2d2 once, and the last row's program twice | 92.2%, 46,000 refused | 92.2% and 93.1%, 27,000 and 13,000 refused |
+| An idle machine, 3M meters, 90,000 a second: e0e434d and 65b321f, three runs each | 76.0 to 92.3%, 16,000 to 77,000 refused | 90.2 to 92.9%, 0 to 170 refused, failover 1.0 to 1.4 s |
+
 ## Left
 
 - After an overload, backlog drains at about half of the rate for live reports: `TestOverload` took 102 s for it. Backlog is admitted only
