@@ -81,5 +81,10 @@ That alone was not enough:
 With 300,000 meters the node was ready 2.3 to 2.9 s after the consumer began to catch up, in three runs, and no verdict took over 6.6 s. It was not
 run with 27M. There a copy is about 0.2 GB on 48 shards, a fifth of the reserve; in the test it is 2.4 times the reserve.
 
+The simulation's version of the test (`TestAnotherProgramTakesTheLastByte`) then stuck once trace rows were made at import, which left
+fewer readings to trim. A listing of the disk showed why: with every reading gone, the node lacked 2.4 MB while it held 2.8 MB of empty
+log files and 1.8 MB of old verdicts. An exhausted node now keeps one empty log file, and a quarter of the reserve in verdicts. Counting the empty files as free
+was the other way, but on a small disk they exceed the reserve, which feeds and checkpoints could then not use. 20 seeds pass.
+
 Left: on a simulated disk of 5.5 MB, a quarter of the least that is supported, the entries in flight to a replica that resumes
 overran the reserve in 2 of 14 runs, and its log then left no room for a checkpoint.

@@ -142,8 +142,14 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	return false
 }
 
-// prepare keeps spare segments ready, unless the log is all but idle.
+// prepare keeps spare segments ready, unless the log is all but idle, or the disk is full.
 func (t *trimmer) prepare() {
+	if t.fullSince.Load() != 0 {
+		if err := t.log.Shed(); err != nil {
+			t.cfg.Logger.Warn("cannot delete a spare log segment", "error", err)
+		}
+		return
+	}
 	_, head := t.log.Bounds()
 	if t.allButIdle(head) {
 		return

@@ -76,8 +76,10 @@ func (d *Disk) split(room uint64) (readings, verdicts uint64) {
 	switch {
 	case d.Total == 0:
 		room = math.MaxUint64
+	case d.Exhausted: // its replicas wait for room, which history must not keep from them
+		return 0, min(room, reserveOf(d.Total)/4)
 	case d.Filling:
-		return 0, min(room, d.Total/16, 1<<30)
+		return 0, min(room, reserveOf(d.Total))
 	}
 	return room / 2, room - room/2
 }

@@ -188,15 +188,9 @@ func (l *Log) Release(before uint64) error {
 		}
 		l.segments = l.segments[1:]
 	}
-	n := max(0, len(l.spares)-maxSpares)
-	surplus = append(surplus, l.spares[:n]...)
-	l.spares = l.spares[n:]
+	surplus = append(surplus, l.sparesBeyond(maxSpares)...)
 	l.mu.Unlock()
-	var err error
-	for _, f := range surplus {
-		err = errors.Join(err, l.remove(f))
-	}
-	return err
+	return l.remove(surplus...)
 }
 
 // Stats describes the log at this moment.

@@ -72,4 +72,24 @@ func (l *Log) newFile() (vfs.File, error) {
 	return f, nil
 }
 
-func (l *Log) remove(f vfs.File) error { return errors.Join(l.opts.FS.RemoveAll(f.Name()), f.Close()) }
+// Shed deletes all spare files but one, for a disk that needs their room.
+func (l *Log) Shed() error {
+	l.mu.Lock()
+	surplus := l.sparesBeyond(1)
+	l.mu.Unlock()
+	return l.remove(surplus...)
+}
+
+// sparesBeyond takes the oldest spares away until so many are left. It needs l.mu.
+func (l *Log) sparesBeyond(left int) (surplus []vfs.File) {
+	n := max(0, len(l.spares)-left)
+	surplus, l.spares = l.spares[:n:n], l.spares[n:]
+	return surplus
+}
+
+func (l *Log) remove(files ...vfs.File) (err error) {
+	for _, f := range files {
+		err = errors.Join(err, l.opts.FS.RemoveAll(f.Name()), f.Close())
+	}
+	return err
+}
