@@ -29,6 +29,15 @@ func LayoutOf(p Profile, size int) *Layout {
 	return nil
 }
 
+// IntactAtAnyLength reports whether data is an intact lean, spread or strong frame. It takes
+// a millisecond or two, and unlike Lengths.Identify keeps no tables, which suits a small machine.
+func IntactAtAnyLength(data []byte) bool {
+	return slices.ContainsFunc([]Profile{Lean, Strong}, func(p Profile) bool {
+		f, err := NewFormat(len(data) - overhead(p))
+		return err == nil && f.layouts[p].Intact(data)
+	})
+}
+
 func overhead(p Profile) int {
 	if p == Strong {
 		return strongOverhead

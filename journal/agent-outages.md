@@ -37,4 +37,8 @@ at once, and are spooled only after 2 s without an answer. Three details:
 
 These all went to the cluster alone. A standard frame of 55 bytes cannot be told from a damaged `lean` one, so the
 rule errs towards the server: a frame passes if its first byte is one of LoRaWAN's five uplink headers and it is not an
-intact frame of ours. By that count about 3 in 256 damaged frames pass too, and fail their MIC.
+intact frame of ours. By that count about 2 in 256 damaged frames pass too, and fail their MIC.
+
+At first it was 3, and a run on separate machines showed why that was wrong: the network server got a frame that began with 0xe0, and a proprietary
+frame has no MIC to fail. Such a frame now passes only if no meter of the fleet has its size. That one was intact, so "ours" must also cover lengths
+that the agent has yet to learn. Keeping tables for every size that noise brings would take about 100 MB on a gateway, so they are built and dropped, in 1 to 4 ms, for the few frames that look standard.

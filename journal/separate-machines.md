@@ -292,4 +292,4 @@ Six runs of those eleven failed, none of them for a late verdict:
 | One at bc3c2d2, three at 54dc181 | A further copy of a backlog's old frame got `bad_tag`, 11 times | The budget for far trials was spent. Mended, and not seen in the last three runs |
 | Long round trips at bc3c2d2 | 3,051 kept frames were delivered up to 70 s late | Not seen at 54dc181 |
 | The last run with damaged feeds | One shard's feed could not be read afresh | My three damages had hit one pack on all three nodes before anything read it. The nodes said so. Nothing reads old feeds of its own accord, so such damage waits to be found |
-| The same run | The network server got one frame that no meter sent | It had no CRC and began with 0xe0, so an agent passed it on as proprietary. Probably a `lean` frame of a length that the agent did not know. Not mended |
+| The same run | The network server got one frame that no meter sent | It had no CRC and began with 0xe0, so an agent passed it on as proprietary. Probably a `lean` frame of a length that the agent did not know. [Mended](agent-outages.md#frames-with-no-radio-crc) |

@@ -102,7 +102,8 @@ const (
 func isJoin(data []byte) bool { return data[0] == joinRequest || data[0] == rejoinRequest }
 
 // standard reports whether the network server can use a frame as it is. A damaged
-// lean or strong frame may look like one, and fails its MIC there.
+// lean or strong frame may look like an uplink, and fails its MIC there. A
+// proprietary frame has no MIC, so nothing of the fleet's sizes passes as one.
 func (t Triage) standard(r *api.Report) bool {
 	if r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
 		return r.Crc == api.RadioCRC_RADIO_CRC_GOOD
@@ -111,15 +112,18 @@ func (t Triage) standard(r *api.Report) bool {
 	switch first := r.Frame[0]; {
 	case isJoin(r.Frame):
 		return len(r.Frame) <= longestJoin && !t.intact(r)
-	case first == unconfirmedUp, first == confirmedUp, first == proprietary:
+	case first == unconfirmedUp, first == confirmedUp:
 		return !t.intact(r)
+	case first == proprietary:
+		return t.layout(r) == nil && !t.intact(r)
 	}
 	return false
 }
 
+// intact also knows the frames of lengths that the agent has yet to learn.
 func (t Triage) intact(r *api.Report) bool {
 	layout := t.layout(r)
-	return layout != nil && layout.Intact(r.Frame)
+	return layout != nil && layout.Intact(r.Frame) || frame.IntactAtAnyLength(r.Frame)
 }
 
 func (t Triage) ours(r *api.Report) bool {

@@ -20,3 +20,37 @@ func TestADamagedHeaderDoesNotHideAFrameOfTheFleetsLength(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFrameOfTheFleetPassesForAStandardOne(t *testing.T) {
+	triage := Triage{Lengths: frame.Lengths{frame.DefaultReadingLen}}
+	passes := func(data []byte) bool {
+		return triage.standard(&api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT})
+	}
+	for _, length := range []int{8, 24, frame.DefaultReadingLen, 49} {
+		for _, profile := range []frame.Profile{frame.Lean, frame.Spread, frame.Strong} {
+			firsts := map[byte]bool{}
+			for addr := range frame.DevAddr(4096) {
+				session := &frame.Session{Addr: 0x26000000 + addr, Profile: profile}
+				data, _, err := frame.FormatOf(length).Encode(nil, session, frame.Uplink{Payload: make([]byte, length)})
+				if err != nil {
+					t.Fatal(err)
+				}
+				firsts[data[0]] = true
+				if passes(data) {
+					t.Fatalf("the %v frame %x passes", profile, data)
+				}
+			}
+			if !firsts[unconfirmedUp] || !firsts[proprietary] {
+				t.Errorf("no %v frame of %d bytes began like a standard one", profile, length)
+			}
+		}
+	}
+	damaged := onAir(t, frame.Lean, 0x26011f2a)
+	damaged[0] = proprietary
+	if passes(damaged) {
+		t.Error("a damaged frame passes as a proprietary one")
+	}
+	if !passes(damaged[:30]) || !passes(onAir(t, frame.Plain, 0x26011f2a)) {
+		t.Error("a standard frame with no radio CRC does not pass")
+	}
+}
