@@ -61,7 +61,11 @@ What makes it safe:
 - Searches end in the order in which they began, or a slow one could land after its own resend and the call's next step.
 
 The simulation's first check was to replay an old frame and let the audit look for a double. That missed two of four planted bugs, since a leader remembers recent
-frames and does not deliver them again. It now asks for the counter as well.
+frames and does not deliver them again. It now asks for the counter as well. Random faults seldom let a replica lead with an archive that came in a
+snapshot, so that bug is left to a scenario which replaces every replica.
+
+A tombstone stays in the archive when its session comes back, so each later put meets it again, and at first that closed the gaps which had opened since.
+It cannot be skipped whenever the session has a row, because a restore makes rows that know nothing of it. It is skipped if the row has none of its counters open.
 
 A removed meter's listing also stayed for good, 22 bytes each. Each leader now goes through its directory once a day, and drops those whose sessions are buried.
 
@@ -87,5 +91,4 @@ What it costs, and what is left:
 
 - A search reads one block in each of up to five files, twice for each rejoin. Where the page cache has none of them, an import waits for the disk.
 - The first rejoin of a whole fleet within four days doubles the session rows. They are used again, and never given back.
-- A session that came back from the archive, and is then removed and added within 72 hours, loses its open gaps.
 - Mending fetches a peer's whole archive, not just the bad block.

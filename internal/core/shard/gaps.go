@@ -92,6 +92,19 @@ func (gs *gaps) isOpen(of row, fcnt uint32) bool {
 	return g != nil && g.isOpen(fcnt)
 }
 
+// anyBelow reports whether a session's gaps have a counter below end.
+func (gs *gaps) anyBelow(of row, end uint32) bool {
+	for r := range gs.find(uint64(of)) {
+		g := gap(gs.at(r))
+		for fcnt := g.first(); fcnt < min(g.end(), end); fcnt++ { // which ends at the tail's first
+			if g.isOpen(fcnt) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // pageOf returns the gap whose page has a counter. It is new, or cut off a tail, if need be.
 func (gs *gaps) pageOf(of row, fcnt uint32) row {
 	first := fcnt - fcnt%pageCounters

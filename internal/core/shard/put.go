@@ -61,7 +61,7 @@ func (s *State) put(put *control.Put) *control.Result {
 		if !live && s.modern() {
 			s.takeOver(r, endedTwins)
 		}
-		if old != nil && !live { // a live one has had these counters since its twin ended
+		if old != nil && !live && !s.hasClosed(r, old) { // a live one has had these counters since its twin ended
 			s.closeAs(r, old.asSession())
 		}
 		if recent != nil && !live {

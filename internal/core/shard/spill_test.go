@@ -85,3 +85,36 @@ func TestASessionThatCameBackFromTheArchiveIsNotOutdated(t *testing.T) {
 		t.Fatalf("delivered %v", got)
 	}
 }
+
+func TestASessionThatCameBackFromTheArchiveKeepsItsGaps(t *testing.T) {
+	r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.send(m, 0, 1)
+	r.remove(m)
+	r.wait(KeepEnded)
+	r.put(m)
+	r.send(m, 3, 100, 200)
+	r.remove(m)
+	r.put(m)
+	r.elect()
+	if got := r.send(m, 0, 1, 2, 3); !slices.Equal(got, [][2]uint64{{1, 2}}) {
+		t.Fatalf("delivered %v", got)
+	}
+}
+
+// A restore gives the session a row that knows only what was delivered after the backup.
+func TestTheArchiveClosesTheGapsOfARestoredSession(t *testing.T) {
+	for _, last := range []uint32{2, 200} {
+		r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+		r.put(m)
+		r.send(m, 0, 1)
+		r.remove(m)
+		r.wait(KeepEnded)
+		r.state.Close(Delivery{EUI: m.DevEui, Session: SessionID(m.Meter), Addr: m.DevAddr, FCnt: last})
+		r.elect()
+		r.put(m)
+		if got := r.send(m, 0, 1, last, last+1); !slices.Equal(got, [][2]uint64{{1, uint64(last) + 1}}) {
+			t.Fatalf("delivered %v", got)
+		}
+	}
+}

@@ -98,6 +98,12 @@ func (t tombstone) absorb(other tombstone) {
 	le.PutUint32(t[14:], le.Uint32(t[14:])|le.Uint32(other[14:])&lastUsedBit)
 }
 
+// hasClosed reports whether a session has none of a tombstone's counters open.
+func (s *State) hasClosed(r row, t tombstone) bool {
+	m := session(s.sessions.at(r))
+	return m.bottom() >= t.next() && !s.gaps.anyBelow(r, t.next()) && (m.is(flagLastUsed) || !t.asSession().is(flagLastUsed))
+}
+
 // bury frees those of some rows that are due.
 func (s *State) bury(b *control.Rows) *control.Result {
 	for _, r := range b.GetRows() {
