@@ -34,5 +34,7 @@ has asked for, so rot on all three can still go unnoticed until it is too late.
 A replica could send no snapshot while a block of its feeds was bad. With the other two empty or far behind, nobody could mend it, and the shard stayed
 down for the sake of 32 KB, even of old verdicts. Once mending has failed, such a block is now sent as zeros, and the receiver stores it as damage that it will
 mend if a copy turns up. Sending zeros at the first attempt would be simpler, but a move could then drop the last good copy.
+The failure is noted for each segment. One note for the whole feed let old damage, even once trimmed, put a hole in a backup where the others had the block.
+A consumer that reaches such a block waits there: to pass it would skip readings in silence.
 
 The search for an offset also failed if it only passed over a bad block, so one could hide half of a feed. It now goes by the next good one.

@@ -73,9 +73,8 @@ type Feed struct {
 	oldestOf     uint64
 	sending      int // images on their way out, which Trim must not outrun
 	closed       bool
-	unmended     bool            // the last Mend left damage
-	doubted      map[uint64]bool // the first blocks of the segments that Mend should check
-	lostBefore   uint64          // the end of the newest damaged segment that no replica has
+	doubted      map[uint64]doubt // the first blocks of the segments that Mend should check
+	lostBefore   uint64           // the end of the newest damaged segment that no replica has
 }
 
 // page is a block in memory. Its published records never change, so readers use
@@ -93,7 +92,7 @@ func New(dir string, o Options) *Feed {
 	if o.Packs == nil {
 		o.Packs = func() bool { return o.Packing != nil }
 	}
-	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes)}, replacing: loop.NewLock(1), doubted: map[uint64]bool{}}
+	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes)}, replacing: loop.NewLock(1), doubted: map[uint64]doubt{}}
 	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f

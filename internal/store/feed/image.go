@@ -156,7 +156,6 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	f := im.feed
 	f.mu.Lock()
 	from := min(max(have, f.first), im.sealed)
-	unmended := f.unmended
 	f.sending++
 	f.mu.Unlock()
 	defer func() {
@@ -170,7 +169,7 @@ func (im Image) Send(w io.Writer, have uint64) error {
 	reader := f.NewReader()
 	for number := from; number < im.sealed; number++ {
 		b, err := reader.block(number)
-		if unmended && errors.Is(err, ErrCorrupt) { // or else the shard would be lost with it
+		if errors.Is(err, ErrCorrupt) && f.resistsMending(number) { // or else the shard would be lost with it
 			b, err = make(block, blockBytes), nil
 		}
 		if err != nil {

@@ -17,6 +17,14 @@ import (
 // maxFetch is the most blocks in one answer.
 const maxFetch = 32
 
+// doubt is how far Mend has come with a segment that may be damaged.
+type doubt uint8
+
+const (
+	unchecked doubt = iota + 1
+	unmended
+)
+
 // Fetch returns what another replica's Blocks gave. It fails with ErrExpired if
 // all the others have trimmed the first block, and with ErrCorrupt if it is damaged there too.
 type Fetch func(first uint64, most int) ([]byte, error)
@@ -62,17 +70,25 @@ func (f *Feed) Damaged() bool { return len(f.suspects()) > 0 }
 func (f *Feed) suspect(number uint64) {
 	if len(f.doubted) == 0 {
 		for at := f.first; at < f.written; at += f.SegmentBlocks {
-			f.doubted[at] = true
+			f.doubted[at] = unchecked
 		}
 	}
-	f.doubted[number-number%f.SegmentBlocks] = true
+	first := number - number%f.SegmentBlocks
+	f.doubted[first] = max(f.doubted[first], unchecked)
+}
+
+// resistsMending reports whether the last Mend left damage in a block's segment.
+func (f *Feed) resistsMending(number uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.doubted[number-number%f.SegmentBlocks] == unmended
 }
 
 // suspects returns the first block of each segment in doubt.
 func (f *Feed) suspects() []uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.doubted, func(first uint64, _ bool) bool { return first < f.first })
+	maps.DeleteFunc(f.doubted, func(first uint64, _ doubt) bool { return first < f.first })
 	return slices.Sorted(maps.Keys(f.doubted))
 }
 
@@ -87,17 +103,17 @@ func (f *Feed) Mend(fetch Fetch) (failure error) {
 		case f.resets.Load() != resets:
 		case err == nil:
 			delete(f.doubted, first)
-		case errors.Is(err, ErrExpired):
-			f.lostBefore = max(f.lostBefore, first+f.SegmentBlocks)
+		default:
+			f.doubted[first] = unmended
+			if errors.Is(err, ErrExpired) {
+				f.lostBefore = max(f.lostBefore, first+f.SegmentBlocks)
+			}
 		}
 		f.mu.Unlock()
 		if failure == nil {
 			failure = err
 		}
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.unmended = failure != nil
 	return failure
 }
 

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"errors"
+	"io"
 	"math"
 	"os"
 	"testing"
@@ -217,4 +218,19 @@ func TestABlockThatNobodyHasCostsAnImageOnlyItsRecords(t *testing.T) {
 	expect(t, empty, b.end(), someSegments)
 	must(t, empty.Mend(whole.Blocks))
 	expect(t, empty, 0, someSegments)
+}
+
+// A backup is such an image, and nothing could mend a hole in it.
+func TestAnImageHasNoHoleWhereMendingHasNotBeenTried(t *testing.T) {
+	whole := replicaIn(t, t.TempDir(), func(files) {})
+	f, empty := replicaIn(t, t.TempDir(), func(d files) { spoilBlock(t, d, 1) }), New(t.TempDir(), Options{})
+	if readAll(f) || f.Mend(empty.Blocks) == nil {
+		t.Fatal("the old damage was not found, or was mended from nothing")
+	}
+	spoilBlock(t, f.files, segmentBlocks+1)
+	if err := f.Capture().Send(io.Discard, segmentBlocks); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("new damage, in another segment: %v", err)
+	}
+	must(t, f.Mend(whole.Blocks))
+	must(t, f.Capture().Send(io.Discard, 0))
 }
