@@ -22,8 +22,10 @@ const metersPerCall = 20_000
 // callInOrder makes a call that changes meters under a ticket, so that a try
 // which it has given up on cannot undo a later call. A change of leader voids the
 // tickets in flight, so a repeat runs alone among the calls that share turns: it
-// is then quick, and the load that moved the leader eases.
-func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMutex, method string, request func(ticket []byte) api.Message) (*Response, error) {
+// is then quick, and the load that moved the leader eases. It also returns what each aborted try says that it did.
+func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMutex, method string, request func(ticket []byte) api.Message) (
+	response *Response, aborted []*Response, err error,
+) {
 	try := func(turn sync.Locker) (*Response, error) {
 		turn.Lock()
 		defer turn.Unlock()
@@ -34,13 +36,14 @@ func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMut
 		return call[Response](ctx, c, method, request(ticket.GetTicket()))
 	}
 	const leastRounds = 10 // on a busy cluster, one may take all the patience
-	response, err := try(turns.RLocker())
+	response, err = try(turns.RLocker())
 	giveUp := time.Now().Add(c.options.Patience)
 	for round := 0; status.Code(err) == codes.Aborted && (round < leastRounds || time.Now().Before(giveUp)); round++ {
+		aborted = append(aborted, detailOf[Response](err))
 		sleep(ctx, backoff(round, 500*time.Millisecond))
 		response, err = try(turns)
 	}
-	return response, err
+	return response, aborted, err
 }
 
 // PutMeters adds or re-keys meters. It is safe to repeat. A meter that was
@@ -67,15 +70,16 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	calls, callCtx := errgroup.WithContext(ctx)
 	put := func(request encoded, count int) {
 		calls.Go(func() error {
-			r, err := callInOrder[api.PutMetersResponse](callCtx, c, &turns, api.Admin_PutMeters_FullMethodName, func(ticket []byte) api.Message {
+			r, aborted, err := callInOrder[api.PutMetersResponse](callCtx, c, &turns, api.Admin_PutMeters_FullMethodName, func(ticket []byte) api.Message {
 				return request.with(&api.PutMetersRequest{Ticket: ticket})
 			})
-			if err != nil {
-				r = storedInSpiteOf(err)
+			if status.Code(err) == codes.AlreadyExists { // it stored all its meters but for some conflicts
+				r = detailOf[api.PutMetersResponse](err)
 			}
 			if r == nil {
 				return err
 			}
+			recount(r, aborted)
 			mu.Lock()
 			defer mu.Unlock()
 			conflict = cmp.Or(conflict, err)
@@ -124,10 +128,23 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 	return total, conflict
 }
 
-// storedInSpiteOf returns the response of a call that stored all its meters but for some conflicts, or nil.
-func storedInSpiteOf(err error) *api.PutMetersResponse {
+// recount corrects a response that has counted as known what earlier tries of its call changed.
+func recount(r *api.PutMetersResponse, aborted []*api.PutMetersResponse) {
+	move := func(to *uint32, count uint32) {
+		count = min(count, r.Known)
+		*to, r.Known = *to+count, r.Known-count
+	}
+	for _, earlier := range aborted {
+		move(&r.Added, earlier.GetAdded())
+		move(&r.Rekeyed, earlier.GetRekeyed())
+		move(&r.Pending, earlier.GetPending())
+	}
+}
+
+// detailOf returns the response that came with an error, or nil.
+func detailOf[Response any](err error) *Response {
 	for _, detail := range status.Convert(err).Details() {
-		if r, ok := detail.(*api.PutMetersResponse); ok {
+		if r, ok := detail.(*Response); ok {
 			return r
 		}
 	}
@@ -137,13 +154,15 @@ func storedInSpiteOf(err error) *api.PutMetersResponse {
 // RemoveMeters ends every session of some meters, and returns how many had one.
 func (c *Client) RemoveMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
 	for part := range slices.Chunk(devEUIs, metersPerCall) {
-		r, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), api.Admin_RemoveMeters_FullMethodName, func(ticket []byte) api.Message {
+		r, aborted, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), api.Admin_RemoveMeters_FullMethodName, func(ticket []byte) api.Message {
 			return &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket}
 		})
 		if err != nil {
 			return removed, err
 		}
-		removed += int(r.Removed)
+		for _, try := range append(aborted, r) {
+			removed += int(try.GetRemoved())
+		}
 	}
 	return removed, nil
 }

@@ -58,6 +58,9 @@ A new leader knows nothing of the last term, so it voids the tickets in flight. 
 meters and three nodes all on 2 cores, leaders moved so often that 13 importers gave up (7 with the guard off, as
 nodes fell silent). Since a repeat runs alone within its import, all 16 finished, in 90 s. One run each.
 
+A repeat finds what the aborted try listed, so an import of nine new meters once said "Added 1, known 8". The error now carries that try's
+counts, and the client takes them out of the known. Counting at the sessions' shards would have failed the same way, one step later. A try whose answer is lost still counts as known.
+
 ## Checked
 
 100 meters join 8 times each, with every event sent twice, the old session's last uplink racing

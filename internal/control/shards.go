@@ -58,7 +58,8 @@ func (s Shards) each(call func(number int) (*Result, error)) ([]*Result, error) 
 }
 
 // Scatter sorts items by shard, and runs commands on them in each shard that has
-// any. A shard's items keep their order, and its results are joined.
+// any. A shard's items keep their order, and its results are joined. With an
+// error come those of the commands that were answered.
 func Scatter[T any](ctx context.Context, s Shards, items []T, shardOf func(T) int, build func([]T) *Command) ([]*Result, error) {
 	const perCommand = 4096 // keeps an entry and its result small, however few the shards
 	sorted := make([][]T, s.Count)
@@ -70,7 +71,7 @@ func Scatter[T any](ctx context.Context, s Shards, items []T, shardOf func(T) in
 		for some := range slices.Chunk(sorted[number], perCommand) {
 			switch result, err := s.Execute(ctx, number, build(some)); {
 			case err != nil:
-				return nil, err
+				return all, err
 			case all == nil:
 				all = result
 			default:

@@ -67,35 +67,39 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 			return nil, err
 		}
 	}
+	var stored storing
 	listed, err := g.enrol(ctx, refs)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := g.store(ctx, r.Meters, listed)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		stored, err = g.store(ctx, r.Meters, listed)
 	}
 	response := listed.count(stored)
-	if _, err := g.inHomeShards(ctx, stored.unlist, func(refs *control.SessionRefs) *control.Command {
-		return &control.Command{Op: &control.Command_Unlist{Unlist: refs}}
-	}); err != nil {
-		return nil, err
+	if err == nil {
+		err = g.tidy(ctx, listed, stored)
 	}
-	if len(stored.refused) > 0 { // they replace nothing after all
-		listed, err = g.enrol(ctx, slices.DeleteFunc(refs, func(ref *control.SessionRef) bool { return stored.leftOut(ref) }))
-		if err != nil {
-			return nil, err
-		}
-	}
-	if _, err := g.inSessionShards(ctx, append(listed.earlier, listed.overtaken...), func(refs *control.SessionRefs) *control.Command {
-		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
-	}); err != nil {
-		return nil, err
+	if err != nil {
+		return nil, withProgress(err, &api.PutMetersResponse{Added: response.Added, Rekeyed: response.Rekeyed, Pending: response.Pending})
 	}
 	if len(response.Conflicts) > 0 {
 		return nil, conflictError(response)
 	}
 	return response, nil
+}
+
+// tidy unlists the sessions that were refused or are buried, and marks those that are replaced.
+func (g Registry) tidy(ctx context.Context, listed enrolment, stored storing) error {
+	_, err := g.inHomeShards(ctx, stored.unlist, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Unlist{Unlist: refs}}
+	})
+	if err == nil && len(stored.refused) > 0 { // they replace nothing after all
+		listed, err = g.enrol(ctx, slices.DeleteFunc(listed.refs, stored.leftOut))
+	}
+	if err != nil {
+		return err
+	}
+	_, err = g.inSessionShards(ctx, append(listed.earlier, listed.overtaken...), func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
+	})
+	return err
 }
 
 func conflictError(response *api.PutMetersResponse) error {
@@ -121,25 +125,27 @@ type enrolment struct {
 	overtaken []*control.SessionRef // those of refs that a later session has replaced
 }
 
+// enrol returns, with an error, the sessions that it did list.
 func (g Registry) enrol(ctx context.Context, refs []*control.SessionRef) (enrolment, error) {
 	homes, err := g.inHomeShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Enrol{Enrol: refs}}
 	})
-	if err != nil {
-		return enrolment{}, err
-	}
-	e := enrolment{refs: refs, standings: make([]control.Standing, len(refs)), earlier: allRefs(homes)}
+	e := enrolment{earlier: allRefs(homes), refs: make([]*control.SessionRef, 0, len(refs)), standings: make([]control.Standing, 0, len(refs))}
 	for _, home := range homes {
 		e.beside = append(e.beside, home.GetBeside()...)
 	}
-	for i, ref := range refs {
+	for _, ref := range refs {
 		home := homes[g.homeOf(ref.DevEui)]
-		e.standings[i], home.Standings = home.Standings[0], home.Standings[1:]
-		if e.standings[i] == control.Standing_STANDING_SUPERSEDED {
+		if err != nil && len(home.GetStandings()) == 0 {
+			continue
+		}
+		standing := home.Standings[0]
+		e.refs, e.standings, home.Standings = append(e.refs, ref), append(e.standings, standing), home.Standings[1:]
+		if standing == control.Standing_STANDING_SUPERSEDED {
 			e.overtaken = append(e.overtaken, ref)
 		}
 	}
-	return e, nil
+	return e, err
 }
 
 func (e enrolment) count(s storing) *api.PutMetersResponse {

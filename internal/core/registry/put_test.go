@@ -201,3 +201,33 @@ func TestAMeterThatIsBeingAddedAgainIsNotForgotten(t *testing.T) {
 		t.Errorf("it gave %v, and %v are struck", r, c.states[0].Struck(0, 1))
 	}
 }
+
+func TestAnAbortedCallSaysWhatItDid(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		c, g := newCluster(3)
+		mustPut(t, g, joined(1, 1), joined(2, 1))
+		c.failure, c.left = status.Error(codes.Aborted, "late"), rapid.IntRange(0, 12).Draw(rt, "commands of the put")
+		var added, rekeyed, removed uint32
+		for done := false; !done; c.left = -1 {
+			r, err := put(t, g, joined(1, 1), joined(2, 2), joined(3, 1), joined(4, 1), joined(5, 1))
+			for _, detail := range status.Convert(err).Details() {
+				r = detail.(*api.PutMetersResponse)
+			}
+			added, rekeyed, done = added+r.GetAdded(), rekeyed+r.GetRekeyed(), err == nil
+		}
+		c.left = rapid.IntRange(0, 6).Draw(rt, "commands of the removal")
+		for done := false; !done; c.left = -1 {
+			r, err := g.RemoveMeters(t.Context(), &api.RemoveMetersRequest{DevEuis: []uint64{1, 2, 3, 4, 9}})
+			if err != nil {
+				r = nil
+			}
+			for _, detail := range status.Convert(err).Details() {
+				r = detail.(*api.RemoveMetersResponse)
+			}
+			removed, done = removed+r.GetRemoved(), err == nil
+		}
+		if added != 3 || rekeyed != 1 || removed != 4 {
+			rt.Fatalf("%d were added, %d re-keyed and %d removed", added, rekeyed, removed)
+		}
+	})
+}

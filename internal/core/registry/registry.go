@@ -6,11 +6,13 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/protoadapt"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -85,17 +87,25 @@ func (g Registry) RemoveMeters(ctx context.Context, r *api.RemoveMetersRequest) 
 	homes, err := control.Scatter(ctx, g.Shards, slices.Compact(slices.Sorted(slices.Values(r.DevEuis))), g.homeOf, func(euis []uint64) *control.Command {
 		return &control.Command{Op: &control.Command_Strike{Strike: &control.Meters{DevEuis: euis}}}
 	})
-	if err != nil {
-		return nil, err
-	}
 	response := &api.RemoveMetersResponse{}
 	for _, home := range homes {
 		response.Removed += uint32(len(home.GetStruck()))
 	}
-	_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
-		return &control.Command{Op: &control.Command_End{End: refs}}
-	})
-	return response, err
+	if err == nil {
+		_, err = g.inSessionShards(ctx, allRefs(homes), func(refs *control.SessionRefs) *control.Command {
+			return &control.Command{Op: &control.Command_End{End: refs}}
+		})
+	}
+	return response, withProgress(err, response)
+}
+
+// withProgress adds to an aborted call's error the changes that its repeat will find made, and not count.
+func withProgress(err error, done protoadapt.MessageV1) error {
+	if status.Code(err) != codes.Aborted {
+		return err
+	}
+	detailed, failure := status.Convert(err).WithDetails(done)
+	return cmp.Or(failure, detailed.Err())
 }
 
 // Forget takes those of some removed meters' sessions that are buried off their lists.

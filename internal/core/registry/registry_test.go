@@ -26,10 +26,11 @@ type cluster struct {
 	clock    uint64
 	now      time.Duration
 	left     int
+	failure  error
 }
 
 func newCluster(shards int) (*cluster, Registry) {
-	c := &cluster{left: -1}
+	c := &cluster{left: -1, failure: errors.New("no leader")}
 	for range shards {
 		state := shard.New(frame.Default(), nil, nil)
 		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
@@ -45,7 +46,7 @@ func (c *cluster) execute(_ context.Context, number int, command *control.Comman
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.left == 0 {
-		return nil, errors.New("no leader")
+		return nil, c.failure
 	}
 	c.left--
 	encoded, err := command.MarshalVT()
