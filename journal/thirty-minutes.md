@@ -56,6 +56,10 @@ and each chunk was advised `MADV_HUGEPAGE`. The advice outlasts the array. Go ha
 by default collapses a range with one page in use, was filling them again. `MADV_NOHUGEPAGE` on freeing would have barred later
 use of huge pages there. So kernels that have `MADV_COLLAPSE` get no lasting advice, and `status` gives the kernel's count.
 
+That first collapsed each page of a new array at once, which was a mistake. A collapse waits for every processor of the machine, and arrays are made at start
+and inside `Apply`. On a crowded machine nodes took 6 to 20 s to start now and then; that this was the cause is likely, and not proven. Making 128 MB took 96 to 605 ms, by the load
+on *other* cores. Now a page is advised, touched and barred again, which took 11 to 87 ms for as many huge pages. A later collapse lifts the bar for its own moment.
+
 ### The limit on the heap ate the headroom
 
 Go collects 3% under its memory limit, and b49be85 allowed for half of that. At 27M meters 165 of the 256 MB were left: 1.3 collections

@@ -24,8 +24,8 @@ func advise(memory []byte) {
 	start := uintptr(unsafe.Pointer(&memory[0]))
 	for page := range pagesIn(start, start+uintptr(len(memory))) {
 		if onRequest() && eighthsInUse(page) == 0 {
-			memory[page-start] = 0 // there must be something to collapse
-			collapse(page)
+			// A collapse would wait for every processor of the machine, which a first touch does not.
+			whileAdvised(page, func() { memory[page-start] = 0 })
 		}
 	}
 }

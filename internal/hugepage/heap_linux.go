@@ -34,7 +34,7 @@ var onRequest = sync.OnceValue(func() bool {
 // ends. Advising the heap instead would fill its gaps, and make whoever touches a
 // new page wait while the kernel finds a huge one.
 func CollapseHeap(ctx context.Context) {
-	if !onRequest() {
+	if !onRequest() || !collapses() {
 		return
 	}
 	asked, passes := map[uintptr]bool{}, 0
@@ -54,10 +54,16 @@ func CollapseHeap(ctx context.Context) {
 	})
 }
 
-// collapse is only a hint.
-func collapse(page uintptr) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, pageBytes, unix.MADV_COLLAPSE)
+func collapse(page uintptr) { whileAdvised(page, func() { hint(page, unix.MADV_COLLAPSE) }) }
+
+// whileAdvised asks for a huge page only during a step. One that the step gets stays.
+func whileAdvised(page uintptr, step func()) {
+	hint(page, unix.MADV_HUGEPAGE)
+	step()
+	hint(page, unix.MADV_NOHUGEPAGE)
 }
+
+func hint(page, advice uintptr) { _, _, _ = unix.Syscall(unix.SYS_MADVISE, page, pageBytes, advice) }
 
 func heapPages(yield func(page uintptr) bool) {
 	self, err := procfs.Self()
