@@ -89,6 +89,7 @@ So 24 nodes carry **64%** of what 6 do for each node, and the first release, on 
 
 That explains the fall, but not why it is steeper at 24. The nodes were idle for 13% of the time there, so they wait for the slowest of them, and my guess is
 that work which misses the cache suffers most from crowded hosts. Not tried: packing less while a node is strained, which would give a slow disk three times the bytes.
+[unpredictable-overload.md](unpredictable-overload.md) has what was later won back.
 
 ### Readers starved the node
 

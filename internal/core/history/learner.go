@@ -46,12 +46,37 @@ func newLearner(capacity int) *learner {
 	return l
 }
 
+// strideAfter thins a burst, as when a log is replayed, before Fit has seen it.
+func (l *learner) strideAfter(offered uint32) uint32 {
+	return max(l.stride.Load(), offered/layoutSamples)
+}
+
+// A lot is a hash that decides whether a reading is sampled.
+type lot uint64
+
+func lotOf(meter uint64, fcnt uint32) lot { return lot(mix(mix(meter) + uint64(fcnt))) }
+
+// draw is even between 0 and stride.
+func (l lot) draw(stride uint32) float64 { return float64(l>>32) / (1 << 32) * float64(stride) }
+
+// skip reports whether offer would only count a reading, in a kind that has no family.
+// It counts one in many for them all, since every core that applies a log comes here.
+func (l *learner) skip(meter uint64, fcnt uint32) bool {
+	const countedFor = 16
+	lot := lotOf(meter, fcnt)
+	if lot.draw(l.strideAfter(l.offered.Load())) < 1 {
+		return false
+	}
+	if lot%countedFor == 0 {
+		l.offered.Add(countedFor)
+	}
+	return true
+}
+
 func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte) {
-	// A burst, as when a log is replayed, is thinned before Fit has seen it.
-	stride := max(l.stride.Load(), l.offered.Add(1)/layoutSamples)
-	id := mix(meter)
+	stride := l.strideAfter(l.offered.Add(1))
 	// A rare layout, or a new one, is sampled more often than a common one.
-	draw, rarity := float64(mix(id+uint64(fcnt))>>32)/(1<<32)*float64(stride), 1.0
+	draw, rarity := lotOf(meter, fcnt).draw(stride), 1.0
 	if draw >= maxRarity {
 		return
 	}
@@ -61,7 +86,7 @@ func (l *learner) offer(meter uint64, t Trace, fcnt uint32, reading []byte) {
 	if draw >= rarity {
 		return
 	}
-	s := sample{meter: uint32(id), gap: uint16(t.Gap(fcnt)), data: slices.Concat(t, reading)}
+	s := sample{meter: uint32(mix(meter)), gap: uint16(t.Gap(fcnt)), data: slices.Concat(t, reading)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.reservoir.add(s)

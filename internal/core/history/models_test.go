@@ -15,6 +15,54 @@ func TestNothingIsSpentOnRandomReadings(t *testing.T) {
 	}
 }
 
+func TestUnpredictableReadingsAreSkippedUntilTheyChange(t *testing.T) {
+	t.Parallel()
+	const meters, perFit = 5000, 20_000
+	f, sparing, taking := newFleet(1, meters, randomBytes), NewModels(), NewModels()
+	traces := map[int]Trace{}
+	// second returns the share of readings that were skipped.
+	second := func() (share float64) {
+		for _, s := range f.send(perFit) {
+			if traces[s.meter] == nil {
+				traces[s.meter] = make(Trace, TraceSize(len(s.reading)))
+			}
+			trace := traces[s.meter]
+			if sparing.Skip(s.kind(), uint64(s.meter), trace, s.fcnt) {
+				share += 1.0 / perFit
+			} else {
+				sparing.Learn(s.kind(), uint64(s.meter), trace, s.fcnt, s.reading)
+			}
+			taking.Learn(s.kind(), uint64(s.meter), trace, s.fcnt, s.reading)
+			trace.Push(s.fcnt, s.reading)
+		}
+		sparing.Fit()
+		taking.Fit()
+		return share
+	}
+	for range 10 {
+		second()
+	}
+	if share := second(); share < 0.95 {
+		t.Errorf("%.3f of random readings are skipped", share)
+	}
+	for _, h := range f.homes {
+		h.layout = shiftedLog
+	}
+	kind, late := Kind{Len: 40}, 0
+	for i := 0; !sparing.Predicts(kind); i++ {
+		if taking.Predicts(kind) {
+			late++
+		}
+		if late > 1 || i > 60 {
+			t.Fatalf("the change is unnoticed after %d fits, and for %d a node that skips nothing has known", i, late)
+		}
+		second()
+	}
+	if share := second(); share > 0 {
+		t.Errorf("%.3f of predictable readings are skipped", share)
+	}
+}
+
 func TestUntypedLayoutsAreToldApart(t *testing.T) {
 	t.Parallel()
 	layouts := []*testLayout{randomBytes, shiftedLog, decimalTotals, ownInterval, packedLog}

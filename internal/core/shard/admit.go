@@ -47,7 +47,7 @@ func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
 	}
 	l.state.warmed += l.state.sessions.warm(l.addrs)
 	for i := range l.unknown {
-		l.choose(&l.unknown[i])
+		l.choose(&l.unknown[i], false)
 	}
 	for i := range l.unknown {
 		if m := l.unknown[i].likeliest; m != nil {
@@ -165,13 +165,15 @@ func (l *Leader) rowsAt(addr frame.NwkAddr) iter.Seq[row] {
 }
 
 // choose finds the session that would be tried first. That is nearly always the
-// sender, so at a crowded address the others' keys are never fetched.
-func (l *Leader) choose(u *unknown) {
+// sender, so at a crowded address the others' keys are never fetched. Nor are their
+// kinds, unless it must be one that sends the frame's length.
+func (l *Leader) choose(u *unknown, byLength bool) {
 	var counter verify.Counter
 	found := 0
+	u.likeliest = nil
 	for r := range l.state.sessions.find(uint64(u.addr)) {
 		m := session(l.state.sessions.at(r))
-		if _, ok := l.state.usualFor(m, u.layout); !ok {
+		if byLength && !l.state.sendsLength(m, u.layout) {
 			continue
 		}
 		found++
@@ -184,7 +186,15 @@ func (l *Leader) choose(u *unknown) {
 	}
 }
 
+func (s *State) sendsLength(m session, layout *frame.Layout) bool {
+	_, ok := s.usualFor(m, layout)
+	return ok
+}
+
 func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
+	if u.likeliest != nil && !l.state.sendsLength(u.likeliest, u.layout) {
+		l.choose(&u, true)
+	}
 	if m := u.likeliest; m != nil && m.usable() && u.layout.Profile() != frame.Plain {
 		header, _ := l.state.usualFor(m, u.layout)
 		l.keys = append(l.keys[:0], m.keys(header))

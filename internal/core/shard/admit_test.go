@@ -37,3 +37,15 @@ func TestACrowdedAddressCostsTheTrialsThatTryingAllWould(t *testing.T) {
 		}
 	})
 }
+
+func TestANearerMeterOfAnotherLengthCostsNoTrial(t *testing.T) {
+	r := newRig(t)
+	sender, other := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 5)
+	other.DevAddr, other.ReadingBytes = sender.DevAddr, 24
+	r.put(other)
+	r.put(sender)
+	r.offer(r.heard(sender, 5, 0))
+	if got, failed := r.delivered(), r.leader.Budget.Totals().FailedTrials; len(got) != 1 || got[0].DevEui != sender.DevEui || failed > 0 {
+		t.Errorf("delivered %v, after %d failed trials", got, failed)
+	}
+}

@@ -108,9 +108,8 @@ func (im *tableImage) unsavedPart() (p part, bytes int64) {
 	return p, bytes + int64(im.rows-p.firstRow)*int64(im.stored.width)
 }
 
-// appendChanged appends the bytes that are stored for a change. It needs im.mu.
-func (im *tableImage) appendChanged(dst []byte, c change) []byte {
-	data := im.from(int(c.row()))
+// appendChanged appends the bytes of a row that are stored for a change. It needs im.mu.
+func (im *tableImage) appendChanged(dst, data []byte, c change) []byte {
 	for _, s := range im.stored.stretchesOf(c) {
 		dst = append(dst, data[s.from:s.to]...)
 	}
@@ -140,7 +139,7 @@ func (im *tableImage) writePart(w io.Writer, p part, packed bool) error {
 	}
 	return im.writeCounted(w, len(p.changes), func(dst []byte, done int) ([]byte, int) {
 		c := p.changes[done]
-		return im.appendChanged(le.AppendUint32(dst, uint32(c)), c), done + 1
+		return im.appendChanged(le.AppendUint32(dst, uint32(c)), im.from(int(c.row())), c), done + 1
 	})
 }
 

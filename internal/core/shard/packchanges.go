@@ -36,13 +36,20 @@ func (im *tableImage) writePackedChanges(w io.Writer, changes []change) error {
 	if _, err := w.Write(le.AppendUint32(nil, uint32(len(changes)))); err != nil {
 		return err
 	}
+	var rows [gathered][]byte
 	p, last := newChangeColumns(), change(0)
 	for batch := range slices.Chunk(changes, changesInBatch) {
 		p.set.Reset()
 		for some := range slices.Chunk(batch, gathered) {
 			im.mu.Lock()
-			for _, c := range some {
-				p.data = im.appendChanged(p.data[:0], c)
+			for i, c := range some {
+				rows[i] = im.from(int(c.row()))
+			}
+			for _, data := range rows[:len(some)] { // as table.warm does
+				p.warmed += data[0] + data[im.of.width-1]
+			}
+			for i, c := range some {
+				p.data = im.appendChanged(p.data[:0], rows[i], c)
 				cut := min(len(p.data), pieceBytes)
 				p.bytes[c&1][0].Add(p.data[:cut])
 				p.bytes[c&1][1].Add(p.data[cut:])

@@ -23,8 +23,11 @@ func (l *Leader) sendersAt(addr frame.NwkAddr, size int) []infer.Sender {
 			continue
 		}
 		kind, ok := s.traceKind(m, layout.ReadingLen())
+		if !ok || !l.Models.Predicts(kind) {
+			continue
+		}
 		place, found := s.traces.find(r, layout.ReadingLen())
-		if !ok || !found {
+		if !found {
 			continue
 		}
 		trace, _, _ := s.traces.at(place)

@@ -63,6 +63,7 @@ func New(cfg Config) *Historian {
 
 // Attach starts to take one replica's lessons, beginning with all its traces.
 func (h *Historian) Attach(q *Queue) {
+	q.models.Store(h.Models)
 	q.refill()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -114,11 +115,11 @@ func (h *Historian) Run(ctx context.Context) {
 func (h *Historian) study(ctx context.Context, worker, workers int) {
 	batch, taken := h.Index.NewBatch(), lessons{}
 	for loop.Sleep(ctx, h.cfg.Process, h.rest()) {
-		busy := h.cfg.Busy()
+		recall := h.Predicts() && !h.cfg.Busy()
 		for queues, at := h.attached(), worker; at < len(queues); at += workers {
 			q := queues[at]
 			q.swap(&taken)
-			if !busy {
+			if recall {
 				q.recallSome()
 			}
 			for i := range taken.items {

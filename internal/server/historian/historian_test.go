@@ -76,6 +76,42 @@ func TestAFullQueueNeverWaitsAndAsksForARefill(t *testing.T) {
 	}
 }
 
+func TestAFirstReadingOfAKindWithNoModelIsNotQueued(t *testing.T) {
+	q, first := NewQueue(nil), lesson(1)
+	New(Config{}).Attach(q)
+	clear(first.Before)
+	q.Learn(first)
+	if len(q.waiting.items) > 0 {
+		t.Error("it waits")
+	}
+}
+
+func TestTracesAreRecalledOnlyOnceSomeCanBePredicted(t *testing.T) {
+	t.Parallel()
+	for _, predicts := range []bool{false, true} {
+		h, recalled := New(Config{Busy: func() bool { return false }}), false
+		h.predicts.Store(predicts)
+		ctx, stop := context.WithCancel(t.Context())
+		h.Attach(NewQueue(func(func(*shard.State)) bool {
+			recalled = true
+			return false
+		}))
+		marker := NewQueue(func(func(*shard.State)) bool { return false })
+		marker.Learn(lesson(1))
+		h.Attach(marker)
+		go func() {
+			defer stop()
+			for h.learned.Load() == 0 { // until a whole round is over
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		h.study(ctx, 0, 1)
+		if recalled != predicts {
+			t.Errorf("predicts is %v, and recalled %v", predicts, recalled)
+		}
+	}
+}
+
 func TestFewLargeReplicasRefillAsFastAsManySmall(t *testing.T) {
 	for _, replicas := range []int{12, 18, 48} {
 		h := New(Config{})

@@ -17,7 +17,8 @@ const (
 
 // Queue carries one replica's lessons to the historian. It implements shard.Learner.
 type Queue struct {
-	visit func(func(*shard.State)) bool
+	visit  func(func(*shard.State)) bool
+	models atomic.Pointer[history.Models] // nil until it is attached
 
 	mu      sync.Mutex
 	waiting lessons
@@ -50,8 +51,11 @@ func (ls *lessons) keep(t history.Trace) history.Trace {
 	return ls.traces[len(ls.traces)-len(t):]
 }
 
-// Learn copies a lesson. If there is no room, the traces are read again later.
+// Learn copies a lesson, if it is of use. If there is no room, the traces are read again later.
 func (q *Queue) Learn(l *shard.Lesson) {
+	if models := q.models.Load(); models != nil && models.Skip(l.Kind, l.Meter, l.Before, l.FCnt) {
+		return
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting.items) >= maxLessons {
