@@ -316,6 +316,8 @@ func (l link) reach(to replica.NodeID) *node {
 
 func (link) Flush() {}
 
+func (l link) QueueBacklog(to replica.NodeID, msg []byte) { l.Queue(to, msg) }
+
 func (l link) Queue(to replica.NodeID, msg []byte) {
 	if n := l.reach(to); n != nil {
 		n.Deliver(l.from, slices.Clone(msg))

@@ -314,6 +314,10 @@ func (w world) Follow() {
 
 func (w world) Send(to NodeID, m consensus.Message) {
 	w.scratch = m.AppendTo(appendGroup(w.scratch[:0], w.id))
+	if m.Kind == consensus.Append && len(m.Entries) > 0 && m.Log.Index < m.Commit {
+		w.host.cfg.Transport.QueueBacklog(to, w.scratch)
+		return
+	}
 	w.host.cfg.Transport.Queue(to, w.scratch)
 }
 

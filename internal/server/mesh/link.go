@@ -40,6 +40,7 @@ type link struct {
 	up        bool
 	queue     []byte
 	unflushed bool // the writer does not know of all that is queued
+	window    window
 }
 
 func startLink(m *Mesh, peer uint32) *link {
@@ -86,10 +87,17 @@ func (l *link) enqueue(kind Kind, parts ...[]byte) {
 		return
 	}
 	l.unflushed = true
+	l.window.queued += int64(size)
 	l.queue = append(binary.LittleEndian.AppendUint32(l.queue, uint32(size)), byte(kind))
 	for _, part := range parts {
 		l.queue = append(l.queue, part...)
 	}
+}
+
+func (l *link) admitsBacklog(size int) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.window.admit(size, l.mesh.now(), time.Duration(l.trip.Load()))
 }
 
 func (l *link) run(ctx context.Context) {
@@ -157,7 +165,7 @@ func (l *link) ping(ctx context.Context) {
 	ticker := loop.NewTicker(p, timing.Ping)
 	for heardAt := p.Awake(); p.Awake()-heardAt < timing.Redial; {
 		l.sendPing()
-		l.send(0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(l.mesh.now())))
+		l.sendProbe()
 		if !ticker.Wait(ctx, l.overflowed) {
 			return
 		}
@@ -165,6 +173,14 @@ func (l *link) ping(ctx context.Context) {
 			heardAt = p.Awake()
 		}
 	}
+}
+
+func (l *link) sendProbe() {
+	now := l.mesh.now()
+	l.mu.Lock()
+	l.window.probed(now)
+	l.mu.Unlock()
+	l.send(0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(now)))
 }
 
 func (l *link) sendPing() {
@@ -213,6 +229,9 @@ func (l *link) hear(body []byte) {
 		if sent := int64(binary.LittleEndian.Uint64(body[1:])); l.echoed.Load() < sent && sent <= now {
 			l.trip.Store(now - sent)
 			l.echoed.Store(sent)
+			l.mu.Lock()
+			l.window.echoed(time.Duration(sent), time.Duration(now))
+			l.mu.Unlock()
 		}
 	}
 }
@@ -220,6 +239,6 @@ func (l *link) hear(body []byte) {
 func (l *link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.up, l.queue = up, nil
+	l.up, l.queue, l.window = up, nil, window{}
 	l.epoch.Add(1)
 }

@@ -104,6 +104,13 @@ func (m *Mesh) Queue(to uint32, kind Kind, parts ...[]byte) {
 	}
 }
 
+// QueueBacklog is Queue, but drops the message if it would hold up others on a slow link.
+func (m *Mesh) QueueBacklog(to uint32, kind Kind, body []byte) {
+	if l := m.link(to); l != nil && l.admitsBacklog(len(body)) {
+		l.enqueue(kind, body)
+	}
+}
+
 // Flush sends what is queued. It never blocks.
 func (m *Mesh) Flush() {
 	for _, l := range *m.links.Load() {

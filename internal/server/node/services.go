@@ -71,6 +71,10 @@ func (t transport) Queue(to replica.NodeID, msg []byte) {
 	t.mesh.Queue(uint32(to), mesh.Replica, msg)
 }
 
+func (t transport) QueueBacklog(to replica.NodeID, msg []byte) {
+	t.mesh.QueueBacklog(uint32(to), mesh.Replica, msg)
+}
+
 func (t transport) Flush() { t.mesh.Flush() }
 
 func (t transport) Dial(ctx context.Context, to replica.NodeID) (net.Conn, error) {
