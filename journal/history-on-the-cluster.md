@@ -33,6 +33,10 @@ least headroom is 192 MB where it was 256. What is live is nearly all the fleet'
 16 of listing, 11 of table indexes and 8 of digests, or 205 a meter. The largest fixed part is 130 MB of feed blocks that wait to be packed.
 Tables outside the Go heap were considered again, and would save about 100 MB for the risk of a freed row being read. Not built.
 
+Six runs on an idle machine still peaked at 6.52 to 6.55 GB. I took that for the storm again, and cut the headroom to 128 MB, which gave 6.46. The samples of that run showed the storm
+at 6.24, and the peak in one moment of loading: the sender index grew by powers of eight, so its last leap was from 16.8M meters to 27M, with both tables in memory.
+Its sizes are now eighths of the fleet. With the headroom back at 192 MB, one run peaked at 6.33 GB and recovered 94.0%.
+
 ## Models and the index are the node's, not the shard's
 
 A shard sees a 48th of a type's readings, and a pilot of 500 meters would never teach 48 models. Fitting takes 0.15 s, and

@@ -171,11 +171,12 @@ func (h *Historian) fit(ctx context.Context) {
 
 // indexSize returns how many traces to make room for. Each new size means a
 // refill, so while a fleet sends its first readings the size grows in leaps, and
-// reaches the whole fleet's while there is still little to enter again.
+// reaches the whole fleet's while there is still little to enter again. Each leap is
+// eightfold, since the old index and the new are in memory together for a moment.
 func indexSize(sessions, traces int) int {
-	leap := 1
-	for leap/4 < traces && leap < sessions {
-		leap *= 8
+	size := sessions
+	for size/8/4 > traces {
+		size /= 8
 	}
-	return max(min(leap, sessions), traces)
+	return max(size, traces)
 }
