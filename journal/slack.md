@@ -66,6 +66,27 @@ Three nodes of 4 cores in a storm of 5,000 packets a second, and 24 nodes for ov
 
 54dc181 also has streams that are far behind take turns, which may account for the overload as much as the batches do.
 
+## A backlog on a long link
+
+An independent run then broke the deadline: with 400 ms round trips and a pause of 6 s, 4,704 verdicts took up to 18.8 s. The sockets showed why. A pause that long ends the connection,
+the new one starts slowly, and every group sent its missed entries at once. 3 to 4 MB then stood in the kernel's queue for 6 to 20 s, ahead of heartbeats and fresh reports.
+
+| option | result |
+|---|---|
+| A smaller limit for each group | On paper. Sixteen groups at one message each are still 4 MB, and a slow disk needs the room |
+| A second connection for backlog | Not built. Entries would overtake one another, and both would fill the same bottleneck |
+| `TCP_NOTSENT_LOWAT`, and a limit on our own queue | Not built. It is not portable, and the simulation has no such socket |
+| **A window for each link, measured by the probes' echoes** | Chosen, with no change on the wire. On a link slower than 100 ms, committed entries are dropped while more is on its way than gets through in 0.7 s. Raft sends them again |
+
+My first window counted the bytes confirmed in the last 0.8 s. A burst is confirmed in one lump, so it earned a larger burst, and a model of a 1 MB/s link queued for 1.6 s. It now divides by the time that the bytes really took.
+
+| side by side on separate machines, 200 and then 400 ms, with pauses | slowest verdict | longest acknowledgement |
+|---|---|---|
+| Without, three clusters | 7.9, about 7.8, **12.5 s** | 15 to 30 s |
+| With, four clusters | 6.8 to 7.9 s | 10.5 to 14.3 s |
+
+That is a small sample: two failures in four runs before, and none in four after.
+
 ## What is left
 
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
