@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
@@ -27,6 +28,7 @@ var (
 	runningLives    = flag.Int("lives", 100, "with -cluster: meters' stories to play at a time")
 	runningProgram  = flag.String("program", "", "with -cluster: also run agents and a forwarder, from this `file`")
 	runningExcuses  = flag.String("excuses", "", "with -cluster: a `file`, read at the end, of periods with no majority, as lines of two Unix times")
+	runningStalled  = flag.Duration("stalled", 0, "with -cluster, whose disks may then fill: confirm all readings after this long")
 )
 
 func attached() bool { return *runningCluster != "" }
@@ -73,14 +75,40 @@ func TestRunningCluster(t *testing.T) {
 	if s.program != "" {
 		s.agents = 4
 	}
+	upgrading := *earlierProgram != ""
+	if upgrading { // the last release has no history, and loses late keys' frames
+		s.predictable, s.lives = false, 0
+	}
+	if *runningStalled > 0 {
+		s.diskBytes = smallDisk // of a running cluster, this says only that verdicts may age out
+	}
 	run(t, s, func(r *rig) {
+		var checkTargets func()
+		if *targetDatabase != "" {
+			checkTargets = r.startTargets()
+		}
 		r.note("playing")
+		stalled, began := *runningStalled > 0, time.Now()
 		const every = 5 * time.Second
 		for end := time.Now().Add(*runningFor); time.Now().Before(end); {
 			time.Sleep(every)
+			if stalled && time.Since(began) > *runningStalled {
+				stalled = false
+				r.catchUpArchive()
+			}
+			if upgrading && r.status().GetTopology().GetLevel() == topology.Level {
+				upgrading = false
+				r.note("the cluster has taken up the new formats")
+				r.addLoad(r.startLives(*runningLives))
+			}
 			p, waits := r.history.Progress(), r.history.Interval()
 			r.note("%d reports, %d refusals, owed %+v; worst acknowledgement %.0f ms, verdict %.0f ms; %d kinds of violation; %v",
 				p.Reports, p.Refusals, r.history.Pending(), waits.AckMaxMs, waits.ResolveMaxMs, len(p.Violations), r.machine.since(time.Now().Add(-every)))
+		}
+		if checkTargets != nil {
+			r.drain()
+			r.stopLoad = func() {}
+			checkTargets()
 		}
 	})
 }
