@@ -1,7 +1,6 @@
 # Figures from earlier commits
 
-These were not measured again after history, the packed feeds and the new admission went in. They are kept because they are
-the only figures from separate machines, from more than three nodes, and from a long run. All are for `lean` with random payloads.
+These were not measured again on today's product. All but the disk's predate history, the packed feeds and the new admission, and are for `lean` with random payloads.
 [performance.md](../docs/performance.md) has today's.
 
 | setup | machines |
@@ -116,6 +115,21 @@ Throughput for each node at 24 is 73–79% of that at 6, against a target of 75%
 - Three of four overloads of 24 nodes failed the audit for late verdicts. In two, only load machines that were seconds
   behind saw them. The third, with 110 verdicts of up to 11.3 s, is unexplained. Smaller clusters passed.
 - Overload still causes up to 29 elections in a run.
+
+## Disk, before the log and the tables were packed further
+
+Bytes for each report on each replica, at 30,000 packets a second from 2M meters, on one busy machine. Both commits ran in turn on
+the same seeds, for 70 s or in the storm 40 s. Writes are the block device's own count, with the file system's journal.
+
+| | stored in the feeds (target 65) | written (target 150) |
+|---|---|---|
+| A normal day, 62d01fb | 193–194 | 349–357 |
+| packed feeds, water meters | 64–65: **met** | 210, in one run: **missed** |
+| packed feeds, random payloads | 70–72: **missed** | 191–201: **missed** |
+| A storm, 62d01fb | 217 | 445 |
+| packed feeds, water meters | 73 | 290 |
+
+Radio details from stations add to these. Compressing and expanding take about a tenth of a node's CPU.
 
 ## Where the design stops
 
