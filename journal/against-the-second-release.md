@@ -47,7 +47,7 @@ All runs are `lean`, and none had a wrong or doubled reading.
 | | 9111 | 53.3 | 339,737 | 0 | 25,190 | 7,287 | 32,146 | 32.9 | 4,084 | 122 |
 | | 9112 | 58.6 | 349,905 | 0 | 24,269 | 6,712 | 29,887 | 31.8 | 4,157 | 47 |
 
-The failure, the only one of the series, was one `mislabelled` verdict. Its details were not kept. [ten-times-fernmoor.md](ten-times-fernmoor.md#left-open) has another, which was put down to
+The failure, the only one of the series, was one `mislabelled` record. Its details were not kept, so it may have been a verdict or a reading. [ten-times-fernmoor.md](ten-times-fernmoor.md#left-open) has another, which was put down to
 a collision in the auditor's hash. Two make that less likely, and the cause is **open**.
 
 The water runs are far worse than [those with 3M meters on an idle host](search-in-overload.md). Whether the host or the larger fleet did that was not separated. In two of them the generator was nearly on time.
