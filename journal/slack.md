@@ -87,8 +87,14 @@ My first window counted the bytes confirmed in the last 0.8 s. A burst is confir
 
 That is a small sample: two failures in four runs before, and none in four after.
 
+That window also applied when a busy peer made a quick link look slow. `TestOverload` then kept 46% of its throughput in one run, and 64 and 75% in two more, against a least of 70%.
+So a connection that has ever answered within 100 ms now has no window, which gave 71 to 83% in four runs; e9d5ab5, with no window at all, gave 79 and 95%. The long round trips were not run again.
+
 ## What is left
 
+- `TestKillDuringARestart` stalled groups in two runs: a node that had rebooted was killed just after it said that it was ready. It had said so too soon, because a planned change of leader
+  counted as no trouble even for a replica that was not trusted yet, and so had no mark. That is mended. My first guess, a follower that had missed the new boot, was wrong. Greeting followers
+  for it changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again, but that weakness is real.
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
   [A third set of four](separate-machines.md) took at most 7.9 s, but nothing had been changed for it.
 - One disk with syncs of a whole second took up to 9.96 s in the consensus simulation, and three at 0.5 s took 8.3 s (600 new seeds each).

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// On a link that answers within quickTrip, a backlog holds nothing up for long.
+	// On a connection that has ever answered within quickTrip, waits are the nodes' own, and sending twice would add to them.
 	quickTrip = 100 * time.Millisecond
 	// Else it may be as much as has lately got through in a windowSpan, or leastWindow.
 	windowSpan  = 700 * time.Millisecond
@@ -18,6 +18,7 @@ const (
 type window struct {
 	// These count the connection's bytes.
 	queued, arrived, backlogEnd int64
+	quick                       bool
 
 	probes  []position // not yet echoed, by when they were sent
 	earlier []position // the values of arrived, back to one that is windowSpan old
@@ -35,7 +36,7 @@ func (w *window) echoed(sent, now time.Duration) {
 	if i < 0 {
 		return
 	}
-	w.arrived = w.probes[i].bytes
+	w.arrived, w.quick = w.probes[i].bytes, w.quick || now-sent <= quickTrip
 	w.probes = slices.Delete(w.probes, 0, i+1)
 	w.earlier = append(w.earlier, position{now, w.arrived})
 	for len(w.earlier) > 1 && now-w.earlier[1].at >= windowSpan {
@@ -50,7 +51,7 @@ func (w *window) admit(size int, now, trip time.Duration) bool {
 		since := w.earlier[0]
 		room = max(room, (w.arrived-since.bytes)*windowSpan.Milliseconds()/max(now-since.at, windowSpan).Milliseconds())
 	}
-	if trip > quickTrip && w.backlogEnd > w.arrived && w.queued-w.arrived > room {
+	if !w.quick && trip > quickTrip && w.backlogEnd > w.arrived && w.queued-w.arrived > room {
 		return false
 	}
 	w.backlogEnd = w.queued + int64(size)

@@ -53,3 +53,15 @@ func TestABacklogAlwaysMoves(t *testing.T) {
 		t.Errorf("on a quick link it gets only %.0f bytes a second", rate)
 	}
 }
+
+func TestABusyPeerOnAQuickLinkIsSentAllItsBacklog(t *testing.T) {
+	var w window
+	w.probed(time.Second)
+	w.echoed(time.Second, time.Second+time.Millisecond)
+	for range 100 {
+		if !w.admit(leastWindow, 2*time.Second, time.Second) {
+			t.Fatalf("it was dropped after %d bytes", w.queued)
+		}
+		w.queued += leastWindow
+	}
+}
