@@ -92,9 +92,10 @@ So a connection that has ever answered within 100 ms now has no window, which ga
 
 ## What is left
 
-- `TestKillDuringARestart` stalled groups in two runs: a node that had rebooted was killed just after it said that it was ready. It had said so too soon, because a planned change of leader
-  counted as no trouble even for a replica that was not trusted yet, and so had no mark. That is mended. My first guess, a follower that had missed the new boot, was wrong. Greeting followers
-  for it changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again, but that weakness is real.
+- **`TestKillDuringARestart` fails about one run in three.** A node that has rebooted is killed just after it says that it is ready, and at its next start some groups do not accept its mark.
+  They wait for the third node, and nothing is lost. It passed in full runs at e0e434d and e9d5ab5; nodes have started faster since d02c919. Three guesses did not mend it: greeting the followers that may
+  have missed the new boot (1 of 3 failed), counting no untrusted replica as ready in a planned change of leader (5 of 16; it cannot happen), and not being ready until the followers have answered (5 of 12).
+- Greeting all followers changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again, but that weakness is real.
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
   [A third set of four](separate-machines.md) took at most 7.9 s, but nothing had been changed for it.
 - One disk with syncs of a whole second took up to 9.96 s in the consensus simulation, and three at 0.5 s took 8.3 s (600 new seeds each).

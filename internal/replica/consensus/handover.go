@@ -22,6 +22,6 @@ func (c *Core) noteSuccession() {
 func (c *Core) changingHands() bool {
 	recent := c.now-c.succeededAt < changeOfLeader && c.Term <= c.succeededTerm+1
 	unfinished := c.applied.Term <= c.succeededTerm || c.role == raft.StateLeader && !c.leading
-	sound := c.trust == Trusted && !c.halted && !c.stalled() && !c.receiving && !c.deferring && !c.behind()
+	sound := !c.halted && !c.stalled() && !c.receiving && !c.deferring && !c.behind()
 	return recent && unfinished && sound && c.waitingForVote() == ""
 }
