@@ -90,11 +90,20 @@ That is a small sample: two failures in four runs before, and none in four after
 That window also applied when a busy peer made a quick link look slow. `TestOverload` then kept 46% of its throughput in one run, and 64 and 75% in two more, against a least of 70%.
 So a connection that has ever answered within 100 ms now has no window, which gave 71 to 83% in four runs; e9d5ab5, with no window at all, gave 79 and 95%. The long round trips were not run again.
 
+## Ready before its mark could hold
+
+Once nodes started faster (d02c919), `TestKillDuringARestart` failed one run in three. A node that had rebooted was killed just after it said that it was ready. Followers greet one another once a second,
+so one still named the earlier boot, which disproved the new mark, and its groups waited. Printing each disproof showed that, after these tries:
+
+| try | failures |
+|---|---|
+| Greet the unaware followers on becoming trusted | 1 of 3 |
+| Count no untrusted replica as ready during a change of leader | 5 of 16. That could not happen anyway |
+| Be ready only once the followers have answered, or after 2 s | 5 of 12. I had taken a core's clock to start at 0, so it never waited |
+| **The same, counted from the boot** | 0 of 12. A rebooted node is ready up to a second later |
+
 ## What is left
 
-- **`TestKillDuringARestart` fails about one run in three.** A node that has rebooted is killed just after it says that it is ready, and at its next start some groups do not accept its mark.
-  They wait for the third node, and nothing is lost. It passed in full runs at e0e434d and e9d5ab5; nodes have started faster since d02c919. Three guesses did not mend it: greeting the followers that may
-  have missed the new boot (1 of 3 failed), counting no untrusted replica as ready in a planned change of leader (5 of 16; it cannot happen), and not being ready until the followers have answered (5 of 12).
 - Greeting all followers changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again, but that weakness is real.
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
   [A third set of four](separate-machines.md) took at most 7.9 s, but nothing had been changed for it.

@@ -112,6 +112,8 @@ type Options struct {
 
 // Core is one replica. It is not safe for concurrent use.
 type Core struct {
+	bootedAt ticks
+
 	Stored
 	opts Options
 	env  Env
@@ -166,7 +168,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 		now: retainEntriesFor, // so that tick 0 is long ago
 	}
 	c.Dropped = false
-	c.boot = c.rand.Uint64() | 1
+	c.boot, c.bootedAt = c.rand.Uint64()|1, c.now
 	c.startedAt, c.grewAt, c.campaignAt = c.now, c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.rebase(p)

@@ -110,6 +110,16 @@ func (c *Core) ownBoot() {
 	}
 }
 
+// unwitnessed says whether a follower may still know only an earlier boot, which would disprove
+// a new mark if this process were stopped now. Followers greet one another every second.
+func (c *Core) unwitnessed() bool {
+	fresh := c.mark.boots[1] == 0 && c.now-c.bootedAt < 2*second
+	return fresh && c.leader != c.opts.ID && slices.ContainsFunc(c.members.all, func(id NodeID) bool {
+		p := c.peers[id]
+		return id != c.opts.ID && id != c.leader && (p == nil || p.echoed < c.bootedAt)
+	})
+}
+
 // witness hears which boot a peer knew before this one, if any.
 func (c *Core) witness(m *Message) {
 	earlier := m.Hint
