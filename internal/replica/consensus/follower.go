@@ -21,6 +21,8 @@ type peer struct {
 	led     bool
 	// echoed is when it last answered one.
 	echoed ticks
+	// aware says that it has heard of this replica's boot.
+	aware bool
 
 	// fence is its boot as known when this replica last became a candidate.
 	fence uint64
@@ -46,6 +48,7 @@ func (c *Core) hear(from NodeID, m *Message) {
 		c.meet()
 	}
 	p.trust = max(p.trust, m.Trust)
+	p.aware = p.aware || m.Echo == c.boot || m.Kind == Append || m.Kind == AppendReply || m.Kind == HeartbeatReply
 	if m.has(flagLagging) {
 		p.lagged = c.now
 	}

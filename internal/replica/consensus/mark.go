@@ -114,9 +114,9 @@ func (c *Core) ownBoot() {
 // a new mark if this process were stopped now. Followers greet one another every second.
 func (c *Core) unwitnessed() bool {
 	fresh := c.mark.boots[1] == 0 && c.now-c.bootedAt < 2*second
-	return fresh && c.leader != c.opts.ID && slices.ContainsFunc(c.members.all, func(id NodeID) bool {
+	return fresh && slices.ContainsFunc(c.members.all, func(id NodeID) bool {
 		p := c.peers[id]
-		return id != c.opts.ID && id != c.leader && (p == nil || p.echoed < c.bootedAt)
+		return id != c.opts.ID && (p == nil || !p.aware)
 	})
 }
 
