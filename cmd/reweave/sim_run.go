@@ -159,7 +159,7 @@ func (c *simRunCmd) join(config *play.Config) (err error) {
 // localFlags shape a cluster of processes on this machine.
 type localFlags struct {
 	Nodes        int    `placeholder:"3" help:"Number of nodes."`
-	CoresPerNode int    `placeholder:"N" help:"Confine each node to this many cores of its own."`
+	CoresPerNode int    `placeholder:"N" help:"Confine each node to this many cores of its own. A player keeps off them, if as many are left."`
 	Shards       int    `placeholder:"N" help:"Number of shards (default: six a node, and at least 48)."`
 	ServeFlags   string `placeholder:"FLAGS" help:"More flags for each node, such as --serve-flags='--pulse 5ms'."`
 	Pprof        bool   `help:"Have each node serve profiles, and say where."`

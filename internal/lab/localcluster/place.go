@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 )
+
+// firstCPUs are those that this process had before it stood aside.
+var firstCPUs = sync.OnceValues(allowedCPUs)
 
 // CPUsFor gives the index-th (from 0) group of n processors. Groups are counted
 // from the last allowed processor down, and overlap only once all are given out.
@@ -14,7 +18,7 @@ func CPUsFor(index, n int) ([]int, error) {
 	if n == 0 {
 		return nil, nil
 	}
-	allowed, err := allowedCPUs()
+	allowed, err := firstCPUs()
 	if err != nil {
 		return nil, err
 	}
@@ -23,6 +27,25 @@ func CPUsFor(index, n int) ([]int, error) {
 		cpus[i] = allowed[len(allowed)-1-(index*len(cpus)+i)%len(allowed)]
 	}
 	return cpus, nil
+}
+
+// StandAside keeps this process off the processors to which running nodes are confined,
+// if that leaves it as many as a node has.
+func (c *Cluster) StandAside() error {
+	if c.config.CoresPerNode == 0 {
+		return nil
+	}
+	all, err := firstCPUs()
+	if err != nil {
+		return err
+	}
+	spare := slices.DeleteFunc(slices.Clone(all), func(cpu int) bool {
+		return slices.ContainsFunc(c.Nodes(), func(n *Node) bool { return n.Running() && slices.Contains(n.CPUs, cpu) })
+	})
+	if len(spare) < c.config.CoresPerNode {
+		spare = all
+	}
+	return confineSelf(spare)
 }
 
 // handedOut holds, for each address that FreeAddress has returned, a UDP socket

@@ -1,7 +1,9 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"syscall"
 	"time"
@@ -15,16 +17,44 @@ import (
 // which then stops its children in good order.
 func launch(cmd *exec.Cmd, cpus []int) error {
 	if len(cpus) > 0 {
-		var set unix.CPUSet
-		for _, cpu := range cpus {
-			set.Set(cpu)
-		}
-		if err := unix.SchedSetaffinity(0, &set); err != nil {
-			return fmt.Errorf("confine to processors %v: %w", cpus, err)
+		if err := confineThread(0, cpus); err != nil {
+			return err
 		}
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd.Start()
+}
+
+// confineThread takes 0 for the calling one.
+func confineThread(id int, cpus []int) error {
+	var set unix.CPUSet
+	for _, cpu := range cpus {
+		set.Set(cpu)
+	}
+	if err := unix.SchedSetaffinity(id, &set); err != nil {
+		return fmt.Errorf("confine to processors %v: %w", cpus, err)
+	}
+	return nil
+}
+
+// confineSelf confines every thread of this process. One that begins meanwhile may
+// inherit the old processors, so it goes round until it meets no new thread.
+func confineSelf(cpus []int) error {
+	done := map[int]bool{}
+	for before := -1; len(done) > before; {
+		before = len(done)
+		threads, err := procfs.AllThreads(os.Getpid())
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			done[thread.PID] = true
+			if err := confineThread(thread.PID, cpus); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // allowedCPUs lists the processors on which this process may run.

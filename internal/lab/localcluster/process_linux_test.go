@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -98,6 +99,25 @@ func TestOnlyTheChildIsConfined(t *testing.T) {
 	}
 	if next, _ := CPUsFor(1, 1); len(before) > 1 && next[0] == cpus[0] {
 		t.Errorf("two nodes share processor %d of %v", cpus[0], before)
+	}
+}
+
+func TestTheParentStandsAsideForARunningNode(t *testing.T) {
+	all, _ := firstCPUs()
+	if len(all) < 2 {
+		t.Skip("it needs two processors")
+	}
+	n := &Node{Process: Process{Argv: []string{"sleep", "60"}, Log: filepath.Join(t.TempDir(), "log"), CPUs: all[:1]}}
+	if err := n.Start(); err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{config: Config{CoresPerNode: 1}, nodes: []*Node{n}}
+	for _, want := range [][]int{all[1:], all} {
+		err := c.StandAside()
+		if got, _ := allowedCPUs(); err != nil || !slices.Equal(got, want) {
+			t.Errorf("with the node running %v, the parent has %v, want %v (%v)", n.Running(), got, want, err)
+		}
+		n.Kill()
 	}
 }
 

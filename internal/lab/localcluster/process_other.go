@@ -17,4 +17,6 @@ func allowedCPUs() ([]int, error) {
 	return nil, errors.New("only Linux can confine a node to some cores")
 }
 
+func confineSelf([]int) error { return errors.ErrUnsupported }
+
 func liveUsage(int) Usage { return Usage{} }

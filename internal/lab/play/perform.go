@@ -231,7 +231,7 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 			victim.Kill()
 			r.result.KilledNode = victim.ID
 			r.Logf("Killed node %d with SIGKILL.", victim.ID)
-			return nil
+			return r.Local.StandAside()
 		})
 	}
 	if r.During != nil {

@@ -104,6 +104,11 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	defer r.admin.Close()
+	if r.Local != nil {
+		if err := r.Local.StandAside(); err != nil {
+			return Result{}, err
+		}
+	}
 	err = r.play(ctx)
 	return r.result, err
 }
