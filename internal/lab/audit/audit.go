@@ -12,7 +12,7 @@
 //	result := a.Finish()
 //
 // Arguments are not kept: bytes are remembered as fingerprints. A report costs
-// about 10 bytes once it is settled, and a transmission about 48.
+// about 10 bytes once it is settled, and a transmission about 56.
 package audit
 
 import (

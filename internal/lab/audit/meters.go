@@ -37,8 +37,8 @@ const Noise Origin = 0
 type truth struct {
 	devEUI         uint64
 	session        uint64 // or 0 for any
+	content, frame uint64 // fingerprints, too wide for any run to meet a collision
 	fcnt           uint32
-	content, frame uint32 // fingerprints
 	firstOffer     instant
 	cleanAck       instant // or when it became deliverable, if that was later
 	state          txState
@@ -75,11 +75,11 @@ func (t *truth) holds(payload, phy []byte) bool {
 
 func (t *truth) String() string { return fmt.Sprintf("meter %016x counter %d", t.devEUI, t.fcnt) }
 
-func contentPrint(payload, phy []byte, withPHY bool) uint32 {
+func contentPrint(payload, phy []byte, withPHY bool) uint64 {
 	if withPHY {
-		return uint32(mix(sum(payload), sum(phy)))
+		return mix(sum(payload), sum(phy))
 	}
-	return uint32(sum(payload))
+	return sum(payload)
 }
 
 const truthsPerChunk = 1024
@@ -118,7 +118,7 @@ func locate(devEUI uint64, fcnt uint32) (stripe, key uint32) {
 func (a *Auditor) Sent(tx Transmission) Origin {
 	fresh := truth{
 		devEUI: tx.DevEUI, fcnt: tx.FCnt, session: tx.Session,
-		content: contentPrint(tx.Payload, tx.PHYPayload, tx.PHYPayload != nil), frame: uint32(sum(tx.Frame)),
+		content: contentPrint(tx.Payload, tx.PHYPayload, tx.PHYPayload != nil), frame: sum(tx.Frame),
 	}
 	if tx.Optional {
 		fresh.state |= txOptional

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -59,7 +60,7 @@ func (a *Auditor) identify(r *api.Reading) (match Origin, counterUsed, rivalDeli
 
 func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 	flag := func(kind Kind, why string) {
-		a.findings.add(kind, "meter %016x counter %d, at shard %d offset %d: %s", r.DevEui, r.Fcnt, shard, r.Offset, why)
+		a.findings.add(kind, "meter %016x counter %d, at shard %d offset %d: %s; %v", r.DevEui, r.Fcnt, shard, r.Offset, why, (*readingBytes)(r))
 	}
 	origin, counterUsed, rivalDelivered := a.identify(r)
 	if origin == Noise {
@@ -86,7 +87,7 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 	switch {
 	case r.Recovered:
 		a.deliveredRecovered.Add(1)
-		if uint32(sum(r.RebuiltFrame)) != was.frame {
+		if sum(r.RebuiltFrame) != was.frame {
 			flag(FrameChanged, "the rebuilt frame is not the one that was sent")
 		}
 	case !was.is(txIntactOffered):
@@ -113,4 +114,15 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 		}
 	}
 	a.recordWait(uint64(shard), stageDeliver, sufficed, now)
+}
+
+// readingBytes prints what is needed to trace a reading to its sender and its run.
+type readingBytes api.Reading
+
+func (r *readingBytes) String() string {
+	text := fmt.Sprintf("session %016x, time %d, payload %x, standard frame %x, rebuilt %x", r.Session, r.TimeUnixMs, r.Payload, r.PhyPayload, r.RebuiltFrame)
+	for _, c := range r.Receptions {
+		text += fmt.Sprintf(", station %016x report %d frame %x", c.Station, c.Report.GetId(), c.Report.GetFrame())
+	}
+	return text
 }

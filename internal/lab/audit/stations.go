@@ -149,7 +149,7 @@ func (a *Auditor) Offered(at time.Time, eui uint64, r *api.Report, origin Origin
 				t.firstOffer = now
 			}
 			t.state |= txOffered
-			if t.frame == uint32(frame) {
+			if t.frame == frame {
 				fresh.state |= reportIntact
 				t.state |= txIntactOffered
 			}

@@ -36,8 +36,8 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 
 func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame uint64) {
 	flag := func(kind Kind, why string) {
-		a.findings.add(kind, "station %016x report %d, %v %v for meter %016x counter %d, at shard %d offset %d: %s",
-			v.Station, v.Report.GetId(), v.Outcome, v.Reason, v.DevEui, v.Fcnt, shard, v.Offset, why)
+		a.findings.add(kind, "station %016x report %d, %v %v for meter %016x counter %d, at shard %d offset %d: %s; time %d, frame %x, rebuilt %x",
+			v.Station, v.Report.GetId(), v.Outcome, v.Reason, v.DevEui, v.Fcnt, shard, v.Offset, why, v.TimeUnixMs, v.Report.GetFrame(), v.RebuiltFrame)
 	}
 	belongs := v.Outcome == api.Outcome_OUTCOME_CLEAN || v.Outcome == api.Outcome_OUTCOME_RECOVERED
 	was, times := a.mark(v.Station, v.Report.GetId(), reportResolved, now)
@@ -83,12 +83,12 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		flag(Mislabelled, "the meter never began counting again")
 	case namesMeter && !sent.bears(v.DevEui, v.Session, v.Fcnt):
 		flag(VerdictWrongMeter, "the report was of "+sent.String())
-	case len(v.RebuiltFrame) > 0 && uint32(sum(v.RebuiltFrame)) != sent.frame:
+	case len(v.RebuiltFrame) > 0 && sum(v.RebuiltFrame) != sent.frame:
 		flag(FrameChanged, "the rebuilt frame is not the one that was sent")
 	case v.Outcome == api.Outcome_OUTCOME_CLEAN && !was.is(reportIntact):
-		flag(Mislabelled, "the report was damaged")
+		flag(Mislabelled, "the report was a damaged copy of "+sent.String())
 	case was.clean() && !sent.is(txOptional) && (v.Outcome == api.Outcome_OUTCOME_RECOVERED || gaveUp):
-		flag(Mislabelled, "the report was undamaged")
+		flag(Mislabelled, "the report was an undamaged copy of "+sent.String())
 	// A copy with a bad radio CRC is of the plain profile, and never repaired.
 	case gaveUp && !was.clean() && !was.is(reportBadCRC) && now.since(sent.firstOffer) < Hold:
 		flag(GaveUpEarly, fmt.Sprintf("%v after the first copy of %s", now.since(sent.firstOffer), sent.String()))

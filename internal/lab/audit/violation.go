@@ -49,7 +49,7 @@ const (
 	HistoryInvalid Kind = "history_invalid"
 )
 
-// Violation counts the breaches of one kind, and describes the first few.
+// Violation counts the breaches of one kind, and describes each, up to maxExamples.
 type Violation struct {
 	Kind     Kind     `json:"kind"`
 	Count    int64    `json:"count"`
@@ -59,14 +59,15 @@ type Violation struct {
 }
 
 func (v Violation) Error() string {
-	lines := append([]string{fmt.Sprintf("%s: %d, such as", v.Kind, v.Count)}, v.Examples...)
+	lines := append([]string{fmt.Sprintf("%s: %d, such as", v.Kind, v.Count)}, v.Examples[:min(len(v.Examples), examplesInError)]...)
 	for _, s := range v.Spells {
 		lines = append(lines, "spell: "+s.String())
 	}
 	return strings.Join(lines, "\n\t")
 }
 
-const maxExamples = 5
+// A stall can make millions of verdicts late, and an error is for people to read.
+const maxExamples, examplesInError = 10_000, 5
 
 type findings struct {
 	mu     sync.Mutex
