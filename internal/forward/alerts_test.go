@@ -18,6 +18,7 @@ import (
 )
 
 func TestStatusTellsWhatHasGoneWrongAroundTheCluster(t *testing.T) {
+	t.Parallel()
 	const meters, others = 400, 200
 	c, db := startCluster(t), startPostgres(t)
 	c.register(meters)
@@ -64,6 +65,7 @@ func TestStatusTellsWhatHasGoneWrongAroundTheCluster(t *testing.T) {
 }
 
 func TestAForwarderTellsOfItsTargetAndTheCluster(t *testing.T) {
+	t.Parallel()
 	c, broker, server := startCluster(t), startMosquitto(t), semtechtest.NewNetworkServer(t)
 	broker.subscribe(t)
 	ofMQTT, ofServer := must(localcluster.FreeAddress()), must(localcluster.FreeAddress())

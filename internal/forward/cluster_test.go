@@ -6,9 +6,12 @@ package forward_test
 
 import (
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -39,6 +42,10 @@ func TestMain(m *testing.M) {
 	install.Env, install.Stderr = append(os.Environ(), "GOBIN="+dir, "CGO_ENABLED=0"), os.Stderr // as for a gateway
 	check(install.Run())
 	binary = filepath.Join(dir, "reweave")
+	check(os.Setenv("REWEAVE_KAFKA_PASSWORD", "secret-word"))
+	check(os.Setenv("REWEAVE_PASSPHRASE", "only for these tests"))
+	// Each test has four cores, unless a flag says otherwise. Those that depend on timing run alone.
+	check(flag.Set("test.parallel", strconv.Itoa(max(1, runtime.NumCPU()/4))))
 	m.Run()
 }
 

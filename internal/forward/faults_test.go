@@ -38,6 +38,7 @@ func inTurn(t *testing.T, progress func() int, faults ...func()) {
 }
 
 func TestPostgresHasEachReadingExactlyOnce(t *testing.T) {
+	t.Parallel()
 	c, db := startCluster(t), startPostgres(t, "-c", "synchronous_commit=off")
 	first, second := c.forward("postgres", db.url), c.forward("postgres", db.url)
 	stop := c.load(20_000, faultRate)
@@ -92,6 +93,7 @@ func arrivals(broker *mosquitto) map[uint64]int {
 }
 
 func TestMQTTHasEachReadingOnceOrInDoubt(t *testing.T) {
+	t.Parallel()
 	const meters = 400_000 // so that none sends twice
 	c, broker := startCluster(t), startMosquitto(t, "log_type debug")
 	const unsubscribed = "--allow-unsubscribed" // since arrivals reads the broker's log
@@ -154,6 +156,7 @@ func TestMQTTHasEachReadingOnceOrInDoubt(t *testing.T) {
 }
 
 func TestMQTTReadingsOutwaitABrokerThatRefusesThem(t *testing.T) {
+	t.Parallel()
 	rules := file(t, "acl", "topic read #\n")
 	c, broker := startCluster(t), startMosquitto(t, "acl_file "+rules)
 	received := broker.subscribe(t)
@@ -168,6 +171,7 @@ func TestMQTTReadingsOutwaitABrokerThatRefusesThem(t *testing.T) {
 }
 
 func TestMQTTReadingsWaitForASubscriber(t *testing.T) {
+	t.Parallel()
 	c, broker := startCluster(t), startMosquitto(t)
 	forwarder := c.forward("mqtt", broker.url())
 	stop := c.load(1000, 100)
@@ -179,6 +183,7 @@ func TestMQTTReadingsWaitForASubscriber(t *testing.T) {
 }
 
 func TestPostgresRefusesAnotherClustersTable(t *testing.T) {
+	t.Parallel()
 	db := startPostgres(t)
 	startCluster(t).forward("postgres", db.url)
 	second := start(t, startCluster(t).forwardArgs("postgres", db.url)...)
@@ -189,6 +194,7 @@ func TestPostgresRefusesAnotherClustersTable(t *testing.T) {
 }
 
 func TestASecondTableNeedsANameOfItsOwn(t *testing.T) {
+	t.Parallel()
 	c, db := startCluster(t), startPostgres(t)
 	c.forward("postgres", db.url)
 	stop := c.load(100, 500)
@@ -201,6 +207,7 @@ func TestASecondTableNeedsANameOfItsOwn(t *testing.T) {
 }
 
 func TestAMistypedTargetLeavesNoConsumer(t *testing.T) {
+	t.Parallel()
 	c, db, broker := startCluster(t), startPostgres(t), startMosquitto(t)
 	broker.Kill()
 	for _, target := range [][]string{{"postgres", db.url + "_mistyped"}, {"mqtt", broker.url()}} {

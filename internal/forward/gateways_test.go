@@ -25,6 +25,7 @@ func framesAt(server *semtechtest.NetworkServer) int {
 }
 
 func TestOneIgnoredGatewayHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	const rate, stations = 1000, 11
 	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
 	server.Ignore(1)
@@ -42,6 +43,7 @@ func TestOneIgnoredGatewayHoldsUpNoOther(t *testing.T) {
 }
 
 func TestAnIgnoredGatewaysReadingsOutliveTheForwarder(t *testing.T) {
+	t.Parallel()
 	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
 	server.Ignore(1)
 	forwarder := c.forward("network-server", server.Address())

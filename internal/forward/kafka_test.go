@@ -67,13 +67,13 @@ func (c *committed) count() int {
 
 // startKafka starts franz-go's in-process broker.
 func startKafka(t *testing.T) *kfake.Cluster {
-	t.Setenv("REWEAVE_KAFKA_PASSWORD", "secret-word")
 	broker := must(kfake.NewCluster(kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-512", "ops", "secret-word")))
 	t.Cleanup(broker.Close)
 	return broker
 }
 
 func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
+	t.Parallel()
 	broker, c := startKafka(t), startCluster(t)
 	args := []string{"kafka", broker.ListenAddrs()[0], "--user", "ops"}
 	first := c.forward(args...)
@@ -124,6 +124,7 @@ func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
 }
 
 func TestANewTableIsPartitionedByDayAndAnOldOneIsLeftAsItIs(t *testing.T) {
+	t.Parallel()
 	c, db := startCluster(t), startPostgres(t)
 	check(db.with(func(ctx context.Context, conn *pgx.Conn) error {
 		_, err := conn.Exec(ctx, `CREATE TABLE old (shard integer, feed_offset bigint, time timestamptz, dev_eui text, dev_addr text, session text,

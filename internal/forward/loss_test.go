@@ -15,6 +15,7 @@ import (
 )
 
 func TestPostgresGoesOnThroughAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
 	const meters = 200
 	c, db := startCluster(t), startPostgres(t)
 	c.register(meters)

@@ -28,6 +28,7 @@ func (c *cluster) restore(backup string, flags ...string) (said string, nodes []
 }
 
 func TestTheTableGoesOnThroughARestore(t *testing.T) {
+	t.Parallel()
 	db := startPostgres(t)
 	loseTheSite(t, []string{"postgres", db.url}, func() (distinct, all int) {
 		return db.count("SELECT count(DISTINCT (dev_eui, fcnt)) FROM reweave_readings"), db.count("SELECT count(*) FROM reweave_readings")
@@ -35,6 +36,7 @@ func TestTheTableGoesOnThroughARestore(t *testing.T) {
 }
 
 func TestTheTopicGoesOnThroughARestore(t *testing.T) {
+	t.Parallel()
 	broker := startKafka(t)
 	topic := follow(t, broker.ListenAddrs()) // which fails the test on any repeat
 	loseTheSite(t, []string{"kafka", broker.ListenAddrs()[0], "--user", "ops"}, func() (distinct, all int) { return topic.count(), topic.count() })
@@ -43,7 +45,6 @@ func TestTheTopicGoesOnThroughARestore(t *testing.T) {
 // loseTheSite is the rehearsal. The agent and the forwarder are never touched.
 func loseTheSite(t *testing.T, target []string, stored func() (distinct, all int)) {
 	const early, meters = 150, 200
-	t.Setenv("REWEAVE_PASSPHRASE", "only for this rehearsal")
 	c, witness := startCluster(t), append([]string{"--" + target[0]}, target[1:]...)
 	c.register(early)
 	forwarder := c.forward(target...)

@@ -22,7 +22,7 @@ var scale = flag.Int("scale", 1, "times the usual input, for BenchmarkTools")
 // BenchmarkTools times the operator's commands on a million meters and 300,000 readings that were
 // heard three times, and an agent at 50 frames a second; or on -scale times as much. Run it with -benchtime 1x.
 func BenchmarkTools(b *testing.B) {
-	b.Setenv("REWEAVE_PASSPHRASE", "only for this benchmark")
+	b.Setenv("REWEAVE_KAFKA_PASSWORD", "")
 	meters, readings := uint32(*scale*1_000_000), *scale*300_000
 	c, db, dir := startCluster(b), startPostgres(b), b.TempDir()
 	c.otherCopies = 2

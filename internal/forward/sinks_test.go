@@ -20,6 +20,7 @@ func awaitLogged(t *testing.T, p *localcluster.Process, text string) {
 }
 
 func TestMQTTMakesDoWithTheConnectionsThatABrokerAllows(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t)
 	for i, setting := range []string{"use_username_as_clientid true", "max_connections 3"} {
 		broker, name := startMosquitto(t, setting), fmt.Sprint("mqtt", i)
@@ -40,6 +41,7 @@ func TestMQTTMakesDoWithTheConnectionsThatABrokerAllows(t *testing.T) {
 }
 
 func TestMQTTBacksOffAndSaysWhy(t *testing.T) {
+	t.Parallel()
 	c, broker := startCluster(t), startMosquitto(t, "use_username_as_clientid true")
 	began := time.Now()
 	first := c.forward("mqtt", "mqtt://meters@"+broker.address)
@@ -51,6 +53,7 @@ func TestMQTTBacksOffAndSaysWhy(t *testing.T) {
 }
 
 func TestMQTTShowsAClientCertificate(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	cert, key := filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem")
 	run(t, "openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=meters", "-addext", "subjectAltName=IP:127.0.0.1", "-out", cert, "-keyout", key)
@@ -66,6 +69,7 @@ func TestMQTTShowsAClientCertificate(t *testing.T) {
 }
 
 func TestStoppingLeavesNoUnsentReadingInDoubt(t *testing.T) {
+	t.Parallel()
 	c, broker := startCluster(t), startMosquitto(t)
 	forwarder := c.forward("mqtt", broker.url())
 	stop := c.load(1000, 1000)
@@ -81,6 +85,7 @@ func TestStoppingLeavesNoUnsentReadingInDoubt(t *testing.T) {
 }
 
 func TestPostgresBehindATransactionPooler(t *testing.T) {
+	t.Parallel()
 	c, db := startCluster(t), startPostgres(t)
 	pooled := must(localcluster.FreeAddress())
 	host, port, _ := strings.Cut(pooled, ":")

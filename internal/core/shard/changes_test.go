@@ -51,6 +51,7 @@ func (r *rig) save(to *ledger.Ledger) []byte {
 }
 
 func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(rt *rapid.T) {
 		dir, err := os.MkdirTemp(t.TempDir(), "")
 		r, meters := newRig(rt), uint64(600)

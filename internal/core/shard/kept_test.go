@@ -186,6 +186,7 @@ func plainness(m meter) int {
 // Whatever the order of frames, imports, elections and failing disks, each
 // frame of a run is delivered once, and nothing else is.
 func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		r := newRig(t)
 		var fleet []meter
@@ -359,6 +360,7 @@ func TestKeptFramesAreDeliveredBehindSlowCommits(t *testing.T) {
 }
 
 func TestOnlyNewOtherMetersAreNews(t *testing.T) {
+	t.Parallel()
 	r, others := newRig(t), uint64(20)
 	var news []int
 	for hour := range 13 * 24 {
@@ -434,6 +436,7 @@ func TestOneStationCannotTakeAnothersRoom(t *testing.T) {
 }
 
 func TestDeliveredFramesGiveBackTheirRoomBehindAnUnknownOne(t *testing.T) {
+	t.Parallel()
 	r, unrelated, late := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.leader.KeptRoom = 4 << 20
 	r.offer(r.heard(unrelated, 0, 0))

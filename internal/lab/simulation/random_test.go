@@ -2,12 +2,11 @@ package simulation
 
 import (
 	"flag"
-	"runtime"
 	"runtime/debug"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/lab/sweep"
 )
 
 var (
@@ -15,34 +14,14 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 )
 
-// forSeeds runs n seeds on all cores, and reports the first few that fail.
-func forSeeds(t *testing.T, n int, play func(c *cluster) error) (total counts) {
-	const enough = 3
-	var (
-		next, failures atomic.Int64
-		mu             sync.Mutex
-		runs           int
-		workers        sync.WaitGroup
-	)
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for i := next.Add(1); i <= int64(max(n, 1)) && failures.Load() < enough; i = next.Add(1) {
-				seed := *firstSeed + uint64(i) - 1
-				c := newCluster(seed)
-				if err := play(c); err != nil {
-					failures.Add(1)
-					t.Errorf("seed %d: %v", seed, err)
-				}
-				mu.Lock()
-				runs++
-				total.add(c.counts)
-				mu.Unlock()
-			}
-		})
-	}
-	workers.Wait()
-	t.Logf("%d runs: %+v", runs, total)
-	return total
+// forSeeds runs n seeds, beside the other tests.
+func forSeeds(t *testing.T, n int, play func(c *cluster) error) counts {
+	t.Parallel()
+	return sweep.Seeds(t, *firstSeed, n, func(seed uint64) (counts, error) {
+		c := newCluster(seed)
+		err := play(c)
+		return c.counts, err
+	}, (*counts).add)
 }
 
 // vary gives most runs a log so short that checkpoints come every few seconds, and a replica

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -92,8 +93,19 @@ func (tr trial) play(t *testing.T) (*client.Client, pilot.Options) {
 	return admin, o
 }
 
-// check compares a report with the score of the same fleet in each profile.
-func (tr trial) check(t *testing.T, r *pilot.Report, within float64) {
+// replay returns a sample's report, and meanwhile scores the fleet itself in each profile.
+func (tr trial) replay(t *testing.T, sample *pilot.Sample) (*pilot.Report, []score.Result) {
+	truths := make([]score.Result, len(pilot.Profiles))
+	var scoring sync.WaitGroup
+	defer scoring.Wait()
+	for i, profile := range pilot.Profiles {
+		scoring.Go(func() { truths[i] = score.Log(tr.log(profile)) })
+	}
+	return must(sample.Report(t.Context())), truths
+}
+
+// check compares a report with the fleet's own scores.
+func check(t *testing.T, r *pilot.Report, truths []score.Result, within float64) {
 	line := ""
 	compare := func(what string, got, want float64) {
 		line += fmt.Sprintf(" | %s %.1f / %.1f", what, 100*got, 100*want)
@@ -102,7 +114,7 @@ func (tr trial) check(t *testing.T, r *pilot.Report, within float64) {
 		}
 	}
 	for i, profile := range pilot.Profiles {
-		truth := score.Log(tr.log(profile))
+		truth := truths[i]
 		if i == 0 {
 			compare("lost", r.Fleet.LostShare.Value, float64(truth.NoCleanCopy)/float64(truth.Readings))
 		}
@@ -116,26 +128,30 @@ func TestAPilotForetellsTheGain(t *testing.T) {
 	tr := trial{model: "bytes", weather: "storm", payloads: []string{"water", "random"}, readings: 12_000}
 	admin, o := tr.play(t)
 	sample := must(pilot.Take(t.Context(), admin, o))
-	report := must(sample.Report(t.Context()))
-	tr.check(t, report, 0.04) // 3,500 lost readings leave each side a point of chance
+	t.Run("its report is right", func(t *testing.T) {
+		t.Parallel()
+		report, truths := tr.replay(t, sample)
+		check(t, report, truths, 0.04) // 3,500 lost readings leave each side a point of chance
 
-	recovered := map[string]float64{}
-	for _, row := range report.Types {
-		recovered[row.Type] = row.Savings[slices.Index(pilot.Profiles, frame.Spread)].Recovered.Value
-	}
-	if len(recovered) != 2 || recovered["water"] < recovered["random"]+0.1 {
-		t.Errorf("history should help water meters alone, but spread recovers %v", recovered)
-	}
-	if len(report.Stations) != 45 {
-		t.Errorf("%d stations, want 45", len(report.Stations))
-	}
-	var text strings.Builder
-	if err := report.WriteText(&text); err != nil || !strings.Contains(text.String(), "survivorship") {
-		t.Errorf("%v:\n%s", err, &text)
-	}
-	t.Log("\n", &text)
+		recovered := map[string]float64{}
+		for _, row := range report.Types {
+			recovered[row.Type] = row.Savings[slices.Index(pilot.Profiles, frame.Spread)].Recovered.Value
+		}
+		if len(recovered) != 2 || recovered["water"] < recovered["random"]+0.1 {
+			t.Errorf("history should help water meters alone, but spread recovers %v", recovered)
+		}
+		if len(report.Stations) != 45 {
+			t.Errorf("%d stations, want 45", len(report.Stations))
+		}
+		var text strings.Builder
+		if err := report.WriteText(&text); err != nil || !strings.Contains(text.String(), "survivorship") {
+			t.Errorf("%v:\n%s", err, &text)
+		}
+		t.Log("\n", &text)
+	})
 
 	t.Run("its log has the damage and no readings", func(t *testing.T) {
+		t.Parallel()
 		var written bytes.Buffer
 		if err := sample.WriteLog(&written, frame.Strong); err != nil {
 			t.Fatal(err)
@@ -150,8 +166,9 @@ func TestAPilotForetellsTheGain(t *testing.T) {
 			t.Fatal(err)
 		}
 		fleet := sim.Fleet{Seed: 9, Format: frame.Default(), Profile: frame.Strong}
-		tr.payloads = []string{"random"}
-		got, want := score.Log(fleet, must(sim.LoadLog(path, fleet))), score.Log(tr.log(frame.Strong))
+		random := tr
+		random.payloads = []string{"random"}
+		got, want := score.Log(fleet, must(sim.LoadLog(path, fleet))), score.Log(random.log(frame.Strong))
 		if math.Abs(got.RecoveredShare()-want.RecoveredShare()) > 0.04 {
 			t.Errorf("it scores %.3f, and the fleet's own %.3f", got.RecoveredShare(), want.RecoveredShare())
 		}
@@ -179,9 +196,9 @@ func TestAccuracy(t *testing.T) {
 				o.Reports = tr.readings * 5 / 2
 			}
 			began := time.Now()
-			report := must(must(pilot.Take(t.Context(), admin, o)).Report(t.Context()))
+			report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
 			t.Logf("%+v in %v, missing %+v", report.Basis, time.Since(began).Round(time.Second), report.Fleet.MissingShare)
-			tr.check(t, report, 0.03)
+			check(t, report, truths, 0.03)
 		})
 	}
 }

@@ -3,14 +3,12 @@ package simulation
 import (
 	"flag"
 	"fmt"
-	"runtime"
 	"runtime/debug"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/lab/sweep"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -19,34 +17,11 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 )
 
-// forSeeds runs n seeds on all cores, and reports the first few that fail.
-func forSeeds(t *testing.T, n int, run func(seed uint64) (*world, error)) (total counts) {
-	const enough = 3
-	var (
-		next, failures atomic.Int64
-		mu             sync.Mutex
-		runs           int
-		workers        sync.WaitGroup
-	)
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for i := next.Add(1); i <= int64(max(n, 1)) && failures.Load() < enough; i = next.Add(1) {
-				seed := *firstSeed + uint64(i) - 1
-				w, err := run(seed)
-				if err != nil {
-					failures.Add(1)
-					t.Errorf("seed %d: %v", seed, err)
-				}
-				mu.Lock()
-				runs++
-				total.add(w.counts)
-				mu.Unlock()
-			}
-		})
-	}
-	workers.Wait()
-	t.Logf("%d runs: %+v", runs, total)
-	return total
+func forSeeds(t *testing.T, n int, run func(seed uint64) (*world, error)) counts {
+	return sweep.Seeds(t, *firstSeed, n, func(seed uint64) (counts, error) {
+		w, err := run(seed)
+		return w.counts, err
+	}, (*counts).add)
 }
 
 func randomRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*world, error) {
@@ -132,6 +107,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"a Force that drops its tail":   {forcedRun, newToy, forceDropsTail, "lost:"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			const budget = 300 // as many seeds as a plain run of the tests has
 			for seed := range uint64(budget) {
 				if _, err := c.run(1+seed, c.newMachine, c.bug); strings.Contains(fmt.Sprint(err), c.symptom) {

@@ -2,6 +2,7 @@ package score
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
@@ -29,6 +30,7 @@ func payloadLog(t *testing.T, fleet sim.Fleet, meters int, payloads ...string) [
 }
 
 func TestHistoryIsLearntFromTheLog(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		profile     frame.Profile
 		meters      int
@@ -39,19 +41,23 @@ func TestHistoryIsLearntFromTheLog(t *testing.T) {
 		{frame.Spread, 1000, []string{"water", "gas"}, 0.86, 1},
 		{frame.Spread, sim.FleetMeters, []string{"random"}, 0.6, 0.74},
 	} {
-		fleet := fleetOf(c.profile)
-		log := payloadLog(t, fleet, c.meters, c.payloads...)
-		r := Log(fleet, log)
-		if got := r.RecoveredShare(); got < c.least || got > c.most || r.Wrong != 0 || r.CleanMissed != 0 {
-			t.Errorf("%v: %+v", c.payloads, r)
-		}
-		if again := Log(fleet, log); again.Recovered != r.Recovered || again.FailedTagTrials != r.FailedTagTrials {
-			t.Errorf("%v: first %+v, then %+v", c.payloads, r, again)
-		}
+		t.Run(strings.Join(c.payloads, "+"), func(t *testing.T) {
+			t.Parallel()
+			fleet := fleetOf(c.profile)
+			log := payloadLog(t, fleet, c.meters, c.payloads...)
+			r := Log(fleet, log)
+			if got := r.RecoveredShare(); got < c.least || got > c.most || r.Wrong != 0 || r.CleanMissed != 0 {
+				t.Errorf("%v: %+v", c.payloads, r)
+			}
+			if again := Log(fleet, log); again.Recovered != r.Recovered || again.FailedTagTrials != r.FailedTagTrials {
+				t.Errorf("%v: first %+v, then %+v", c.payloads, r, again)
+			}
+		})
 	}
 }
 
 func TestOnlyADeliveredReadingBecomesHistory(t *testing.T) {
+	t.Parallel()
 	fleet := fleetOf(frame.Lean)
 	log := payloadLog(t, fleet, sim.FleetMeters, "water")
 	before := Log(fleet, log).Recovered

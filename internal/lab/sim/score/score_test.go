@@ -58,6 +58,7 @@ func TestCountsOfAWrittenOutLog(t *testing.T) {
 }
 
 func TestStormIsScoredTheSameEachTime(t *testing.T) {
+	t.Parallel()
 	for _, p := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
 		fleet := fleetOf(p)
 		log := stormLog(t, fleet)

@@ -1,0 +1,42 @@
+// Package sweep runs a simulation for many seeds.
+package sweep
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+// running has a place for each core, so that parallel tests take no more memory or CPU than one does.
+var running = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// Seeds runs n seeds, and at least one, on all cores. It reports the first few
+// that fail, and returns the sum of what the runs have counted.
+func Seeds[Counts any](t *testing.T, first uint64, n int, run func(seed uint64) (Counts, error), add func(*Counts, Counts)) (total Counts) {
+	const enough = 3
+	var (
+		failures atomic.Int64
+		mu       sync.Mutex
+		runs     int
+		workers  sync.WaitGroup
+	)
+	for seed := first; seed < first+uint64(max(n, 1)) && failures.Load() < enough; seed++ {
+		running <- struct{}{}
+		workers.Go(func() {
+			defer func() { <-running }()
+			counts, err := run(seed)
+			if err != nil {
+				failures.Add(1)
+				t.Errorf("seed %d: %v", seed, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			runs++
+			add(&total, counts)
+		})
+	}
+	workers.Wait()
+	t.Logf("%d runs: %+v", runs, total)
+	return total
+}
