@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"hash/crc32"
+	"github.com/cespare/xxhash/v2"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -9,35 +9,38 @@ import (
 // digests tell a further copy of a delivered frame from another frame with its
 // counter, as a meter sends after it restarts from a saved one.
 type digests struct {
-	// The table has a row for each session's row, with 2 bytes for each of its
+	// The table has a row for each session's row, with 8 bytes for each of its
 	// last `depth` counters, at the counter modulo depth. Zero stands for none.
 	*table
-	// latest has 4 bytes for each of the shard's last few thousand deliveries, at a
+	// latest has 8 bytes for each of the shard's last few thousand deliveries, at a
 	// place given by their hash. It is for a backlog's copies, whose counters are older.
 	latest []byte
 }
 
 const (
 	// A shard shares digestsInShard among its sessions, but gives each leastDepth.
-	digestsInShard = 1 << 20
-	leastDepth     = 4
+	digestsInShard = 1 << 18
+	leastDepth     = 1
 	latestDigests  = 4096
+	// A digest that matches is believed, so it is too wide to match by chance in any fleet's life.
+	digestBytes = 8
 )
 
-func newDigests(depth int) digests { return digests{table: newTable(2*depth, nil)} }
+func newDigests(depth int) digests { return digests{table: newTable(digestBytes*depth, nil)} }
 
-func (d *digests) depth() uint32 { return uint32(d.width / 2) }
+func (d *digests) depth() uint32 { return uint32(d.width / digestBytes) }
 
-// digestOf covers the encrypted payload alone, since a meter may change the header of a retransmission.
-func digestOf(phy []byte) uint32 {
-	const mic = 4
-	end := len(phy) - mic
-	return crc32.Checksum(phy[min(frame.PlainHeaderLen(phy), end):end], castagnoli)
+// digestOf covers the port and the encrypted payload alone, since a meter may change
+// the rest of a retransmission's header. It is never zero.
+func digestOf(phy []byte) uint64 {
+	portAt, end := frame.PlainHeaderLen(phy)-1, len(phy)-micBytes
+	return max(1, xxhash.Sum64(phy[min(portAt, end):end]))
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func shortDigest(digest uint32) uint16 { return max(1, uint16(digest)) }
+// in returns the place of a counter's digest in a row.
+func (d *digests) in(data []byte, fcnt uint32) []byte {
+	return data[fcnt%d.depth()*digestBytes:][:digestBytes]
+}
 
 func (d *digests) covers(m session, fcnt uint32) bool {
 	return fcnt < m.next() && m.next()-fcnt <= d.depth()
@@ -51,32 +54,32 @@ func (d *digests) warm(r row) byte {
 }
 
 // inLatest returns a delivery's place in latest, and what stands there for it.
-func inLatest(m session, fcnt, digest uint32) (at int, mark uint32) {
-	h := mix(m.id() ^ mix(uint64(fcnt)<<32|uint64(digest)))
-	return 4 * int(h%latestDigests), uint32(h>>32) | 1
+func inLatest(m session, fcnt uint32, digest uint64) (at int, mark uint64) {
+	h := mix(digest ^ mix(m.id()+uint64(fcnt)))
+	return digestBytes * int(h%latestDigests), max(1, h)
 }
 
 // add notes a delivery, after the session's row has.
-func (d *digests) add(r row, m session, fcnt, digest uint32) {
+func (d *digests) add(r row, m session, fcnt uint32, digest uint64) {
 	if d.covers(m, fcnt) {
-		le.PutUint16(d.edit(r)[fcnt%d.depth()*2:], shortDigest(digest))
+		le.PutUint64(d.in(d.edit(r), fcnt), digest)
 	}
 	if len(d.latest) == 0 {
-		d.latest = make([]byte, 4*latestDigests)
+		d.latest = make([]byte, digestBytes*latestDigests)
 	}
 	at, mark := inLatest(m, fcnt, digest)
-	le.PutUint32(d.latest[at:], mark)
+	le.PutUint64(d.latest[at:], mark)
 }
 
 // compare reports whether a frame is the one that was delivered with its counter, if that is known.
-func (d *digests) compare(r row, m session, fcnt, digest uint32) (same, known bool) {
+func (d *digests) compare(r row, m session, fcnt uint32, digest uint64) (same, known bool) {
 	if d.covers(m, fcnt) && m.counter(fcnt) == counterDelivered {
-		if stored := le.Uint16(d.at(r)[fcnt%d.depth()*2:]); stored != 0 {
-			return stored == shortDigest(digest), true
+		if stored := le.Uint64(d.in(d.at(r), fcnt)); stored != 0 {
+			return stored == digest, true
 		}
 	}
 	at, mark := inLatest(m, fcnt, digest)
-	same = len(d.latest) > 0 && le.Uint32(d.latest[at:]) == mark
+	same = len(d.latest) > 0 && le.Uint64(d.latest[at:]) == mark
 	return same, same
 }
 
@@ -87,15 +90,15 @@ func (d *digests) follow(sessions *table) {
 		depth /= 2
 	}
 	if depth < d.depth() {
-		shorter := newTable(int(2*depth), nil)
+		shorter := newDigests(int(depth))
 		for r := range row(d.rows) {
 			from, to, next := d.at(r), shorter.at(shorter.grow()), session(sessions.at(r)).next()
 			for back := range depth {
 				fcnt := next - 1 - back
-				copy(to[fcnt%depth*2:][:2], from[fcnt%d.depth()*2:])
+				copy(shorter.in(to, fcnt), d.in(from, fcnt))
 			}
 		}
-		d.table = shorter
+		d.table = shorter.table
 	}
 	for d.rows < sessions.rows {
 		d.grow()
@@ -109,7 +112,7 @@ func (d *digests) append(dst []byte) []byte {
 
 func readDigests(c *cursor) digests {
 	depth, latest := c.u64(), c.large()
-	if depth < leastDepth || depth > windowBits || len(latest) != 0 && len(latest) != 4*latestDigests {
+	if depth < leastDepth || depth > windowBits || len(latest) != 0 && len(latest) != digestBytes*latestDigests {
 		c.short = true
 		return newDigests(leastDepth)
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -72,8 +73,8 @@ func TestALargeShardKeepsFewerDigestsAndSaysWhenItCannotTell(t *testing.T) {
 	for fcnt := range uint32(101) {
 		r.offer(r.heard(m, fcnt, 0))
 	}
-	for from := uint64(2); r.state.digests.depth() > 32; from += 4000 {
-		r.register(from, from+4000)
+	for from := uint64(2); r.state.digests.depth() > 32; from += 1000 {
+		r.register(from, from+1000)
 	}
 	clear(r.state.digests.latest) // as other meters' readings would
 	r.elect()
@@ -146,5 +147,67 @@ func TestMinutesLaterOnlyAWholeTagShowsACopy(t *testing.T) {
 		if r.verdictOf(report).GetOutcome() != want {
 			t.Errorf("got %v, want %v", r.verdictOf(report), want)
 		}
+	}
+}
+
+// phyWith returns a standard frame that has 40 random bytes of payload.
+func phyWith(random *rand.ChaCha8) []byte {
+	phy := make([]byte, standardHeader+40+micBytes)
+	_, _ = random.Read(phy[standardHeader:])
+	return phy
+}
+
+func TestNoneOfAMillionNewFramesIsTakenForTheDeliveredOne(t *testing.T) {
+	s, random := raisedState(1, 0), rand.NewChaCha8([32]byte{})
+	delivered := phyWith(random)
+	s.useCounter(0, 5, delivered, false)
+	for range 1 << 20 {
+		if phy := phyWith(random); s.whyUndelivered(0, 5, phy) != api.Reason_REASON_COUNTER_RESET {
+			t.Fatalf("%x is taken for %x", phy, delivered)
+		}
+	}
+	if reason := s.whyUndelivered(0, 5, delivered); reason != api.Reason_REASON_UNSPECIFIED {
+		t.Errorf("a copy is %v", reason)
+	}
+}
+
+// They make 2^39 pairs, so digests of 32 bits would fail.
+func TestAMillionFramesHaveAMillionDigests(t *testing.T) {
+	random, all := rand.NewChaCha8([32]byte{}), make([]uint64, 1<<20)
+	for i := range all {
+		all[i] = digestOf(phyWith(random))
+	}
+	slices.Sort(all)
+	if lost := len(all) - len(slices.Compact(all)); lost > 0 {
+		t.Errorf("%d digests are repeated", lost)
+	}
+}
+
+func TestARetransmissionMayChangeItsOptionsButNotItsPort(t *testing.T) {
+	m := newMeter(1, frame.Plain, 0)
+	digest := func(port uint8, options ...byte) uint64 {
+		phy, err := frame.AppendPHYPayload(nil, &m.session, frame.Uplink{Header: frame.Header{Port: port}, FOpts: options, Payload: []byte("reading")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return digestOf(phy)
+	}
+	if first, withOptions, elsewhere := digest(1), digest(1, 2), digest(2); first != withOptions || first == elsewhere {
+		t.Errorf("%x, with options %x, and on another port %x", first, withOptions, elsewhere)
+	}
+}
+
+func TestTheLargestShardsKnowEachSessionsLastFrameInEightBytes(t *testing.T) {
+	s, random := raisedState(1, 0), rand.NewChaCha8([32]byte{})
+	earlier, last := phyWith(random), phyWith(random)
+	s.useCounter(0, 20, earlier, false)
+	s.useCounter(0, 21, last, false)
+	s.sessions.extend(27_000_000 / 48)
+	s.digests.follow(s.sessions)
+	clear(s.digests.latest)
+	got := []api.Reason{s.whyUndelivered(0, 21, last), s.whyUndelivered(0, 20, last), s.whyUndelivered(0, 21, earlier)}
+	want := []api.Reason{api.Reason_REASON_UNSPECIFIED, api.Reason_REASON_COUNTER_USED, api.Reason_REASON_COUNTER_RESET}
+	if s.digests.width != 8 || !slices.Equal(got, want) {
+		t.Errorf("%d bytes a session, and %v", s.digests.width, got)
 	}
 }

@@ -67,6 +67,6 @@ func (s *State) Rejoin(cursor uint64) (era uint64) {
 // forget says that the frame of a delivered counter is not known.
 func (d *digests) forget(r row, m session, fcnt uint32) {
 	if d.covers(m, fcnt) {
-		le.PutUint16(d.edit(r)[fcnt%d.depth()*2:], 0)
+		clear(d.in(d.edit(r), fcnt))
 	}
 }
