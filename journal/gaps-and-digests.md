@@ -49,11 +49,31 @@ An exact answer needs a digest for each counter, and the feed, which has them al
 | One bit of digest for each counter | Names the wrong reading half the time, until the first mismatch |
 | Trust a backlog, and doubt live reports | A meter can restart during an outage |
 | A hash table of recent deliveries | Needs a key beside each digest, and loses entries at random |
-| **16 bits for each of a session's last counters, as many as 2 MB a shard allows** | Chosen: 128 up to 390,000 meters, 8 at 6M, and 4 from 6.3M on |
+| 16 bits for each of a session's last counters, as many as 2 MB a shard allows | Built first (69adc41): 128 up to 390,000 meters, and 4 from 6.3M on. It called [two of 48,000](third-release-check.md#what-failed) new frames `clean` |
+| **The same bytes, as digests of 64 bits** | Chosen: 128 up to 98,000 meters, 4 up to 3.1M, and 1 from 6.3M on |
 
 Beyond that the verdict is `counter_used`, which is true either way. Two stations that flush one backlog would
 get it for each second copy in flight, so a shard also keeps a hash of its last few thousand deliveries.
-The digest covers the encrypted payload alone, since a retransmission may change its header.
+The digest covers the port and the encrypted payload alone, since a retransmission may change the rest of its header.
+
+### How wide
+
+At 27M meters there are 8 bytes a session. A mismatch proves a restart at any width, and only a match can be wrong.
+The last column supposes that each meter restarts from a saved counter once a year.
+
+| the 8 bytes as | knows a copy for | wrong `clean` verdicts a year |
+|---|---|---|
+| 4 × 16 bits | 4 counters | 1,600 |
+| 2 × 32 | 2 | 0.013, which is over the 0.001 allowed for readings |
+| 40 + 3 × 8, where a short match is `counter_used` | 1, and a restart for 4 | 0.00002. Not built: a second kind of row, to name a restart 45 minutes sooner |
+| **1 × 64** | 1 | 10⁻¹² |
+
+The table of recent deliveries was too narrow as well, which nobody had seen. Its 12 bits of place check nothing once it is full, so it had 31. A meter that
+restarts from 0 asks it 35,000 times a year, and 1% of the fleet doing so would have had 4 wrong verdicts. It now has 52, for 16 KB more a shard.
+
+The price is paid above 6.3M meters. A copy that comes after its meter's next reading is `counter_used` unless the leader still remembers its frame, and a restart is named only
+when the meter reaches its last counter again, or sends counter 0 or 1. If that frame is lost, all its verdicts are `counter_used`. Neither loses a reading.
+The hash is xxHash, since CRC-32C has no more bits to give.
 
 ## Damaged frames
 

@@ -15,19 +15,26 @@ const changesInBatch = 1 << 13
 // changeColumns hold a batch of changes.
 type changeColumns struct {
 	steps column.Numbers // from each change to the next
-	// The bytes are kept by whether only the volatile ones changed, and cut at pieceBytes.
-	bytes  [2][2]column.Rows
+	// The bytes are kept by whether only the volatile ones changed, and cut into pieces of pieceBytes.
+	bytes  [2][]column.Rows
 	set    *column.Set
 	data   []byte
 	warmed byte
 }
 
-// Two pieces hold the widest row, which is a trace.
 const pieceBytes = 248
 
-func newChangeColumns() *changeColumns {
+// newChangeColumns has pieces enough for rows of a width.
+func newChangeColumns(width int) *changeColumns {
 	p := new(changeColumns)
-	p.set = column.NewSet(&p.steps, &p.bytes[0][0], &p.bytes[0][1], &p.bytes[1][0], &p.bytes[1][1])
+	all := []column.Column{&p.steps}
+	for kind := range p.bytes {
+		p.bytes[kind] = make([]column.Rows, (width+pieceBytes-1)/pieceBytes)
+		for i := range p.bytes[kind] {
+			all = append(all, &p.bytes[kind][i])
+		}
+	}
+	p.set = column.NewSet(all...)
 	return p
 }
 
@@ -37,7 +44,7 @@ func (im *tableImage) writePackedChanges(w io.Writer, changes []change) error {
 		return err
 	}
 	var rows [gathered][]byte
-	p, last := newChangeColumns(), change(0)
+	p, last := newChangeColumns(im.stored.width), change(0)
 	for batch := range slices.Chunk(changes, changesInBatch) {
 		p.set.Reset()
 		for some := range slices.Chunk(batch, gathered) {
@@ -50,9 +57,9 @@ func (im *tableImage) writePackedChanges(w io.Writer, changes []change) error {
 			}
 			for i, c := range some {
 				p.data = im.appendChanged(p.data[:0], rows[i], c)
-				cut := min(len(p.data), pieceBytes)
-				p.bytes[c&1][0].Add(p.data[:cut])
-				p.bytes[c&1][1].Add(p.data[cut:])
+				for at := 0; at < len(p.data); at += pieceBytes {
+					p.bytes[c&1][at/pieceBytes].Add(p.data[at:min(at+pieceBytes, len(p.data))])
+				}
 				p.steps.Add(uint64(c - last))
 				last = c
 			}
@@ -68,7 +75,7 @@ func (im *tableImage) writePackedChanges(w io.Writer, changes []change) error {
 }
 
 func (t *table) readPackedChanges(r io.Reader, count int) error {
-	p, c, whole := newChangeColumns(), change(0), t.rows == 0
+	p, c, whole := newChangeColumns(t.stored.width), change(0), t.rows == 0
 	for batch := make([]change, 0, min(count, changesInBatch)); count > 0; {
 		size, err := readCount(r, 2*changesInBatch*(t.stored.width+8))
 		if err != nil {
@@ -109,8 +116,10 @@ func (p *changeColumns) restore(t *table, changes []change, warm bool) {
 	}
 	for _, c := range changes {
 		bytes := t.stored.storedBytes(c) - 4
-		cut := min(bytes, pieceBytes)
-		p.data = p.bytes[c&1][1].AppendNext(p.bytes[c&1][0].AppendNext(p.data[:0], byte(cut)), byte(bytes-cut))
+		p.data = p.data[:0]
+		for at := 0; at < bytes; at += pieceBytes {
+			p.data = p.bytes[c&1][at/pieceBytes].AppendNext(p.data, byte(min(bytes-at, pieceBytes)))
+		}
 		t.restore(c, p.data)
 	}
 }
