@@ -38,6 +38,14 @@ as high as 13, and now none changes. A first gap of over 0.6 s, with no warning,
 Followers' greetings, once a second, at first counted as gaps. A follower that came to lead and then died was given 2 s, and the slow-disk
 simulation's worst verdict rose from 8.0 to 9.7 s. They no longer count, and it is 7.7 s.
 
+That mended one case of a wider fault. Two nodes of which neither leads the other exchange nothing but a vote now and then, and that silence also counted as a gap.
+It showed once nodes took [a second longer to be ready](slack.md#ready-before-its-mark-could-hold): the first one ready led every group meanwhile. `TestFailover` then took 1.7 and 2.0 s
+instead of 0.8, the second time in its first outage, within the 10 s for which a gap is remembered. I first suspected the stations' move, as the door had shut. Printing the gaps showed 0.8 and 0.9 s
+at the start of 2 clusters in 8. A gap now counts only the ticks in which one of the two led the other. Those two then counted as 50 ms, and all 24 failovers took at most 1.04 s.
+
+The changed timing hid a planted bug, a mark that is never renewed, from its 300 seeds. Random faults had shown it in only 3 runs of 1,500, and now in 2. So 300 further runs
+have the overlap that it needs among their faults, and about 1 in 30 of those shows it.
+
 On separate machines, 24 nodes of 2 cores were overloaded twice for 25 s, from 8 load machines, with 12M meters a run.
 
 | offered, accepted a second | elections | slowest verdict | load machines late, p99 |

@@ -100,7 +100,8 @@ so one still named the earlier boot, which disproved the new mark, and its group
 | Greet the unaware followers on becoming trusted | 1 of 3 |
 | Count no untrusted replica as ready during a change of leader | 5 of 16. That could not happen anyway |
 | Be ready only once the followers have answered, or after 2 s | 5 of 12. I had taken a core's clock to start at 0, so it never waited |
-| **The same, counted from the boot** | 0 of 12. A rebooted node is ready up to a second later |
+| The same, counted from the boot | 0 of 12, but a former leader was asked afresh after each election, so readiness flickered |
+| **The same, and a peer that has heard of the boot is remembered** | 0 of 5. A rebooted node is ready up to a second later, which brought out [another fault](late-nodes.md#elections-under-overload) |
 
 ## What is left
 

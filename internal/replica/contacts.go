@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -28,13 +29,20 @@ func (cs *contacts) hear(node NodeID) {
 // forget is for a process that is gone, whose absence says nothing of the next one's pace.
 func (cs *contacts) forget(node NodeID) { cs.byNode.Delete(node) }
 
-func (cs *contacts) tick() {
-	cs.byNode.Range(func(_, value any) bool {
+func (cs *contacts) tick(groups []*Group) {
+	cs.byNode.Range(func(node, value any) bool {
 		c := value.(*contact)
-		c.Tick(c.heard.Swap(false))
+		expected := slices.ContainsFunc(groups, func(g *Group) bool { return g.expects(node.(NodeID)) })
+		c.Tick(c.heard.Swap(false), expected)
 		c.silent.Store(c.Silent())
 		return true
 	})
+}
+
+// expects says whether a peer leads this replica or is led by it, so that heartbeats pass between them.
+func (g *Group) expects(peer NodeID) bool {
+	s := g.status.Load()
+	return s.Leader == peer || s.Leading && (slices.Contains(s.Voters, peer) || slices.Contains(s.Learners, peer))
 }
 
 func (w world) Silent(node NodeID) bool {

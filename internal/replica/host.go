@@ -409,7 +409,7 @@ func (h *Host) flush() {
 func (h *Host) tick() {
 	h.ticks++
 	h.slow.Store(h.log.Slow())
-	h.contacts.tick()
+	h.contacts.tick(h.inOrder())
 	h.tickPace()
 	for _, g := range h.inOrder() {
 		if h.ticks%consensus.HeartbeatEvery == 0 {

@@ -16,26 +16,31 @@ type Contact struct {
 	age ticks
 	// fresh is how far from patientFor the silence is. It is 0 for a node that is absent.
 	fresh ticks
+	// owed is the part of the silence in which the node should have been heard.
+	owed ticks
 	// gaps holds the longest silences that ended, in this period and the last.
 	gaps [2]ticks
 }
 
-// Paces says whether a Contact should count m. Followers greet each other only
-// once a second, which would look like starvation when one of them comes to lead.
+// Paces says whether a Contact should count m. A greeting is no sign that the node serves any group.
 func (m *Message) Paces() bool { return m.Kind != Hello }
 
-// Tick says whether anything that Paces came from the node since the last call.
-func (c *Contact) Tick(heard bool) {
+// Tick says whether anything that Paces came from the node since the last call, and whether
+// anything should have. Two nodes of which neither leads the other have nothing to say.
+func (c *Contact) Tick(heard, expected bool) {
 	c.age++
 	if c.age%gapsLast == 0 {
 		c.gaps = [2]ticks{0, c.gaps[0]}
 	}
 	c.fresh = max(0, c.fresh-1)
+	if expected {
+		c.owed++
+	}
 	if heard {
 		if c.fresh > 0 {
-			c.gaps[0] = max(c.gaps[0], patientFor-c.fresh)
+			c.gaps[0] = max(c.gaps[0], c.owed)
 		}
-		c.fresh = patientFor
+		c.fresh, c.owed = patientFor, 0
 	}
 }
 

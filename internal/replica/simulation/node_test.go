@@ -220,8 +220,9 @@ func (l *life) tick() {
 	l.core.Slow(l.crawl > 0)
 	l.core.Full(l.full)
 	l.ticks++
+	leader, leading := l.core.Leader()
 	for i := range l.contacts {
-		l.contacts[i].Tick(l.heard[i])
+		l.contacts[i].Tick(l.heard[i], leading || leader == id(i))
 	}
 	clear(l.heard[:])
 	l.core.Tick(l.ticks%consensus.HeartbeatEvery == 0)

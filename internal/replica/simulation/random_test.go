@@ -30,12 +30,44 @@ func randomRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*w
 	return w, w.play(3+int(seed%3), []id{1, 2, 3}, func() { w.storm(20 * time.Second) })
 }
 
+// markedRun adds the rare overlap in which only a mark stands between an old disk and a lost write:
+// one replica is behind, the leader fails, and the third gets an old disk while its machine stays up.
+func markedRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*world, error) {
+	w := newWorld(seed, newMachine)
+	w.bug = bug
+	calm := false
+	overlap := func(n *node) {
+		leader, behind := w.leader(), w.anyNode()
+		if leader == nil {
+			return
+		}
+		behind.pause()
+		w.after(w.upTo(2*time.Second), func() {
+			if !calm && w.mayLoseData(n) {
+				leader.crash()
+				w.restartLater(leader)
+				n.exit()
+				w.rollBack(n)
+				n.start()
+			}
+			behind.resume()
+		})
+	}
+	return w, w.play(3, []id{1, 2, 3}, func() {
+		w.storm(20*time.Second, overlap, overlap)
+		calm = true
+	})
+}
+
 func TestRandomFaults(t *testing.T) {
 	t.Run("toy", func(t *testing.T) {
 		c := forSeeds(t, *seeds, func(seed uint64) (*world, error) { return randomRun(seed, newToy, noBug) })
 		if *seeds >= 100 && min(c.acks, c.terms, c.crashes, c.badDisks, c.snapshots, c.drops, c.changes) == 0 {
 			t.Errorf("some kind of event never happened: %+v", c)
 		}
+	})
+	t.Run("marks", func(t *testing.T) {
+		forSeeds(t, *seeds, func(seed uint64) (*world, error) { return markedRun(seed, newToy, noBug) })
 	})
 	t.Run("shard", func(t *testing.T) {
 		forSeeds(t, *seeds*2/3, func(seed uint64) (*world, error) { return randomRun(1<<32+seed, realShards(), noBug) })
@@ -100,7 +132,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}{
 		"acknowledgement before fsync":  {randomRun, newToy, ackBeforeFsync, "lost:"},
 		"vote before catching up":       {randomRun, newToy, voteBeforeCatchingUp, "lost:"},
-		"a mark that is never renewed":  {randomRun, newToy, markNeverRenewed, "lost:"},
+		"a mark that is never renewed":  {markedRun, newToy, markNeverRenewed, "lost:"},
 		"a Vouch for a bad disk":        {vouchedRun, newToy, vouchForBadDisk, "lost:"},
 		"dedup outside the log":         {randomRun, forgetful, noBug, "delivered twice:"},
 		"dedup outside the log, forced": {forcedRun, forgetful, noBug, "delivered twice:"},
