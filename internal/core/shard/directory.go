@@ -112,6 +112,7 @@ func (s *State) enrol(refs []*control.SessionRef) *control.Result {
 	}
 	result := &control.Result{Standings: make([]control.Standing, len(refs))}
 	for i, ref := range refs {
+		s.warmed += warmAhead(s.directory, refs, i, (*control.SessionRef).GetDevEui)
 		r := s.rollOf(ref.DevEui)
 		standing, replaced := r.enter(listingOf(ref), ref.Pending && s.modern())
 		result.Standings[i] = standing

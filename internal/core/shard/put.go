@@ -23,6 +23,7 @@ func (s *State) put(put *control.Put) *control.Result {
 	}
 	result := &control.Result{}
 	for i, m := range put.Meters {
+		s.warmed += warmAhead(s.sessions, put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		id := SessionID(m)
 		r, stored := s.rowOf(m, id)
 		live := stored && !session(s.sessions.at(r)).is(flagEnded)

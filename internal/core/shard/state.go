@@ -111,6 +111,14 @@ func (s *State) tables() []*table {
 	return slices.Concat([]*table{s.sessions, s.directory, s.gaps.table, s.digests.table, s.tombstones.table}, s.accounts.tables(), s.traces.tables)
 }
 
+// Settle gives back the memory that tables took ahead during an import, once it has
+// ended. Call it every second or so. It changes nothing that is replicated.
+func (s *State) Settle() {
+	for _, t := range s.tables() {
+		t.settle()
+	}
+}
+
 func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }
 
 // Totals returns the shard's counts.

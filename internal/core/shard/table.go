@@ -39,6 +39,9 @@ type table struct {
 	// most visits to rows of other keys.
 	index   []uint32
 	rowMask uint32
+	warmed  uint32
+	// These are the rows at the last settle, and at the last that found no rush.
+	seenRows, calmRows int
 }
 
 // newTable returns an empty table that stores its rows whole.
@@ -103,10 +106,33 @@ func (t *table) reserve(rows int) {
 		t.chunks = append(t.chunks, nil)
 	}
 	if old := t.chunks[last]; len(old) < (used+rows)*t.width {
-		// A small table doubles, and a large one leaves at most a fiftieth unused.
-		more := max(rows, min(used, 4096), t.rows/50)
-		t.chunks[last] = hugepage.Make[byte](min(chunkRows, used+more) * t.width)
-		copy(t.chunks[last], old)
+		// In small steps, an import would copy every row a dozen times.
+		rush := min(t.rows-t.calmRows, max(used, chunkRows/4))
+		t.resizeLast(used + max(rows, t.slack(), rush))
+	}
+}
+
+// slack is the room that a table keeps at rest. A small one doubles, and a large one leaves at most a fiftieth unused.
+func (t *table) slack() int { return max(min(t.rows%chunkRows, 4096), t.rows/50) }
+
+func (t *table) resizeLast(rows int) {
+	last := &t.chunks[len(t.chunks)-1]
+	old := *last
+	*last = hugepage.Make[byte](min(chunkRows, rows) * t.width)
+	copy(*last, old)
+}
+
+// settle gives back the room that a rush left unused, if the table has hardly grown since the last call.
+func (t *table) settle() {
+	const fewRows = 256
+	grown := t.rows - t.seenRows
+	t.seenRows = t.rows
+	if grown > fewRows {
+		return
+	}
+	t.calmRows = t.rows
+	if used := t.rows % chunkRows; used > 0 && len(t.chunks[t.rows/chunkRows]) > (used+t.slack())*t.width {
+		t.resizeLast(used + t.slack()/2)
 	}
 }
 
@@ -152,11 +178,24 @@ func (t *table) remove(r row) {
 func (t *table) reindex() {
 	t.index, t.free = hugepage.Make[uint32](64+t.rows/4*7), freeRows{}
 	t.rowMask = 1<<bits.Len(uint(len(t.index))) - 1
-	for r := range row(t.rows) {
-		if isFree(t.at(r)) {
-			t.free.add(r)
-		} else {
-			t.link(r)
+	var cells [warmBatch]int
+	var entries [warmBatch]uint32
+	for r := row(0); int(r) < t.rows; {
+		n := 0
+		for ; n < warmBatch && int(r) < t.rows; r++ {
+			if data := t.at(r); isFree(data) {
+				t.free.add(r)
+			} else {
+				cell, tag := t.probe(t.key(data))
+				cells[n], entries[n] = cell, tag|uint32(r+1)
+				n++
+			}
+		}
+		for _, cell := range cells[:n] { // as warm does
+			t.warmed += t.index[cell]
+		}
+		for i, cell := range cells[:n] {
+			t.place(cell, entries[i])
 		}
 	}
 }
@@ -170,13 +209,18 @@ func (t *table) probe(key uint64) (cell int, tag uint32) {
 
 func (t *table) link(r row) {
 	cell, tag := t.probe(t.key(t.at(r)))
+	t.place(cell, tag|uint32(r+1))
+}
+
+// place fills the first empty cell from one on.
+func (t *table) place(cell int, entry uint32) {
 	for t.index[cell] != 0 {
 		cell++
 		if cell == len(t.index) {
 			cell = 0
 		}
 	}
-	t.index[cell] = tag | uint32(r+1)
+	t.index[cell] = entry
 }
 
 // unlink empties a row's cell, and moves back the cells that a probe would then miss.

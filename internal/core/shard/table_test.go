@@ -57,3 +57,31 @@ func TestATableFindsJustItsRowsAndUsesTheLowestFreeOne(t *testing.T) {
 		})
 	})
 }
+
+func TestAnImportCopiesRowsSeldomAndThenGivesBackItsRoom(t *testing.T) {
+	const rows = 4*chunkRows + chunkRows/4 + 1
+	live, copied := newTable(8, nil), 0
+	for r := range row(rows) {
+		before := slices.Clone(live.chunks)
+		le.PutUint64(live.at(live.grow()), uint64(r))
+		if last := len(live.chunks) - 1; last < len(before) && len(before[last]) != len(live.chunks[last]) {
+			copied += len(before[last]) / 8
+		}
+		if r%10_000 == 0 {
+			live.settle()
+		}
+	}
+	if copied > 2*rows {
+		t.Errorf("%d rows were copied, to add %d", copied, rows)
+	}
+	live.settle()
+	live.settle()
+	if room := len(slices.Concat(live.chunks...)) / 8; room > rows+rows/50 {
+		t.Errorf("%d rows have room for %d", rows, room)
+	}
+	for r := range row(rows) {
+		if got := le.Uint64(live.at(r)); got != uint64(r) {
+			t.Fatalf("row %d holds %d", r, got)
+		}
+	}
+}

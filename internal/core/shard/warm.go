@@ -83,6 +83,18 @@ func (s *State) warmOps(c *cursor) (ops []byte) {
 	return ops
 }
 
+// warmAhead is for a loop that looks items up in a table, and has come to the i-th.
+func warmAhead[Item any](t *table, items []Item, i int, key func(Item) uint64) byte {
+	if i%warmBatch != 0 {
+		return 0
+	}
+	keys := make([]uint64, 0, warmBatch)
+	for _, item := range items[i:min(i+warmBatch, len(items))] {
+		keys = append(keys, key(item))
+	}
+	return t.warm(keys)
+}
+
 // warmEvents takes at most warmBatch.
 func (l *Leader) warmEvents(events []event) {
 	var space [warmBatch]frame.NwkAddr

@@ -50,6 +50,9 @@ func (s *Shard) summarize() {
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
 	}
+	if now.at/time.Second != s.summary.Load().at/time.Second {
+		s.state.Settle()
+	}
 	s.summarizeKept(now)
 	s.summary.Store(now)
 	s.budget.SetRate(env.Process.Now(), rate)
