@@ -23,7 +23,53 @@ func (s session) hear(clock time.Duration) { s[heardAt] = byte(clock / heardUnit
 func (s session) overdue(clock time.Duration) bool {
 	heard, sent := bits.OnesCount64(le.Uint64(s[24:]))+bits.OnesCount64(le.Uint64(s[32:])), int(s[trackedAt])
 	seldom := heard > 0 && sent >= verify.PlainStep && 4*heard <= sent
-	return s.profile() == frame.Plain && (seldom || byte(clock/heardUnit)-s[heardAt] >= 2)
+	return s.profile() == frame.Plain && (seldom || s.unitsSinceHeard(clock) >= overdueUnits)
+}
+
+// A meter that is heard, jumps and falls silent was not overdue when its last frame came, and sends
+// no second. So its address gets another look once it has been silent for silentUnits. That look is set
+// off by the silence and not by a match, so the frames that fail pay for the ones that are believed.
+const (
+	overdueUnits, silentUnits = 2, 3
+	// silenceRound passes each session twice in a unit, so that an election may skip some.
+	silenceRound = heardUnit / 2
+)
+
+// unitsSinceHeard wraps, as the time of hearing does.
+func (s session) unitsSinceHeard(clock time.Duration) byte { return byte(clock/heardUnit) - s[heardAt] }
+
+// seekSilent goes on round the sessions, to a place that the clock gives.
+func (l *Leader) seekSilent(clock time.Duration) {
+	s, rows := l.state, int64(l.state.sessions.rows)
+	place := func(clock time.Duration) int64 {
+		return int64(clock/time.Second) * rows / int64(silenceRound/time.Second)
+	}
+	from, to := place(max(l.keeper.soughtAt, clock-silenceRound)), place(clock)
+	l.keeper.soughtAt = clock
+	for at := from; at < to && s.kept.Waiting > 0; at++ {
+		if m := session(s.sessions.at(row(at % rows))); m.unitsSinceHeard(clock) == silentUnits && m.profile() == frame.Plain && m.live() {
+			l.markDue(dueAddr(m.addr()))
+		}
+	}
+}
+
+// withSilences returns the meters for one kept frame. It marks those that were
+// last heard shortly before the frame came, and have been silent since.
+func (s *State) withSilences(meters []verify.Meter, offset uint64, clock time.Duration) []verify.Meter {
+	shared := true
+	for i := range meters {
+		m := session(s.sessions.at(row(meters[i].ID)))
+		if m.profile() != frame.Plain || m.unitsSinceHeard(clock) < silentUnits {
+			continue
+		}
+		if came := s.kept.stretchTimeOf(offset); m.unitsSinceHeard(came) < overdueUnits || m.unitsSinceHeard(came+stretchTime) == 0 {
+			if shared {
+				meters, shared = slices.Clone(meters), false
+			}
+			meters[i].FellSilent = true
+		}
+	}
+	return meters
 }
 
 // doubt is the highest counter of a session's kept plain frames that match, and must wait.

@@ -128,6 +128,9 @@ func (l *Leader) stepSearch(one *farSearch) (trials int) {
 	f := &one.frames[at]
 	layout := f.report.Layout(l.state.format)
 	meters := l.metersAt(layout, one.addr, anyMeter)
+	for i := range meters {
+		meters[i].Gaps = owedGaps{openGaps{l.state}}
+	}
 	result := f.Step(layout, f.report.Frame(), meters, searchTurn)
 	switch {
 	case result.OK: // the Retry begins the searches again, if they are still needed

@@ -43,13 +43,14 @@ type keeper struct {
 	work             float64 // trials that it may still make
 	workedAt, toldAt time.Duration
 	savedAt          time.Duration // plain's buckets
+	soughtAt         time.Duration // the last seekSilent, on the shard's clock
 }
 
 func (l *Leader) resumeKeeping(now time.Duration) {
 	k := &l.state.kept
 	l.keeper = keeper{
 		taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue, told: k.firstDue,
-		leads: map[frame.DevAddr][]verify.Match{}, workedAt: now, savedAt: now - time.Second, written: k.stepped,
+		leads: map[frame.DevAddr][]verify.Match{}, workedAt: now, savedAt: now - time.Second, written: k.stepped, soughtAt: now + l.skew,
 	}
 	if len(k.plainBuckets) > 0 {
 		l.Budget.RestorePlain(k.plainBuckets, now, now+l.skew-k.plainAt)
@@ -199,6 +200,7 @@ func (l *Leader) tendKept(now time.Duration) {
 		return
 	}
 	k.toldAt = now
+	l.seekSilent(clock)
 	// Any entry lets frames expire, and an idle shard has no other.
 	if done := min(k.retried, k.later.from(), k.searches.from()); done > k.told || l.state.kept.expiresBy(clock) {
 		k.told = max(k.told, done)

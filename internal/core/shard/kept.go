@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -177,6 +178,15 @@ func (k *kept) settle(offset uint64) bool {
 		k.advance()
 	}
 	return true
+}
+
+// stretchTimeOf returns a time at most stretchTime before a frame that waits was kept.
+func (k *kept) stretchTimeOf(offset uint64) time.Duration {
+	after := sort.Search(len(k.stretches), func(i int) bool { return k.stretches[i].offset > offset })
+	if after == 0 {
+		return 0
+	}
+	return k.stretches[after-1].at
 }
 
 // endOfFirstStretch needs there to be one.

@@ -245,3 +245,80 @@ func TestAForgingStationIsShutOutForAllLeadersAndLosesOthersNothing(t *testing.T
 	r.run(time.Second)
 	r.wantCounters(heardByTheForger, 0, 1)
 }
+
+// idle lets hours pass, in steps that leave time for a Retry.
+func (r *rig) idle(d time.Duration) {
+	for ; d > 0; d -= 10 * time.Minute {
+		r.wait(10 * time.Minute)
+		r.run(100 * time.Millisecond)
+	}
+}
+
+func TestTheLastFrameOfAMeterThatJumpsAndFallsSilentIsDelivered(t *testing.T) {
+	for _, after := range []time.Duration{time.Minute, 3 * time.Hour, 7 * time.Hour} {
+		for _, jump := range []uint32{40, 1000, 30_000} {
+			r, m := newRig(t), newMeter(1, frame.Plain, 0)
+			r.put(m)
+			r.offer(r.heard(m, 0, 0))
+			r.wait(after)
+			r.offer(r.heard(m, jump, 0))
+			r.idle(30 * time.Minute)
+			r.wantCounters(m, 0)
+			for range 16 {
+				r.elect()
+				r.idle(time.Hour)
+			}
+			r.wantCounters(m, 0, jump)
+			r.checkFollower()
+		}
+	}
+}
+
+// A match would have been believed, so a failure must pay, though it sets off no look.
+func TestSilenceChargesTheFailuresThatCameSinceAMeterWasHeard(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		r, m, forger := newRig(t), newMeter(1, frame.Plain, 0), newMeter(1, frame.Plain, 0)
+		forger.session.NwkSKey[9] = 1
+		r.put(m)
+		r.offer(r.heard(forger, 1000, 0))
+		r.wait(5 * time.Hour)
+		r.offer(r.heard(m, 0, 0))
+		r.offer(r.heard(forger, 2000, 0))
+		r.offer(r.heard(forger, 3000, 0))
+		for fcnt := range uint32(24) {
+			r.idle(time.Hour)
+			if !silent {
+				r.offer(r.heard(m, 1+fcnt, 0))
+			}
+		}
+		if got, want := r.leader.Budget.Totals().PlainFailedTrials, map[bool]uint64{true: 2}[silent]; got != want {
+			t.Errorf("silent %t: %d trials were charged, want %d", silent, got, want)
+		}
+	}
+}
+
+func TestSilenceIsNoGroundForAMatchThatOnlyAFarSearchFinds(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	r.put(m)
+	r.offer(r.heard(m, 0, 0))
+	r.offer(r.heard(m, 3<<16+100, 0))
+	r.idle(13 * time.Hour)
+	r.elect()
+	r.leader.markDue(dueAddr(m.DevAddr) | dueChanged)
+	r.idle(time.Hour)
+	r.wantCounters(m, 0)
+}
+
+// A far search is free, so its failures pay for nothing that it finds.
+func TestAFalseMICThatOnlyAFarSearchFindsFillsNoOldGap(t *testing.T) {
+	const old, now = 70_000, 200_000
+	r, m := newRig(t), newMeter(1, frame.Plain, 0)
+	foreign, _ := falseMIC(&m, old, old&0xffff)
+	r.put(m)
+	r.offer(r.heard(m, now, 0))
+	r.offer(r.heard(m, now+1, 0))
+	r.run(holdAtMost)
+	r.offer(foreign)
+	r.run(holdAtMost)
+	r.wantCounters(m, now, now+1)
+}

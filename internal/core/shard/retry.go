@@ -89,7 +89,7 @@ func (l *Leader) stepRetry(now time.Duration, work int) (used int) {
 			pop(&r.frames)
 			used++
 		default:
-			r.current = l.newSettling(r)
+			r.current = l.newSettling(r, now+l.skew)
 		}
 	}
 	return used
@@ -153,7 +153,7 @@ func (l *Leader) endRetry(now time.Duration) {
 }
 
 // isOvertaken reports whether a session was put at an address after a Retry began. It may then
-// lack the lowest of the frames that are owed, which must go first. The next Retry has them all.
+// lack the lowest of the frames that are owed, which should go first. The next Retry has them all.
 func (l *Leader) isOvertaken(r *Retry, addr frame.DevAddr) bool {
 	kept := &l.state.kept
 	if r.overtaken == nil {
@@ -168,7 +168,7 @@ func (l *Leader) isOvertaken(r *Retry, addr frame.DevAddr) bool {
 }
 
 // newSettling takes the next address's frames off a Retry.
-func (l *Leader) newSettling(r *Retry) *settling {
+func (l *Leader) newSettling(r *Retry, clock time.Duration) *settling {
 	addr, count := r.frames[0].addr, 1
 	for count < len(r.frames) && r.frames[count].addr == addr {
 		count++
@@ -187,7 +187,7 @@ func (l *Leader) newSettling(r *Retry) *settling {
 		} else {
 			s.meters[i] = l.copyMetersAt(frames[i].Layout, addr, r.why[addr]&(dueChanged|dueAdvanced) != 0)
 		}
-		frames[i].Meters = s.meters[i].meters
+		frames[i].Meters = l.state.withSilences(s.meters[i].meters, f.offset, clock)
 	}
 	s.settler = l.Budget.NewSettler(frames, l.keeper.leads[addr])
 	s.settler.Unprompted = r.why[addr]&duePut != 0
@@ -247,12 +247,11 @@ func (l *Leader) conclude(s *settling, result *verify.Settlement, why map[frame.
 }
 
 // searchAgain replaces an address's searches with those for the frames that are
-// still unknown, if there is a meter whose counter has not just been found.
+// still unknown, if there is a meter whose counter has not just been found, or that may be owed an earlier run.
 func (l *Leader) searchAgain(s *settling, unknown []int, found map[uint32]bool) {
 	addr := s.frames[0].addr
-	unknown = slices.DeleteFunc(unknown, func(i int) bool {
-		return !slices.ContainsFunc(s.meters[i].meters, func(m verify.Meter) bool { return !found[m.ID] })
-	})
+	sought := func(m verify.Meter) bool { return !found[m.ID] || l.state.arrearsOf(row(m.ID)).to > 0 }
+	unknown = slices.DeleteFunc(unknown, func(i int) bool { return !slices.ContainsFunc(s.meters[i].meters, sought) })
 	// A frame that has come since the Retry began is not among these.
 	if !slices.ContainsFunc(l.keeper.searches.byAddr[addr], func(one *farSearch) bool { return one.hasNew }) {
 		l.keeper.searches.cancel(addr)

@@ -319,9 +319,17 @@ func (s *Settler) doubt(m Match) {
 	}
 }
 
+// isOnlyALead reports whether a plain frame was tried with a counter just because it
+// matches there. The frames that failed that free trial have paid nothing.
+func (s *Settler) isOnlyALead(f Frame, m *Meter, fcnt uint32) bool {
+	counter := CounterOf(f.Layout, f.Data)
+	leadsThere := func(other uint32) bool { return other != fcnt && counter.guess(other) == int64(fcnt) }
+	return slices.Contains(s.leads, Match{m.ID, fcnt}) && counter.guess(m.Next) != int64(fcnt) && !slices.ContainsFunc(s.matched[m.ID], leadsThere)
+}
+
 // weigh gives each guess its grounds. That a counter is expected counts only as
 // a frame arrives, or the meter is Unproven: its counter comes to that of any frame
-// that waits long enough. Nor is being overdue a ground for a second look.
+// that waits long enough. Nor is being overdue a ground for a second look, but falling silent is.
 //
 // A higher counter at any distance vouches for a frame, even if it must wait itself. Unless the look is
 // Unprompted, it must be among those that came later, which set off a look whether this one matched or not.
@@ -330,8 +338,12 @@ func (s *Settler) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
 		g := &guesses[i]
 		m := &f.Meters[g.meter]
 		g.grounds = groundsFor(m, g.fcnt) &^ (1<<expected | 1<<overdue)
-		if !m.open(g.fcnt) {
+		if !m.open(g.fcnt) || s.isOnlyALead(f, m, g.fcnt) {
+			g.grounds = 0
 			continue
+		}
+		if m.FellSilent && g.fcnt >= m.Next {
+			g.grounds |= 1 << overdue
 		}
 		if s.hasNeighbour(m.ID, g.fcnt, PlainStep) {
 			g.grounds |= 1 << paired

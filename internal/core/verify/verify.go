@@ -23,6 +23,9 @@ type Meter struct {
 	CounterUnknown bool
 	// Overdue says that it is a plain meter whose counter may well have run on unheard.
 	Overdue bool
+	// FellSilent says that it has been silent for hours since a kept frame came, and was not Overdue then.
+	// Every frame that is so must get a Settler's look, whether it matches or not.
+	FellSilent bool
 	// Gaps knows the counters below Next. If it is nil, all are used.
 	Gaps Gaps
 }
