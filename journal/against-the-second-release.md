@@ -48,7 +48,7 @@ All runs are `lean`, and none had a wrong or doubled reading.
 | | 9112 | 58.6 | 349,905 | 0 | 24,269 | 6,712 | 29,887 | 31.8 | 4,157 | 47 |
 
 The failure, the only one of the series, was one `mislabelled` record. Its details were not kept, so it may have been a verdict or a reading. [ten-times-fernmoor.md](ten-times-fernmoor.md#left-open) has another, which was put down to
-a collision in the auditor's hash. Two make that less likely, and the cause is **open**.
+a collision in the auditor's hash. Two make that less likely: see [audit.md](audit.md#two-mislabelled-records).
 
 The water runs are far worse than [those with 3M meters on an idle host](search-in-overload.md). Whether the host or the larger fleet did that was not separated. In two of them the generator was nearly on time.
 

@@ -66,7 +66,19 @@ four entries were on their way, and live traffic alone kept twenty there. The li
 
 Retries then ran during a flush too, and `lateimport` at once saw a reading out of order. A retry that had read its frames before the lowest came was
 settled after the import. With an export's counter that would have lost the lower frame. A retry now leaves such an address to the next.
-Owed frames still go only upwards: a run that a far search finds later, over a thousand counters below one that was delivered, stays closed.
+
+## Owed frames in any order
+
+What was owed was one range, which each delivery closed up to its own counter. A frame that was proven later, and lower, was lost: after a corrected port or length, or far below the others.
+A test of four runs, 25,000 or more counters apart, found a second cause. The far search ended once the meter had been found, so 2 of 8 readings came for `plain` and 4 for the rest.
+
+| option | trouble |
+|---|---|
+| Deliver nothing until every frame at the address is settled | One stranger holds up the meter for 72 hours |
+| Put the owed counters in the table of gaps | It opens them to any later frame, and may drop them |
+| **Note the runs that have been paid** | Chosen. 8 bytes a run, and never more runs than frames |
+
+The search now goes on while a meter at the address is owed anything. That is more background work for strangers' frames after a late import, within the same limit of CPU. It was not timed again.
 
 ## A lone old frame
 

@@ -25,7 +25,7 @@ The one thing to get right is that *whether a trial counts must not depend on it
 A frame that only a forging station heard has nothing but its MIC. If that station also forges at the same address and counters, its true
 frames cannot be told from the rest, and they wait. Promise 1 goes first. Other stations' copies are not affected.
 
-A meter that is heard well, jumps within 4 hours and is then silent for 72 loses that one frame.
+A lone frame more than 32,768 counters ahead waits for a second, and expires without one. Each further wrap would cost as much as the first, which already takes all of its bucket.
 
 ## Meters that are seldom heard
 
@@ -46,7 +46,24 @@ was always believed if strangers keep their addresses, and one of 250 if each fr
 
 The first test failed on an idle shard: the state's clock stands still there, so silence must be read from the leader's.
 
-## Two leaks, closed
+## A last frame after a jump
+
+A meter that was heard well, jumped within 4 to 8 hours and then fell silent lost that frame. It was not overdue when the frame came, and no second followed.
+
+| idea | verdict |
+|---|---|
+| Expect longer jumps of every meter | Each 32 counters cost 0.0117 trials a second, and the whole of `plain` has 0.026 |
+| Believe a waiting match once its meter is overdue | Unsound, as ever: the failures there get no look |
+| **Let the silence set off a look at the address** | Chosen. The leader goes round its sessions every 2 hours, and marks those silent for 8 to 16 |
+
+That look gives the overdue ground to every frame that came between the meter's last hearing and its becoming overdue, and charges those that fail. So a silence
+is paid for from its start, and no longer from its fourth to eighth hour. The cap is the same, since the bucket is. If a tenth of the fleet goes silent for good each year, strangers cost
+24 × ½ × 0.1 × 8 / 8,760 = 0.0011 trials a second more, against an income of 0.0019 that the dead meters already use up. So the longest jump that is believed gets shorter, by the ratio of 8 hours to
+the mean silence. This is arithmetic: the simulated year was not run again. Giving the ground to all 72 hours of kept frames was simpler, and nine times as dear.
+
+Left: a frame that is moved to the feed's end before that look loses its time, and so its ground. And a meter that stays silent gets no look later unless something else sets one off.
+
+## Three leaks, closed
 
 Buckets were saved once a second, so an election forgot the last charges. Now each charge is logged where the delivery would have been.
 
@@ -54,6 +71,10 @@ A match sets off a look at the address and a failure does not, so a forger had o
 a frame that came later, or in the look that an import sets off, since those are the same either way. For pairs, the state keeps each meter's waiting counter, and a failure beside it pays as it comes.
 Setting off a look for every failure was simpler, but gives a forger thousands of frames of work for each of its own.
 Beside a meter's second waiting counter, or within a pulse or two of the first, a failure still only becomes a debt at the next look.
+
+The third was found by reading, when the far search was about to be given more counters. That search is free because it gives only a lead. But a lead on an unused counter far *behind*
+had the ground of any old counter, and was believed alone. The frames that failed there paid nothing, at up to 16 trials each, for any meter with unused counters over 32,768 back, as an import with no counter leaves.
+A staged false MIC was delivered so. A lead now has no ground at all, until another frame of its meter brings every frame at the address to that counter.
 
 ## The check
 
