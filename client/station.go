@@ -168,6 +168,7 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 		p = new(pending)
 	}
 	p.id, p.heard, p.refusedSince, p.wire = report.Id, heard, time.Time{}, p.wire[:0].withElement(report)
+	p.lot = lotOf(report.Frame)
 	s.reports[p.id] = p
 	into.push(p)
 	if s.link != nil {

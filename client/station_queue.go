@@ -8,6 +8,7 @@ type pending struct {
 	id    uint64
 	wire  encoded // as an element of ReportBatch.reports
 	heard time.Time
+	lot   lot
 
 	refusedSince, retryAt time.Time
 

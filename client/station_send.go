@@ -73,16 +73,17 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 			s.requeue(q.head, now)
 		}
 	}
-	live := &s.fresh
-	if live.size == 0 {
-		live = &s.late
+	idle, live := l.inFlight() == 0, s.liveRoom(l)
+	if now.Before(s.liveThrottle.hold) {
+		live = 0
 	}
-	idle := l.inFlight() == 0
 	switch {
-	case s.liveRoom(l) > 0 && !now.Before(s.liveThrottle.hold):
-		b.fill(live, &l.live, min(s.liveRoom(l), maxBatch), liveSpread, now)
+	case live > 0 && s.fresh.size > 0:
+		b.fill(&s.fresh, &l.live, min(live, maxBatch), s.fresh.lastLot(live), liveSpread, now)
+	case live > 0:
+		b.fill(&s.late, &l.live, min(live, maxBatch), anyLot, liveSpread, now)
 	case s.backlogRoom(l) > 0 && !now.Before(s.backlogThrottle.hold):
-		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), maxBatch), backlogSpread, now)
+		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), maxBatch), anyLot, backlogSpread, now)
 	}
 	if len(b.ids) > 0 {
 		b.trailer.Position = nil
@@ -122,11 +123,15 @@ func (s *Station) backlogRoom(l *link) int {
 	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), backlogWindow-l.backlog.size)
 }
 
-func (b *batch) fill(from, to *queue, limit int, spread time.Duration, now time.Time) {
-	first := from.head.heard
+// fill takes reports whose lot is at most last, of which from must have one.
+func (b *batch) fill(from, to *queue, limit int, last lot, spread time.Duration, now time.Time) {
+	p := from.head.drawn(last)
+	first := p.heard
 	b.trailer.WaitedMs = uint32(min(now.Sub(first).Milliseconds(), math.MaxUint32))
-	for p := from.head; p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread; p = from.head {
+	for p != nil && len(b.ids) < limit && p.heard.Sub(first).Abs() <= spread {
 		b.wire, b.ids = append(b.wire, p.wire...), append(b.ids, p.id)
+		next := p.next.drawn(last)
 		to.push(p)
+		p = next
 	}
 }

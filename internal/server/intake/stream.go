@@ -192,7 +192,7 @@ func (s *stream) answer(now, readAt time.Duration, id uint64, reason api.Refusal
 		s.refuse(id, reason, "")
 		s.promptUntil = now + promptFor
 	}
-	s.answered(now, readAt)
+	s.answered(now, readAt, reason == taken)
 }
 
 func (s *stream) malformed(now time.Duration, id uint64, err error) {
@@ -200,7 +200,7 @@ func (s *stream) malformed(now time.Duration, id uint64, err error) {
 	defer s.mu.Unlock()
 	s.refuse(id, api.RefusalReason_REFUSAL_REASON_MALFORMED, err.Error())
 	s.promptUntil = now + promptFor
-	s.answered(now, now)
+	s.answered(now, now, false)
 }
 
 func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
@@ -217,17 +217,18 @@ func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
 	s.receipt.Refused = append(s.receipt.Refused, &api.Refusal{Ids: []uint64{id}, Reason: reason, RetryAfterMs: uint32(wait), Detail: detail})
 }
 
-func (s *stream) answered(now, readAt time.Duration) {
+func (s *stream) answered(now, readAt time.Duration, acked bool) {
 	s.inFlight--
 	s.unsent++
 	due := now
 	if s.inFlight > 0 {
 		due += gatherFor
 	}
-	if now >= s.promptUntil && now < s.idleFrom && s.unsent < plenty && !s.finished {
-		due = max(due, readAt+receiptAfter)
-		if s.intake.Strained() { // its answers are later than that already
-			due = max(due, s.idleFrom)
+	if acked && now < s.idleFrom && s.unsent < plenty && !s.finished {
+		if s.intake.Strained() { // its answers are late already, and its CPU is short
+			due = max(due, readAt+receiptAfter, s.idleFrom)
+		} else if now >= s.promptUntil {
+			due = max(due, readAt+receiptAfter)
 		}
 	}
 	s.dueBy(due)
