@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 var (
@@ -38,6 +39,19 @@ type link struct {
 	// While reports are in flight, quietSince is the last receipt and waitingSince
 	// the last that acknowledged any. A node that hears nothing may still send for a while.
 	quietSince, waitingSince time.Time
+	strainedUntil            time.Time
+}
+
+// For strainLasts after it has said that it is overloaded, a node may be silent for as long
+// as its peers allow. The others are no better off, and handshakes and resends would add to it.
+const strainLasts = 10 * time.Second
+
+// allowance is what a node may add to its silence for that.
+func (l *link) allowance(now time.Time) time.Duration {
+	if now.Before(l.strainedUntil) {
+		return timing.Patience - silenceLimit
+	}
+	return 0
 }
 
 func (l *link) inFlight() int { return l.live.size + l.backlog.size }
@@ -93,8 +107,9 @@ func (s *Station) adopt(l *link) {
 func (s *Station) watch(l *link) {
 	const late = 50 * time.Millisecond
 	now := time.Now()
-	doubt, end := l.quietSince.Add(l.doubtAfter()), l.quietSince.Add(l.patience)
-	move := later(doubt, l.waitingSince.Add(l.patience))
+	quietSince := l.quietSince.Add(l.allowance(now))
+	doubt, end := quietSince.Add(l.doubtAfter()), quietSince.Add(l.patience)
+	move := later(doubt, l.waitingSince.Add(l.allowance(now)+l.patience))
 	switch {
 	case l.inFlight() == 0 || l.ctx.Err() != nil:
 		l.watching = false

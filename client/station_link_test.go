@@ -111,6 +111,17 @@ func TestANodeThatKeepsItsBeatIsNotLeftHoweverLongItsAnswerTakes(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsOverloadedMayBeSilentForLonger(t *testing.T) {
+	onScene(t, func(s *scene) {
+		check(s.t, s.Offer(&api.Report{Id: 2, Frame: []byte{2}}, time.Time{}))
+		s.at(1)
+		s.first.receipts <- &api.Receipt{Refused: []*api.Refusal{{Ids: []uint64{2}, Reason: api.RefusalReason_REFUSAL_REASON_OVERLOADED, RetryAfterMs: 200}}}
+		s.expect(1500, "staying")
+		s.expect(1700, "dialling a spare")
+		s.expect(2010, "moving")
+	})
+}
+
 func TestAFalseAlarmMovesNothingAndIsNotRepeated(t *testing.T) {
 	onScene(t, func(s *scene) {
 		s.expect(800, "dialling a spare")

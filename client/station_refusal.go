@@ -163,6 +163,9 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 			s.refused.add(p, wait, !limited && !overloaded, now)
 		}
 	}
+	if overloaded && live {
+		l.strainedUntil = now.Add(strainLasts)
+	}
 	if limited || overloaded {
 		s.backlogThrottle.close(now.Add(wait), backlogInFlight, now)
 	}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -124,5 +126,32 @@ func TestUnderALastingOverloadWhatGetsThroughIsFresh(t *testing.T) {
 	})
 	if stale > 60*capacity/10 {
 		t.Errorf("%d of the first minute's %d acknowledgements were for stale reports", stale, 60*capacity)
+	}
+}
+
+func TestStationsThatLackRoomSendTheSameTransmissions(t *testing.T) {
+	frames, random := make([][]byte, 5*firstWindow), rand.NewChaCha8([32]byte{})
+	for i := range frames {
+		frames[i] = make([]byte, 55)
+		_, _ = random.Read(frames[i]) // it never fails
+	}
+	sentOf := func(order []int) (ids []uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStation(nil, StationOptions{})
+			s.link = &link{watching: true}
+			for _, i := range order {
+				check(t, s.Offer(&api.Report{Id: uint64(i), Frame: frames[i]}, time.Time{}))
+				time.Sleep(time.Millisecond)
+			}
+			for b := (&batch{more: true}); b.more; ids = append(ids, b.ids...) {
+				s.nextBatch(b, time.Now())
+			}
+		})
+		return ids
+	}
+	one, other := sentOf(rand.New(random).Perm(len(frames))), sentOf(rand.New(random).Perm(len(frames)))
+	shared := slices.DeleteFunc(slices.Clone(one), func(id uint64) bool { return !slices.Contains(other, id) })
+	if len(one) != firstWindow || len(shared) < firstWindow*9/10 {
+		t.Errorf("of the %d that one station sent, the other sent %d", len(one), len(shared))
 	}
 }

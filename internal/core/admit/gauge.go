@@ -17,6 +17,8 @@ import (
 // An acknowledgement takes two round trips between nodes even with no queue, and
 // backlog is refused at half the limit. So what a round trip takes beyond nearTrip is
 // allowed for tripsAllowed times over, up to the time for which a report is tried.
+// A node that is short of CPU sees long round trips too, and a longer queue would lengthen
+// them further. So its own lateness is taken off, once for each end of the trip.
 //
 // A node that has been calm has not shown what it can do. So for the first
 // graceFor of a rush its limit is at least rushLimit, unless it was lately full.
@@ -28,6 +30,7 @@ const (
 	queueFor      = timing.Queue
 	nearTrip      = 50 * time.Millisecond
 	tripsAllowed  = 8
+	longestPulse  = 60 * time.Millisecond
 	rateEvery     = 100 * time.Millisecond
 	lowestLimit   = 2_048
 	rushLimit     = 32_768
@@ -49,6 +52,7 @@ type Gauge struct {
 	trip     atomic.Int64 // a time.Duration
 	strained atomic.Bool
 	mayPeak  atomic.Bool
+	ration   ration
 
 	rate                   float64
 	acked                  uint64
@@ -57,6 +61,7 @@ type Gauge struct {
 	calmAt, fullUntil      time.Duration
 	lightAt, strainedUntil time.Duration
 	updatedAt, patience    time.Duration
+	late                   time.Duration // how late the last few updates have been
 }
 
 // Begin gives a node that starts the limit of one that has been calm.
@@ -67,11 +72,14 @@ func (g *Gauge) Update(now time.Duration, depths []int, acked uint64) {
 	slices.Sort(depths)
 	load := int64(depths[(len(depths)-1)/2] * len(depths))
 	g.load.Store(load)
+	if g.updatedAt > 0 {
+		g.late += (max(0, min(now-g.updatedAt, timing.Paused)-longestPulse) - g.late) / 4
+	}
 	if elapsed := now - g.at; elapsed >= rateEvery {
 		// It rises at once and falls over a second, to ride out a failover.
 		g.rate = max(float64(acked-g.acked)/elapsed.Seconds(), g.rate*0.9)
 		g.acked, g.at = acked, now
-		wait := min(queueFor+tripsAllowed*max(0, time.Duration(g.trip.Load())-nearTrip), timing.Store)
+		wait := min(queueFor+tripsAllowed*max(0, time.Duration(g.trip.Load())-nearTrip-2*g.late), timing.Store)
 		g.earned = int64(min(g.rate*wait.Seconds(), highestLimit))
 	}
 	if load >= g.limit.Load()*3/4 {
@@ -90,6 +98,7 @@ func (g *Gauge) Update(now time.Duration, depths []int, acked uint64) {
 		g.strainedUntil = now + strainLasts
 	}
 	g.strained.Store(now < g.strainedUntil)
+	g.ration.update(now, acked, g.limit.Load())
 	g.timePeak(now, load >= g.limit.Load())
 }
 
@@ -123,7 +132,11 @@ func (g *Gauge) Allows(own, streams int, backlog bool) bool {
 	if g.mayPeak.Load() {
 		limit += limit / 2
 	}
-	return Quota[int64]{Limit: 2 * limit, Used: load}.Allows(int64(own * streams))
+	allowed := Quota[int64]{Limit: 2 * limit, Used: load}.Allows(int64(own * streams))
+	if !allowed {
+		g.ration.refused.Store(true)
+	}
+	return allowed
 }
 
 // Limit returns the load at which live reports begin to be refused.
@@ -132,5 +145,5 @@ func (g *Gauge) Limit() int { return int(g.limit.Load()) }
 // Strained reports whether the queue has stood at a quarter of its limit, for longer than a hiccup.
 func (g *Gauge) Strained() bool { return g.strained.Load() }
 
-// Busy reports whether the node is close to refusing live reports.
-func (g *Gauge) Busy() bool { return 4*g.load.Load() >= 3*g.limit.Load() }
+// Busy reports whether the node is close to refusing live reports, or has lately done so.
+func (g *Gauge) Busy() bool { return 4*g.load.Load() >= 3*g.limit.Load() || g.ration.binds.Load() }

@@ -75,3 +75,45 @@ func TestAPassingPeakIsTakenAndAStandingQueueIsNot(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundTripsThatAreTheNodesOwnLatenessDoNotRaiseTheLimit(t *testing.T) {
+	const rate, gap = 20_000, 200 * time.Millisecond
+	g := Gauge{}
+	g.SetRoundTrip(gap)
+	for now := gap; now < 5*time.Second; now += gap {
+		g.Update(now, []int{rate / 2}, uint64(rate*now.Seconds()))
+	}
+	if got := time.Duration(g.Limit()) * time.Second / rate; got > queueFor*11/10 {
+		t.Errorf("reports may wait %v, want %v", got, queueFor)
+	}
+}
+
+func TestABusyNodeOwesTheSearchItsRationAndOneThatRefusesGivesNoMore(t *testing.T) {
+	const rate, limit, pulse = 20_000, 10_000, 20 * time.Millisecond
+	const ration, asked = rate / reportsPerSearch, 1000 * int(time.Second/pulse)
+	g, now := &Gauge{}, time.Duration(0)
+	for _, step := range []struct {
+		load int
+		want [3]int // in a second, by Turn
+	}{
+		{limit / 2, [3]int{Spare: asked}},
+		{limit * 8 / 10, [3]int{Spare: asked - ration, Owed: ration}},
+		{limit * 2, [3]int{Owed: ration, Withheld: asked - ration}},
+		{limit / 2, [3]int{Spare: asked}},
+	} {
+		var got [3]int
+		for range 5 {
+			got = [3]int{}
+			for end := now + time.Second; now < end; now += pulse {
+				g.Update(now, []int{step.load}, uint64(rate*now/time.Second))
+				g.Allows(step.load/100, 100, false)
+				for range 1000 {
+					got[g.NextSearch()]++
+				}
+			}
+		}
+		if got != step.want {
+			t.Errorf("at a load of %d: got %v, want %v", step.load, got, step.want)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 )
 
@@ -25,8 +26,11 @@ func (in *Intake) pressure(ahead int, backlog bool) api.RefusalReason {
 // Strained reports whether the queue has stood at a quarter of its limit, for longer than a hiccup.
 func (in *Intake) Strained() bool { return in.gauge.Strained() }
 
-// Busy reports whether the node is close to refusing live reports.
+// Busy reports whether the node is close to refusing live reports, or has lately done so.
 func (in *Intake) Busy() bool { return in.gauge.Busy() }
+
+// NextSearch says whether a search may have the CPU, and counts it if so.
+func (in *Intake) NextSearch() admit.Turn { return in.gauge.NextSearch() }
 
 // shardLimit bounds what waits for one shard: at least a failover's worth.
 func (in *Intake) shardLimit() int {

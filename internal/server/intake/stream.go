@@ -24,7 +24,7 @@ const (
 	// Nobody waits for an acknowledgement, and it costs as much as the reports in it.
 	// So one goes receiptAfter its first report was read, unless the station had been
 	// idle, or may be holding reports back for it: it has had plenty answered, or has
-	// lately been refused or behind.
+	// lately been refused or behind. A node under strain spaces them idleAfter apart even then.
 	receiptAfter = timing.Receipt
 	idleAfter    = 200 * time.Millisecond
 	plenty       = 32
