@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
@@ -20,6 +21,9 @@ import (
 
 // A search worker lets other goroutines have its core after this long.
 const yieldEvery = 200 * time.Microsecond
+
+// One whose search is withheld asks again after this long.
+const askEvery = 20 * time.Millisecond
 
 // Node is the parts of a node that the search uses.
 type Node struct {
@@ -61,6 +65,7 @@ func (s *Searcher) Arrivals() *shard.Arrivals { return s.cfg.Arrivals }
 func (s *Searcher) Work(ctx context.Context) {
 	p, worker := s.node.Process, s.pool.NewWorker()
 	for yieldedAt := p.Now(); ctx.Err() == nil; {
+		turn := s.awaitTurn(ctx)
 		if !worker.Step() {
 			if s.straysQueued.Swap(false) { // or else they go with the next pulse
 				s.node.Mesh.Flush()
@@ -69,7 +74,7 @@ func (s *Searcher) Work(ctx context.Context) {
 			yieldedAt = p.Now()
 		} else if s.pool.Overdue() {
 			loop.Signal(s.overdue)
-		} else if p.Now()-yieldedAt > yieldEvery {
+		} else if turn != admit.Owed && p.Now()-yieldedAt > yieldEvery {
 			loop.Sleep(ctx, p, 0)
 			yieldedAt = p.Now()
 		}
@@ -85,10 +90,20 @@ func (s *Searcher) Reserve(ctx context.Context) {
 			worker = s.pool.NewWorker()
 		}
 		for more := true; more && ctx.Err() == nil && s.pool.Overdue(); {
+			s.awaitTurn(ctx)
 			more = worker.Step()
 		}
 		worker.Rest()
 	}
+}
+
+// awaitTurn returns once a search is not withheld.
+func (s *Searcher) awaitTurn(ctx context.Context) admit.Turn {
+	turn := s.node.Intake.NextSearch()
+	for turn == admit.Withheld && loop.Sleep(ctx, s.node.Process, askEvery) {
+		turn = s.node.Intake.NextSearch()
+	}
+	return turn
 }
 
 func (s *Searcher) try(number int, candidates *control.Candidates, found func(finding []byte)) {
