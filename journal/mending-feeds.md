@@ -26,8 +26,17 @@ and for giving up leadership meanwhile, went away. The erasing version is in com
   before it, and until then a reader from the oldest skipped unconfirmed readings in silence. The start is now the
   oldest file, and a replica that lacks unconfirmed readings sends their readers elsewhere.
 
-The first damage puts every segment of that feed in doubt, and all are read once. Nothing reads a feed that nobody
-has asked for, so rot on all three can still go unnoticed until it is too late.
+The first damage puts every segment of that feed in doubt, and all are read once.
+
+## Rot that nobody reads
+
+Damage was found only by a reader, so it could build up on all three replicas while a consumer was away. Each node now checks one segment a second,
+of its shards in turn: two turns in four for readings, one for kept frames and one for verdicts. What it finds takes the same path as a reader's finding.
+
+- A pack's two checksums are enough, so nothing is unpacked.
+- Segments under an hour old are left out, and so is a disk that is slow. Live consumers read those segments anyway. The timed tests and benchmarks therefore never see the scrub.
+- By arithmetic, a day's readings of 27M meters take some days to go through. A faster pass would read more than the node writes.
+- The place is not stored, so a restart begins at the oldest again.
 
 ## A block that nobody has
 
@@ -36,5 +45,9 @@ down for the sake of 32 KB, even of old verdicts. Once mending has failed, such 
 mend if a copy turns up. Sending zeros at the first attempt would be simpler, but a move could then drop the last good copy.
 The failure is noted for each segment. One note for the whole feed let old damage, even once trimmed, put a hole in a backup where the others had the block.
 A consumer that reaches such a block waits there: to pass it would skip readings in silence.
+
+A cursor past the hole always worked, but nothing said where that was. The client retries `UNAVAILABLE` without a word, so the offsets are in the node's alert.
+A final error for the reader was weighed and left: a node cannot tell a lost block from one whose last holder is away. So the operator decides, with
+`consumers skip`, which is only `Confirm` and `Settle`. It refuses while the consumer has readings before the hole to confirm.
 
 The search for an offset also failed if it only passed over a bad block, so one could hide half of a feed. It now goes by the next good one.

@@ -30,6 +30,10 @@ So each node now tells how many replicas fit its memory, and a silent node is no
 I first meant to let each node refuse a replica, but the topology would then name holders that hold nothing, and a node that returned could
 wait for ever to shed its old ones. The rule keeps a sixteenth and 512 MB in hand, so by its arithmetic it would have refused the rebuild above. Under load that rebuild took 17.1 GB.
 
+The rule scales all that a node has in use, though its search and its first 0.5 GB do not grow with its replicas. From four nodes to three that overstates the need by
+a third of those parts: about 4% of an 8 GB machine in a surge. It can delay a rebuild that would just fit, until the surge is over. I left it so. Load added 6% above,
+a late rebuild costs only time, and a wrong one takes the remaining nodes down. `TestFourNodesShrinkToThreeOfTheDocumentedSize` shows that the sizing table is clear of it.
+
 The index refilled at 20,000 traces a second for each replica, so 18 large ones would have taken three minutes where 48 small ones take one.
 The pace is now the node's.
 

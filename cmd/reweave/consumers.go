@@ -22,6 +22,7 @@ type consumersCmd struct {
 	Remove   consumersRemoveCmd   `cmd:"" help:"Forget a consumer, so that retention no longer waits for it."`
 	Replay   consumersReplayCmd   `cmd:"" help:"Print a subscription's readings that are in doubt."`
 	Settle   consumersSettleCmd   `cmd:"" help:"Take readings off a subscription's in-doubt list."`
+	Skip     consumersSkipCmd     `cmd:"" help:"Move a stopped consumer past readings that every replica has lost."`
 }
 
 func readingsIn(spans []*api.Span) (n uint64) {
@@ -165,6 +166,37 @@ func (c *consumersSettleCmd) Run(ctx context.Context) error {
 		err = cluster.Settle(ctx, c.Name, spans...)
 		if err == nil {
 			fmt.Printf("Settled %s.\n", readings(readingsIn(spans)))
+		}
+		return err
+	})
+}
+
+type consumersSkipCmd struct {
+	namedConsumer
+	Span string `arg:"" help:"SHARD:FROM-TO, as 'status' shows it."`
+}
+
+func (c *consumersSkipCmd) Run(ctx context.Context) error {
+	lost, err := tail.ParseSpan(c.Span)
+	if err != nil {
+		return err
+	}
+	return c.with(func(cluster *client.Client) error {
+		consumer, err := cluster.GetConsumer(ctx, c.Name)
+		if err != nil {
+			return err
+		}
+		for _, owed := range consumer.Unconfirmed {
+			if owed.Shard == lost.Shard && owed.From < lost.From {
+				return fmt.Errorf("%s has confirmed shard %d only up to %d: let it come to %d first", c.Name, owed.Shard, owed.From, lost.From)
+			}
+		}
+		err = cluster.Confirm(ctx, c.Name, client.Cursors{lost.Shard: lost.To})
+		if err == nil {
+			err = cluster.Settle(ctx, c.Name, lost)
+		}
+		if err == nil {
+			fmt.Printf("%s is past %s.\n", c.Name, c.Span)
 		}
 		return err
 	})

@@ -51,6 +51,8 @@ type Config struct {
 	// before they take the next. A replica that catches up can fill a disk between
 	// two polls, so this is the time to call Full.
 	Grown func()
+	// Locked, if set, is called once no other process can be using Dir, before the log is opened.
+	Locked func() error
 }
 
 // Short says whether the node refuses work for want of room. Its log may then stop before the
@@ -169,7 +171,12 @@ func open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	opts := wal.Options{FS: cfg.FS, Process: cfg.Process, SegmentSize: segmentSize(h.cfg.DiskBytes), SyncInterval: syncInterval, Logger: cfg.Logger}
-	h.log, err = wal.Open(h.path(logDir), opts, h.replay)
+	if cfg.Locked != nil {
+		err = cfg.Locked()
+	}
+	if err == nil {
+		h.log, err = wal.Open(h.path(logDir), opts, h.replay)
+	}
 	if err != nil {
 		return nil, errors.Join(err, h.lock.Close())
 	}

@@ -49,3 +49,17 @@ func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
 		runtime.KeepAlive(leader)
 	}
 }
+
+// The sizes are those of docs/performance.md, with half of the room for waiting copies in use.
+func TestFourNodesShrinkToThreeOfTheDocumentedSize(t *testing.T) {
+	const before, after = 18, 24 // replicas
+	for meters, memory := range map[uint64]uint64{1e6: 2 << 30, 9e6: 4 << 30, 27e6: 8 << 30} {
+		used := meters*205*before/after + 500e6 + uint64(WaitingRoom(memory))
+		if most := MostReplicas(memory, used, before); most < after {
+			t.Errorf("%d meters on %d GB: room for %d replicas", meters, memory>>30, most)
+		}
+		if most := MostReplicas(memory, memory*3/4, before); most >= after {
+			t.Errorf("%d GB, three quarters used: room for %d replicas", memory>>30, most)
+		}
+	}
+}

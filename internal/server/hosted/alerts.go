@@ -66,19 +66,6 @@ func diskAlerts(set *Set) (alerts []string) {
 	return append(alerts, fmt.Sprintf("%s Consumer %q is furthest behind, by %d readings.", alert, laggard, behind[laggard]))
 }
 
-func damageAlerts(set *Set) []string {
-	var numbers []int
-	for _, s := range set.Shards() {
-		if s.damaged() {
-			numbers = append(numbers, s.number)
-		}
-	}
-	if numbers == nil {
-		return nil
-	}
-	return []string{fmt.Sprintf("Feed or tombstone files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers)}
-}
-
 // keptAlerts warns, for the shards that this node leads, before any kept frame is lost.
 func keptAlerts(set *Set) (alerts []string) {
 	var fullest shard.Kept

@@ -21,6 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/server/metrics"
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -62,19 +63,20 @@ type env struct {
 	disk       atomic.Pointer[space.Disk]
 	fleet      fleet
 	risk       riskTotals
+	holes      []atomic.Pointer[[]feed.Hole] // by shard: the readings that its last mending left damaged
 
 	spare *vfs.Spare
 	// copyBytes is the most that a shard's checkpoint may write before it deletes as much.
 	copyBytes atomic.Int64
 }
 
-func newEnv(cfg Config) (_ *env, err error) {
-	env := &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1}
+func newEnv(cfg Config) *env {
+	env := &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1, holes: make([]atomic.Pointer[[]feed.Hole], cfg.Shards)}
 	env.disk.Store(&space.Disk{})
-	env.spare, err = vfs.NewSpare(cfg.FS, cfg.Process, filepath.Join(cfg.Dir, "spare"), func() bool {
+	env.spare = vfs.NewSpare(cfg.FS, cfg.Process, filepath.Join(cfg.Dir, "spare"), func() bool {
 		return env.disk.Load().CrampedFor(uint64(env.copyBytes.Load()))
 	})
-	return env, err
+	return env
 }
 
 // LogDir returns where a data directory has its log and checkpoints.

@@ -46,10 +46,7 @@ type Restorer struct{ env *env }
 // NewRestorer is Bootstrap without the shards, which Receive adds. Of cfg it needs
 // the directory, id, logger, file system and process.
 func NewRestorer(cfg Config, top *api.Topology) (r Restorer, err error) {
-	env, err := newEnv(cfg)
-	if err != nil {
-		return r, err
-	}
+	env := newEnv(cfg)
 	env.Format = frame.FormatOf(int(top.ReadingBytes))
 	if env.Format == nil {
 		return r, fmt.Errorf("no frame holds readings of %d bytes", top.ReadingBytes)

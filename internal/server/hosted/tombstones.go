@@ -71,17 +71,6 @@ func (s *Shard) forgetRemoved(ctx context.Context, part, parts int) {
 	env.Logger.Debug("looked for removed meters to forget", "shard", s.number, "sessions", len(struck), "error", err)
 }
 
-// scrubTombstones reads a megabyte a second, of each shard in turn.
-func scrubTombstones(ctx context.Context, set *Set) {
-	turn := 0
-	loop.Every(ctx, set.env.Process, time.Second, func() {
-		if shards := set.Shards(); len(shards) > 0 {
-			turn++
-			shards[turn%len(shards)].tombstones.Scrub()
-		}
-	})
-}
-
 func (s *Shard) mendTombstones(ctx context.Context) error {
 	return s.tombstones.Mend(s.env.FS, func(spills uint64) archive.Fetch {
 		return func(after *archive.Record) ([]byte, error) {

@@ -15,16 +15,11 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-const (
-	diskEvery = 200 * time.Millisecond
-	mendEvery = 200 * time.Millisecond
-	// mendRetry follows an attempt that left something damaged.
-	mendRetry = 2 * time.Second
-)
+const diskEvery = 200 * time.Millisecond
 
 // Upkeep returns the tasks that must run beside a Set.
 func Upkeep(set *Set) (tasks []func(context.Context)) {
-	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds, holdSpare, scrubTombstones, forgetRemoved} {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds, holdSpare, scrub, forgetRemoved} {
 		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
 	}
 	return tasks
@@ -126,30 +121,6 @@ func trimFeeds(ctx context.Context, set *Set) {
 			generation := s.generation.Load()
 			if err := s.trim(); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
 				set.env.Logger.Warn("cannot trim a feed", "shard", s.number, "error", err)
-			}
-		}
-	})
-}
-
-func mendFeeds(ctx context.Context, set *Set) {
-	failedAt := map[int]time.Duration{} // by shard
-	loop.Every(ctx, set.env.Process, mendEvery, func() {
-		for _, s := range set.Shards() {
-			at, failed := failedAt[s.number]
-			if !s.damaged() {
-				delete(failedAt, s.number)
-				continue
-			}
-			if failed && set.env.Process.Now()-at < mendRetry {
-				continue
-			}
-			if err := s.mend(ctx); err == nil {
-				set.env.Logger.Warn("a feed was corrupt or missing, and has been mended from the other replicas", "shard", s.number)
-			} else {
-				failedAt[s.number] = set.env.Process.Now()
-				if !failed {
-					set.env.Logger.Error("a feed is corrupt or missing, and cannot be mended yet", "shard", s.number, "error", err)
-				}
 			}
 		}
 	})

@@ -53,6 +53,8 @@ type Feed struct {
 	filling     block // the open block, with the records that are not published
 	unpublished int
 
+	scrubbed uint64 // the block at which Scrub goes on
+
 	// replacing keeps a Reset apart from the mending of a block, and resets counts them.
 	replacing loop.Lock
 	resets    atomic.Uint64

@@ -24,10 +24,13 @@ type Spare struct {
 	changes atomic.Uint64
 }
 
-// NewSpare deletes the file, if an earlier process has left it.
-func NewSpare(files FS, p loop.Process, path string, cramped func() bool) (*Spare, error) {
-	return &Spare{fs: files, path: path, process: p, cramped: cramped, turn: loop.NewLock(1)}, files.RemoveAll(path)
+// NewSpare returns one that holds nothing.
+func NewSpare(files FS, p loop.Process, path string, cramped func() bool) *Spare {
+	return &Spare{fs: files, path: path, process: p, cramped: cramped, turn: loop.NewLock(1)}
 }
+
+// RemoveLeftover deletes the file that an earlier process may have left.
+func (s *Spare) RemoveLeftover() error { return s.fs.RemoveAll(s.path) }
 
 // ErrChanging reports a measurement that would be wrong by up to a copy, and should be made again later.
 var ErrChanging = errors.New("the spare room is changing")

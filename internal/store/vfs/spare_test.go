@@ -21,8 +21,7 @@ func TestASpareKeepsRoomForACopyOnAFullDisk(t *testing.T) {
 	}
 	disk, cramped := fake.New(1), false
 	files := disk.Mount(loop.System)
-	spare, err := vfs.NewSpare(files, loop.System, "/spare", func() bool { return cramped })
-	must(err)
+	spare := vfs.NewSpare(files, loop.System, "/spare", func() bool { return cramped })
 	must(vfs.WriteFile(files, "/table", make([]byte, size)))
 	must(spare.Hold(4*size, 4*size))
 	must(spare.Hold(size, 0))

@@ -1,0 +1,22 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// Each disk rots in turn, in readings that nobody reads until the end.
+func TestRotIsMendedThoughNobodyReadsIt(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 500, 256<<20 }, func(c *cluster) {
+		c.archive.stalled = true
+		c.wait(10 * time.Second)
+		for _, m := range c.active() {
+			before := c.counts.mends
+			for range 10 {
+				m.disk.Rot(dataDir + "/feeds/0/readings")
+			}
+			m.life.Skew += 2 * time.Hour
+			c.await("its mending", patience, func() bool { return c.counts.mends > before })
+		}
+	})
+}

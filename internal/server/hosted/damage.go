@@ -1,0 +1,90 @@
+package hosted
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+const (
+	mendEvery = 200 * time.Millisecond
+	// mendRetry follows an attempt that left something damaged.
+	mendRetry = 2 * time.Second
+	// scrubAfter spares the segments that consumers are still reading.
+	scrubAfter = time.Hour
+)
+
+// scrub reads a megabyte of tombstones and a segment of a feed each second, of each shard in turn.
+func scrub(ctx context.Context, set *Set) {
+	env, turn := set.env, 0
+	loop.Every(ctx, env.Process, time.Second, func() {
+		shards := set.Shards()
+		if len(shards) == 0 {
+			return
+		}
+		turn++
+		s := shards[turn%len(shards)]
+		s.tombstones.Scrub()
+		if feeds := []*feed.Feed{s.Readings, s.kept, s.Readings, s.Verdicts}; !env.Host.Gate().Slow() {
+			feeds[turn/len(shards)%len(feeds)].Scrub(env.Process.Wall().Add(-scrubAfter))
+		}
+	})
+}
+
+func mendFeeds(ctx context.Context, set *Set) {
+	failedAt := map[int]time.Duration{} // by shard
+	loop.Every(ctx, set.env.Process, mendEvery, func() {
+		for _, s := range set.Shards() {
+			at, failed := failedAt[s.number]
+			if !s.damaged() {
+				delete(failedAt, s.number)
+				continue
+			}
+			if failed && set.env.Process.Now()-at < mendRetry {
+				continue
+			}
+			err := s.mend(ctx)
+			set.env.holes[s.number].Store(new(s.Readings.Holes()))
+			if err == nil {
+				set.env.Logger.Warn("a feed was corrupt or missing, and has been mended from the other replicas", "shard", s.number)
+			} else {
+				failedAt[s.number] = set.env.Process.Now()
+				if !failed {
+					set.env.Logger.Error("a feed is corrupt or missing, and cannot be mended yet", "shard", s.number, "error", err)
+				}
+			}
+		}
+	})
+}
+
+func damageAlerts(set *Set) (alerts []string) {
+	var numbers []int
+	for _, s := range set.Shards() {
+		if s.damaged() {
+			numbers = append(numbers, s.number)
+			alerts = append(alerts, s.holeAlert()...)
+		}
+	}
+	if numbers == nil {
+		return nil
+	}
+	return append(alerts, fmt.Sprintf("Feed or tombstone files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers))
+}
+
+// holeAlert names the first readings that could not be mended, of those that a consumer needs.
+func (s *Shard) holeAlert() []string {
+	holes, forks := s.env.holes[s.number].Load(), s.Readings.Numbered().Forks()
+	if holes == nil {
+		return nil
+	}
+	for _, hole := range *holes {
+		if hole.To > s.summary.Load().needed {
+			return []string{fmt.Sprintf("Consumers wait at the readings %d:%d-%d, which no replica that answers has whole. "+
+				"If all three answer, they are lost: pass them with `reweave consumers skip`.", s.number, forks.Offset(hole.From), forks.Offset(hole.To))}
+		}
+	}
+	return nil
+}
