@@ -33,3 +33,12 @@ ports by changing the addresses in the `topology` files and credentials.
 
 From the third on, an archive also has a backup from between the halves, which the test restores, and a spool for the network server.
 The small files of `sync`, Kafka and `CREDENTIAL.barred` are spelled out in the test. For printed JSON, a sample must still decode with no unknown key.
+
+## Tombstones and snapshots
+
+A real node archives a session only after days. A flag to hurry that would exist only for this, so the freeze first runs the three nodes inside the test, with a quick burial,
+and removes 900 meters. They are then in `tombstones/` and in the backup. The tests register them again, and require their used counters to be closed.
+
+`snapshots.zip` is what the leaders sent to a wiped node, recorded by a relay. The test plays it to another wiped node. A replica with an empty disk takes only an offer that names its
+present boot, so the test changes that number and the term, and works out the checksums again. The rest is sent as it was recorded.
+Only the receiver is held to old bytes. Two planted changes, to the archive's checksum and to the order of two numbers in its snapshot, each failed these tests.

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/loop"
@@ -27,6 +28,7 @@ type Config struct {
 	Listen     string // by default, all interfaces at the port of the node's address
 	HTTP       string // none if empty
 	Logger     *slog.Logger
+	Burial     shard.Burial // zero, but in a test
 }
 
 // server is a node's node.Network.
@@ -52,7 +54,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer stopHTTP()
 	n, err := node.Join(ctx, node.Config{
-		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger,
+		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger, Burial: cfg.Burial,
 		FS: vfs.System, Process: loop.System, Network: s, SearchWorkers: max(1, runtime.GOMAXPROCS(0)/2), Memory: memory(), MemoryUsed: memoryUsed,
 	})
 	if err != nil {

@@ -61,7 +61,7 @@ func TestTheStoredBackupRestores(t *testing.T) {
 			s.offer(one.report(skipped-1), one.report(skipped))
 		}
 		s.put(laterMetersOf(0).unknown)
-		want := backedUp + len(sessions) + keptFrames
+		want := backedUp + len(sessions) + keptFrames + len(s.reviveBuried())
 		await.Until(s, "the new readings", func() bool { return delivered(s.totals()) >= want })
 		if got := delivered(s.totals()); got != want {
 			t.Errorf("%d readings, want %d", got, want)

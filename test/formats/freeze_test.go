@@ -72,6 +72,7 @@ func TestFreeze(t *testing.T) {
 	}
 	s.spool()
 	s.archive(filepath.Join(*freezeInto, "test-cluster.zip"))
+	s.recordSnapshots(filepath.Join(*freezeInto, "snapshots.zip"))
 }
 
 func held(totals []*api.ShardTotals) (copies uint64) {
@@ -91,6 +92,9 @@ func startOnSmallDisk(t *testing.T) *site {
 	t.Cleanup(func() { must(exec.Command("umount", config.Dir).Output()) })
 	s := start(t, config)
 	s.issueForCenturies()
+	s.Close()
+	s = start(t, config)
+	s.bury()
 	s.Close()
 	return start(t, config)
 }
@@ -193,7 +197,8 @@ func (s *site) fillLog() {
 	for _, n := range s.Nodes() {
 		await.Until(s, "checkpoints and sealed blocks are on disk", func() bool {
 			count := func(pattern string) int { return len(must(filepath.Glob(filepath.Join(n.Data, pattern)))) }
-			return count("replicas/checkpoints/[0-9]") == shards+1 && count("feeds/*/readings/*") > 0 && count("feeds/*/verdicts/*") > 0
+			return count("replicas/checkpoints/[0-9]") == shards+1 && count("feeds/*/readings/*") > 0 && count("feeds/*/verdicts/*") > 0 &&
+				count("tombstones/*/*") >= shards
 		})
 	}
 }

@@ -134,13 +134,17 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 		t.Errorf("the revoked credential got %v", err)
 	}
 
-	// A node gets round a file that it cannot read, so only its log tells.
+	s.wantNoDamageLogged()
+}
+
+// A node gets round a file that it cannot read, so only its log tells.
+func (s *site) wantNoDamageLogged() {
 	for _, n := range s.Nodes() {
 		for line := range strings.Lines(string(must(os.ReadFile(n.Log)))) {
 			var entry struct{ Level, Msg string }
 			s.check(json.Unmarshal([]byte(line), &entry))
 			if entry.Level == "ERROR" || regexp.MustCompile(`corrupt|damage|rebuild`).MatchString(entry.Msg) {
-				t.Errorf("node %d: %s", n.ID, line)
+				s.Errorf("node %d: %s", n.ID, line)
 			}
 		}
 	}

@@ -126,7 +126,9 @@ func (s *site) replaceNode3() *impostor {
 		}
 	}()
 	for id, node := range map[string]uint32{"1": 1, "2": 2} {
-		n.to[id] = s.dial(s.Node(node).Address, credential.ClientTLS("reweave-peer/1"))
+		if s.Node(node).Running() {
+			n.to[id] = s.dial(s.Node(node).Address, credential.ClientTLS("reweave-peer/1"))
+		}
 	}
 	return n
 }

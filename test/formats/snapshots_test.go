@@ -1,0 +1,184 @@
+package formats
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/pki"
+	"fernmoor.example/reweave/internal/replica/consensus"
+)
+
+// From v3 on, snapshots.zip has what the stored cluster's leaders sent to a node that was wiped, for each group.
+const snapshotProtocol = "reweave-snapshot/1"
+
+func (s *site) nodeCredential(id uint32) *pki.Credential {
+	return must(pki.LoadCredential(s.Dir.NodeCredential(id)))
+}
+
+// wipe leaves a stopped node only its topology.
+func (s *site) wipe(n *localcluster.Node) {
+	for _, dir := range []string{"replicas", "feeds", "tables", "tombstones"} {
+		s.check(os.RemoveAll(filepath.Join(n.Data, dir)))
+	}
+}
+
+// recordSnapshots starts the stopped cluster, with node 3 wiped and behind a relay.
+func (s *site) recordSnapshots(path string) {
+	var (
+		mu      sync.Mutex
+		streams = map[uint32][]byte{} // by group
+	)
+	wiped, behind := s.Node(3), must(localcluster.FreeAddress())
+	relay := func(front *tls.Conn) {
+		defer front.Close()
+		if front.Handshake() != nil {
+			return
+		}
+		state := front.ConnectionState()
+		caller, err := strconv.Atoi(state.PeerCertificates[0].Subject.CommonName)
+		if err != nil { // it is no node
+			return
+		}
+		config := s.nodeCredential(uint32(caller)).ClientTLS(state.NegotiatedProtocol)
+		back, err := tls.Dial("tcp", behind, config)
+		if err != nil {
+			return
+		}
+		var sent bytes.Buffer
+		var sending sync.WaitGroup
+		sending.Go(func() {
+			_, _ = io.Copy(back, io.TeeReader(front, &sent)) // until either side leaves
+			back.Close()
+		})
+		answered, _ := io.Copy(front, back)
+		front.Close()
+		sending.Wait()
+		if state.NegotiatedProtocol == snapshotProtocol && answered == answerBytes {
+			mu.Lock()
+			defer mu.Unlock()
+			streams[le.Uint32(sent.Bytes()[8:])] = sent.Bytes()
+		}
+	}
+	listener := must(tls.Listen("tcp", wiped.Address, s.nodeCredential(3).ServerTLS(snapshotProtocol, "reweave-peer/1", "h2")))
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go relay(conn.(*tls.Conn))
+		}
+	}()
+	s.wipe(wiped)
+	wiped.Argv[slices.Index(wiped.Argv, "--listen")+1] = behind
+	for _, n := range s.Nodes() {
+		s.check(n.Start())
+	}
+	await.Until(s, "a snapshot of each shard", func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(streams) == shards
+	})
+	file := must(os.Create(path))
+	w := zip.NewWriter(file)
+	mu.Lock()
+	defer mu.Unlock()
+	for group := range uint32(shards) {
+		must(must(w.Create(fmt.Sprint(group))).Write(streams[group]))
+	}
+	s.check(errors.Join(w.SetComment(notice), w.Close(), file.Close()))
+}
+
+// A shard's replica answers with a frame of what it has, and an empty one once it has the snapshot.
+const haveBytes, answerBytes = 48, 8 + haveBytes + 8
+
+// framed gives each payload its length, and a CRC that goes on from the one before.
+func framed(payloads ...[]byte) (stream []byte) {
+	crc := uint32(0)
+	for _, payload := range payloads {
+		length := le.AppendUint32(nil, uint32(len(payload)))
+		crc = crc32.Update(crc, crc32.MakeTable(crc32.Castagnoli), slices.Concat(length, payload))
+		stream = append(le.AppendUint32(append(stream, length...), crc), payload...)
+	}
+	return stream
+}
+
+func payloadsOf(stream []byte) (payloads [][]byte) {
+	for len(stream) > 0 {
+		end := 8 + le.Uint32(stream)
+		payloads, stream = append(payloads, stream[8:end]), stream[end:]
+	}
+	return payloads
+}
+
+// The test is node 3, and the only other that runs is the wiped node 1.
+func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
+	inEachVersion(t, func(t *testing.T, golden string) {
+		if !hasLaterMeters(golden) {
+			t.Skip("that release has no stored snapshots")
+		}
+		streams := must(zip.OpenReader(filepath.Join(golden, "snapshots.zip")))
+		defer streams.Close()
+		s := openStored(t, golden)
+		for _, n := range s.Nodes() {
+			n.Kill()
+		}
+		s.wipe(s.Node(1))
+		s.check(s.Node(1).Start())
+		await.Until(s, "node 1 to listen", func() bool {
+			conn, err := net.Dial("tcp", s.Node(1).Address)
+			return err == nil && conn.Close() == nil
+		})
+		sender := s.replaceNode3()
+		for group, stored := range s.storedTotals() {
+			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
+			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {
+				return m.kind == 1 && int(le.Uint32(m.body)) == group && s.sendSnapshot(stream, must(consensus.ParseMessage(m.body[4:])))
+			})
+			await.Until(s, "the stored totals, on node 1", func() bool {
+				return slices.ContainsFunc(must(s.admin.GetStatus(s.ctx, &api.StatusRequest{})).Nodes[0].Replicas, func(r *api.ReplicaStatus) bool {
+					return int(r.Group) == group && r.Totals.GetSessions() == stored.Sessions && r.Totals.ReadingsClean == stored.ReadingsClean
+				})
+			})
+		}
+		s.wantNoDamageLogged()
+	})
+}
+
+// sendSnapshot reports false if node 1 refuses the offer. Only its boot and term are changed, to suit what node 1 has said.
+func (s *site) sendSnapshot(stream []byte, said consensus.Message) bool {
+	payloads := payloadsOf(stream)
+	if !bytes.Equal(framed(payloads...), stream) {
+		s.Fatal("the stored stream has other checksums")
+	}
+	offer := must(consensus.ParseMessage(payloads[0][4:]))
+	offer.Echo, offer.Term = said.Boot, max(offer.Term, said.Term)
+	payloads[0] = offer.AppendTo(slices.Clone(payloads[0][:4]))
+	conn := s.dial(s.Node(1).Address, s.nodeCredential(3).ClientTLS(snapshotProtocol))
+	go func() { _, _ = conn.Write(framed(payloads...)) }() // the answer tells
+	answer := make([]byte, answerBytes)
+	if n, err := io.ReadFull(conn, answer); n == 0 {
+		return false
+	} else if err != nil {
+		s.Fatalf("the snapshot was not installed: %v\n%s", err, s.Node(1).LogTail())
+	}
+	// It has no blocks of its feeds, its room for history, and no kept frames or tombstones.
+	none := make([]byte, 16)
+	if want := framed(slices.Concat(none, answer[8+16:][:16], none), nil); !bytes.Equal(answer, want) {
+		s.Fatalf("the answer is %x, want %x", answer, want)
+	}
+	return true
+}
