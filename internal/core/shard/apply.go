@@ -247,7 +247,7 @@ const mtypeConfirmedUp = 4 // in the top three bits of a LoRaWAN frame
 
 func (s *State) appendReading(r row, layout *frame.Layout, data []byte, keys *frame.Session, fcnt uint32, reports []byte, rebuilt bool) {
 	m := session(s.sessions.at(r))
-	uplink := layout.Decrypt(s.payload[:0], data, keys, fcnt)
+	uplink := s.format.Layout(frame.Plain).Decrypt(s.payload[:0], s.phy, keys, fcnt) // whose bits are gathered already
 	s.payload = uplink.Payload
 	s.remember(r, m, &uplink)
 	s.countReading(r, fcnt, reports, s.airtimeOf(layout, reports), rebuilt)

@@ -37,6 +37,7 @@ func BenchmarkCleanReports(b *testing.B) {
 			replicas := []*State{New(format, &delivered, &judged), New(format, &delivered, &judged), New(format, &delivered, &judged)}
 			for _, s := range replicas {
 				s.raise()
+				s.SetArrivals(NewArrivals())
 			}
 			for i := range meters {
 				put := &control.Put{Meters: []*api.Meter{meterAt(i).Meter}}

@@ -59,13 +59,6 @@ func (set changes) add(c change) {
 	}
 }
 
-func (set changes) warm(r row) byte {
-	if int(r/32) < len(set) {
-		return byte(set[r/32])
-	}
-	return 0
-}
-
 // unsaved is how a table's last image differs from the ledger: by some changes,
 // and by the rows after those that the ledger has. It belongs to the image until
 // that is released, and then passes to the next, saved or not.

@@ -20,7 +20,16 @@ func (c *cursor) take(n int) []byte {
 	return field
 }
 
-func (c *cursor) u8() uint8   { return c.take(1)[0] }
+func (c *cursor) u8() uint8 {
+	if len(c.data) == 0 {
+		c.short = true
+		return 0
+	}
+	b := c.data[0]
+	c.data = c.data[1:]
+	return b
+}
+
 func (c *cursor) u32() uint32 { return le.Uint32(c.take(4)) }
 func (c *cursor) u64() uint64 { return le.Uint64(c.take(8)) }
 
@@ -47,17 +56,29 @@ func (c *cursor) large() []byte {
 }
 
 func (c *cursor) report() Report {
-	whole := c.data
-	header := c.take(reportHeader)
-	c.take(int(header[0]))
-	if header[1]&hasRadio != 0 {
-		c.small()
-	}
-	if c.short {
+	size := reportSize(c.data)
+	if size > len(c.data) {
+		c.data, c.short = nil, true
 		return zeros[:reportHeader:reportHeader]
 	}
-	size := len(whole) - len(c.data)
-	return whole[:size:size]
+	r := c.data[:size:size]
+	c.data = c.data[size:]
+	return r
+}
+
+// reportSize measures the report that data begins with. One that is cut short is longer than data.
+func reportSize(data []byte) int {
+	if len(data) < reportHeader {
+		return reportHeader
+	}
+	size := reportHeader + int(data[0])
+	switch {
+	case data[1]&hasRadio == 0:
+		return size
+	case size >= len(data):
+		return size + 1
+	}
+	return size + 1 + int(data[size])
 }
 
 // appendSmall appends up to 255 bytes, after their length.

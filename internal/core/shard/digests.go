@@ -46,13 +46,6 @@ func (d *digests) covers(m session, fcnt uint32) bool {
 	return fcnt < m.next() && m.next()-fcnt <= d.depth()
 }
 
-func (d *digests) warm(r row) byte {
-	if int(r) >= d.rows {
-		return 0
-	}
-	return d.at(r)[0] + d.changes.warm(r)
-}
-
 // inLatest returns a delivery's place in latest, and what stands there for it.
 func inLatest(m session, fcnt uint32, digest uint64) (at int, mark uint64) {
 	h := mix(digest ^ mix(m.id()+uint64(fcnt)))

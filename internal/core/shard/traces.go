@@ -116,16 +116,6 @@ func (ts *traces) forget(session row) {
 	}
 }
 
-func (ts *traces) warm(sessions []row) (sum byte) {
-	for _, r := range sessions {
-		if len(ts.tables) > 0 && int64(r) < int64(ts.tables[0].rows) {
-			t := ts.tables[0]
-			sum += t.at(r)[0] + t.at(r)[t.width-1] + t.changes.warm(r)
-		}
-	}
-	return sum
-}
-
 // append appends the count of traces (8), and the tables' lengths after theirs (1).
 func (ts *traces) append(head []byte) []byte {
 	return appendSmall(appendWords(head, uint64(ts.count)), ts.lengths)

@@ -13,22 +13,65 @@ import (
 // warmBatch is how many reports or operations are warmed at once.
 const warmBatch = 64
 
+// places gathers what is to be read. With nothing else between the reads, far more of them overlap.
+type places[T byte | uint64] struct {
+	at    [2 * warmBatch]*T
+	count uint
+	sum   T
+}
+
+func (p *places[T]) add(place *T) {
+	if p.count >= uint(len(p.at)) {
+		p.read()
+	}
+	p.at[p.count] = place
+	p.count++
+}
+
+func (p *places[T]) read() byte {
+	sum := p.sum
+	for _, place := range p.at[:p.count] {
+		sum += *place
+	}
+	p.count, p.sum = 0, sum
+	return byte(sum)
+}
+
+type placesAhead struct {
+	bytes places[byte]
+	words places[uint64]
+}
+
+func (p *placesAhead) addEnds(data []byte) {
+	p.bytes.add(&data[0])
+	p.bytes.add(&data[len(data)-1])
+}
+
+// addRow adds a row, if there is one, and its bits among the changes.
+func (p *placesAhead) addRow(t *table, r row) {
+	if int64(r) < int64(t.rows) {
+		p.addEnds(t.at(r))
+	}
+	if int(r/32) < len(t.changes) {
+		p.words.add(&t.changes[r/32])
+	}
+}
+
 // warmOps takes the next few operations off an entry, and returns them. At
 // one that it cannot measure it returns the rest, for applyOp to judge.
 func (s *State) warmOps(c *cursor) (ops []byte) {
 	var (
-		rowSpace  [warmBatch]row
+		ahead     placesAhead
+		hashSpace [2 * warmBatch]uint64
 		heldSpace [warmBatch]*Held
 		keySpace  [warmBatch]uint64
-		hashSpace [2 * warmBatch]uint64
-		hintSpace [warmBatch]*uint64
 	)
-	rows, held, stations, arrivals, hints := rowSpace[:0], heldSpace[:0], keySpace[:0], hashSpace[:0], hintSpace[:0]
+	held, stations, arrivals := heldSpace[:0], keySpace[:0], hashSpace[:0]
 	ops = c.data
 	for n := 0; n < warmBatch && len(c.data) > 0; n++ {
 		switch c.u8() {
 		case opClean:
-			rows = append(rows, c.proof().session)
+			s.warmSession(&ahead, c.proof().session)
 			r := c.report()
 			stations = append(stations, keyOfAccount(r.Station(), dayOf(r.unixMs())))
 			arrivals = appendArrivalHashes(arrivals, r.Frame())
@@ -36,22 +79,26 @@ func (s *State) warmOps(c *cursor) (ops []byte) {
 			c.small()
 			fallthrough
 		case opRecovered:
-			rows = append(rows, c.proof().session)
-			c.small()
+			s.warmSession(&ahead, c.proof().session)
+			arrivals = appendArrivalHashes(arrivals, c.small())
 			c.large()
 		case opJudged:
 			c.report()
-			f := c.finding()
-			word, _ := s.accounts.rebuilt.of(f.Session, f.FCnt)
-			hints = append(hints, word)
+			finding := c.take(1 + identityBytes)
+			c.small()
+			c.small()
+			word, _ := s.accounts.rebuilt.of(le.Uint64(finding[9:]), le.Uint32(finding[17:]))
+			ahead.words.add(word)
 		case opHold:
 			c.reason()
 			c.report()
 		case opResolve:
-			held = append(held, s.heldCopy(c.u64()))
+			if h := s.heldCopy(c.u64()); h != nil {
+				held = append(held, h)
+			}
 			c.finding()
 		case opCleanHeld:
-			rows = append(rows, c.proof().session)
+			s.warmSession(&ahead, c.proof().session)
 			c.u64()
 		case opGiveUp:
 			c.u64()
@@ -61,26 +108,19 @@ func (s *State) warmOps(c *cursor) (ops []byte) {
 			c.data = nil
 		}
 	}
-	ops = ops[:len(ops)-len(c.data)]
-
-	sum := s.arrivals.warm(arrivals)
-	for _, word := range hints {
-		sum += byte(*word)
-	}
-	for _, r := range rows {
-		if int64(r) < int64(s.sessions.rows) {
-			data := s.sessions.at(r)
-			sum += data[0] + data[sessionBytes-1] + s.sessions.changes.warm(r) + s.digests.warm(r)
-		}
-	}
-	sum += s.traces.warm(rows) + s.accounts.stations.warm(stations)
 	for _, h := range held {
-		if h != nil {
-			sum += h.Report[0] + h.Report[len(h.Report)-1]
-		}
+		ahead.addEnds(h.Report)
 	}
-	s.warmed += sum
-	return ops
+	s.warmed += ahead.bytes.read() + ahead.words.read() + s.arrivals.warm(arrivals) + s.accounts.stations.warm(stations)
+	return ops[:len(ops)-len(c.data)]
+}
+
+func (s *State) warmSession(ahead *placesAhead, r row) {
+	ahead.addRow(s.sessions, r)
+	ahead.addRow(s.digests.table, r)
+	if len(s.traces.tables) > 0 {
+		ahead.addRow(s.traces.tables[0], r)
+	}
 }
 
 // warmAhead is for a loop that looks items up in a table, and has come to the i-th.
