@@ -39,9 +39,9 @@ type decoder struct {
 }
 
 // candidates returns what the copies may have been if m sent them, likeliest
-// first. Full and Deep leave out what Quick gives. The result is valid until the
-// next call.
-func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Shares, effort repair.Effort) []repair.Candidate {
+// first. Full and Deep leave out what Quick gives, if that was tried. The result is valid
+// until the next call.
+func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Shares, effort repair.Effort, quickTried bool) []repair.Candidate {
 	if d.of != m.Layout {
 		d.of, d.code = m.Layout, codeFor(m.Layout)
 	}
@@ -63,7 +63,9 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Share
 	d.views, d.groupNorm = d.views[:0], neverCost
 	d.search(repair.Quick, 0)
 	if effort != repair.Quick {
-		d.give()
+		if quickTried {
+			d.give()
+		}
 		d.search(effort, plans[repair.Quick].rounds)
 	}
 	return d.give()

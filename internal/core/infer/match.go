@@ -35,6 +35,11 @@ func (m *Match) Found() bool { return m.stream != nil }
 // Certain reports whether it is needless to look for a better one.
 func (m *Match) Certain() bool { return m.Likeness >= history.Certain }
 
+// fits reports whether a frame has the match's address and counter.
+func (m *Match) fits(data []byte) bool {
+	return m.Layout.Addr(data) == m.Addr && m.Layout.Counter(data) == m.FCnt&0xff
+}
+
 // The counters that Pick tries, from a sender's next. Nearly every frame has one
 // of the first, so all senders get those before any gets the rest. The last is as
 // far as verify.Near looks.
@@ -55,9 +60,19 @@ type Picker struct {
 // copies. Senders with no model, or of another length, cost nothing. The others
 // cost a key expansion, which is its only allocation unless it finds a match.
 func (p *Picker) Pick(best Match, copies []repair.Copy, senders []Sender) Match {
+	return p.pick(best, copies, senders, counterRanges[:])
+}
+
+// PickNear is Pick for senders that have missed one reading at most. Where none
+// of them sent the copies, it takes a fifth of the time.
+func (p *Picker) PickNear(best Match, copies []repair.Copy, senders []Sender) Match {
+	return p.pick(best, copies, senders, counterRanges[:1])
+}
+
+func (p *Picker) pick(best Match, copies []repair.Copy, senders []Sender, ranges []span) Match {
 	p.streams = resize(p.streams, len(senders))
 	defer clear(p.streams)
-	for _, counters := range counterRanges {
+	for _, counters := range ranges {
 		for i := range senders {
 			s := &senders[i]
 			if best.Certain() {

@@ -39,7 +39,12 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	if !m.Found() {
 		return s.blind.For(l).Candidates(l.Profile(), copies, hints, effort)
 	}
-	s.out = append(s.out[:0], s.decoder.candidates(copies, m, hints.DamagePrior.Shares(), effort)...)
+	plain := s.glance(copies, m, hints)
+	if len(plain) > 0 && effort == repair.Quick {
+		s.decoder.expected = s.decoder.expected[:0]
+		return plain
+	}
+	s.out = append(s.out[:0], s.decoder.candidates(copies, m, hints.DamagePrior.Shares(), effort, len(plain) == 0)...)
 	if s.decoder.sure || m.Certain() && effort != repair.Quick && !s.needsBlind(m) {
 		return s.out
 	}
@@ -48,7 +53,7 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	}
 	found := len(s.out)
 	for _, c := range s.blind.For(l).Candidates(l.Profile(), copies, hints, effort) {
-		unrelated := m.Certain() && (l.Addr(c.Frame) != m.Addr || l.Counter(c.Frame) != m.FCnt&0xff)
+		unrelated := m.Certain() && !m.fits(c.Frame)
 		if !unrelated && !slices.ContainsFunc(s.out[:found], func(o repair.Candidate) bool { return bytes.Equal(o.Frame, c.Frame) }) {
 			s.out = append(s.out, c)
 		}
@@ -57,8 +62,21 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	return s.out[:min(len(s.out), repair.MaxCandidates)]
 }
 
+// glance returns the sender's frame if several copies show it between them. That needs
+// no prediction, and takes a fraction of the time.
+func (s *Searcher) glance(copies []repair.Copy, m *Match, hints repair.Hints) []repair.Candidate {
+	if len(copies) < 2 || !m.Certain() {
+		return nil
+	}
+	found := s.blind.For(m.Layout).Glance(m.Layout.Profile(), s.withSender(copies, m), hints)
+	if len(found) == 0 || !m.fits(found[0].Frame) {
+		return nil
+	}
+	return found
+}
+
 // Expected returns the reading that history expected in the last search, whose match must
-// have been Found. It is valid until the next.
+// have been Found. It is empty if that needed no prediction, and valid until the next.
 func (s *Searcher) Expected() []byte { return s.decoder.expected }
 
 func rankOf(c repair.Candidate) int {

@@ -68,6 +68,27 @@ func TestCopiesHelpOneAnother(t *testing.T) {
 	}
 }
 
+func TestCopiesThatShowTheFrameBetweenThemNeedNoPrediction(t *testing.T) {
+	r, plain := newRig(t, frame.Lean, 40), 0
+	for range 100 {
+		sent := r.hear(r.hear(r.send(nil), span{10, 14}), span{30, 35})
+		m := r.match(sent)
+		if !r.recovers(sent, m, repair.Quick) {
+			t.Fatalf("%x was not recovered", sent.frame)
+		}
+		if len(r.searcher.Expected()) == 0 {
+			plain++
+			// Had the glance been wrong, history's own first guess would still be tried.
+			if !r.recovers(sent, m, repair.Full) {
+				t.Fatalf("Full leaves out %x", sent.frame)
+			}
+		}
+	}
+	if plain < 90 {
+		t.Errorf("%d%% needed no prediction", plain)
+	}
+}
+
 func TestScatteredBitsAreFoundWhereNothingShowsThem(t *testing.T) {
 	r := newRig(t, frame.Lean, 40)
 	got := r.share(100, func() *transmission {
@@ -114,7 +135,7 @@ func TestCandidatesAreTheSendersIntactFramesAndNoneComesTwice(t *testing.T) {
 				}
 				var all [][]byte
 				for _, effort := range []repair.Effort{repair.Quick, repair.Deep} {
-					for _, c := range r.searcher.decoder.candidates(sent.copies, m, r.hints.DamagePrior.Shares(), effort) {
+					for _, c := range r.searcher.decoder.candidates(sent.copies, m, r.hints.DamagePrior.Shares(), effort, true) {
 						l := r.layout
 						if !l.Intact(c.Frame) || l.Addr(c.Frame) != m.Addr || l.Counter(c.Frame) != m.FCnt&0xff {
 							t.Fatalf("%s, %d bytes: %x is not a frame of the sender's", p, n, c.Frame)

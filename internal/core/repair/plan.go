@@ -46,12 +46,20 @@ func (s *search) follow(effort Effort, work int) (least float32) {
 	return s.least - usualGain
 }
 
-func (s *search) quick() {
-	least := s.follow(Quick, quickWork)
+// glance is the start of quick: it only chooses among the copies' own bits.
+func (s *search) glance() (least float32) {
+	least = s.follow(Quick, quickWork)
 	s.splice(quickSplices)
 	if len(s.copies) > 1 && !s.done() {
 		s.viewGroup()
 		s.allSwaps(-2)
+	}
+	return least
+}
+
+func (s *search) quick() {
+	least := s.glance()
+	if len(s.copies) > 1 && !s.done() {
 		s.within(quickWork*2/3, func() { s.swapsAndBurst(0, false) })
 		if !s.likely {
 			s.within(quickWork/2, func() { s.swapsAndBurst(least, true) })

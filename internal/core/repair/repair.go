@@ -101,6 +101,23 @@ func (s *Solver) Candidates(p frame.Profile, copies []Copy, hints Hints, effort 
 		s.search.full(effort)
 		best = s.search.best(plans[effort].candidates)
 	}
+	return s.give(best)
+}
+
+// Glance returns one candidate if the copies' own bits make a frame that is all but
+// sure, and otherwise none. It takes a few microseconds. The result is valid until the next call.
+func (s *Solver) Glance(p frame.Profile, copies []Copy, hints Hints) []Candidate {
+	if !s.begin(p, copies, hints) {
+		return nil
+	}
+	s.search.glance()
+	if !s.search.sure {
+		return nil
+	}
+	return s.give(s.search.best(1))
+}
+
+func (s *Solver) give(best []offer) []Candidate {
 	s.out = s.out[:0]
 	for i, o := range best {
 		data := s.search.offered[o.slot].appendBytes(s.frames[i][:0], s.search.layout.Size())

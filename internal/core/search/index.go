@@ -53,13 +53,14 @@ type serial uint32
 type index struct {
 	ring []*Copy
 	// Copies before `old` are forgotten. Each sweep has seen those before its mark.
-	old, next    serial
-	marks        [len(sweeps)]serial
-	count        int
-	crowd, limit int
+	old, next       serial
+	marks, warmedAt [len(sweeps)]serial
+	count           int
+	crowd, limit    int
 	// A cell holds some bits of a band's hash above its copy's place in the ring.
 	cells   []uint32
 	warmed  uint32 // keeps reads that only fill the cache
+	warmer  warmer
 	found   []*Copy
 	dropped func() // a search, with the copy that stood for it
 }
@@ -98,6 +99,10 @@ func (x *index) forget(now time.Duration) {
 			*mark = x.old
 		}
 		for ; *mark != x.next; *mark++ {
+			if *mark%warmBatch == 0 && x.warmedAt[i] != *mark {
+				x.warmedAt[i] = *mark
+				x.warm(*mark)
+			}
 			c := x.ring[x.place(*mark)]
 			if c == nil {
 				continue
@@ -118,6 +123,13 @@ func (x *index) forget(now time.Duration) {
 		}
 	}
 	x.old = x.marks[len(sweeps)-1]
+}
+
+func (x *index) warm(from serial) {
+	for n := range serial(warmBatch) {
+		x.warmer.add(x.at(from + n))
+	}
+	x.warmer.read(false)
 }
 
 // add stores c, and returns the copies that it may be a sibling of. They are

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -11,13 +12,20 @@ import (
 // a clean copy was on its way, and the rest are repeated as siblings come. That
 // is worth it while there is CPU to spare. A pool that is pressed has its leaders
 // keep each copy back until its siblings have come, and searches it once.
+//
+// It tries a short wait first, which saves three quarters of what the long one does.
+var siblingWaits = [...]time.Duration{0, 100 * time.Millisecond, patience}
+
 const (
 	weighEvery = 100 * time.Millisecond
-	// The shares of the workers' time at which a pool becomes pressed, and stops.
-	// Waiting saves about two fifths, so one change seldom brings on the other.
-	pressedAbove, easyBelow = 0.85, 0.5
-	// pressedFor is the least time for which it lasts.
-	pressedFor = 2 * time.Second
+	// The shares of the workers' time at which a pool takes the next wait, and the one before.
+	// A step saves a third at most, so one change seldom brings on the other.
+	pressedAbove, easyBelow = 0.85, 0.55
+	// A wait has tryFor to show that it is enough, and lasts for pressedFor at least.
+	tryFor, pressedFor = 500 * time.Millisecond, 2 * time.Second
+	// Before a pool takes cores from the reports, it does without the foreign copies
+	// that are alone at their address. They cost ten times as much for each reading as the rest.
+	lateAfter = overdueAfter / 4
 	// overdueAfter outlasts the rush after a failover, and leaves time for a copy's verdict.
 	overdueAfter = timing.SearchOverdue
 	// A pool that is still further behind will have to shed searches. So it leaves out the
@@ -27,18 +35,20 @@ const (
 
 // load follows how hard the workers are driven. Their waits for a core count as work.
 type load struct {
-	pressed, overdue, swamped atomic.Bool
+	step                   atomic.Int32 // in siblingWaits
+	late, overdue, swamped atomic.Bool
 
 	// The pool's lock guards these.
-	worked    time.Duration // since weighedAt
-	weighedAt time.Duration
-	share     float64
-	until     time.Duration
-	behind    time.Duration // the wait for a Quick search
+	worked          time.Duration // since weighedAt
+	weighedAt       time.Duration
+	share           float64
+	raisedAt, until time.Duration
+	behind          time.Duration // the wait for a Quick search
 }
 
 func (l *load) lag(behind time.Duration) {
 	l.behind = behind
+	set(&l.late, behind > lateAfter)
 	set(&l.overdue, behind > overdueAfter)
 	set(&l.swamped, behind > swampedAfter)
 }
@@ -55,14 +65,33 @@ func (l *load) weigh(now time.Duration, workers int, busy bool) {
 		l.share = (l.share + l.worked.Seconds()/elapsed.Seconds()/float64(workers)) / 2
 		l.worked, l.weighedAt = 0, now
 	}
-	if busy || l.share > pressedAbove || l.share > easyBelow && now < l.until {
-		l.until = now + pressedFor
+	const last = int32(len(siblingWaits) - 1)
+	switch step := l.step.Load(); {
+	case step < last && busy:
+		l.step.Store(last)
+	case step < last && l.share > pressedAbove && now >= l.raisedAt+tryFor:
+		l.step.Store(step + 1)
+		l.raisedAt = now
+	case busy || l.share > easyBelow:
+	case step > 0 && now >= l.until:
+		l.step.Store(step - 1)
+		l.until = now + tryFor
+		return
+	default:
+		return
 	}
-	set(&l.pressed, now < l.until)
+	l.until = now + pressedFor
+}
+
+func (l *load) pressed() bool { return l.step.Load() > 0 }
+
+// Pace returns what the pool asks of leaders.
+func (p *Pool) Pace() shard.Pace {
+	return shard.Pace{Wait: siblingWaits[p.load.step.Load()], Choosy: p.load.late.Load()}
 }
 
 // Pressed reports whether the search is short of CPU.
-func (p *Pool) Pressed() bool { return p.load.pressed.Load() }
+func (p *Pool) Pressed() bool { return p.load.pressed() }
 
 // Overdue reports whether even the cheapest searches are falling behind. They give more
 // readings for their time than further reports would, so they should then have more cores.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
 )
 
 func TestAPoolIsPressedWhileItsWorkersAreShortOfTime(t *testing.T) {
@@ -86,4 +87,45 @@ func TestASwampedPoolSpendsItsTimeOnCopiesThatShowAMeter(t *testing.T) {
 			t.Errorf("missed %d of the last %d, and shed %d", len(missed), len(named), r.dropped)
 		}
 	})
+}
+
+func TestAPoolTriesTheShortWaitFirstUnlessItsNodeIsBusy(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		r.locked(func() { r.cost["quick"] = time.Millisecond })
+		var waits []time.Duration
+		play := func(perSecond int, d time.Duration) {
+			for range d / (100 * time.Millisecond) {
+				for range perSecond / 10 * nodes {
+					r.hear(1, r.garble(r.send(frame.Lean), 10, 12))
+				}
+				r.wait(100 * time.Millisecond)
+				waits = slices.Compact(append(waits, r.pools[0].Pace().Wait))
+			}
+		}
+		play(1200, 2*time.Second)
+		play(100, 5*time.Second)
+		r.busy.Store(true)
+		play(100, time.Second)
+		const short, long = 100 * time.Millisecond, shard.SiblingsCome
+		if want := []time.Duration{0, short, long, short, 0, long}; !slices.Equal(waits, want) {
+			t.Errorf("it asked for waits of %v, want %v", waits, want)
+		}
+	})
+}
+
+func TestAPressedPoolSearchesLastWhereHistoryKnowsNoSender(t *testing.T) {
+	for _, predicts := range []bool{false, true} {
+		run(t, func(t *testing.T, r *rig) {
+			r.busy.Store(true)
+			r.predicts.Store(predicts)
+			r.wait(100 * time.Millisecond)
+			sent := r.send(frame.Lean)
+			heard, began := r.hear(1, r.misaddressed(sent, 1)), time.Now()
+			r.wait(time.Second)
+			r.recovered(t, sent, heard)
+			if took := r.delivered[string(sent)].Sub(began); took >= shard.SiblingsCome != predicts {
+				t.Errorf("with history %t, a copy at no meter's address took %v", predicts, took)
+			}
+		})
+	}
 }

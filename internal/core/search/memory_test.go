@@ -41,7 +41,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	pool, work := newPool(search.Config{
 		Format: format, Shards: shards, Node: 1, Workers: 1,
 		Try: func(int, *control.Candidates, func([]byte)) {}, Resolve: func(int, *control.Resolution) {},
-		Seek: func(*control.Stray) {}, SeekElsewhere: func(*control.Stray) {},
+		Seek: func(*control.Stray) bool { return false }, Predicts: func() bool { return false }, SeekElsewhere: func(*control.Stray) {},
 		Gatherer: func(uint64) uint32 { return 1 }, Busy: func() bool { return false },
 		Searched: func(string, time.Duration) {}, Dropped: func() {},
 	})

@@ -77,8 +77,11 @@ type Config struct {
 	Gatherer  func(channel uint64) uint32
 	SendStray func(to uint32, stray *control.Stray)
 	// Seek looks a copy up in this node's index of senders, and refers it to their
-	// shards. SeekElsewhere has other nodes do so, if they may know more.
-	Seek, SeekElsewhere func(stray *control.Stray)
+	// shards, if it finds any. SeekElsewhere has other nodes do so, if they may know more.
+	Seek          func(stray *control.Stray) (referred bool)
+	SeekElsewhere func(stray *control.Stray)
+	// Predicts reports whether any readings have proved predictable.
+	Predicts func() bool
 	// Arrivals, if set, knows the frames delivered lately. Refer passes a copy to the shard of its Sender.
 	Arrivals *shard.Arrivals
 	Refer    func(stray *control.Stray)
@@ -237,6 +240,12 @@ func (p *Pool) readInbox(now time.Duration) {
 	before := p.index.count
 	p.index.forget(now)
 	for i, c := range arrivals {
+		if i%warmBatch == 0 {
+			for _, next := range arrivals[i:min(i+warmBatch, len(arrivals))] {
+				p.index.warmer.add(next)
+			}
+			p.index.warmer.read(true)
+		}
 		c.arrived = now
 		if c.finding() == nil {
 			p.place(c, now)

@@ -36,14 +36,22 @@ func (q *queue) peek(now time.Duration) (t serial, late time.Duration, ok bool) 
 	return serial(item.serial), late, q.head != q.tail && late >= 0
 }
 
-// drop removes the first serial.
-func (q *queue) drop() { q.head++ }
+// drop removes the first serial, and now and then warms the copies that follow it.
+func (q *queue) drop(x *index) {
+	q.head++
+	if q.head%warmBatch == 0 {
+		for n := range min(warmBatch, q.tail-q.head) {
+			x.warmer.add(x.at(serial(q.at(q.head + n).serial)))
+		}
+		x.warmer.read(true)
+	}
+}
 
 // due removes the serials that are due, and yields the copies that x still has.
 func (q *queue) due(now time.Duration, x *index) func(func(*Copy) bool) {
 	return func(yield func(*Copy) bool) {
 		for t, _, ok := q.peek(now); ok; t, _, ok = q.peek(now) {
-			q.drop()
+			q.drop(x)
 			if x.at(t) != nil && !yield(x.at(t)) {
 				return
 			}

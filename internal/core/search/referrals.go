@@ -49,20 +49,32 @@ func (t *task) noteSenders(g *group, pressed bool) {
 }
 
 // identify looks for the sender of w.copies, unless that is certain already.
-func (w *Worker) identify() {
+// It reports whether it has referred one of them.
+func (w *Worker) identify() (referred bool) {
 	if w.match.Certain() {
-		return
+		return false
 	}
 	if len(w.senders) > 0 {
-		if better := w.picker.Pick(*w.match, w.copies, w.senders); better.Likeness > w.match.Likeness {
-			w.match = &better
+		pick := w.picker.Pick
+		if w.sparing {
+			pick = w.picker.PickNear
+		}
+		if better := pick(*w.match, w.copies, w.senders); better.Likeness > w.match.Likeness {
+			w.match = new(better)
 		}
 	}
 	if !w.match.Certain() {
 		for _, c := range w.unsought {
-			w.cfg.Seek(c.stray())
+			referred = w.cfg.Seek(c.stray()) || referred
 		}
 	}
+	return referred
+}
+
+// historyKnowsBetter reports whether history would probably have known the sender, were the
+// copies a meter's. It cannot know one at an address whose meters are all unpredictable.
+func (w *Worker) historyKnowsBetter() bool {
+	return len(w.senders) > 0 || w.cfg.Predicts() && !slices.ContainsFunc(w.voters, func(c *Copy) bool { return c.Suspect != nil && c.showsMeter() })
 }
 
 var noMatch = new(infer.Match)

@@ -34,8 +34,8 @@ type rig struct {
 	pools [nodes]*search.Pool
 	began time.Time
 	// cost is how long each search holds its worker, by effort.
-	cost map[string]time.Duration
-	busy atomic.Bool
+	cost           map[string]time.Duration
+	busy, predicts atomic.Bool
 
 	mu        sync.Mutex
 	gatherer  uint32
@@ -107,7 +107,7 @@ func (r *rig) locked(f func()) {
 func (r *rig) config(node uint32) search.Config {
 	return search.Config{
 		Format: format, Shards: shards, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Busy: r.busy.Load,
-		Seek: func(*control.Stray) {}, SeekElsewhere: func(*control.Stray) {},
+		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load, SeekElsewhere: func(*control.Stray) {},
 		Gatherer: func(uint64) (to uint32) {
 			r.locked(func() { to = r.gatherer + 1 })
 			return to

@@ -18,9 +18,12 @@ type lane int
 
 const (
 	quickLane lane = iota
-	goodLane       // Full searches that succeed often
-	poorLane       // those on one copy with few checks
-	faintLane      // and those from no known meter, which are mostly noise
+	// blindLane has the Quick searches that were put off, since history knew no sender.
+	// A referral makes most of them needless, and the rest seldom succeed.
+	blindLane
+	goodLane  // Full searches that succeed often
+	poorLane  // those on one copy with few checks
+	faintLane // and those from no known meter, which are mostly noise
 	// eagerLane runs a few of those searches without waiting. Most would prove
 	// needless, so they are rationed: a quiet node is prompt, and a busy one
 	// wastes little.
@@ -33,6 +36,7 @@ var lanes = [laneCount]struct {
 	wait, maxLate time.Duration
 }{
 	quickLane: {repair.Quick, 0, maxQuickLate},
+	blindLane: {repair.Quick, patience, maxQuickLate},
 	goodLane:  {repair.Full, patience, maxLate},
 	poorLane:  {repair.Full, patience, maxLate},
 	faintLane: {repair.Full, patience, maxLate},
@@ -57,6 +61,7 @@ const (
 // job is one search of a group.
 type job struct {
 	copy   *Copy // of the group
+	lane   lane
 	effort repair.Effort
 	due    time.Duration
 }
@@ -107,7 +112,7 @@ func (s *schedule) after(j job, likely bool, now time.Duration) {
 	if !strong {
 		price = leanEagerPrice
 	}
-	if named && !likely && g.fulls < maxFulls-1 && !s.load.pressed.Load() && s.eager.AllowN(instant(now), price) {
+	if named && !likely && g.fulls < maxFulls-1 && !s.load.pressed() && s.eager.AllowN(instant(now), price) {
 		s.add(g, eagerLane, now)
 	}
 }
@@ -130,7 +135,7 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 		for t, late, ok := s.queues[l].peek(now); ok; t, late, ok = s.queues[l].peek(now) {
 			c := s.index.at(t)
 			if c == nil {
-				s.queues[l].drop()
+				s.queues[l].drop(s.index)
 				continue
 			}
 			// An eager search that is late is in another lane too.
@@ -140,18 +145,18 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 			if wanted && late <= lanes[l].maxLate && rationed && !s.eager.AllowN(instant(now), 1) {
 				break
 			}
-			s.queues[l].drop()
+			s.queues[l].drop(s.index)
 			c.queued &^= 1 << l
 			if wanted && late > lanes[l].maxLate {
 				s.cfg.Dropped()
 			} else if wanted {
 				if effort == repair.Full {
 					g.fulls, g.news = g.fulls+1, false
-					if !s.load.pressed.Load() && slices.ContainsFunc(g.copies, (*Copy).spare) {
+					if !s.load.pressed() && slices.ContainsFunc(g.copies, (*Copy).spare) {
 						effort = repair.Deep
 					}
 				}
-				return job{copy: c, effort: effort, due: now - late}, true
+				return job{copy: c, lane: l, effort: effort, due: now - late}, true
 			}
 		}
 	}

@@ -15,10 +15,12 @@ type task struct {
 	prior    *repair.DamagePrior
 	blind    bool // it is worth a search with no sender
 	referred bool
+	sparing  bool         // the pool is pressed, and this is the group's first look
 	match    *infer.Match // the search may better it
 	senders  []infer.Sender
 	unsought []*Copy // those not yet looked up in the index of senders
 	voters   []*Copy
+	putOff   bool // once done: it only looked for the sender
 	likely   bool // once done: it gave a candidate that will probably hold
 }
 
@@ -31,6 +33,7 @@ func (p *Pool) prepare(t *task, j job) {
 	t.job, t.prior = j, g.prior
 	t.match, t.blind, t.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
 	if j.effort == repair.Quick {
+		t.sparing = j.lane == quickLane && p.Pressed()
 		t.noteSenders(g, p.Pressed())
 	}
 	t.voters = slices.DeleteFunc(append(t.voters, g.copies...), func(c *Copy) bool { return !c.votes })
@@ -57,9 +60,9 @@ func (h *hand) at(n int) *task { return &h.tasks[(h.first+n)%handSize] }
 
 func (h *hand) left() int { return h.held - h.done }
 
-// lag returns how long the next task has waited, if it is a Quick one.
+// lag returns how long the next task has waited, if it is of the first lane.
 func (h *hand) lag(now time.Duration) time.Duration {
-	if t := h.at(h.done); h.left() > 0 && t.effort == repair.Quick {
+	if t := h.at(h.done); h.left() > 0 && t.lane == quickLane {
 		return now - t.due
 	}
 	return 0

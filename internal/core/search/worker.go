@@ -102,7 +102,9 @@ func (w *Worker) giveBack() (some bool) {
 		if t.match.Found() {
 			g.match = betterMatch(g.match, t.match)
 		}
-		if t.effort == repair.Quick && g.worthSearching() {
+		if t.putOff {
+			w.schedule.add(g, blindLane, w.now())
+		} else if t.effort == repair.Quick && g.worthSearching() {
 			w.schedule.after(t.job, t.likely, w.now())
 			if !t.likely && !w.Pressed() {
 				w.sendEarly(g)
@@ -122,9 +124,10 @@ func (w *Worker) search(t serial, effort repair.Effort) (likely bool) {
 		w.copies = append(w.copies, c.forRepair(layout))
 	}
 	if effort == repair.Quick {
-		w.identify()
+		referred := w.identify()
+		w.putOff = w.lane == quickLane && !w.match.Found() && (referred || w.sparing && w.historyKnowsBetter())
 	}
-	if !w.blind && !identified(w.match, w.referred) {
+	if w.putOff || !w.blind && !identified(w.match, w.referred) {
 		return false
 	}
 	if w.match.Certain() {

@@ -30,6 +30,13 @@ type unknown struct {
 	row       row     // of likeliest
 }
 
+// unexplained is a damaged report that is to be held.
+type unexplained struct {
+	report Report
+	layout *frame.Layout
+	addr   frame.NwkAddr
+}
+
 // Admit takes reports that lie end to end. It answers once those that it
 // did not refuse are stored.
 func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
@@ -60,6 +67,7 @@ func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
 		}
 	}
 	clear(l.unknown)
+	l.holdUnexplained()
 	if len(refused) == count {
 		l.answer(Answer{To: id, Refused: refused})
 		return
@@ -93,7 +101,7 @@ func (l *Leader) sort(index int, r Report) api.RefusalReason {
 		return taken
 	}
 	// Copies outstay their charge only while commits are slow.
-	if !l.room.Allows(r.Station(), l.MaxHeld) || l.heldCount() >= l.MaxHeld {
+	if !l.room.Allows(r.Station(), l.MaxHeld) || l.heldCount()+len(l.unexplained) >= l.MaxHeld {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	l.room.Charge(r.Station())
@@ -101,12 +109,22 @@ func (l *Leader) sort(index int, r Report) api.RefusalReason {
 		l.judge(r, &f)
 		return taken
 	}
-	reason := api.Reason_REASON_NOISE
-	if l.registered(nwkAddr) && (layout.Profile() == frame.Plain || l.state.totals.sessions < l.SparseBelow || !l.Noise(r, layout)) {
-		reason = api.Reason_REASON_TOO_DAMAGED
-	}
-	l.hold(r, reason)
+	l.unexplained = append(l.unexplained, unexplained{r, layout, nwkAddr})
 	return taken
+}
+
+// holdUnexplained holds a batch's damaged reports, whose addresses it looks up together.
+func (l *Leader) holdUnexplained() {
+	l.warmMeters(len(l.unexplained), func(i int) frame.NwkAddr { return l.unexplained[i].addr })
+	for _, u := range l.unexplained {
+		reason := api.Reason_REASON_NOISE
+		if l.registered(u.addr) && (u.layout.Profile() == frame.Plain || l.state.totals.sessions < l.SparseBelow || !l.Noise(u.report, u.layout)) {
+			reason = api.Reason_REASON_TOO_DAMAGED
+		}
+		l.hold(u.report, reason)
+	}
+	clear(l.unexplained)
+	l.unexplained = l.unexplained[:0]
 }
 
 // hold stores a report whose verdict has the given reason if nothing explains it.

@@ -27,9 +27,9 @@ type Settings struct {
 	Noise func(Report, *frame.Layout) bool
 	// Models predict readings. Without them, no Suspect has Senders.
 	Models *history.Models
-	// Pressed, if it is set, reports whether the search is short of CPU.
-	Pressed func() bool
-	Burial  Burial
+	// Pace, if it is set, returns what the search asks for now.
+	Pace   func() Pace
+	Burial Burial
 	KeepSettings
 }
 
@@ -76,8 +76,9 @@ type Leader struct {
 	meters []verify.Meter
 
 	// Scratch for one batch.
-	unknown []unknown
-	addrs   []uint64
+	unknown     []unknown
+	unexplained []unexplained
+	addrs       []uint64
 }
 
 // NewLeader takes over a State that has applied every earlier entry, the last

@@ -18,7 +18,22 @@ const mostResumed = 2048
 // is looked up for it. By then a clean one has explained many, and the rest go to
 // the search together.
 
-func (l *Leader) pressed() bool { return l.Pressed != nil && l.Pressed() }
+// Pace is how a search that is short of CPU wants its copies. The zero value is all, at once.
+type Pace struct {
+	Wait time.Duration
+	// Choosy leaves out a copy that looks like noise and shows no prefix in use, unless
+	// another at its address is passed on.
+	Choosy bool
+}
+
+func (l *Leader) pace() Pace {
+	if l.Pace == nil {
+		return Pace{}
+	}
+	return l.Pace()
+}
+
+func (l *Leader) pressed() bool { return l.pace().Wait > 0 }
 
 // want has a suspect searched, now or later.
 func (l *Leader) want(s *Suspect) {
@@ -35,12 +50,13 @@ func (l *Leader) Postponing() bool { return len(l.postponed) > 0 }
 
 // resume passes on the copies that have waited, each with the others at its address.
 func (l *Leader) resume(clock time.Duration) {
-	for left := mostResumed; left > 0 && len(l.postponed) > 0 && clock-l.postponed[0].Since >= SiblingsCome; left-- {
+	pace := l.pace()
+	for left := mostResumed; left > 0 && len(l.postponed) > 0 && l.postponed[0].Since <= clock-pace.Wait; left-- {
 		if left%warmBatch == 0 {
-			l.warmSuspects(l.postponed[:min(warmBatch, len(l.postponed))])
+			l.warmSuspects(l.postponed[:min(warmBatch, len(l.postponed))], pace)
 		}
 		first := pop(&l.postponed)
-		if !first.waits() {
+		if !first.leads(pace) {
 			continue
 		}
 		l.search(first, nil)
@@ -53,11 +69,11 @@ func (l *Leader) resume(clock time.Duration) {
 }
 
 // warmSuspects reads what search will need, as warmOps does.
-func (l *Leader) warmSuspects(suspects []*Suspect) {
+func (l *Leader) warmSuspects(suspects []*Suspect, pace Pace) {
 	var space [warmBatch]*Suspect
 	waiting := space[:0]
 	for _, s := range suspects {
-		if s.waits() {
+		if s.leads(pace) {
 			waiting = append(waiting, s)
 		}
 	}
@@ -67,10 +83,21 @@ func (l *Leader) warmSuspects(suspects []*Suspect) {
 			l.state.warmed++
 		}
 	}
+	var hashSpace [2 * warmBatch]uint64
+	hashes := hashSpace[:0]
+	for _, s := range waiting {
+		hashes = appendArrivalHashes(hashes, s.Report.Frame())
+	}
+	l.state.warmed += l.state.arrivals.warm(hashes)
+	l.warmMeters(len(waiting), func(i int) frame.NwkAddr { return waiting[i].addr })
+}
+
+// warmMeters reads the sessions at some addresses, under every prefix in use.
+func (l *Leader) warmMeters(count int, addr func(int) frame.NwkAddr) {
 	l.addrs = l.addrs[:0]
 	for prefix, sessions := range &l.state.prefixes {
-		for i := 0; sessions > 0 && i < len(waiting); i++ {
-			l.addrs = append(l.addrs, uint64(waiting[i].addr.WithPrefix(prefix)))
+		for i := 0; sessions > 0 && i < count; i++ {
+			l.addrs = append(l.addrs, uint64(addr(i).WithPrefix(prefix)))
 		}
 	}
 	l.state.warmed += l.state.sessions.warm(l.addrs)
@@ -78,15 +105,22 @@ func (l *Leader) warmSuspects(suspects []*Suspect) {
 
 func (s *Suspect) waits() bool { return s.postponed && s.Finding() == nil }
 
+// leads reports whether a suspect is passed on for its own sake.
+func (s *Suspect) leads(pace Pace) bool { return s.waits() && !(pace.Choosy && s.faint) }
+
 // search looks up what the search needs of the meters at a suspect's address,
 // unless that has just been done for a neighbour there.
 func (l *Leader) search(s, neighbour *Suspect) {
 	layout, size := s.Report.Layout(l.state.format), len(s.Report.Frame())
 	s.postponed, s.Spare = false, l.Budget.Spare()
+	l.out.Suspects = append(l.out.Suspects, s)
+	if _, delivered := l.state.arrivals.Sender(layout, s.Report.Frame()); delivered {
+		return // the search will only pass it on
+	}
 	if s.reason == api.Reason_REASON_NOISE {
 		s.Foreign = l.registered(s.addr) || l.Noise(s.Report, layout) // if registered, it has failed the test already
 	}
-	if neighbour != nil && len(neighbour.Report.Frame()) == size {
+	if neighbour != nil && neighbour.Senders != nil && len(neighbour.Report.Frame()) == size {
 		s.Senders = neighbour.Senders
 	} else {
 		s.Senders = l.sendersAt(s.addr, size)
@@ -94,14 +128,13 @@ func (l *Leader) search(s, neighbour *Suspect) {
 	if !s.Foreign {
 		s.Counters = l.countersAt(layout, s.addr)
 	}
-	l.out.Suspects = append(l.out.Suspects, s)
 }
 
-// hopeless reports whether neither end of a copy is a meter's. Most noise is like that.
-// It is held all the same, since a few real copies are too, and their siblings may explain them.
-func (l *Leader) hopeless(h *Held, layout *frame.Layout) bool {
-	data := h.Report.Frame()
-	return h.reason == api.Reason_REASON_NOISE && !l.showsPrefix(layout, data) && !l.registered(layout.NwkAddr(data))
+// faint reports whether a copy looks like noise, and its end is no meter's. If its address is
+// none either, it is hopeless, as most noise is. It is held all the same, since a few
+// real copies are too, and their siblings may explain them.
+func (l *Leader) faint(h *Held, layout *frame.Layout) bool {
+	return h.reason == api.Reason_REASON_NOISE && !l.showsPrefix(layout, h.Report.Frame())
 }
 
 // showsPrefix reports whether the bits of an address prefix that only damage at a

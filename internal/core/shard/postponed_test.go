@@ -3,12 +3,13 @@ package shard
 import (
 	"testing"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 )
 
 func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	r := newRig(t)
-	r.leader.Pressed = func() bool { return true }
+	r.leader.Pace = func() Pace { return Pace{Wait: SiblingsCome} }
 	lucky, unlucky := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.put(lucky)
 	r.put(unlucky)
@@ -30,5 +31,30 @@ func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	r.wait(SiblingsCome)
 	if len(r.suspects) != 2 || r.leader.Postponing() || r.verdictOf(foreign) != nil {
 		t.Errorf("%d copies were searched in the end, and the foreign one has the verdict %v", len(r.suspects), r.verdictOf(foreign))
+	}
+}
+
+func TestAChoosySearchGetsWhatLooksLikeNoiseOnlyBesideABetterCopy(t *testing.T) {
+	r := newRig(t)
+	r.leader.Pace = func() Pace { return Pace{Wait: SiblingsCome, Choosy: true} }
+	r.leader.SparseBelow = 0
+	r.leader.Noise = func(heard Report, l *frame.Layout) bool { return !r.leader.showsPrefix(l, heard.Frame()) }
+	alone, lucky, paired := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0), newMeter(3, frame.Lean, 0)
+	var faint []*api.Report
+	for _, m := range []meter{alone, lucky, paired} {
+		r.put(m)
+		heard := r.heard(m, 0, 0)
+		heard.Frame[len(heard.Frame)-1] ^= 0xff
+		r.offer(heard)
+		faint = append(faint, heard)
+	}
+	r.offer(damaged(r.heard(paired, 0, 0)))
+	r.wait(2 * SiblingsCome)
+	if len(r.suspects) != 2 || r.suspects[0].addr != paired.session.Addr.NwkAddr() || r.suspects[1].addr != r.suspects[0].addr {
+		t.Fatalf("%d copies were searched, want the pair", len(r.suspects))
+	}
+	r.offer(r.heard(lucky, 0, 0))
+	if r.verdictOf(faint[0]) != nil || r.verdictOf(faint[1]) == nil {
+		t.Errorf("the copy with no sibling has the verdict %v, and the one with a clean one %v", r.verdictOf(faint[0]), r.verdictOf(faint[1]))
 	}
 }

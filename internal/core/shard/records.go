@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -25,6 +26,8 @@ type Finding struct {
 
 // Append appends the finding's stored form.
 func (f *Finding) Append(dst []byte) []byte {
+	const fixed = 23
+	dst = slices.Grow(dst, fixed+len(f.Frame)+len(f.Repeat))
 	dst = le.AppendUint64(append(dst, byte(f.Reason)), f.EUI)
 	dst = le.AppendUint32(le.AppendUint64(dst, f.Session), f.FCnt)
 	return appendSmall(appendSmall(dst, f.Frame), f.Repeat)

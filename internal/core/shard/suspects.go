@@ -34,9 +34,9 @@ type Suspect struct {
 	Senders []infer.Sender
 	finding atomic.Pointer[[]byte]
 
-	addr      frame.NwkAddr
-	postponed bool
-	next      *Suspect // in its suspectIndex
+	addr             frame.NwkAddr
+	postponed, faint bool
+	next             *Suspect // in its suspectIndex
 }
 
 // Finding returns the encoded finding once the leader has found the copy's
@@ -60,10 +60,11 @@ func (l *Leader) watch(h *Held) {
 		return
 	}
 	repairable := layout.Profile() != frame.Plain && !h.intact()
-	if repairable && l.pressed() && l.hopeless(h, layout) {
+	addr, faint := layout.NwkAddr(data), repairable && l.pressed() && l.faint(h, layout)
+	if faint && !l.registered(addr) {
 		return
 	}
-	s := &Suspect{Held: h, addr: layout.NwkAddr(data)}
+	s := &Suspect{Held: h, addr: addr, faint: faint}
 	l.suspects.add(s)
 	if repairable {
 		l.want(s)

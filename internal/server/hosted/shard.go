@@ -117,7 +117,7 @@ func (s *Shard) Lead() {
 	leader := shard.NewLeader(s.state, min(s.appliedAt, now-s.Replica.Quiet()), now, shard.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: cmp.Or(env.RecentBytes, recentBytes) / env.Shards,
 		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(),
-		Models: env.Historian.Models, Pressed: env.Pool.Pressed, Burial: env.Burial,
+		Models: env.Historian.Models, Pace: env.Pool.Pace, Burial: env.Burial,
 		KeepSettings: shard.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate/float64(env.Shards), leastRetryRate),
 			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },

@@ -38,6 +38,8 @@ type term struct {
 	unsent     [][]byte        // entries that the group has yet to take
 	sentAt     []time.Duration // of each entry that is not applied
 	diskFull   bool
+
+	heard, told control.Resolution // scratch
 }
 
 func (t *term) begin() {
@@ -78,9 +80,10 @@ func (t *term) serve(r routing.Request) {
 	case r.Kind == routing.Try:
 		t.try(now, r)
 	case r.Kind == routing.Resolve:
-		t.resolve(r)
-	case r.Kind == routing.Refer:
-		t.consider(r)
+		t.resolve(r.Body)
+		r.Reply(nil)
+	case r.Kind == routing.Notes:
+		t.takeNotes(r)
 	case r.Kind == routing.Execute:
 		t.execute(r)
 	default:
@@ -145,31 +148,43 @@ func (t *term) try(now time.Duration, r routing.Request) {
 	}
 }
 
-func (t *term) resolve(r routing.Request) {
-	var resolution control.Resolution
-	if resolution.UnmarshalVT(r.Body) == nil {
-		if finding, err := shard.ParseFinding(resolution.Finding); err == nil {
-			for _, number := range resolution.Held {
-				t.leader.Resolve(number, &finding)
-			}
+func (t *term) takeNotes(r routing.Request) {
+	for kind, body := range routing.EachNote(r.Body) {
+		switch kind {
+		case routing.Resolve:
+			t.resolve(body)
+		case routing.Refer:
+			t.consider(r.From, body)
 		}
 	}
 	r.Reply(nil)
 }
 
+func (t *term) resolve(body []byte) {
+	heard := &t.heard
+	*heard = control.Resolution{Held: heard.Held[:0], Finding: heard.Finding[:0]}
+	if heard.UnmarshalVT(body) == nil {
+		if finding, err := shard.ParseFinding(heard.Finding); err == nil {
+			for _, number := range heard.Held {
+				t.leader.Resolve(number, &finding)
+			}
+		}
+	}
+}
+
 // consider serves a referral.
-func (t *term) consider(r routing.Request) {
-	defer r.Reply(nil)
+func (t *term) consider(from uint32, body []byte) {
 	var stray control.Stray
-	if stray.UnmarshalVT(r.Body) != nil || int(stray.Shard) >= t.env.Shards {
+	if stray.UnmarshalVT(body) != nil || int(stray.Shard) >= t.env.Shards {
 		return
 	}
 	for report := range shard.Reports(stray.Report) {
 		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
 		if finding != nil {
-			t.env.Router.Resolve(int(stray.Shard), &control.Resolution{Held: []uint64{stray.Held}, Finding: finding.Append(nil)})
+			t.told.Held, t.told.Finding = append(t.told.Held[:0], stray.Held), finding.Append(t.told.Finding[:0])
+			t.env.Router.Resolve(int(stray.Shard), &t.told)
 		} else if len(senders) > 0 {
-			t.env.Pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: r.From, Referred: senders})
+			t.env.Pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: from, Referred: senders})
 		}
 	}
 }

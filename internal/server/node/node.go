@@ -128,7 +128,7 @@ func (n *Node) openFront() {
 		},
 	})
 	n.router = routing.New(routing.Config{
-		Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1,
+		Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1, Raised: n.layout.Raised,
 		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group) },
 	})
 	n.intake = intake.New(intake.Config{
@@ -148,7 +148,11 @@ func (n *Node) phases() pulse.Config {
 	return pulse.Config{
 		Process: n.Process, Period: n.Pulse, Strained: n.intake.Strained, Self: n.ID, Living: n.router.Living,
 		Answered: n.intake.Answered(), Beat: n.feeds.Beat, BeatEvery: feedserver.BeatEvery,
-		RoundTrip: n.mesh.RoundTrip, Gather: n.intake.Gather,
+		RoundTrip: n.mesh.RoundTrip,
+		Gather: func() {
+			n.intake.Gather()
+			n.router.SendNotes()
+		},
 		Tell: func(stamp []byte) { n.mesh.Broadcast(mesh.Gathered, stamp) },
 		Propose: func() {
 			n.router.Pulse()

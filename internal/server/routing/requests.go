@@ -45,16 +45,6 @@ func (r *Router) Try(number int, candidates *control.Candidates, done func(reply
 	r.send(number, Try, control.Encode(candidates), timing.Try, done)
 }
 
-// Resolve tells a shard what some of its copies were.
-func (r *Router) Resolve(number int, resolution *control.Resolution) {
-	r.send(number, Resolve, control.Encode(resolution), timing.Hold, func([]byte, bool) {})
-}
-
-// Refer asks a shard whether one of its meters sent a copy.
-func (r *Router) Refer(number int, stray *control.Stray) {
-	r.send(number, Refer, control.Encode(stray), timing.Hold, func([]byte, bool) {})
-}
-
 // Execute runs a command through a group's log. Its errors are gRPC statuses.
 func (r *Router) Execute(ctx context.Context, group int, command *control.Command) (*control.Result, error) {
 	if err := ctx.Err(); err != nil {

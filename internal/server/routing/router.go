@@ -21,7 +21,8 @@ const (
 	Try                     // control.Candidates; the reply is a finding, or empty
 	Resolve                 // control.Resolution; the reply is empty
 	Execute                 // control.Command; the reply is a control.Result
-	Refer                   // control.Stray; the reply is empty
+	Refer                   // control.Stray, only as a note
+	Notes                   // several of Resolve and Refer; the reply is empty
 )
 
 // On the mesh, little-endian:
@@ -40,13 +41,16 @@ type Config struct {
 	Groups  int
 	// Accept gives a request to this node's replica of a group, and reports false if it cannot.
 	Accept func(r Request, group int) bool
+	// Raised reports whether every node knows the second level.
+	Raised func() bool
 }
 
 // Router is safe for concurrent use.
 type Router struct {
 	*View
-	cfg  Config
-	ways []route.Ways // by group; scratch for pulse
+	cfg   Config
+	ways  []route.Ways // by group; scratch for pulse
+	notes []notes      // by group
 
 	mu   sync.Mutex
 	core *route.Router[call]
@@ -64,7 +68,7 @@ type call struct {
 func New(cfg Config) *Router {
 	return &Router{
 		View: newView(cfg.Self, cfg.Groups, cfg.Mesh), cfg: cfg,
-		ways: make([]route.Ways, cfg.Groups), core: route.NewRouter[call](cfg.Process.Uint64() >> 1),
+		ways: make([]route.Ways, cfg.Groups), notes: make([]notes, cfg.Groups), core: route.NewRouter[call](cfg.Process.Uint64() >> 1),
 	}
 }
 

@@ -9,15 +9,17 @@ import (
 )
 
 // Seek looks a copy up in this node's index of senders, and refers it to the
-// shard of each meter that may have sent it.
-func (s *Searcher) Seek(stray *control.Stray) {
+// shard of each meter that may have sent it. It reports whether there were any.
+func (s *Searcher) Seek(stray *control.Stray) (referred bool) {
 	lengths := s.node.Intake.Lengths()
 	for r := range shard.Reports(stray.Report) {
 		for _, addr := range search.Addresses(s.node.Historian.Index, lengths, r.Frame()) {
 			stray.Sender = uint32(addr)
 			s.refer(stray)
+			referred = true
 		}
 	}
+	return referred
 }
 
 func (s *Searcher) refer(stray *control.Stray) {

@@ -59,7 +59,8 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		Now:      func() time.Duration { return n.now },
 		Searched: func(effort string, _ time.Duration) { n.late = effort != "quick" },
 		Gatherer: func(uint64) uint32 { return self }, SeekElsewhere: func(*control.Stray) {},
-		Busy: func() bool { return false }, Wake: func() {}, Dropped: func() {},
+		Predicts: func() bool { return n.history.predicts },
+		Busy:     func() bool { return false }, Wake: func() {}, Dropped: func() {},
 	})
 	n.pool.SetHints(repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix})
 	n.worker = n.pool.NewWorker()
@@ -240,12 +241,14 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 	})
 }
 
-func (n *node) seek(stray *control.Stray) {
+func (n *node) seek(stray *control.Stray) (referred bool) {
 	n.history.batch.Flush()
 	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, shard.Report(stray.Report).Frame()) {
 		stray.Sender = uint32(addr)
 		n.sendReferral(stray)
+		referred = true
 	}
+	return referred
 }
 
 func (n *node) sendReferral(stray *control.Stray) {
