@@ -8,7 +8,7 @@ With such links between all nodes and one paused for 6 s, a shard's verdicts too
 | cause | how it showed | change |
 |---|---|---|
 | Voters campaign 100 ms apart, which is less than a round trip, so they split the vote again and again | In the simulation the first seeds took up to 9.6 s. With the change, 900 runs took at most 7.9 s | Two that grant each other a pre-vote know it. A fixed one gives way, once a term |
-| Admission allowed 0.5 s of work in flight, and an acknowledgement takes two round trips | The limit fed on its own refusals | It grows with the least round trip of the last second. A queue does not raise that |
+| Admission allowed 0.5 s of work in flight, and an acknowledgement takes two round trips | The limit fed on its own refusals | It grows with the least round trip of the last second. A queue on the link does not raise that, but [a lack of CPU did](level-past-the-limit.md) |
 | A node that came back never counted as alive | Its pings were behind megabytes of entries on a new connection, which was dropped every 2 s for lack of them | Any bytes repeat the last ping |
 | A new leader handed over by preference 1 s later | Two elections in a row: 8.7 s on separate machines | While commits are slow it first leads for 6 s |
 | The one link that was left stalled for 1.7 s, when the third node returned | Both ends retransmitted megabytes, probably because the catch-up overflowed the emulated link. The leader stepped down: 9.7 s | A leader whose commits were slow already waits 2 s |

@@ -78,6 +78,8 @@ Two comparisons in turn show a gain; both include other work of the same days:
 | The busy machine, 1M meters, 75,000 a second: bc3c2d2 once, and the last row's program twice | 92.2%, 46,000 refused | 92.2% and 93.1%, 27,000 and 13,000 refused |
 | An idle machine, 3M meters, 90,000 a second: e0e434d and 65b321f, three runs each | 76.0 to 92.3%, 16,000 to 77,000 refused | 90.2 to 92.9%, 0 to 170 refused, failover 1.0 to 1.4 s |
 
+[level-past-the-limit.md](level-past-the-limit.md) has since bounded the search's share, and has stations choose whole transmissions.
+
 ## Left
 
 - After an overload, backlog drains at about half of the rate for live reports: `TestOverload` took 102 s for it. Backlog is admitted only
