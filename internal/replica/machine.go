@@ -13,14 +13,8 @@ import (
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
-const (
-	// MaxEntry is the largest proposal.
-	MaxEntry = consensus.MaxEntry
-	// MaxMessage is the largest message that a Host sends.
-	MaxMessage = MaxEntry + 1<<20
-	// MaxVoters is the most replicas of a group that vote. Further members are learners.
-	MaxVoters = consensus.MaxVoters
-)
+// MaxEntry is the largest proposal.
+const MaxEntry = consensus.MaxEntry
 
 // Status is a group's state as this node's replica sees it. Its slices are read-only.
 type Status = consensus.Status

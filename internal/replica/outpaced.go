@@ -12,13 +12,6 @@ import (
 // serve the consumers then, so its feeds and checkpoints can wait. Its log cannot:
 // if another node fails, every verdict that is owed waits until that has caught up.
 
-const (
-	// logFirstAfter is the age of the log's oldest unsynced record at which other writes wait.
-	logFirstAfter = 700 * time.Millisecond
-	// hushFor is how long they wait after a change of leader: an election and the verdicts that it held up.
-	hushFor = 8 * time.Second
-)
-
 // pace decides when the log has the disk to itself.
 type pace struct {
 	// unsettled says that some group's leader has changed since the last tick.
@@ -32,7 +25,7 @@ func (h *Host) tickPace() {
 	outpaced := h.slow.Load() && h.shedding.Load()
 	h.log.Stretch(outpaced)
 	if p.unsettled.Swap(false) {
-		p.hushEnds = now + hushFor
+		p.hushEnds = now + timing.Hush
 		h.log.Hurry()
 	}
 	hushed := outpaced && now < p.hushEnds
@@ -40,7 +33,7 @@ func (h *Host) tickPace() {
 	p.hushed.Store(hushed)
 	// To hold other writes is no help to a log that has no room, or to a group that is waiting for them.
 	log := h.log.Stats()
-	logFirst := hushed || outpaced && log.UnsyncedFor >= logFirstAfter
+	logFirst := hushed || outpaced && log.UnsyncedFor >= timing.LogFirst
 	h.gate.Hold(logFirst && log.Stalled == nil && !slices.ContainsFunc(h.inOrder(), (*Group).blocked))
 }
 

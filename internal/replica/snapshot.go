@@ -60,9 +60,7 @@ func (w world) SendSnapshot(to NodeID, offer consensus.Message) {
 	life := w.life
 	w.tasks.Go(func() {
 		err := w.sendSnapshot(life, to, offer)
-		if err == nil {
-			w.host.snapshotsSent.Add(1)
-		} else if life.Err() == nil && !errors.Is(err, errRefused) {
+		if err != nil && life.Err() == nil && !errors.Is(err, errRefused) {
 			w.logger.Warn("a snapshot did not get through", "to", to, "error", err)
 		}
 		_ = w.call(func() { // a group that has stopped needs no report

@@ -56,14 +56,6 @@ func (t Trace) Gap(fcnt uint32) int {
 	return int(uint16(fcnt)-binary.LittleEndian.Uint16(t)+lateCounters) - lateCounters
 }
 
-// Rebase carries the trace into a new session, whose next reading is expected at
-// counter next.
-func (t Trace) Rebase(next uint32) {
-	if t.Known() {
-		binary.LittleEndian.PutUint16(t, uint16(next-1))
-	}
-}
-
 // Push records a delivered reading. It changes nothing, and returns false, if
 // the trace holds a later one or is for another length.
 func (t Trace) Push(fcnt uint32, reading []byte) bool {

@@ -64,19 +64,6 @@ func TestTraceIgnoresLateReadingsAndOtherLengths(t *testing.T) {
 	}
 }
 
-func TestTraceOutlastsASession(t *testing.T) {
-	trace := make(Trace, TraceSize(1))
-	trace.Rebase(7)
-	if !bytes.Equal(trace, make(Trace, TraceSize(1))) {
-		t.Errorf("an empty trace became %x", trace)
-	}
-	trace.Push(900, []byte{1})
-	trace.Rebase(0)
-	if trace.Gap(0) != 1 || !trace.Push(0, []byte{2}) {
-		t.Error("the new session's first reading was refused")
-	}
-}
-
 // The layout is stored, so it must not change.
 func TestTraceFormat(t *testing.T) {
 	trace := make(Trace, TraceSize(9))

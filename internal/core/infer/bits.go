@@ -9,10 +9,7 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-const (
-	maxWords = (frame.MaxSize + 7) / 8
-	maxBits  = 64 * maxWords
-)
+const maxWords = (frame.MaxSize + 7) / 8
 
 // A bitset is a frame, a set of its bits or a set of cells, as little-endian words.
 type bitset [maxWords]uint64

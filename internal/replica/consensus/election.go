@@ -16,7 +16,6 @@ type election struct {
 	ledTerm     uint64 // the last in which a leader was known
 	quietUntil  ticks  // no Hello before this, while a chosen successor is elected
 	failures    int    // campaigns since there was a leader
-	elections   uint64
 	// grants holds the votes of the present round, which Raft sees only once they suffice.
 	grants map[NodeID]Trust
 	// blanks lists the blank voters of that round. Only the first is among the grants.
@@ -115,7 +114,6 @@ func (c *Core) openBallot() {
 	}
 	c.campaignAt = c.now + c.jitter(electionAfter)<<min(c.failures, 2)
 	c.failures++
-	c.elections++
 }
 
 func (c *Core) onVoteRequest(from NodeID, m *Message) {

@@ -33,8 +33,6 @@ type Status struct {
 	Waiting string
 	// Vouchable means that the group waits, and that a Vouch to the replicas in reach would end that.
 	Vouchable bool
-	// Elections counts this replica's campaigns since it started.
-	Elections uint64
 }
 
 // Leader returns the known leader, or 0, and whether the machine leads.
@@ -49,7 +47,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.applied.Index,
 		LastIndex: last.Index, LastTerm: last.Term, Lineage: Lineage(c.Term),
-		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Elections: c.elections, Vouchable: c.vouchable(),
+		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Vouchable: c.vouchable(),
 		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && len(m.all) > 0 && !m.has(c.opts.ID)),
 	}
 	s.Outpaced = c.outpaced()
