@@ -50,6 +50,8 @@ type Config struct {
 	Arrivals  *shard.Arrivals
 	Historian *historian.Historian
 	Metrics   *metrics.Node
+	// Strained reports whether reports are queueing at the node.
+	Strained func() bool
 }
 
 // env is what all of a node's replicas share. None knows of another.

@@ -83,6 +83,7 @@ func (n *Node) Open() (err error) {
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, Memory: n.Memory, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
 		Burial: n.Burial,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
+		Strained: n.intake.Strained,
 	}, replica.Config{Transport: transport{n.mesh, n.Network}, Marks: n.Marks, DiskBytes: n.LogSizedFor})
 	if err != nil {
 		return err

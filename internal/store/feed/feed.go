@@ -29,6 +29,8 @@ type Options struct {
 	// Packing, if set, compresses what is written while Packs holds. It is needed to read that back.
 	Packing Packing
 	Packs   func() bool
+	// Hurried, if set, reports whether the node is so short of CPU that packing should wait.
+	Hurried func() bool
 }
 
 // Files are written past the page cache, so the feed batches its own writes,
@@ -55,6 +57,8 @@ type Feed struct {
 
 	scrubbed uint64 // the block at which Scrub goes on
 
+	unpacked []postponed // oldest first. It belongs to the writer, and to Reset, which stops that.
+
 	// replacing keeps a Reset apart from the mending of a block, and resets counts them.
 	replacing loop.Lock
 	resets    atomic.Uint64
@@ -73,7 +77,7 @@ type Feed struct {
 	writeErr     error  // why it is stuck, if it is
 	oldest       uint64 // the first offset of block oldestOf-1, as last read
 	oldestOf     uint64
-	sending      int // images on their way out, which Trim must not outrun
+	sending      int // images on their way out, and a segment being packed, which Trim must not outrun
 	closed       bool
 	doubted      map[uint64]doubt // the first blocks of the segments that Mend should check
 	lostBefore   uint64           // the end of the newest damaged segment that no replica has
@@ -93,6 +97,9 @@ func New(dir string, o Options) *Feed {
 	o.Gate = cmp.Or(o.Gate, vfs.NewGate(o.Process, func() bool { return false }))
 	if o.Packs == nil {
 		o.Packs = func() bool { return o.Packing != nil }
+	}
+	if o.Hurried == nil {
+		o.Hurried = func() bool { return false }
 	}
 	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes)}, replacing: loop.NewLock(1), doubted: map[uint64]doubt{}}
 	f.files.sizes.reset()
@@ -178,13 +185,20 @@ func (f *Feed) write() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for f.worthWriting() {
+		from := f.written
 		f.mu.Unlock()
 		f.Gate.Enter() // the blocks that are sealed meanwhile go in the same write
+		pack := f.Packs() && !f.postpones(from)
 		f.mu.Lock()
-		pack := f.Packs()
 		number, blocks := f.nextWrite(pack)
 		f.mu.Unlock()
-		err := f.files.write(number, blocks, pack)
+		err := f.files.overwritePlain(from, blocks[from-number:], pack)
+		if err == nil {
+			err = f.files.write(number, blocks, pack)
+		}
+		if err == nil {
+			f.catchUp(number + uint64(len(blocks)))
+		}
 		f.Gate.Leave()
 		if err != nil {
 			loop.Sleep(context.Background(), f.Process, 100*time.Millisecond)
@@ -252,6 +266,7 @@ func (f *Feed) Reset() error {
 		f.changed.Wait(f.Process, &f.mu)
 	}
 	f.closed, f.checkpointed, f.writeErr, f.lostBefore = closed, 0, nil, 0
+	f.unpacked = nil
 	clear(f.doubted)
 	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))

@@ -102,14 +102,18 @@ func (d files) roomAfter(number uint64) int { return int(d.segmentBlocks - numbe
 func (d files) write(number uint64, blocks []block, pack bool) error {
 	start, end := number-number%d.segmentBlocks, number+uint64(len(blocks))
 	from, to := number+(d.packBlocks()-number%d.packBlocks())%d.packBlocks(), end-end%d.packBlocks()
-	err := errNotPacked
-	if pack && from < to {
+	if !pack || from >= to {
+		from, to = end, end
+	}
+	err := d.writePlain(number, blocks[:from-number])
+	if err == nil && from < to {
 		err = d.writePacks(from, blocks[from-number:to-number])
 	}
 	if errors.Is(err, errNotPacked) {
-		err = d.writePlain(number, blocks)
-	} else if err == nil {
-		err = errors.Join(d.writePlain(number, blocks[:from-number]), d.writePlain(to, blocks[to-number:]))
+		to, err = from, nil
+	}
+	if err == nil {
+		err = d.writePlain(to, blocks[to-number:])
 	}
 	if err == nil && end == start+d.segmentBlocks {
 		err = d.syncSegment(start)
@@ -125,6 +129,13 @@ func (d files) writePlain(number uint64, blocks []block) error {
 	if len(blocks) == 0 {
 		return nil
 	}
+	if err := d.retirePacks(number, blocks); err != nil {
+		return err
+	}
+	return d.writeBlocks(number, blocks)
+}
+
+func (d files) writeBlocks(number uint64, blocks []block) error {
 	buffers := make([][]byte, len(blocks))
 	for i, b := range blocks {
 		buffers[i] = b
@@ -167,6 +178,13 @@ func (w *window) block(number uint64) block {
 		return nil
 	}
 	return w.blocks[(number-w.first)*blockBytes:][:blockBytes]
+}
+
+// endAt leaves out the blocks from a number on.
+func (w *window) endAt(number uint64) {
+	if w.block(number) != nil {
+		w.blocks = w.blocks[:(number-w.first)*blockBytes]
+	}
 }
 
 // reserve empties the window, and returns its memory.

@@ -235,7 +235,7 @@ func (f *Feed) receiveBlocks(r io.Reader, from, to uint64) (holes []uint64, err 
 				return nil, err
 			}
 		}
-		if err := f.files.write(from, blocks, pack); err != nil {
+		if err := errors.Join(f.files.overwritePlain(from, blocks, pack), f.files.write(from, blocks, pack)); err != nil {
 			return nil, err
 		}
 		from += uint64(len(blocks))

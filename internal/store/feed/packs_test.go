@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -76,6 +77,8 @@ func TestACheckpointSurvivesALossOfPowerAtEveryOperation(t *testing.T) {
 		simulate(t, seed, func(p loop.Process, random *rand.Rand) {
 			t, d := seeded(seed), fake.New(seed)
 			f := packedOn(d, p)
+			hurried := func() bool { return seed%2 == 1 && random.IntN(2) == 0 }
+			f.Hurried = hurried
 			saved, needed := checkpoint(t, f), uint64(0)
 			d.Delay = func(fake.Op, int) time.Duration { return time.Duration(random.IntN(3)) }
 			d.Fault = func(op fake.Op, _ string) error {
@@ -109,7 +112,7 @@ func TestACheckpointSurvivesALossOfPowerAtEveryOperation(t *testing.T) {
 					f.Close()
 					f = packedOn(d, p)
 					packs := random.IntN(5) > 0
-					f.Packs = func() bool { return packs }
+					f.Packs, f.Hurried = func() bool { return packs }, hurried
 					restart(t, f, saved, needed)
 				}
 			}
@@ -158,6 +161,81 @@ func TestFullSegmentsAreLeftPackedAndCountedSo(t *testing.T) {
 		if used := uint64(d.Used()); used > most || used < most-smallSegment*blockBytes/4 {
 			t.Errorf("a trim to %d bytes left %d", most, used)
 		}
+	}
+}
+
+func TestSegmentsWrittenInAHurryArePackedLater(t *testing.T) {
+	simulate(t, 1, func(p loop.Process, _ *rand.Rand) {
+		t, d, hurried, slow := seeded(1), fake.New(1), true, false
+		f := packedOn(d, p)
+		f.Hurried, f.Gate = func() bool { return hurried }, vfs.NewGate(p, func() bool { return slow })
+		// plainAfter appends so many segments, and counts the full ones that have a plain file.
+		plainAfter := func(segments uint64) (plain int) {
+			for end := f.sealed + segments*smallSegment; f.sealed < end; {
+				fill(f, 1)
+				p.Wait(context.Background(), nil, time.Millisecond)
+			}
+			expect(t, f, 0, f.End())
+			for segment := range f.written / smallSegment {
+				if _, err := f.FS.Stat(f.files.path(segment)); err == nil {
+					plain++
+				}
+			}
+			return plain
+		}
+		check := func(when string, got, want int) {
+			if got != want {
+				t.Fatalf("%s, %d segments are plain, not %d", when, got, want)
+			}
+		}
+		check("in a hurry", plainAfter(5), 5)
+		slow = true
+		check("on a slow disk", plainAfter(2), 5)
+		hurried, slow = false, false
+		check("soon after", plainAfter(2), 3)
+		check("later", plainAfter(3), 0)
+		hurried = true
+		plainAfter(2)
+		hurried = false
+		p.Wait(context.Background(), nil, 2*packWithin)
+		check("too late", plainAfter(2), 2)
+		f.Close()
+	})
+}
+
+// After an accepted loss, a restart does not replay the records that followed its checkpoint.
+func TestBlocksFromBeforeACrashNeverShowThroughOthers(t *testing.T) {
+	for seed := range uint64(200) {
+		simulate(t, seed, func(p loop.Process, random *rand.Rand) {
+			t, d, want := seeded(seed), fake.New(seed), [][]byte{}
+			saved := checkpoint(t, packedOn(d, p))
+			for life := range uint64(6) {
+				f, hurried := packedOn(d, p), random.IntN(2) == 0
+				f.Hurried = func() bool { return hurried }
+				restart(t, f, saved, 0)
+				want = want[:f.End()]
+				for range random.IntN(150) {
+					want = append(want, bytes.Repeat(binary.LittleEndian.AppendUint64(nil, life<<32|f.End()), 500))
+					f.Append(want[len(want)-1])
+					f.Publish()
+					p.Wait(context.Background(), nil, time.Millisecond)
+					if random.IntN(40) == 0 {
+						saved = checkpoint(t, f)
+					}
+				}
+				for reader, offset := f.NewReader(), uint64(0); offset < f.End(); {
+					run, err := reader.Read(offset)
+					must(t, err)
+					for at, got := range run.All() {
+						if !bytes.Equal(got, want[at]) {
+							t.Fatalf("record %d is %x, not %x", at, got[:8], want[at][:8])
+						}
+					}
+					offset = run.End
+				}
+				f.Close()
+			}
+		})
 	}
 }
 

@@ -135,14 +135,21 @@ func (r *Reader) read(number uint64) (block, error) {
 	if b := w.block(number); b != nil {
 		return b, nil
 	}
+	r.feed.mu.Lock()
+	written := r.feed.written
+	r.feed.mu.Unlock()
 	var err error
-	if r.patience == 0 {
+	load := func() {
 		err = files.read(number, w)
+		w.endAt(max(written, number+1)) // the rest of a pack may be from before a crash
+	}
+	if r.patience == 0 {
+		load()
 		return w.block(number), err
 	}
 	done := make(chan struct{})
 	r.feed.Process.Go(func() {
-		err = files.read(number, w)
+		load()
 		close(done)
 	})
 	if !r.feed.Process.Wait(context.Background(), done, r.patience) {
