@@ -39,16 +39,14 @@ func mendFeeds(ctx context.Context, set *Set) {
 	loop.Every(ctx, set.env.Process, mendEvery, func() {
 		for _, s := range set.Shards() {
 			at, failed := failedAt[s.number]
-			if !s.damaged() {
+			if !s.mender.damaged() {
 				delete(failedAt, s.number)
 				continue
 			}
 			if failed && set.env.Process.Now()-at < mendRetry {
 				continue
 			}
-			err := s.mend(ctx)
-			set.env.holes[s.number].Store(new(s.Readings.Holes()))
-			if err == nil {
+			if err := s.mender.mend(ctx); err == nil {
 				set.env.Logger.Warn("a feed was corrupt or missing, and has been mended from the other replicas", "shard", s.number)
 			} else {
 				failedAt[s.number] = set.env.Process.Now()
@@ -63,28 +61,13 @@ func mendFeeds(ctx context.Context, set *Set) {
 func damageAlerts(set *Set) (alerts []string) {
 	var numbers []int
 	for _, s := range set.Shards() {
-		if s.damaged() {
+		if s.mender.damaged() {
 			numbers = append(numbers, s.number)
-			alerts = append(alerts, s.holeAlert()...)
+			alerts = append(alerts, s.mender.holeAlert()...)
 		}
 	}
 	if numbers == nil {
 		return nil
 	}
 	return append(alerts, fmt.Sprintf("Feed or tombstone files of shards %v are corrupt or missing. Each bad block is fetched as soon as a replica that has it answers.", numbers))
-}
-
-// holeAlert names the first readings that could not be mended, of those that a consumer needs.
-func (s *Shard) holeAlert() []string {
-	holes, forks := s.env.holes[s.number].Load(), s.Readings.Numbered().Forks()
-	if holes == nil {
-		return nil
-	}
-	for _, hole := range *holes {
-		if hole.To > s.summary.Load().needed {
-			return []string{fmt.Sprintf("Consumers wait at the readings %d:%d-%d, which no replica that answers has whole. "+
-				"If all three answer, they are lost: pass them with `reweave consumers skip`.", s.number, forks.Offset(hole.From), forks.Offset(hole.To))}
-		}
-	}
-	return nil
 }

@@ -21,7 +21,6 @@ import (
 	"fernmoor.example/reweave/internal/server/metrics"
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
-	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -65,7 +64,6 @@ type env struct {
 	disk       atomic.Pointer[space.Disk]
 	fleet      fleet
 	risk       riskTotals
-	holes      []atomic.Pointer[[]feed.Hole] // by shard: the readings that its last mending left damaged
 
 	spare *vfs.Spare
 	// copyBytes is the most that a shard's checkpoint may write before it deletes as much.
@@ -73,7 +71,7 @@ type env struct {
 }
 
 func newEnv(cfg Config) *env {
-	env := &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1, holes: make([]atomic.Pointer[[]feed.Hole], cfg.Shards)}
+	env := &env{Config: cfg, ticketBase: cfg.Process.Uint64() >> 1}
 	env.disk.Store(&space.Disk{})
 	env.spare = vfs.NewSpare(cfg.FS, cfg.Process, filepath.Join(cfg.Dir, "spare"), func() bool {
 		return env.disk.Load().CrampedFor(uint64(env.copyBytes.Load()))

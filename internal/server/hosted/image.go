@@ -174,8 +174,7 @@ func (im *shardImage) Release(saved bool) {
 // Reset implements replica.Machine.
 func (s *Shard) Reset() error {
 	s.generation.Add(1)
-	s.lostBefore.Store(0)
-	s.keptLostBefore.Store(0)
+	s.mender.reset()
 	s.state, s.appliedAt = s.newState(), s.env.Process.Now()
 	s.summary.Store(&summary{})
 	defer s.renumber()
@@ -183,7 +182,7 @@ func (s *Shard) Reset() error {
 }
 
 // Exportable reports whether this replica is sure to have all that was acknowledged.
-func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.lacksReadings() }
+func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.mender.readings.lacking() }
 
 // Export writes a snapshot with no history.
 func (s *Shard) Export(ctx context.Context, w *bufio.Writer) error {

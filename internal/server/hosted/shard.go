@@ -35,10 +35,9 @@ type Shard struct {
 	*Group
 	Readings, Verdicts, kept *feed.Feed // safe for concurrent use
 	// generation changes whenever the feeds are emptied, which ends their streams.
-	generation     atomic.Uint64
-	summary        atomic.Pointer[summary]
-	lostBefore     atomic.Uint64 // no replica has the readings before this position, though they are needed
-	keptLostBefore atomic.Uint64 // the same for the kept frames
+	generation atomic.Uint64
+	summary    atomic.Pointer[summary]
+	mender     *mender
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
 	tables     *ledger.Ledger
@@ -70,6 +69,7 @@ func newShard(h *Group) *Shard {
 	s.state = s.newState()
 	s.budget = verify.NewBudget(h.env.Process.Now(), 0)
 	s.summary.Store(&summary{})
+	s.mender = newMender(s)
 	return s
 }
 
@@ -166,7 +166,7 @@ func (s *Shard) gatherKept(index *shard.KeptIndex, retry *shard.Retry) {
 	err := index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
 		run, err := reader.Read(offset)
 		return run.All(), err
-	}, s.keptLostBefore.Load())
+	}, s.mender.kept.lostBefore.Load())
 	// The leader asks again. Frames that expired meanwhile are no fault, and damage is mended.
 	s.env.Logger.Debug("read kept frames", "shard", s.number, "error", err)
 }

@@ -3,9 +3,7 @@ package hosted
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,74 +12,6 @@ import (
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/store/feed"
 )
-
-// A replica with a damaged feed goes on voting and leading, since its meters and
-// counters are still good. It fetches the bad blocks from the shard's other replicas.
-
-func (s *Shard) damaged() bool {
-	return s.Readings.Damaged() || s.Verdicts.Damaged() || s.kept.Damaged() || s.tombstones.Damaged() ||
-		s.summary.Load().current && (s.lacksReadings() || s.lacksKept())
-}
-
-// lacks reports whether records that are needed are missing from the start of a
-// feed, and another replica may have them.
-func lacks(f *feed.Feed, needed uint64, lostBefore *atomic.Uint64) bool {
-	oldest, err := f.Oldest()
-	return err == nil && oldest > needed && oldest != lostBefore.Load()
-}
-
-func (s *Shard) lacksReadings() bool {
-	return lacks(s.Readings, s.summary.Load().needed, &s.lostBefore)
-}
-
-func (s *Shard) lacksKept() bool {
-	return lacks(s.kept, s.summary.Load().kept.First, &s.keptLostBefore)
-}
-
-func (s *Shard) mend(ctx context.Context) error {
-	readings, verdicts, kept := s.fetcher(ctx, s.Readings), s.fetcher(ctx, s.Verdicts), s.fetcher(ctx, s.kept)
-	return errors.Join(s.Readings.Mend(readings), s.Verdicts.Mend(verdicts), s.kept.Mend(kept), s.mendTombstones(ctx),
-		s.extend(s.Readings, readings, s.lacksReadings, &s.lostBefore), s.extend(s.kept, kept, s.lacksKept, &s.keptLostBefore))
-}
-
-// extend fetches what a feed lacks at its start.
-func (s *Shard) extend(f *feed.Feed, fetch feed.Fetch, lacking func() bool, lostBefore *atomic.Uint64) error {
-	for s.summary.Load().current && lacking() {
-		err := f.Extend(fetch)
-		if errors.Is(err, feed.ErrExpired) {
-			oldest, _ := f.Oldest() // 0 gives up on nothing
-			lostBefore.Store(oldest)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// fetcher asks each of the other replicas in turn.
-func (s *Shard) fetcher(ctx context.Context, of *feed.Feed) feed.Fetch {
-	return func(first uint64, most int) ([]byte, error) {
-		self, others := s.siblings()
-		request := &control.BlocksRequest{Replica: self, Verdicts: of == s.Verdicts, Kept: of == s.kept, First: first, Most: uint32(most)}
-		failure, trimmed := errors.New("no other replica has answered"), 0
-		for _, id := range others {
-			blocks, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetBlocks, request)
-			switch status.Code(err) {
-			case codes.OK:
-				return blocks.Data, nil
-			case codes.OutOfRange:
-				trimmed++
-			case codes.DataLoss:
-				failure = fmt.Errorf("%w on node %d too, at block %d", feed.ErrCorrupt, id, first)
-			}
-		}
-		if trimmed > 0 && trimmed == len(others) {
-			return nil, feed.ErrExpired
-		}
-		return nil, failure
-	}
-}
 
 // siblings names this replica's history, and lists the other nodes that hold the shard or are about to.
 func (s *Shard) siblings() (self *control.Replica, others []uint32) {

@@ -2,7 +2,6 @@ package hosted
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,7 +11,6 @@ import (
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
-	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
 	"fernmoor.example/reweave/internal/store/archive"
 )
@@ -69,23 +67,6 @@ func (s *Shard) forgetRemoved(ctx context.Context, part, parts int) {
 	}
 	err := registry.Registry{Shards: env.Router.Shards().Under(ticket)}.Forget(ctx, struck)
 	env.Logger.Debug("looked for removed meters to forget", "shard", s.number, "sessions", len(struck), "error", err)
-}
-
-func (s *Shard) mendTombstones(ctx context.Context) error {
-	return s.tombstones.Mend(s.env.FS, func(spills uint64) archive.Fetch {
-		return func(after *archive.Record) ([]byte, error) {
-			self, others := s.siblings()
-			request, failure := &control.TombstonesRequest{Replica: self, Spills: spills, After: after[:]}, errors.New("no other replica has given its tombstones")
-			for _, id := range others {
-				page, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetTombstones, request)
-				if err == nil {
-					return page.Data, nil
-				}
-				failure = errors.Join(failure, err)
-			}
-			return nil, failure
-		}
-	})
 }
 
 // Tombstones answers a replica whose archive is damaged.
