@@ -85,6 +85,11 @@ func (l *load) weigh(now time.Duration, workers int, busy bool) {
 
 func (l *load) pressed() bool { return l.step.Load() > 0 }
 
+// Short reports whether the short wait is not enough, so that the search does only what it must.
+func (p *Pool) Short() bool { return p.load.short() }
+
+func (l *load) short() bool { return int(l.step.Load()) == len(siblingWaits)-1 }
+
 // Pace returns what the pool asks of leaders.
 func (p *Pool) Pace() shard.Pace {
 	return shard.Pace{Wait: siblingWaits[p.load.step.Load()], Choosy: p.load.late.Load()}

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/repair"
 )
 
 // A group is first compared with the history of the meters at the addresses that
@@ -48,27 +49,31 @@ func (t *task) noteSenders(g *group, pressed bool) {
 	}
 }
 
-// identify looks for the sender of w.copies, unless that is certain already.
-// It reports whether it has referred one of them.
-func (w *Worker) identify() (referred bool) {
-	if w.match.Certain() {
+// identify looks for the sender of w.copies, in the cheapest ways first. It reports whether
+// to put the search off, since a referral may make it needless or it will probably fail.
+func (w *Worker) identify() (putOff bool) {
+	if w.pick(w.picker.PickNear) {
 		return false
 	}
-	if len(w.senders) > 0 {
-		pick := w.picker.Pick
-		if w.sparing {
-			pick = w.picker.PickNear
-		}
-		if better := pick(*w.match, w.copies, w.senders); better.Likeness > w.match.Likeness {
+	referred := false
+	for _, c := range w.unsought {
+		referred = w.cfg.Seek(c.stray()) || referred
+	}
+	if w.lane == quickLane && !w.match.Found() && (referred || w.Pressed() && w.historyKnowsBetter()) {
+		return true
+	}
+	w.pick(w.picker.Pick)
+	return false
+}
+
+// pick betters the match if it can, and reports whether that is then certain.
+func (w *Worker) pick(among func(infer.Match, []repair.Copy, []infer.Sender) infer.Match) bool {
+	if len(w.senders) > 0 && !w.match.Certain() {
+		if better := among(*w.match, w.copies, w.senders); better.Likeness > w.match.Likeness {
 			w.match = new(better)
 		}
 	}
-	if !w.match.Certain() {
-		for _, c := range w.unsought {
-			referred = w.cfg.Seek(c.stray()) || referred
-		}
-	}
-	return referred
+	return w.match.Certain()
 }
 
 // historyKnowsBetter reports whether history would probably have known the sender, were the

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -39,6 +40,7 @@ type rig struct {
 
 	mu        sync.Mutex
 	gatherer  uint32
+	senders   []infer.Sender // those at every address
 	leaders   [shards]*shard.Leader
 	meters    uint64
 	delivered map[string]time.Time
@@ -236,7 +238,7 @@ func (r *rig) hear(station uint64, data []byte) *held {
 		}, station, 0))
 		r.held = append(r.held, h)
 		for _, suspect := range r.commit(number).Suspects {
-			h.Suspect = suspect
+			h.Suspect, suspect.Senders = suspect, r.senders
 		}
 	})
 	if node := leaderOf(number); h.Suspect != nil {

@@ -24,6 +24,9 @@ const (
 	goodLane  // Full searches that succeed often
 	poorLane  // those on one copy with few checks
 	faintLane // and those from no known meter, which are mostly noise
+	// soonLane runs those with a known sender early, while CPU and tag trials allow. In a
+	// storm they find nearly one reading in a hundred, and so set the 99th percentile.
+	soonLane
 	// eagerLane runs a few of those searches without waiting. Most would prove
 	// needless, so they are rationed: a quiet node is prompt, and a busy one
 	// wastes little.
@@ -40,6 +43,7 @@ var lanes = [laneCount]struct {
 	goodLane:  {repair.Full, patience, maxLate},
 	poorLane:  {repair.Full, patience, maxLate},
 	faintLane: {repair.Full, patience, maxLate},
+	soonLane:  {repair.Full, 80 * time.Millisecond, maxLate},
 	eagerLane: {repair.Full, 20 * time.Millisecond, maxLate},
 }
 
@@ -112,8 +116,12 @@ func (s *schedule) after(j job, likely bool, now time.Duration) {
 	if !strong {
 		price = leanEagerPrice
 	}
-	if named && !likely && g.fulls < maxFulls-1 && !s.load.pressed() && s.eager.AllowN(instant(now), price) {
+	switch {
+	case !named || likely || g.fulls >= maxFulls-1:
+	case !s.load.pressed() && s.eager.AllowN(instant(now), price):
 		s.add(g, eagerLane, now)
+	case g.certain() && !s.load.short() && slices.ContainsFunc(g.copies, (*Copy).solvent):
+		s.add(g, soonLane, now)
 	}
 }
 
@@ -138,10 +146,10 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 				s.queues[l].drop(s.index)
 				continue
 			}
-			// An eager search that is late is in another lane too.
+			// An early search that is late is in another lane too.
 			g := c.group
 			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.fulls < maxFulls) &&
-				(l != eagerLane || late < patience)
+				(l < soonLane || late < patience)
 			if wanted && late <= lanes[l].maxLate && rationed && !s.eager.AllowN(instant(now), 1) {
 				break
 			}
@@ -169,6 +177,8 @@ func (c *Copy) showsMeter() bool {
 }
 
 func (c *Copy) spare() bool { return c.Suspect != nil && c.Suspect.Spare }
+
+func (c *Copy) solvent() bool { return c.Suspect != nil && c.Suspect.Solvent }
 
 // instant is the pool's clock in the form that a rate.Limiter takes.
 func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }

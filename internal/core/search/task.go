@@ -15,7 +15,6 @@ type task struct {
 	prior    *repair.DamagePrior
 	blind    bool // it is worth a search with no sender
 	referred bool
-	sparing  bool         // the pool is pressed, and this is the group's first look
 	match    *infer.Match // the search may better it
 	senders  []infer.Sender
 	unsought []*Copy // those not yet looked up in the index of senders
@@ -33,7 +32,6 @@ func (p *Pool) prepare(t *task, j job) {
 	t.job, t.prior = j, g.prior
 	t.match, t.blind, t.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
 	if j.effort == repair.Quick {
-		t.sparing = j.lane == quickLane && p.Pressed()
 		t.noteSenders(g, p.Pressed())
 	}
 	t.voters = slices.DeleteFunc(append(t.voters, g.copies...), func(c *Copy) bool { return !c.votes })

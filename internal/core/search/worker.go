@@ -124,8 +124,7 @@ func (w *Worker) search(t serial, effort repair.Effort) (likely bool) {
 		w.copies = append(w.copies, c.forRepair(layout))
 	}
 	if effort == repair.Quick {
-		referred := w.identify()
-		w.putOff = w.lane == quickLane && !w.match.Found() && (referred || w.sparing && w.historyKnowsBetter())
+		w.putOff = w.identify()
 	}
 	if w.putOff || !w.blind && !identified(w.match, w.referred) {
 		return false

@@ -106,13 +106,13 @@ func (l *Leader) warmMeters(count int, addr func(int) frame.NwkAddr) {
 func (s *Suspect) waits() bool { return s.postponed && s.Finding() == nil }
 
 // leads reports whether a suspect is passed on for its own sake.
-func (s *Suspect) leads(pace Pace) bool { return s.waits() && !(pace.Choosy && s.faint) }
+func (s *Suspect) leads(pace Pace) bool { return s.waits() && (!pace.Choosy || !s.faint) }
 
 // search looks up what the search needs of the meters at a suspect's address,
 // unless that has just been done for a neighbour there.
 func (l *Leader) search(s, neighbour *Suspect) {
 	layout, size := s.Report.Layout(l.state.format), len(s.Report.Frame())
-	s.postponed, s.Spare = false, l.Budget.Spare()
+	s.postponed, s.Spare, s.Solvent = false, l.Budget.Spare(), l.Budget.Solvent()
 	l.out.Suspects = append(l.out.Suspects, s)
 	if _, delivered := l.state.arrivals.Sender(layout, s.Report.Frame()); delivered {
 		return // the search will only pass it on

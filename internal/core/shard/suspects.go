@@ -26,8 +26,9 @@ type Suspect struct {
 	*Held
 	// Foreign says that it is too unlike the fleet's frames to be searched alone.
 	Foreign bool
-	// Spare says that the risk budget could afford the least likely candidates when it came.
-	Spare bool
+	// Spare says that the risk budget could afford the least likely candidates when it came,
+	// and Solvent that it was at least not low.
+	Spare, Solvent bool
 	// Counters are those of the meters at the address that it shows, unless it is Foreign.
 	Counters repair.Counters
 	// Senders are the meters there whose next reading can be predicted.

@@ -80,10 +80,13 @@ func (b *Budget) Totals() Totals { return b.totals }
 // Spare reports whether the searches' bucket can afford the least likely candidates: it is
 // not low, and spends under half of its income. So it still saves for a storm,
 // and in one they stop. It is as of the last frame that was tried.
-func (b *Budget) Spare() bool {
+func (b *Budget) Spare() bool { return b.Solvent() && b.tagged[searchBucket].spare > 0 }
+
+// Solvent reports whether the searches' bucket has at least what it opened with.
+func (b *Budget) Solvent() bool {
 	p := &b.tagged[searchBucket]
 	p.advance(b.tagged[cleanBucket].at)
-	return p.spare > 0 && p.level >= p.opening
+	return p.level >= p.opening
 }
 
 // Clean finds the sender of a copy that arrived intact: Window guesses on every

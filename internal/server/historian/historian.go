@@ -37,7 +37,7 @@ type Config struct {
 	Borrow func(context.Context) ([]byte, error)
 	// Workers is how many cores it may use while it is behind.
 	Workers int
-	// Busy reports whether the node needs its CPU for acknowledging reports.
+	// Busy reports whether the node needs its CPU for reports and searches. A refill then waits.
 	Busy   func() bool
 	Logger *slog.Logger
 }
@@ -86,10 +86,10 @@ func (h *Historian) attached() []*Queue {
 // Predicts reports whether any readings have proved predictable.
 func (h *Historian) Predicts() bool { return h.predicts.Load() }
 
-// Indexed returns how many replicas have all their senders in the index.
+// Indexed returns how many replicas have nearly all their senders in the index.
 func (h *Historian) Indexed() (replicas int) {
 	for _, q := range h.attached() {
-		if !q.refilling.Load() {
+		if q.covered() {
 			replicas++
 		}
 	}
@@ -97,7 +97,9 @@ func (h *Historian) Indexed() (replicas int) {
 }
 
 // Indexing reports whether some senders have yet to be entered in the index.
-func (h *Historian) Indexing() bool { return h.Predicts() && h.Indexed() < len(h.attached()) }
+func (h *Historian) Indexing() bool {
+	return h.Predicts() && slices.ContainsFunc(h.attached(), func(q *Queue) bool { return q.refilling.Load() })
+}
 
 // Run works until ctx ends.
 func (h *Historian) Run(ctx context.Context) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/shard"
 )
@@ -73,6 +74,35 @@ func TestAFullQueueNeverWaitsAndAsksForARefill(t *testing.T) {
 	}
 	if len(q.waiting.items) != maxLessons || !q.refilling.Load() {
 		t.Errorf("%d lessons wait, and refilling is %v", len(q.waiting.items), q.refilling.Load())
+	}
+}
+
+func TestAFewLostLessonsLeaveAReplicaIndexed(t *testing.T) {
+	state := shard.New(frame.Default(), nil, nil)
+	h, q := New(Config{}), NewQueue(func(visit func(*shard.State)) bool {
+		visit(state)
+		return true
+	})
+	h.predicts.Store(true)
+	h.Attach(q)
+	q.traces.Store(800)
+	learn := func(lessons uint64) func() {
+		return func() {
+			q.models.Store(nil) // so that none is skipped
+			for meter := range lessons {
+				q.Learn(lesson(meter))
+			}
+		}
+	}
+	for i, step := range []struct {
+		do       func()
+		indexed  int
+		indexing bool
+	}{{func() {}, 0, true}, {q.recallSome, 1, false}, {learn(maxLessons + 100), 1, true}, {learn(1), 0, true}, {q.recallSome, 1, false}} {
+		step.do()
+		if h.Indexed() != step.indexed || h.Indexing() != step.indexing {
+			t.Errorf("after step %d, %d replicas are indexed, and indexing is %t", i, h.Indexed(), h.Indexing())
+		}
 	}
 }
 

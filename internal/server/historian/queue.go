@@ -1,6 +1,7 @@
 package historian
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -26,11 +27,14 @@ type Queue struct {
 	sessions, traces atomic.Int64
 	// stale is set while a refill has yet to begin, and refilling until it has ended.
 	stale, refilling, recalling atomic.Bool
+	// missed is how many traces the index may lack until then.
+	missed atomic.Int64
 
 	// These belong to the state's goroutine.
-	place   shard.TracePlace
-	walking bool
-	seen    *shard.State
+	place    shard.TracePlace
+	walking  bool
+	makingUp int64 // what was missed before the walk
+	seen     *shard.State
 }
 
 // NewQueue returns an empty queue. Visit must run its argument soon, on the
@@ -59,7 +63,7 @@ func (q *Queue) Learn(l *shard.Lesson) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting.items) >= maxLessons {
-		q.refill()
+		q.miss(1)
 		return
 	}
 	kept := *l
@@ -79,10 +83,17 @@ func (q *Queue) swap(done *lessons) {
 }
 
 // refill has all the replica's traces entered in the index.
-func (q *Queue) refill() {
+func (q *Queue) refill() { q.miss(math.MaxInt32) }
+
+func (q *Queue) miss(traces int64) {
+	q.missed.Add(traces)
 	q.stale.Store(true)
 	q.refilling.Store(true)
 }
+
+// covered reports whether the index has seven in eight of the replica's traces. A few
+// lessons lost in a rush are no reason to have every other node look up its copies.
+func (q *Queue) covered() bool { return 8*q.missed.Load() <= q.traces.Load() }
 
 // recallSome asks for the next few traces of a refill. A walk that is under way
 // goes on to its end, so that frequent refills cannot starve the last traces.
@@ -94,10 +105,11 @@ func (q *Queue) recallSome() {
 		defer q.recalling.Store(false)
 		if !q.walking {
 			q.stale.Store(false)
-			q.place = shard.TracePlace{}
+			q.place, q.makingUp = shard.TracePlace{}, q.missed.Load()
 		}
 		q.walking = state.Recall(&q.place, recallAtOnce)
 		if !q.walking {
+			q.missed.Add(-q.makingUp)
 			q.refilling.Store(false)
 			if q.stale.Load() {
 				q.refilling.Store(true)

@@ -73,7 +73,8 @@ func (n *Node) Open() (err error) {
 	n.openFront()
 	others := &peers.Peers{Self: n.ID, Process: n.Process, Mesh: n.mesh, Router: n.router, Connect: n.Network.Peer}
 	models := historian.New(historian.Config{
-		FS: n.FS, Workers: n.SearchWorkers, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Busy: n.intake.Busy, Logger: n.Logger,
+		FS: n.FS, Workers: n.SearchWorkers, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
+		Busy: func() bool { return n.intake.Busy() || n.searcher.Pool().Short() },
 	})
 	n.searcher = searcher.New(
 		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},

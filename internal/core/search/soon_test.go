@@ -1,0 +1,48 @@
+package search_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/infer"
+)
+
+// steadySender returns a meter of a type whose readings never change, and its next frame.
+func (r *rig) steadySender(models *history.Models) (infer.Sender, []byte) {
+	kind, reading := history.Kind{Len: format.ReadingLen(), Port: 1}, r.random(format.ReadingLen())
+	trace := make(history.Trace, history.TraceSize(kind.Len))
+	trace.Push(0, reading)
+	models.Learn(kind, r.Uint64(), trace, 1, reading)
+	s := &frame.Session{Addr: hints.AddrBits | frame.DevAddr(r.Uint32N(1<<25)), Profile: frame.Lean, Usual: frame.Header{Port: 1}}
+	data, _, _ := format.Encode(nil, s, frame.Uplink{Header: s.Usual, FCnt: 1, Payload: reading})
+	return infer.Sender{Layout: layoutOf(data), Addr: s.Addr, Next: 1, Trace: trace, Model: models.For(kind, trace)}, data
+}
+
+func TestAKnownSenderGetsItsFullSearchSoonUnlessCPUIsShort(t *testing.T) {
+	const copies = 120 // four times the eager ration
+	for _, busy := range []bool{false, true} {
+		run(t, func(t *testing.T, r *rig) {
+			models := history.NewModels()
+			for range 100 {
+				r.steadySender(models)
+			}
+			models.Fit()
+			r.busy.Store(busy)
+			r.wait(100 * time.Millisecond)
+			r.busy.Store(false) // so that no ration holds them back
+			for range copies {
+				sender, data := r.steadySender(models)
+				r.locked(func() { r.senders = []infer.Sender{sender} })
+				r.hear(1, r.garble(data, 44, 53)) // more than the checks can mend
+			}
+			r.wait(200 * time.Millisecond)
+			r.locked(func() {
+				if fulls := r.searches["full"]; busy && fulls > 0 || !busy && fulls < copies*9/10 {
+					t.Errorf("after being busy %t, %d of %d had a Full search within 200 ms", busy, fulls, copies)
+				}
+			})
+		})
+	}
+}
