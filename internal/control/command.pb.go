@@ -815,7 +815,11 @@ type Rows struct {
 	// How long before they are due, in nanoseconds.
 	Early int64 `protobuf:"varint,2,opt,name=early,proto3" json:"early,omitempty"`
 	// If the shard then has so many tombstones in memory, and this is not 0, they go to its archive.
-	SpillAt       uint32 `protobuf:"varint,3,opt,name=spill_at,json=spillAt,proto3" json:"spill_at,omitempty"`
+	SpillAt uint32 `protobuf:"varint,3,opt,name=spill_at,json=spillAt,proto3" json:"spill_at,omitempty"`
+	// The sessions in these rows then move to the lowest free ones.
+	Moves []uint32 `protobuf:"varint,4,rep,packed,name=moves,proto3" json:"moves,omitempty"`
+	// The free rows at the end of the table are then dropped.
+	Shrink        bool `protobuf:"varint,5,opt,name=shrink,proto3" json:"shrink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +873,20 @@ func (x *Rows) GetSpillAt() uint32 {
 		return x.SpillAt
 	}
 	return 0
+}
+
+func (x *Rows) GetMoves() []uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *Rows) GetShrink() bool {
+	if x != nil {
+		return x.Shrink
+	}
+	return false
 }
 
 // Exhumed is what the leader has found in the archive about a command's sessions.
@@ -1521,11 +1539,13 @@ const file_command_proto_rawDesc = "" +
 	"\tkeep_type\x18\x03 \x03(\bR\bkeepType\x12\x1f\n" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
-	"\breplaces\x18\x05 \x03(\bR\breplaces\"K\n" +
+	"\breplaces\x18\x05 \x03(\bR\breplaces\"y\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04rows\x18\x01 \x03(\rR\x04rows\x12\x14\n" +
 	"\x05early\x18\x02 \x01(\x03R\x05early\x12\x19\n" +
-	"\bspill_at\x18\x03 \x01(\rR\aspillAt\"A\n" +
+	"\bspill_at\x18\x03 \x01(\rR\aspillAt\x12\x14\n" +
+	"\x05moves\x18\x04 \x03(\rR\x05moves\x12\x16\n" +
+	"\x06shrink\x18\x05 \x01(\bR\x06shrink\"A\n" +
 	"\aExhumed\x12\x16\n" +
 	"\x06spills\x18\x01 \x01(\x04R\x06spills\x12\x1e\n" +
 	"\n" +

@@ -74,7 +74,7 @@ func BenchmarkRejoins(b *testing.B) {
 					for eui := first; eui < min(first+4096, fleet); eui++ {
 						key := binary.LittleEndian.AppendUint64(make([]byte, 8, 16), random.Uint64())
 						// A shard has a 48th of a prefix's 2^25 addresses.
-						request.Meters = append(request.Meters, &api.Meter{DevEui: uint64(eui + 1), DevAddr: 48 * random.Uint32N(1<<25/48), NwkSKey: key, AppSKey: key})
+						request.Meters = append(request.Meters, &api.Meter{DevEui: uint64(eui + 1), DevAddr: 48 * random.Uint32N(1<<25/48), NwkSKey: key, AppSKey: key, Profile: api.Profile_PROFILE_LEAN, Fport: 1})
 					}
 					if _, err := g.PutMeters(b.Context(), request); err != nil {
 						b.Fatal(err)
@@ -90,8 +90,9 @@ func BenchmarkRejoins(b *testing.B) {
 				b.ReportMetric(perSecond, "meters/s")
 				b.ReportMetric(float64(files.reads-reads)/float64(*fleetSize), "reads/meter")
 				c.pass(b, 14*24*time.Hour)
-				for range 120 { // a sweep, with a checkpoint every 20 s
+				for range 240 { // eight sweeps, with a checkpoint every 20 s
 					c.pass(b, 20*time.Second)
+					c.states[0].Settle()
 					image := c.archives[0].Capture()
 					if err := image.Save(io.Discard); err != nil || image.Saved() != nil {
 						b.Fatal(err)

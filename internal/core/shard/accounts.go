@@ -294,8 +294,8 @@ func (s *State) heardClean(id uint64, fcnt uint32) {
 		}
 	}
 	n[noteStateAt] = noteTakenBack
-	if m := session(s.sessions.at(n.session())); m.id() == id && m[recoveriesAt] > 0 {
-		s.sessions.editVolatile(n.session())[recoveriesAt]--
+	if r := s.present(n.session()); s.holds(r, id) && s.sessions.at(r)[recoveriesAt] > 0 {
+		s.sessions.editVolatile(r)[recoveriesAt]--
 	}
 }
 

@@ -202,6 +202,7 @@ func (s *State) fits(p proof, layout *frame.Layout) bool {
 // Being one step of the log, this is what makes a delivery happen at most once.
 // The finding is valid until the next call.
 func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, rebuilt bool) Finding {
+	p.session = s.present(p.session)
 	m := session(s.sessions.at(p.session))
 	switch {
 	case m.is(flagEnded):

@@ -312,6 +312,7 @@ func (s *State) applyKept(body []byte) (ok bool) {
 		if c.short || !s.fits(p, layout) {
 			return false
 		}
+		p.session = s.present(p.session)
 		switch {
 		case !session(s.sessions.at(p.session)).usable():
 			return true
@@ -338,9 +339,9 @@ func (s *State) applyKept(body []byte) (ok bool) {
 	case keptCharges:
 		k.plainBuckets = append(k.plainBuckets, c.data...)
 	case keptDoubt:
-		k.doubt(row(c.u32()), c.u32(), s.clock)
+		k.doubt(s.present(row(c.u32())), c.u32(), s.clock)
 	case keptOwing:
-		k.prolongArrears(row(c.u32()), s.clock)
+		k.prolongArrears(s.present(row(c.u32())), s.clock)
 	default:
 		return false
 	}

@@ -87,6 +87,9 @@ func (s *State) endExpired() {
 		s.endSession(s.expiries[0].session)
 		s.expiries = s.expiries[1:]
 	}
+	if len(s.expiries) == 0 {
+		s.expiries = nil // or a whole fleet's would stay in memory
+	}
 }
 
 func (s *State) describe(refs []*control.SessionRef) *control.Result {

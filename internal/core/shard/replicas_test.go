@@ -276,7 +276,7 @@ func TestReplicasAgreeWhateverIsDoneInAnyOrder(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := &medley{
-				rig: (&rig{t: t, firstLevel: seed%3 == 0, spillAt: uint32(seed % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+				rig: (&rig{t: t, firstLevel: seed%3 == 0, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
 				steady: new(follower).reset(), restarted: new(follower).reset(),
 				registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
 			}

@@ -70,6 +70,8 @@ func (l *Leader) stepRetry(now time.Duration, work int) (used int) {
 	}
 	for r := k.retry; r != nil && r.gathered.Load() && used < work; r = k.retry {
 		switch {
+		case r.current != nil && l.state.hasMoved(r.current):
+			r.frames, r.current = append(r.current.frames, r.frames...), nil
 		case r.current != nil:
 			result, trials := r.current.settler.Step(now, work-used)
 			used += trials
@@ -194,6 +196,18 @@ func (l *Leader) newSettling(r *Retry, clock time.Duration) *settling {
 	return s
 }
 
+// hasMoved reports whether some session has left the row by which a settling knows it.
+func (s *State) hasMoved(one *settling) bool {
+	return slices.ContainsFunc(one.meters, func(c metersCopy) bool {
+		for i, p := range c.proofs {
+			if !s.holds(p.session, c.ids[i]) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func (l *Leader) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed bool) metersCopy {
 	s := metersCopy{meters: slices.Clone(l.metersAt(layout, addr, anyMeter))}
 	keys := slices.Clone(l.keys)
@@ -216,7 +230,7 @@ func (l *Leader) conclude(s *settling, result *verify.Settlement, why map[frame.
 		f, from := s.frames[proven.Frame], s.meters[proven.Frame]
 		p := from.proofs[proven.Meter]
 		p.fcnt, found[uint32(p.session)] = proven.FCnt, true
-		if m := session(l.state.sessions.at(p.session)); m.usable() && m.id() == from.ids[proven.Meter] {
+		if session(l.state.sessions.at(p.session)).usable() {
 			l.keptStep(keptDeliver, p.append(le.AppendUint64(nil, f.offset)), f.report)
 			plain = plain || f.report.Layout(l.state.format).Profile() == frame.Plain
 		}

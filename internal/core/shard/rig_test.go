@@ -33,6 +33,7 @@ type rig struct {
 	reports            uint64
 	archive            *archive.Archive // never saved
 	spillAt            uint32
+	spare              int
 	firstLevel         bool // its leaders do not raise the shard
 }
 
@@ -67,7 +68,7 @@ func (r *rig) elect() {
 func (r *rig) lead() {
 	r.state.SpillInto(r.archive)
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
-		KeepSettings: r.keepSettings(), Burial: Burial{SpillAt: r.spillAt},
+		KeepSettings: r.keepSettings(), Burial: Burial{SpillAt: r.spillAt, Spare: r.spare},
 		Budget: verify.NewBudget(r.now, 1000), MaxHeld: 1000,
 		Noise: func(Report, *frame.Layout) bool { return false },
 	})

@@ -41,6 +41,8 @@ const (
 	flagCounterUnknown = 1 << 4
 	// flagHeardEarlier says that a delivered counter has left the window.
 	flagHeardEarlier = 1 << 5
+	// flagMoved says that the row is only a signpost to its session's new one.
+	flagMoved = 1 << 6
 	// flagTwin says that another live session has its address and network key.
 	flagTwin = 1 << 7
 

@@ -34,6 +34,8 @@ type table struct {
 	stored  shape
 	changes changes // since the last image
 	unsaved unsaved
+	// truncated says that rows were dropped since the last image.
+	truncated bool
 	// index is open-addressed and at most 4/5 full. A cell is 0, or a row plus
 	// one under rowMask with bits of the key's hash above, which spare a probe
 	// most visits to rows of other keys.

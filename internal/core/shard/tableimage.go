@@ -30,6 +30,9 @@ type tableImage struct {
 
 func (t *table) capture() *tableImage {
 	im := &tableImage{of: t, stored: t.stored, rows: t.rows, chunks: slices.Clone(t.chunks), unsaved: &t.unsaved, kept: map[int][]byte{}}
+	if t.truncated { // a ledger can only add rows
+		t.unsaved, t.changes, t.truncated = unsaved{}, nil, false
+	}
 	t.unsaved.add(t.changes)
 	t.changes = newChanges(t.rows)
 	t.image.Store(im)

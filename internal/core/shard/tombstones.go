@@ -59,8 +59,10 @@ func (s session) endAt(clock time.Duration) {
 	sum := printOf(s.addr(), s.nwkSKey())
 	s.end()
 	copy(s[40:], sum[:])
-	le.PutUint64(s[46:], uint64(clock+KeepEnded))
+	s.setDue(clock + KeepEnded)
 }
+
+func (s session) setDue(clock time.Duration) { le.PutUint64(s[46:], uint64(clock)) }
 
 // isDue is never true of a session that ended at the first level, which has no key print.
 func (s session) isDue(clock time.Duration) bool {
@@ -104,13 +106,19 @@ func (s *State) hasClosed(r row, t tombstone) bool {
 	return m.bottom() >= t.next() && !s.gaps.anyBelow(r, t.next()) && (m.is(flagLastUsed) || !t.asSession().is(flagLastUsed))
 }
 
-// bury frees those of some rows that are due.
+// bury frees those of some rows that are due, and may give their memory back.
 func (s *State) bury(b *control.Rows) *control.Result {
 	for _, r := range b.GetRows() {
 		if int64(r) < int64(s.sessions.rows) && session(s.sessions.at(row(r))).isDue(s.clock+time.Duration(b.Early)) {
 			s.addTombstone(s.sessions.at(row(r)))
 			s.freeRow(row(r))
 		}
+	}
+	for _, r := range b.GetMoves() {
+		s.moveDown(row(r))
+	}
+	if b.GetShrink() {
+		s.shrink()
 	}
 	if most := int(b.GetSpillAt()); most > 0 && s.tombstones.used() >= most {
 		s.spill()
@@ -119,6 +127,9 @@ func (s *State) bury(b *control.Rows) *control.Result {
 }
 
 func (s *State) addTombstone(m session) {
+	if m.is(flagMoved) { // its session lives on
+		return
+	}
 	last := ShortID(m.id())
 	if m.is(flagLastUsed) {
 		last |= lastUsedBit
@@ -155,18 +166,22 @@ type Burial struct {
 	After, Sweep time.Duration
 	// SpillAt is how many tombstones go to the archive at once.
 	SpillAt uint32
+	// Spare is how many free rows are worth giving back. If it is 0, that depends on the table.
+	Spare int
 }
 
 // OrUsual fills in what is not set.
 func (b Burial) OrUsual() Burial {
-	return Burial{cmp.Or(b.After, KeepEnded), cmp.Or(b.Sweep, 10*time.Minute), cmp.Or(b.SpillAt, 1<<15)}
+	return Burial{cmp.Or(b.After, KeepEnded), cmp.Or(b.Sweep, 10*time.Minute), cmp.Or(b.SpillAt, 1<<15), b.Spare}
 }
 
 // buryDue is the leader's work, and not Apply's, because a proof names a row. The
 // leader proves nothing for a row that it sees ended, so no proof can follow the row's burial in the log.
 func (l *Leader) buryDue(clock time.Duration) {
 	s, burial := l.state, l.Burial.OrUsual()
-	if !s.modern() || uint64(s.sessions.used()) == s.totals.sessions {
+	spare := burial.spareRows(s.sessions)
+	sparse := s.sessions.free.count >= spare
+	if !s.modern() || uint64(s.sessions.used()) == s.totals.sessions && !sparse {
 		l.sweep.at = clock
 		return
 	}
@@ -174,16 +189,22 @@ func (l *Leader) buryDue(clock time.Duration) {
 	if rows <= 0 {
 		return
 	}
-	const perCommand = 1 << 16
+	const perCommand, movesPerCommand = 1 << 16, 1 << 12
 	bury := &control.Rows{Early: int64(KeepEnded - burial.After), SpillAt: burial.SpillAt}
-	for ; rows > 0 && len(bury.Rows) < perCommand; rows-- {
+	for ; rows > 0 && len(bury.Rows) < perCommand && len(bury.Moves) < movesPerCommand; rows-- {
 		l.sweep.next = (l.sweep.next + 1) % row(s.sessions.rows)
-		if session(s.sessions.at(l.sweep.next)).isDue(clock + time.Duration(bury.Early)) {
+		switch m := session(s.sessions.at(l.sweep.next)); {
+		case m.isDue(clock + time.Duration(bury.Early)):
 			bury.Rows = append(bury.Rows, uint32(l.sweep.next))
+		case sparse && int(l.sweep.next) >= s.sessions.used() && m.movable(): // so some row below it is free
+			bury.Moves = append(bury.Moves, uint32(l.sweep.next))
+		}
+		if sparse && l.sweep.next == 0 {
+			bury.Shrink = s.sessions.rows-s.sessions.end() >= spare
 		}
 	}
 	l.sweep.at = clock
-	if len(bury.Rows) == 0 {
+	if len(bury.Rows)+len(bury.Moves) == 0 && !bury.Shrink {
 		return
 	}
 	if command, err := (&control.Command{Op: &control.Command_Bury{Bury: bury}}).MarshalVT(); err == nil {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -63,7 +64,9 @@ func (l *Leader) Worst() []*api.MeterTrouble {
 		}
 	}
 	for _, r := range known {
-		consider(r)
+		if int(r) < sessions.rows {
+			consider(r)
+		}
 	}
 	for range min(surveyedAtOnce, sessions.rows) {
 		w.hand = (w.hand + 1) % row(sessions.rows)
@@ -72,16 +75,40 @@ func (l *Leader) Worst() []*api.MeterTrouble {
 	return meters
 }
 
-// ListSessions returns a page of the live sessions. Rows never move, so one
-// that is live throughout is on exactly one page, whichever replicas give them.
+// ListSessions returns a page of the live sessions. Pages go by a hash of the address, so a session
+// that is live throughout is on exactly one, though its row may move, and whichever replicas give them.
 func (s *State) ListSessions(request *api.ListMetersRequest) *api.MeterPage {
-	const scannedAtOnce = 16 * listedAtOnce
-	page, one := &api.MeterPage{}, new(api.MeterTrouble)
-	for r := row(request.From); int64(r) < int64(s.sessions.rows); r++ {
-		if len(page.Sessions) == listedAtOnce || uint32(r)-request.From == scannedAtOnce {
-			page.Next = uint32(r)
-			break
+	const rowsInStep, mostSteps, allHashes = 1024, 32, 1 << 32
+	page, from, step := &api.MeterPage{}, uint64(request.From), uint64(allHashes*rowsInStep/max(int64(s.sessions.used()), rowsInStep))
+	for steps := 0; steps < mostSteps && from < allHashes && len(page.Sessions) < listedAtOnce-rowsInStep; steps++ {
+		to := min(from+step, allHashes)
+		s.addToPage(page, request, slices.Sorted(s.sessions.between(from, to)))
+		from = to
+	}
+	page.Next = uint32(from % allHashes)
+	return page
+}
+
+// between yields the rows for which the low half of the key's hash is at least from, and less than to.
+func (t *table) between(from, to uint64) iter.Seq[row] {
+	return func(yield func(row) bool) {
+		size := uint64(len(t.index))
+		first, last := from*size>>32, (to-1)*size>>32
+		for cell := first; cell < first+size && (cell <= last || t.index[cell%size] != 0); cell++ {
+			if t.index[cell%size] == 0 {
+				continue
+			}
+			r := row(t.index[cell%size]&t.rowMask - 1)
+			if hash := uint64(uint32(mix(t.key(t.at(r))))); from <= hash && hash < to && !yield(r) {
+				return
+			}
 		}
+	}
+}
+
+func (s *State) addToPage(page *api.MeterPage, request *api.ListMetersRequest, rows []row) {
+	one := new(api.MeterTrouble)
+	for _, r := range rows {
 		m := session(s.sessions.at(r))
 		if !m.live() || request.SilentSinceDay > 0 && !m.silentSince(request.SilentSinceDay) ||
 			request.WorseThan != nil && api.WorstFirst(m.describeTrouble(one), request.WorseThan) >= 0 {
@@ -94,5 +121,4 @@ func (s *State) ListSessions(request *api.ListMetersRequest) *api.MeterPage {
 			page.Sessions = append(page.Sessions, &api.ListedSession{Info: info, Trouble: m.describeTrouble(new(api.MeterTrouble)), LastDay: uint32(m.lastDay())})
 		}
 	}
-	return page
 }

@@ -25,7 +25,7 @@ type lodger struct {
 }
 
 func (c *cluster) hasteBurials() {
-	c.burial = shard.Burial{After: 300 * ms, Sweep: 300 * ms, SpillAt: 1 + c.Uint32N(4)}
+	c.burial = shard.Burial{After: 300 * ms, Sweep: 300 * ms, SpillAt: 1 + c.Uint32N(4), Spare: 1}
 }
 
 // insistInOrder repeats a call on meters under fresh tickets, so that no try can undo a later call.

@@ -1,0 +1,182 @@
+package shard
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// removeAll ends the sessions of register that are chosen.
+func (r *rig) removeAll(to uint64, chosen func(eui uint64) bool) {
+	refs := &control.SessionRefs{}
+	for eui := uint64(1); eui < to; eui++ {
+		if chosen(eui) {
+			refs.Refs = append(refs.Refs, newMeter(eui, frame.Lean, 0).refs().Refs...)
+		}
+	}
+	r.execute(&control.Command{Op: &control.Command_End{End: refs}})
+}
+
+// sweep lets the leader go round the sessions so many times.
+func (r *rig) sweep(rounds int, eachMinute func()) {
+	for range 10 * rounds {
+		r.wait(time.Minute)
+		eachMinute()
+	}
+}
+
+// above returns a meter that is registered above rows which are free, and has yet to move down.
+func (r *rig) above(p frame.Profile, next uint32) meter {
+	r.register(1, 10)
+	m := newMeter(10, p, next)
+	r.put(m)
+	r.removeAll(10, func(uint64) bool { return true })
+	r.wait(KeepEnded)
+	return m
+}
+
+func (r *rig) moveAndShrink(from uint32) {
+	r.execute(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{from}}}})
+	r.execute(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Rows: []uint32{from}, Shrink: true}}})
+	if r.state.sessions.rows != 1 {
+		r.t.Fatalf("%d rows are left", r.state.sessions.rows)
+	}
+}
+
+func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
+	t.Parallel()
+	const fleet, staysIn = 6000, 30
+	r, dir := newRig(t), t.TempDir()
+	tables := ledger.New(vfs.System, dir)
+	r.register(1, 1+2*fleet)
+	last := newMeter(2*fleet, frame.Lean, 0)
+	for _, fcnt := range []uint32{0, 100, 200} {
+		r.offer(r.heard(last, fcnt, 0))
+	}
+	place, _ := r.state.traces.find(2*fleet-1, frame.DefaultReadingLen)
+	trace, _, _ := r.state.traces.at(place)
+	trace = slices.Clone(trace)
+	r.save(tables)
+	r.removeAll(1+fleet, func(eui uint64) bool { return eui%staysIn != 0 })
+	r.wait(KeepEnded)
+	r.sweep(8, func() {
+		loaded := new(follower).reset()
+		r.must(loaded.Load(bytes.NewReader(r.save(tables)), ledger.New(vfs.System, dir)))
+		if !bytes.Equal(imageBytes(t, loaded.State), imageBytes(t, r.state)) {
+			t.Fatal("a checkpoint loads as another state")
+		}
+	})
+
+	s, live := r.state, fleet+fleet/staysIn
+	if s.sessions.rows > live+fleet/staysIn || s.sessions.used() != live || s.digests.rows != s.sessions.rows || s.traces.tables[0].rows != s.sessions.rows {
+		t.Fatalf("%d sessions take %d of %d rows", live, s.sessions.used(), s.sessions.rows)
+	}
+	if got := s.tombstones.used(); got != fleet-fleet/staysIn {
+		t.Errorf("%d tombstones", got)
+	}
+	now, _ := s.rowOf(last.Meter, SessionID(last.Meter))
+	place, found := s.traces.find(now, frame.DefaultReadingLen)
+	if moved, _, _ := s.traces.at(place); !found || !bytes.Equal(moved, trace) {
+		t.Errorf("the trace %x became %x", trace, moved)
+	}
+	clear(s.digests.latest)
+	if reason := s.whyUndelivered(now, 200, r.delivered()[2].PhyPayload); reason != api.Reason_REASON_UNSPECIFIED {
+		t.Errorf("a copy of its last frame is %v", reason)
+	}
+	r.send(last, 0, 1, 100, 199, 200, 201)
+	r.wantCounters(last, 0, 100, 200, 1, 199, 201)
+}
+
+func TestAProofThatIsOnItsWayFollowsItsSession(t *testing.T) {
+	r := newRig(t)
+	m := r.above(frame.Lean, 0)
+	r.leader.Execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
+	report := r.heard(m, 0, 0)
+	r.admit(report)
+	r.commit()
+	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || !r.state.holds(0, SessionID(m.Meter)) {
+		t.Errorf("the verdict is %v", v)
+	}
+	r.send(m, 0)
+	r.wantCounters(m, 0)
+	r.checkFollower()
+}
+
+func TestKeptFramesAreDeliveredThoughTheirSessionMovesMeanwhile(t *testing.T) {
+	for _, p := range allProfiles {
+		r := newRig(t)
+		r.register(1, 10)
+		r.removeAll(10, func(uint64) bool { return true })
+		r.wait(KeepEnded - time.Hour)
+		m := newMeter(10, p, 100)
+		for fcnt := range uint32(100) {
+			r.offer(r.heard(m, fcnt, 0))
+		}
+		r.leader.RetryRate, r.leader.keeper.work = 0, 0
+		r.put(m)
+		r.wait(time.Hour + 10*time.Minute)
+		for r.leader.keeper.retry == nil || r.leader.keeper.retry.current == nil {
+			r.leader.stepRetry(r.now, 1)
+			r.carryOut()
+		}
+		r.moveAndShrink(9)
+		r.leader.RetryRate = 60_000
+		r.run(time.Second)
+		r.wantCounters(m, count(0, 100)...)
+		r.checkFollower()
+	}
+}
+
+func TestEachSessionIsListedOnceWhileRowsMove(t *testing.T) {
+	t.Parallel()
+	const fleet = 30_000
+	r := newRig(t)
+	for from := uint64(1); from < 2*fleet; from += fleet / 3 {
+		r.register(from, from+fleet/3)
+	}
+	r.removeAll(1+fleet, func(uint64) bool { return true })
+	r.wait(KeepEnded)
+	listed, request := map[uint64]int{}, &api.ListMetersRequest{}
+	for more := true; more; more = request.From != 0 {
+		page := r.state.ListSessions(request)
+		for _, s := range page.Sessions {
+			listed[s.Trouble.DevEui]++
+		}
+		request.From = page.Next
+		r.sweep(2, func() {})
+	}
+	if most := slices.Max(slices.Collect(maps.Values(listed))); len(listed) != fleet || most != 1 || r.state.sessions.rows != fleet {
+		t.Errorf("%d were listed, up to %d times, and there are %d rows", len(listed), most, r.state.sessions.rows)
+	}
+}
+
+func TestAKeptFramesProofFollowsItsSession(t *testing.T) {
+	r := newRig(t)
+	m := r.above(frame.Lean, 0)
+	header := session(r.state.sessions.at(9)).usual()
+	r.leader.Execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
+	r.leader.keptStep(keptDeliver, proof{9, 0, header}.append(le.AppendUint64(nil, 0)), AppendReport(nil, r.heard(m, 0, 0), 1, 0))
+	r.commit()
+	r.wantCounters(m, 0)
+}
+
+func TestTracesOfOtherLengthsMoveToo(t *testing.T) {
+	const long = 2 * frame.DefaultReadingLen
+	r := newRig(t)
+	r.above(frame.Lean, 0)
+	place := r.state.traces.add(9, long, frame.DefaultReadingLen)
+	r.state.traces.edit(place).Push(7, readingOf(7, long))
+	r.moveAndShrink(9)
+	place, found := r.state.traces.find(0, long)
+	if trace, _, _ := r.state.traces.at(place); !found || !bytes.Equal(trace.Last(), readingOf(7, long)) {
+		t.Errorf("the trace is %x", trace)
+	}
+}
