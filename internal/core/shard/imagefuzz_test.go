@@ -2,23 +2,10 @@ package shard
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"testing"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/store/ledger"
-	"fernmoor.example/reweave/internal/store/vfs"
 )
-
-func newMedley(t testing.TB, seed uint64) *medley {
-	w := &medley{
-		rig: (&rig{t: t, firstLevel: seed%3 == 0, spillAt: uint32(seed % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
-		steady: new(follower).reset(), restarted: new(follower).reset(),
-		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
-	}
-	w.tables = ledger.New(vfs.System, w.dir)
-	return w
-}
 
 // FuzzImage starts from states with kept frames, gaps, tombstones, traces and accounts.
 func FuzzImage(f *testing.F) {

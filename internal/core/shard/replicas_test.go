@@ -269,18 +269,23 @@ func (w *medley) checkAccounts() {
 	}
 }
 
+func newMedley(t testing.TB, seed uint64) *medley {
+	w := &medley{
+		rig: (&rig{t: t, firstLevel: seed%3 == 0, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+		steady: new(follower).reset(), restarted: new(follower).reset(),
+		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
+	}
+	w.tables = ledger.New(vfs.System, w.dir)
+	return w
+}
+
 var medleys = flag.Uint64("medleys", 9, "how many seeds the replicas must agree on")
 
 func TestReplicasAgreeWhateverIsDoneInAnyOrder(t *testing.T) {
 	for seed := range *medleys {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := &medley{
-				rig: (&rig{t: t, firstLevel: seed%3 == 0, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
-				steady: new(follower).reset(), restarted: new(follower).reset(),
-				registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
-			}
-			w.tables = ledger.New(vfs.System, w.dir)
+			w := newMedley(t, seed)
 			for i := range 600 {
 				w.step()
 				w.state.Totals() // which a node asks for at any moment
