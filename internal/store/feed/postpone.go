@@ -30,7 +30,7 @@ func (f *Feed) postpones(number uint64) bool {
 		f.unpacked = f.unpacked[:last]
 	}
 	// A slow disk needs the smaller writes more. Packs then follow the plain blocks, which must stay.
-	if f.Gate.Slow() || !begun && !(number == start && f.Hurried() && f.files.lacksPacks(start)) {
+	if f.Gate.Slow() || !begun && (number != start || !f.Hurried() || !f.files.lacksPacks(start)) {
 		return false
 	}
 	f.unpacked = append(f.unpacked, postponed{start, now})
