@@ -11,6 +11,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -1547,6 +1548,65 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_SessionRefs = sync.Pool{
+	New: func() interface{} {
+		return &SessionRefs{}
+	},
+}
+
+func (m *SessionRefs) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Refs {
+			mm.Reset()
+		}
+		f0 := m.Refs[:0]
+		m.Reset()
+		m.Refs = f0
+	}
+}
+func (m *SessionRefs) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_SessionRefs.Put(m)
+	}
+}
+func SessionRefsFromVTPool() *SessionRefs {
+	return vtprotoPool_SessionRefs.Get().(*SessionRefs)
+}
+
+var vtprotoPool_Put = sync.Pool{
+	New: func() interface{} {
+		return &Put{}
+	},
+}
+
+func (m *Put) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Meters {
+			mm.Reset()
+		}
+		f0 := m.Meters[:0]
+		f1 := m.KeepSettings[:0]
+		f2 := m.KeepType[:0]
+		f3 := m.KeepLength[:0]
+		f4 := m.Replaces[:0]
+		m.Reset()
+		m.Meters = f0
+		m.KeepSettings = f1
+		m.KeepType = f2
+		m.KeepLength = f3
+		m.Replaces = f4
+	}
+}
+func (m *Put) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Put.Put(m)
+	}
+}
+func PutFromVTPool() *Put {
+	return vtprotoPool_Put.Get().(*Put)
+}
 func (m *Command) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3648,7 +3708,14 @@ func (m *SessionRefs) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Refs = append(m.Refs, &SessionRef{})
+			if len(m.Refs) == cap(m.Refs) {
+				m.Refs = append(m.Refs, &SessionRef{})
+			} else {
+				m.Refs = m.Refs[:len(m.Refs)+1]
+				if m.Refs[len(m.Refs)-1] == nil {
+					m.Refs[len(m.Refs)-1] = &SessionRef{}
+				}
+			}
 			if err := m.Refs[len(m.Refs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3733,7 +3800,14 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Meters = append(m.Meters, &api.Meter{})
+			if len(m.Meters) == cap(m.Meters) {
+				m.Meters = append(m.Meters, &api.Meter{})
+			} else {
+				m.Meters = m.Meters[:len(m.Meters)+1]
+				if m.Meters[len(m.Meters)-1] == nil {
+					m.Meters[len(m.Meters)-1] = &api.Meter{}
+				}
+			}
 			if err := m.Meters[len(m.Meters)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3784,7 +3858,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.KeepSettings) == 0 {
+				if elementCount != 0 && len(m.KeepSettings) == 0 && cap(m.KeepSettings) < elementCount {
 					m.KeepSettings = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -3854,7 +3928,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.KeepType) == 0 {
+				if elementCount != 0 && len(m.KeepType) == 0 && cap(m.KeepType) < elementCount {
 					m.KeepType = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -3924,7 +3998,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.KeepLength) == 0 {
+				if elementCount != 0 && len(m.KeepLength) == 0 && cap(m.KeepLength) < elementCount {
 					m.KeepLength = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -3994,7 +4068,7 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen
-				if elementCount != 0 && len(m.Replaces) == 0 {
+				if elementCount != 0 && len(m.Replaces) == 0 && cap(m.Replaces) < elementCount {
 					m.Replaces = make([]bool, 0, elementCount)
 				}
 				for iNdEx < postIndex {

@@ -52,7 +52,8 @@ var overtaken = &control.Result{Code: uint32(codes.Aborted),
 // Admit returns nil if an encoded command may go in the log, and else its result.
 func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 	var command control.Command
-	if err := command.UnmarshalVT(encoded); err != nil {
+	defer command.Return()
+	if err := command.Borrow(encoded); err != nil {
 		return &control.Result{Code: uint32(codes.InvalidArgument), Error: err.Error()}
 	}
 	meters, reading := changedBy(&command), now

@@ -172,10 +172,11 @@ func (s *State) applyOp(c *cursor) (ok bool) {
 		return s.applyKept(c.large())
 	case opCommand:
 		var command control.Command
-		if command.UnmarshalVT(c.large()) != nil {
+		if command.Borrow(c.large()) != nil {
 			return false
 		}
 		s.events.add(eventExecuted).result = s.executeInOffsets(&command)
+		command.Return()
 	default:
 		return false
 	}

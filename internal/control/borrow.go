@@ -1,0 +1,31 @@
+package control
+
+import "google.golang.org/protobuf/encoding/protowire"
+
+// These are fields of a Command.
+const enrolField, putField protowire.Number = 1, 4
+
+// Borrow decodes into an empty command, as UnmarshalVT does. But the thousands of meters in an
+// import's command go into memory that is used again, so none may be kept past Return.
+func (c *Command) Borrow(data []byte) error {
+	for rest := data; c.Op == nil && len(rest) > 0; {
+		field, _, size := protowire.ConsumeField(rest)
+		switch {
+		case size < 0:
+			return protowire.ParseError(size)
+		case field == enrolField:
+			c.Op = &Command_Enrol{Enrol: SessionRefsFromVTPool()}
+		case field == putField:
+			c.Op = &Command_Put{Put: PutFromVTPool()}
+		}
+		rest = rest[size:]
+	}
+	return c.UnmarshalVT(data)
+}
+
+// Return ends the use of a command that Borrow filled.
+func (c *Command) Return() {
+	c.GetEnrol().ReturnToVTPool()
+	c.GetPut().ReturnToVTPool()
+	c.Op = nil
+}
