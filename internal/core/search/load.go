@@ -35,8 +35,8 @@ const (
 
 // load follows how hard the workers are driven. Their waits for a core count as work.
 type load struct {
-	step                   atomic.Int32 // in siblingWaits
-	late, overdue, swamped atomic.Bool
+	step                             atomic.Int32 // in siblingWaits
+	backedUp, late, overdue, swamped atomic.Bool
 
 	// The pool's lock guards these.
 	worked          time.Duration // since weighedAt
@@ -46,7 +46,9 @@ type load struct {
 	behind          time.Duration // the wait for a Quick search
 }
 
-func (l *load) lag(behind time.Duration) {
+// lag takes the wait for a Quick search, and the longest for any that often succeeds.
+func (l *load) lag(behind, longest time.Duration) {
+	set(&l.backedUp, behind > lateAfter || l.short() && longest > takeMoreAfter)
 	l.behind = behind
 	set(&l.late, behind > lateAfter)
 	set(&l.overdue, behind > overdueAfter)
@@ -98,6 +100,9 @@ func (p *Pool) Pace() shard.Pace {
 // Pressed reports whether the search is short of CPU.
 func (p *Pool) Pressed() bool { return p.load.pressed() }
 
+// Behind reports whether searches that often succeed are piling up, so that any idle core should help.
+func (p *Pool) Behind() bool { return p.load.backedUp.Load() }
+
 // Overdue reports whether even the cheapest searches are falling behind. They give more
-// readings for their time than further reports would, so they should then have more cores.
+// readings for their time than further reports would, so they should then keep their cores.
 func (p *Pool) Overdue() bool { return p.load.overdue.Load() }

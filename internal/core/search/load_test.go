@@ -50,13 +50,13 @@ func TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched(t *testing.T) {
 			r.hear(1, r.garble(r.send(frame.Lean), 10, 11))
 		}
 		for _, step := range []struct {
-			lasts   time.Duration
-			overdue bool
-		}{{1500 * time.Millisecond, false}, {time.Second, true}, {3 * time.Second, false}} {
+			lasts           time.Duration
+			behind, overdue bool
+		}{{1500 * time.Millisecond, true, false}, {time.Second, true, true}, {3 * time.Second, false, false}} {
 			r.wait(step.lasts)
 			for _, pool := range r.pools {
-				if pool.Overdue() != step.overdue {
-					t.Errorf("overdue is %t after another %v", pool.Overdue(), step.lasts)
+				if pool.Behind() != step.behind || pool.Pace().Choosy != step.behind || pool.Overdue() != step.overdue {
+					t.Errorf("behind is %t, the pace %+v and overdue %t after another %v", pool.Behind(), pool.Pace(), pool.Overdue(), step.lasts)
 				}
 			}
 		}

@@ -125,9 +125,9 @@ func (s *schedule) after(j job, likely bool, now time.Duration) {
 	}
 }
 
-// lag returns how long the next Quick search has waited.
-func (s *schedule) lag(now time.Duration) time.Duration {
-	if _, late, ok := s.queues[quickLane].peek(now); ok {
+// lag returns how long a lane's next search has waited.
+func (s *schedule) lag(l lane, now time.Duration) time.Duration {
+	if _, late, ok := s.queues[l].peek(now); ok {
 		return late
 	}
 	return 0

@@ -80,10 +80,11 @@ func (w *Worker) exchange() {
 	w.steppedAt = now
 	w.load.weigh(now, w.cfg.Workers, w.cfg.Busy())
 	w.readInbox(now)
-	w.load.lag(max(w.schedule.lag(now), w.hand.lag(now)))
+	behind := max(w.schedule.lag(quickLane, now), w.hand.lag(now))
+	w.load.lag(behind, max(behind, w.schedule.lag(blindLane, now)))
 	w.sendStrays(now)
 	w.learn(w.solver, now)
-	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(now) > takeMoreAfter {
+	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(quickLane, now) > takeMoreAfter {
 		j, ok := w.schedule.next(now)
 		if !ok {
 			return

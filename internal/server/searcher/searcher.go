@@ -40,13 +40,13 @@ type Searcher struct {
 	node         Node
 	cfg          search.Config
 	pool         *search.Pool
-	due, overdue chan struct{}
+	due, behind  chan struct{}
 	straysQueued atomic.Bool
 }
 
 // New fills in the functions that cfg lacks.
 func New(node Node, cfg search.Config) *Searcher {
-	s := &Searcher{node: node, due: loop.NewBell(), overdue: loop.NewBell()}
+	s := &Searcher{node: node, due: loop.NewBell(), behind: loop.NewBell()}
 	cfg.Now, cfg.Wake, cfg.Busy = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Busy
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
 	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, shard.NewArrivals()
@@ -65,36 +65,46 @@ func (s *Searcher) Arrivals() *shard.Arrivals { return s.cfg.Arrivals }
 // Work runs one of the pool's workers.
 func (s *Searcher) Work(ctx context.Context) {
 	p, worker := s.node.Process, s.pool.NewWorker()
-	for yieldedAt := p.Now(); ctx.Err() == nil; {
-		turn := s.awaitTurn(ctx)
-		if !worker.Step() {
-			if s.straysQueued.Swap(false) { // or else they go with the next pulse
-				s.node.Mesh.Flush()
+	for ctx.Err() == nil {
+		s.search(ctx, worker, func() bool {
+			if s.pool.Behind() {
+				loop.Signal(s.behind)
 			}
-			p.Wait(ctx, s.due, loop.Forever)
-			yieldedAt = p.Now()
-		} else if s.pool.Overdue() {
-			loop.Signal(s.overdue)
-		} else if turn != admit.Owed && p.Now()-yieldedAt > yieldEvery {
-			loop.Sleep(ctx, p, 0)
-			yieldedAt = p.Now()
+			return true
+		})
+		if s.straysQueued.Swap(false) { // or else they go with the next pulse
+			s.node.Mesh.Flush()
 		}
+		p.Wait(ctx, s.due, loop.Forever)
 	}
 }
 
-// Reserve runs a worker that joins in only while the pool is overdue. Go has no priorities,
-// so in overload the search's share of the CPU follows from how many goroutines ask for it.
+// Reserve runs a worker that joins in only while the pool is behind. Even a node that is
+// short of CPU has a tenth of it idle, between the phases of its pulse.
 func (s *Searcher) Reserve(ctx context.Context) {
 	var worker *search.Worker
-	for s.node.Process.Wait(ctx, s.overdue, loop.Forever) {
+	for s.node.Process.Wait(ctx, s.behind, loop.Forever) {
 		if worker == nil {
 			worker = s.pool.NewWorker()
 		}
-		for more := true; more && ctx.Err() == nil && s.pool.Overdue(); {
-			s.awaitTurn(ctx)
-			more = worker.Step()
-		}
+		s.search(ctx, worker, s.pool.Behind)
 		worker.Rest()
+	}
+}
+
+// search goes on while any is due and it is wanted. Go has no priorities, so a worker gives way to
+// the reports by yielding often, and keeps its core only if its searches are overdue or owed.
+func (s *Searcher) search(ctx context.Context, worker *search.Worker, wanted func() bool) {
+	p := s.node.Process
+	for yieldedAt := p.Now(); ctx.Err() == nil && wanted(); {
+		turn := s.awaitTurn(ctx)
+		if !worker.Step() {
+			return
+		}
+		if turn != admit.Owed && !s.pool.Overdue() && p.Now()-yieldedAt > yieldEvery {
+			loop.Sleep(ctx, p, 0)
+			yieldedAt = p.Now()
+		}
 	}
 }
 
