@@ -119,5 +119,5 @@ The rows are now made as meters are registered, which took 6 nodes' import from 
 ### Left open
 
 - One report in 60M was called `too_damaged`, though the auditor had it as undamaged. A report is held only if it fails its checks, and the auditor compares
-  32 bits of a hash. Over the 60M damaged copies of these runs a collision has a chance of about 1 in 70. I found no other way, and did not reproduce it.
+  32 bits of a hash. Over the 60M damaged copies of these runs a collision has a chance of about 1 in 70. I found no other way, and did not reproduce it. [audit.md](audit.md#two-mislabelled-records) goes on from here.
 - One share of one run ended with `ABORTED`: all 21 store the same roster, and it lost that race until its time was up.
