@@ -50,6 +50,18 @@ A count also holds on any machine. Its cost is that a node which refuses because
 
 **The round trip** could have come from the kernel, which a busy process does not delay. That is not portable, the simulation has no such socket, and a proxy would hide the real distance.
 
+## The margin
+
+The whole test, run after run, with the load generator and the nodes on six cores. All passed, so no term changed.
+
+| commit | kept of the peak, % | the backlog took, s (180 allowed) |
+|---|---|---|
+| 7daf3aa | 109, 83 | 58, 72 |
+| 675e555 | 112, 105, 111, 108, 116, 123, 122, 127 | 46 to 60 |
+| e2443e7 | 113, 120, 169, 94, 134, 107 | 26 to 60 |
+
+Peaks were 27,000 to 42,000 a second, where the quiet machine that failed had 55,000. The spread is probably the machine's. One run still had 73 broken connections, and the slowest verdict took 7.1 s.
+
 ## With a predictable fleet
 
 Nodes of one core, one of three killed, `lean`, water, 25% noise, 400,000 meters, 18 s. The limit is about 23,000 packets a second.
