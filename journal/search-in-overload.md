@@ -84,4 +84,4 @@ Two comparisons in turn show a gain; both include other work of the same days:
 
 - After an overload, backlog drains at about half of the rate for live reports: `TestOverload` took 102 s for it. Backlog is admitted only
   under half of the limit, so the node never counts as busy, and Full searches are not rationed. That is a guess at the cause.
-- A pool that is pressed still makes every rebuilt reading wait 400 ms.
+- A pool that is pressed still makes every rebuilt reading wait 400 ms. [a-storms-searches.md](a-storms-searches.md) has what followed.

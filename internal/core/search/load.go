@@ -18,8 +18,8 @@ var siblingWaits = [...]time.Duration{0, 100 * time.Millisecond, patience}
 
 const (
 	weighEvery = 100 * time.Millisecond
-	// The shares of the workers' time at which a pool takes the next wait, and the one before.
-	// A step saves a third at most, so one change seldom brings on the other.
+	// The shares of the workers' time at which a pool begins to wait, and stops.
+	// The short wait saves a third at most, so one change seldom brings on the other.
 	pressedAbove, easyBelow = 0.85, 0.55
 	// A wait has tryFor to show that it is enough, and lasts for pressedFor at least.
 	tryFor, pressedFor = 500 * time.Millisecond, 2 * time.Second
@@ -68,13 +68,16 @@ func (l *load) weigh(now time.Duration, workers int, busy bool) {
 		l.worked, l.weighedAt = 0, now
 	}
 	const last = int32(len(siblingWaits) - 1)
-	switch step := l.step.Load(); {
+	// The long wait is only for a pool that falls behind. It saves little, and makes every rebuilt reading late.
+	step := l.step.Load()
+	needsLong := l.share > pressedAbove && l.behind > takeMoreAfter
+	switch {
 	case step < last && busy:
 		l.step.Store(last)
-	case step < last && l.share > pressedAbove && now >= l.raisedAt+tryFor:
+	case (step == 0 && l.share > pressedAbove || step < last && needsLong) && now >= l.raisedAt+tryFor:
 		l.step.Store(step + 1)
 		l.raisedAt = now
-	case busy || l.share > easyBelow:
+	case busy || needsLong || step < last && l.share > easyBelow:
 	case step > 0 && now >= l.until:
 		l.step.Store(step - 1)
 		l.until = now + tryFor
