@@ -58,9 +58,9 @@ The whole test, run after run, with the load generator and the nodes on six core
 |---|---|---|
 | 7daf3aa | 109, 83 | 58, 72 |
 | 675e555 | 112, 105, 111, 108, 116, 123, 122, 127 | 46 to 60 |
-| e2443e7 | 113, 120, 169, 94, 134, 107 | 26 to 60 |
+| e2443e7 | 113, 120, 169, 94, 134, 107, 111, 180 | 26 to 60 |
 
-Peaks were 27,000 to 42,000 a second, where the quiet machine that failed had 55,000. The spread is probably the machine's. One run still had 73 broken connections, and the slowest verdict took 7.1 s.
+Peaks were 27,000 to 42,000 a second, where the quiet machine that failed had 55,000. A share far over 100 means that the ramp found too low a peak, so that run was offered less than three times the real limit. Why is not known; the machine's speed is part of it. One run still had 73 broken connections, and the slowest verdict took 7.1 s.
 
 ## With a predictable fleet
 
