@@ -90,6 +90,21 @@ That is a small sample: two failures in four runs before, and none in four after
 That window also applied when a busy peer made a quick link look slow. `TestOverload` then kept 46% of its throughput in one run, and 64 and 75% in two more, against a least of 70%.
 So a connection that has ever answered within 100 ms now has no window, which gave 71 to 83% in four runs; e9d5ab5, with no window at all, gave 79 and 95%. The long round trips were not run again.
 
+## Handovers beside a catching-up node
+
+`TestLongRoundTrips` later failed once, with another test on its four cores: one shard's verdicts took 10.2 s, for reports of 9 s after the paused node's return.
+That run left no trace of its elections, so the cause is inferred. In traces of passing runs, every handover stopped its shard for 1.7 s. They came 4 to 11 s after the return, while
+2 to 4 MB of backlog was on its way to the successor, and half of the shards went by way of the third node first. All that only shared out the work.
+
+| option | result |
+|---|---|
+| Never rebalance on long round trips | Not built. After a rolling restart one node would lead nothing for good |
+| Hand over only while the link is empty | Not built. Each group would see an empty link just before the others' backlog |
+| **Wait until the fit nodes have been the same for 20 s, and then take turns over 20 s** | Chosen, above 100 ms. A node that must give up its groups still does so at once |
+
+Six runs each way, on crowded cores, all passed: the slowest verdicts took 6.3 to 6.7 s before, and 6.1 to 7.4 s after, when the cores were busier. So the figures show no gain.
+The trace that I read after the change had no handover during the catching up. With three clusters on each four cores, where the load cannot be carried at all, the test failed six times of six before the change.
+
 ## Ready before its mark could hold
 
 Once nodes started faster (d02c919), `TestKillDuringARestart` failed one run in three. A node that had rebooted was killed just after it said that it was ready. Followers greet one another once a second,

@@ -99,6 +99,9 @@ const (
 	Place       = 100 * time.Millisecond
 	LeadAtLeast = 500 * time.Millisecond
 	MovedAway   = 2 * time.Second
+	// If its round trips exceed LongTrip, it passes on no group until the fit nodes have been the same for Rebalance.
+	LongTrip  = 100 * time.Millisecond
+	Rebalance = 20 * time.Second
 	// HandOver bounds a stopping node's wait for its groups and stations to leave.
 	HandOver = 5 * time.Second
 )

@@ -43,6 +43,7 @@ func TestOrder(t *testing.T) {
 		{PeerFit + failover, HandOver, "a stopping node outlasts the move of its groups"},
 
 		{Watch + Place, LeadAtLeast, "two nodes that disagree on who is fit hear each other before a group goes back"},
+		{Deadline, Rebalance, "on long round trips, the verdicts from before a fault are out before its groups move again"},
 		{failover + Watch + Place, MovedAway, "a claim under the last topology drops no replica"},
 
 		{Queue + failover, Store, "a report outlasts a full queue and a failover"},

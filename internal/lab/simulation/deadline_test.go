@@ -120,3 +120,17 @@ func TestConsumersLeaveASlowDisk(t *testing.T) {
 		})
 	})
 }
+
+func TestLeadersReturnOverLongRoundTripsOnlyAfterACalm(t *testing.T) {
+	scenario(t, 25, threeNodes, func(c *cluster) {
+		usual := c.leader()
+		c.latency = 80*ms + c.upTo(40*ms)
+		c.wait(5 * time.Second)
+		usual.life.Pause(6 * time.Second)
+		c.wait(6*time.Second + timing.Rebalance - 2*time.Second)
+		if replicas := c.statusOf(usual).GetReplicas(); len(replicas) == 0 || replicas[0].Leader == usual.id {
+			c.fail("the node does not answer, or has its shard back already: %v", replicas)
+		}
+		c.leader()
+	})
+}

@@ -29,6 +29,7 @@ type Placer struct {
 	top     *api.Topology
 	fit     []uint32 // the nodes that leaders was computed for
 	leaders []uint32
+	chosen  time.Duration // when that was
 	marking loop.Lock // held while a node's state is being changed
 
 	without map[uint32]*api.Topology // what top would be if a silent node were dead
@@ -58,6 +59,7 @@ func (p *Placer) Step(ctx context.Context) {
 	}
 	if changed || !slices.Equal(fit, p.fit) {
 		p.fit, p.leaders = fit, topology.Leaders(top, func(node uint32) bool { return slices.Contains(fit, node) })
+		p.chosen = p.Process.Now()
 	}
 	for group, placement := range topology.Groups(top) {
 		p.placeGroup(group, placement, alive)
@@ -152,10 +154,25 @@ func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint3
 		p.Replicas.Drop(h)
 		return
 	}
-	// Nodes that disagree on who is fit would pass a group back and forth.
 	preferred := p.leaders[group]
-	if p.Process.Now()-h.LedSince() < timing.LeadAtLeast && !p.Watcher.stopping.Load() {
+	if p.keepsLeading(group, h.LedSince()) {
 		preferred = 0
 	}
 	h.Place(hosted.MembersOf(placement), replica.NodeID(preferred))
+}
+
+// keepsLeading says whether it is too soon to pass a group on, merely to share the work.
+func (p *Placer) keepsLeading(group int, ledSince time.Duration) bool {
+	now := p.Process.Now()
+	switch {
+	case p.Watcher.stopping.Load():
+		return false
+	case now-ledSince < timing.LeadAtLeast:
+		return true // nodes that disagree on who is fit would pass it back and forth
+	}
+	// On long round trips a handover stops the shard for seconds, and for longer beside
+	// a node that is catching up. So the groups wait for calm, and then go in turn.
+	turn := timing.Rebalance + timing.Rebalance*time.Duration(group)/time.Duration(p.Shards)
+	far := p.Watcher.Assessment().LeastRoundTrip > timing.LongTrip
+	return far && now-p.chosen < turn && p.Router.Leader(group).Node == p.ID
 }
