@@ -30,7 +30,7 @@ type Placer struct {
 	fit     []uint32 // the nodes that leaders was computed for
 	leaders []uint32
 	chosen  time.Duration // when that was
-	marking loop.Lock // held while a node's state is being changed
+	marking loop.Lock     // held while a node's state is being changed
 
 	without map[uint32]*api.Topology // what top would be if a silent node were dead
 	alerts  atomic.Pointer[[]string]
