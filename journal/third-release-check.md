@@ -1,11 +1,15 @@
 # Checking the third release from what its clients saw
 
-This check was made from the design and the docs, by someone who wrote none of the product. The server's source was read only to explain a failure.
-Every run is listed. No limit, timetable or workload was changed after a failure, and each run drew a new seed.
+This check was made from the design and the docs, in two rounds, by checkers who wrote none of the product. The server's source was read only to explain a failure.
+Every run is listed. No limit, timetable or workload was changed after a failure. Each run drew a new seed, except two repeats in the second round.
 
-In 46 runs no reading was wrong or doubled, and no acknowledged report lacked its verdict. Seven runs failed. Two showed a late verdict at 400 ms between nodes, and two a fault of the agent;
-both causes were fixed. Two met the stated limit of a 16-bit digest, and one a mistake of the check. The final code, 69adc41, ran six of the fourteen timetables. Six more last ran
-on ac6b53c, which differs only in how the index of senders grows. The old client last ran on 7bc2ce0, and D4 on fad519e.
+In 60 runs of a loaded cluster no reading was wrong or doubled, and no acknowledged report lacked its verdict. Ten runs failed.
+
+**The last code checked, c6252d9, misses promise 4 after two power cuts of all nodes.** Both runs of `network` had [verdicts up to 0.4 s late](#late-verdicts-after-two-power-cuts), and that is not fixed.
+It passed the seven other timetables that it ran, a restore and an accepted loss. One of those seven first failed by a mistake of the check. Six timetables did not run on it.
+
+The first round, up to 69adc41, had 46 runs and seven failures. Two showed a late verdict at 400 ms between nodes, two a fault of the agent, and two the limit of a 16-bit digest.
+All three causes were fixed. One was a mistake of the check. The sections before [the second round](#the-second-round) describe the first.
 
 ## Method
 
@@ -96,8 +100,8 @@ and none of four after. That is a small sample, and the margin to 8 s is 0.1 s.
 uplink. The agent had probably just restarted, and not yet learned the lengths. A server would drop such a frame for its MIC. b7ae76c fixed it, and no later run had one.
 
 **A rebooted meter's new reading was called `clean`,** twice, where its counter had an older reading and the verdict should be `counter_reset`. The payloads' CRC-32C were `5ee19ec3` and `5ee09ec3`,
-and `a492b4ca` and `136bb4ca`. A digest keeps the low 16 bits. The runs had about 48,000 such frames, so 0.7 were to be expected. Promise 3 states that limit, and it is not fixed.
-The audit is stricter than the promise: one run in 50 of this size fails for it.
+and `a492b4ca` and `136bb4ca`. A digest keeps the low 16 bits. The runs had about 48,000 such frames, so 0.7 were to be expected. Promise 3 then stated that limit.
+Since 7a80fd0 a digest has [64 bits](gaps-and-digests.md).
 
 **The check's own mistake.** Its script restarted a node before the killed process had freed its ports. The node exited and stayed down, so a later kill left no majority,
 which nothing had excused. The other node then came back empty. Service resumed, and nothing was lost. The script now waits for the port.
@@ -160,3 +164,89 @@ All changes since e0e434d to a limit, timing, workload or seed in `test/faults`,
 | Stored twins at the first level | It now asserts a refusal, and offers the repeated counter only at the second level |
 | `TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched` allows 100 strays, not 10 | The same share, of ten times the copies |
 | One wrong delivery, a full shard's memory, long entries, and two guards of the node | As strict |
+
+## The second round
+
+The method is the same, with 270 to 300 s of play and 5.4M to 6.1M reports. The timetables were rebuilt from the first round's logs, and begin up to 47 s earlier in the load.
+The lengths of the partitions, slow disks and packet loss are this round's own. In D2 a disk is slow for 55 s, and the other node is down for 10 s.
+Damage flips one bit in every file of a node's feeds. Load machines stalled for up to 5.7 s.
+
+| commit | timetable | seed | waits | result |
+|---|---|---|---|---|
+| 675e555 | D2 | 1975669250 | 18.0, 8.9 | Passed |
+| | D3 | 2478104315 | 15.1, 7.9 | Passed |
+| | overlap | 2958611292 | | Never began: the load machine had no broker |
+| | overlap, with only the network server's forwarder | 3844400704 | 18.9, 17.5 * | Passed |
+| c6252d9 | single | 2205003800 | 6.0, 6.1 | Passed |
+| | network | 2557239708 | 16.2, 17.3 * | **Failed**: 213 verdicts took up to 10.3 s |
+| | overlap | 1875921885 | 18.2, 20.6 * | Passed |
+| | D1 | 757036844 | 18.5, **18.7** | **Failed**: the check's own mistake |
+| | D2 | 988564885 | 19.6, 7.7 | Passed |
+| | D3 | 932467707 | 19.5, 6.8 | Passed |
+| | D5 | 3162411694 | 6.8, 8.9 | Passed |
+| | upgrade | 3684923339 | 1.9, 6.3 | Passed |
+| | D1 again, and then three double power cuts; 355 s | 757036844 | 16.3, 16.5 * | Passed. D1's slowest verdict took 7.7 s |
+| | network again, with 8 cores for the load | 2557239708 | 22.3, 20.2 * | **Failed**: 35 verdicts took 10.4 s |
+
+In single, overlap and both runs of network on c6252d9, PostgreSQL and Kafka got each of 1.7M readings once, and so did MQTT with its replay.
+
+### Late verdicts after two power cuts
+
+All three nodes lose power, start, and lose it again 2 s later. That is 32 s after one node began again on an empty disk, and 5 s after another's disk was slow.
+The period up to the last start is excused, and the 10 s count from its end.
+
+| | first run | repeat |
+|---|---|---|
+| Nodes were ready after | 3.0 to 3.1 s | 7.1 to 7.3 s |
+| Reports that waited at the stations | 160,000 | 205,000 |
+| The late reports were acknowledged | In the first second of service | In the last second before the first cut |
+| The recorder | Was 4 s late for its own progress line just then | Was at most 36 ms late |
+| The nodes' own `reweave_resolve_seconds` | Was not read | 509 copies were held for 8 to 10 s, and none for longer |
+
+**The repeat is the product's miss.** Its late verdicts came 4.04 s after the first node was ready. A shard's clock stands still while all its nodes are down, so those copies still had nearly all
+of their 4 s to wait. A shard that takes over 6 s to resume must then be late. That is read from the times and the source, and was not tested. Why the nodes took 7 s is not known; they won 82 elections for 49 groups.
+
+**The first run is unexplained.** The recorder's stall may have caused it. But its other stalls, of 1.5 to 3.6 s, left no verdict much later than usual, and the repeat shows that the nodes can hold copies for over 8 s here.
+
+The three double cuts after D1 had no rebuild or slow disk before them. No copy was held for over 8 s. The first round passed `network` twice.
+
+### The check's own mistake
+
+It was the first round's again, in a new script. A node was restarted before its metrics port was free, exited, and stayed down for 28 s. The next kill then met promise 4's second exception
+for 12 s, which nothing had excused. All 9,235 late verdicts and 5 late readings belong to that outage. The script now waits for both ports.
+
+### Restore and accepted loss
+
+Three nodes share one machine, with `forward postgres` and a storm of 600 readings a second for 30 s. The same log is first played on a cluster with no faults, whose reports are kept,
+and without its damage, which gives the true payloads. After the recovery all 53,000 reports are offered again. The forwarder is never restarted.
+
+For a restore, a backup is taken under load, all nodes are killed 10 s later, and `restore --postgres` follows. For a loss, one node is killed 8 s before the other two. It alone returns, and `accept-loss` and two `cluster replace` follow.
+
+| commit | trial | seed | repeats | wrong | missing |
+|---|---|---|---|---|---|
+| 675e555 | restore | 4552287 | 0 | | No test: the player gave the second playing new counters |
+| | restore | 8152190 | 0 | 0, and 8 rows had no truth to compare with | 10 |
+| | loss | 11105356 | 4,340 | 0, and 2 had none | 5 |
+| | restore | 11726145 | 0 | 0 | 17 |
+| c6252d9 | restore | 295727 | 0 | 0 | 18 |
+| | loss | 7273668 | 4,270 | 0 | 3 |
+
+The first three had only the cluster with no faults to compare with. Missing readings are those of its 16,000 that the table lacks. None had a clean copy, and each run also repaired a few that it had not.
+An accepted loss may repeat readings, as the docs say. The first `replace` took 50 s, while it waited for the other lost node.
+
+**Still not checked** is the first round's list, less backup, restore, `accept-loss` and `replace` at this small size. Neither `restore --kafka` nor a subscription across an era was tried.
+Full, six, moves, the old client, Fernmoor and D4 were not repeated. The index of senders is still refilled up to 160 times in a run.
+
+### Tests changed since 16b93f9
+
+Every change to an existing test up to c6252d9 was read.
+
+| change | judgement |
+|---|---|
+| The planted bug "a mark that is never renewed" is sought in `markedRun` | Stricter. On 600 new seeds that shows it 17 times, and `randomRun` twice. It also runs without the bug, and passed all 600 |
+| Tests and CI's steps run side by side | As strict, with the same seeds and limits. With a stand-in for `go`, `.ci/run` failed for each of 12 failing steps, in the background too |
+| The audit's fingerprints have 64 bits | Stricter |
+| `TestTheSameDamageToEveryFeedErasesNoShard` moved; a pool that is behind | Stricter: both keep their assertions and add more |
+| Half the seeds of the feeds' power-loss test are hurried, and about half the medleys give back rows | The same assertions on more cases. The old case has about half as many seeds |
+| The simulation's hasty burials give back rows; a digest test registers in smaller steps; a pressed search's hook | As strict |
+| `TestTraceOutlastsASession` is gone | So is `Rebase`, which only it called |
