@@ -3,7 +3,7 @@
 This check was made from the design and the docs, in two rounds, by checkers who wrote none of the product. The server's source was read only to explain a failure.
 Every run is listed. No limit, timetable or workload was changed after a failure. Each run drew a new seed, except two repeats in the second round.
 
-In 60 runs of a loaded cluster no reading was wrong or doubled, and no acknowledged report lacked its verdict. Ten runs failed.
+In 59 runs of a loaded cluster no reading was wrong or doubled, and no acknowledged report lacked its verdict. Ten runs failed.
 
 **The last code checked, c6252d9, misses promise 4 after two power cuts of all nodes.** Both runs of `network` had [verdicts up to 0.4 s late](#late-verdicts-after-two-power-cuts), and that is not fixed.
 It passed the seven other timetables that it ran, a restore and an accepted loss. One of those seven first failed by a mistake of the check. Six timetables did not run on it.
