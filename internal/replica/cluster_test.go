@@ -102,6 +102,8 @@ type node struct {
 
 // cluster is Hosts on real files, joined by direct calls.
 type cluster struct {
+	loading time.Duration // between a host's opening and its groups' start
+
 	testing.TB
 	dir       string
 	diskBytes int64
@@ -155,6 +157,7 @@ func (c *cluster) start(ids ...replica.NodeID) {
 		logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", id)
 		h, err := replica.Open(replica.Config{ID: id, Dir: c.path(id), Transport: link{c, id}, Logger: logger, DiskBytes: c.diskBytes})
 		c.must(err)
+		time.Sleep(c.loading)
 		n := &node{Host: h}
 		for g := range c.acked {
 			n.recorders = append(n.recorders, new(recorder))

@@ -109,7 +109,12 @@ func (g *Group) Propose(data []byte) bool { return g.core != nil && g.core.Propo
 
 // Quiet returns a lower bound on the time since the last entry reached this
 // replica. It must be called on the group's goroutine, while the machine leads.
-func (g *Group) Quiet() time.Duration { return g.core.Quiet() }
+func (g *Group) Quiet() time.Duration {
+	if quiet, grown := g.core.Quiet(); grown {
+		return quiet
+	}
+	return g.process.Now() - g.host.lockedAt // loading takes seconds, in which the core has no ticks
+}
 
 // Status is at most a tick old, and always current as to who leads. Whatever keeps
 // the group from its turns, it stops saying that the replica is current, or has a leader.

@@ -70,6 +70,7 @@ type Health struct {
 type Host struct {
 	cfg       Config
 	lock      io.Closer
+	lockedAt  time.Duration // all that the log held then is older
 	log       *wal.Log
 	gate      *vfs.Gate
 	scheduler *scheduler
@@ -168,6 +169,7 @@ func open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.lockedAt = cfg.Process.Now()
 	opts := wal.Options{FS: cfg.FS, Process: cfg.Process, SegmentSize: segmentSize(h.cfg.DiskBytes), SyncInterval: syncInterval, Logger: cfg.Logger}
 	if cfg.Locked != nil {
 		err = cfg.Locked()

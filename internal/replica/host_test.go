@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/internal/replica"
 )
@@ -55,6 +56,28 @@ func TestWholeClusterRestartsFromCheckpointsAndLog(t *testing.T) {
 		t.Errorf("stored groups: %v", got)
 	}
 	c.check(1, 2, 3)
+}
+
+func TestEntriesFromBeforeAStartAreAsOldAsItsLoadingTook(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, smallDisk, 1)
+	quiet := func() time.Duration {
+		got, g := make(chan time.Duration), c.nodes[1].groups[0]
+		c.await("a turn", func() bool { return g.Do(func() { got <- g.Quiet() }) })
+		return <-got
+	}
+	c.write(1, 100)
+	c.stop(1)
+	c.loading = 2 * time.Second
+	c.start(1)
+	if got := quiet(); got < c.loading {
+		t.Errorf("the last entry is said to be %v old, after loading for %v", got, c.loading)
+	}
+	before := time.Now()
+	c.write(1, 100)
+	if got := quiet(); got > time.Since(before) {
+		t.Errorf("a new entry is said to be %v old", got)
+	}
 }
 
 func TestBrieflyAbsentNodeCatchesUpWithoutSnapshot(t *testing.T) {

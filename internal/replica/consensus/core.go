@@ -169,7 +169,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	}
 	c.Dropped = false
 	c.boot, c.bootedAt = c.rand.Uint64()|1, c.now
-	c.startedAt, c.grewAt, c.campaignAt = c.now, c.now, c.now+1
+	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.rebase(p)
 	c.recall(opts.Mark)
@@ -342,7 +342,10 @@ func (c *Core) Shed(on bool) {
 
 // Quiet returns a lower bound on the time since the last proposal reached this
 // replica. That may be long before it is applied, when an election lies between.
-func (c *Core) Quiet() time.Duration { return time.Duration(max(0, c.now-c.grewAt-1)) * TickInterval }
+// It reports false if none has since this Core began.
+func (c *Core) Quiet() (time.Duration, bool) {
+	return time.Duration(max(0, c.now-max(c.grewAt, c.bootedAt)-1)) * TickInterval, c.grewAt != 0
+}
 
 // Halt makes the core ignore everything from now on.
 func (c *Core) Halt() {

@@ -15,7 +15,7 @@ type writes struct {
 	held               []reply  // oldest first
 	durable            Position // every record before it is on disk
 	changeAt           uint64   // the index of the last membership change written since the start, if it stands
-	grewAt             ticks    // when the log last took a proposal, or a snapshot
+	grewAt             ticks    // when the log last took a proposal, or a snapshot; 0 for never
 	syncedAt, laggedAt ticks
 	// promised is what the last record promises, and promisedAt the first record that does.
 	promised   Promises

@@ -431,7 +431,8 @@ func (l *life) Lead() {
 	}
 	l.counts.terms++
 	l.leading, l.proposed = true, nil
-	l.machine.lead(l.core.Quiet())
+	quiet, _ := l.core.Quiet()
+	l.machine.lead(quiet)
 	l.checkHoldsAcknowledged(l.machine, term, term)
 }
 
