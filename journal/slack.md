@@ -118,6 +118,23 @@ so one still named the earlier boot, which disproved the new mark, and its group
 | The same, counted from the boot | 0 of 12, but a former leader was asked afresh after each election, so readiness flickered |
 | **The same, and a peer that has heard of the boot is remembered** | 0 of 5. A rebooted node is ready up to a second later, which brought out [another fault](late-nodes.md#elections-under-overload) |
 
+## A slow start after a power cut
+
+An independent run had [verdicts of 10.4 s](third-release-check.md#late-verdicts-after-two-power-cuts) after a power cut of all nodes, which took 7 s to be ready.
+A new leader runs the shard's clock on from the arrival of its last entry, and counted that time in its group's ticks. A replica that is loading has no ticks. So copies from just before
+the cut still owed most of their 4 s, however long the start had taken.
+
+| option | result |
+|---|---|
+| Count the outage by the wall clock | Not built. No promise may rest on it |
+| Give up every copy that is found at a start | Not built. After a quick restart it would have had under 4 s |
+| Keep the highest estimate of the clock that any entry gave | Not built. It runs ahead once the shard has lost time, and gives up early |
+| **If the log has not grown since the start, its last entry is older than the node's lock on it** | Chosen. It is a true lower bound, on the node's own clock |
+
+`TestDeadlineWhenAllNodesAreSlowToStart` holds the nodes still for 6.5 s as they start. All 4 seeds had late verdicts before, and none of 60 after.
+**The run on separate machines was not repeated,** so it is not shown that this was its only cause. Its late verdicts came all at once, which a hold that runs out does not explain.
+A start that takes 9 s is still late, and a leader that catches up after the start still counts from then.
+
 ## What is left
 
 - Greeting all followers changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again, but that weakness is real.

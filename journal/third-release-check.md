@@ -5,7 +5,7 @@ Every run is listed. No limit, timetable or workload was changed after a failure
 
 In 59 runs of a loaded cluster no reading was wrong or doubled, and no acknowledged report lacked its verdict. Ten runs failed.
 
-**The last code checked, c6252d9, misses promise 4 after two power cuts of all nodes.** Both runs of `network` had [verdicts up to 0.4 s late](#late-verdicts-after-two-power-cuts), and that is not fixed.
+**The last code checked, c6252d9, misses promise 4 after two power cuts of all nodes.** Both runs of `network` had [verdicts up to 0.4 s late](#late-verdicts-after-two-power-cuts), and the check was not repeated after [a fix](slack.md#a-slow-start-after-a-power-cut).
 It passed the seven other timetables that it ran, a restore and an accepted loss. One of those seven first failed by a mistake of the check. Six timetables did not run on it.
 
 The first round, up to 69adc41, had 46 runs and seven failures. Two showed a late verdict at 400 ms between nodes, two a fault of the agent, and two the limit of a 16-bit digest.

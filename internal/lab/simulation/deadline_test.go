@@ -134,3 +134,25 @@ func TestLeadersReturnOverLongRoundTripsOnlyAfterACalm(t *testing.T) {
 		c.leader()
 	})
 }
+
+// Nodes that replay a long log take no turns for seconds, as if they were paused.
+func TestDeadlineWhenAllNodesAreSlowToStart(t *testing.T) {
+	scenario(t, 25, func(s *shape) { s.nodes, s.shards, s.damaged = 3, 3, 0.5 }, func(c *cluster) {
+		c.wait(timing.Hold + c.upTo(time.Second))
+		all, from := c.active(), c.wall()
+		for _, m := range all {
+			m.unplug()
+		}
+		for _, m := range all {
+			m.start()
+		}
+		c.history.Excuse(from, c.wall())
+		for _, m := range all {
+			for m.life.node == nil {
+				c.wait(ms)
+			}
+			m.life.Pause(6500 * ms)
+		}
+		c.wait(timing.Deadline)
+	})
+}
