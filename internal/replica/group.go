@@ -56,6 +56,8 @@ type Group struct {
 
 	// The rest belongs to the group's goroutine.
 	core *consensus.Core
+	// grewAt is not in the core's ticks, which come late, in bursts, and not at all while it loads.
+	grewAt time.Duration
 	// spoilt says that the machine failed to load and has not been Reset yet.
 	spoilt bool
 	// life ends with the core, and with it the streams that serve that core.
@@ -78,6 +80,7 @@ func newGroup(h *Host, id GroupID) *Group {
 	g := &Group{
 		id: id, host: h, process: h.cfg.Process, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
 		halted: make(chan struct{}), done: make(chan struct{}), busy: loop.NewLock(1), tasks: loop.NewGroup(h.cfg.Process),
+		grewAt: h.lockedAt,
 	}
 	g.mail.slot = h.scheduler.slot(g.takeTurn)
 	g.ctx, g.stop = context.WithCancel(h.ctx)
@@ -107,14 +110,9 @@ func (g *Group) call(f func()) error {
 // leads, while leadership is being handed over, and when too much is uncommitted.
 func (g *Group) Propose(data []byte) bool { return g.core != nil && g.core.Propose(data) }
 
-// Quiet returns a lower bound on the time since the last entry reached this
-// replica. It must be called on the group's goroutine, while the machine leads.
-func (g *Group) Quiet() time.Duration {
-	if quiet, grown := g.core.Quiet(); grown {
-		return quiet
-	}
-	return g.process.Now() - g.host.lockedAt // loading takes seconds, in which the core has no ticks
-}
+// GrewAt returns the time, on the process's clock, by which the last entry had
+// reached this replica. It must be called on the group's goroutine.
+func (g *Group) GrewAt() time.Duration { return g.grewAt }
 
 // Status is at most a tick old, and always current as to who leads. Whatever keeps
 // the group from its turns, it stops saying that the replica is current, or has a leader.
@@ -316,6 +314,8 @@ func (w world) Follow() {
 		w.machine.Follow()
 	}
 }
+
+func (w world) Grew() { w.grewAt = w.process.Now() }
 
 func (w world) Send(to NodeID, m consensus.Message) {
 	w.scratch = m.AppendTo(appendGroup(w.scratch[:0], w.id))

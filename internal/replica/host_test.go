@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -63,7 +65,7 @@ func TestEntriesFromBeforeAStartAreAsOldAsItsLoadingTook(t *testing.T) {
 	c := newCluster(t, 1, smallDisk, 1)
 	quiet := func() time.Duration {
 		got, g := make(chan time.Duration), c.nodes[1].groups[0]
-		c.await("a turn", func() bool { return g.Do(func() { got <- g.Quiet() }) })
+		c.await("a turn", func() bool { return g.Do(func() { got <- loop.System.Now() - g.GrewAt() }) })
 		return <-got
 	}
 	c.write(1, 100)
@@ -77,6 +79,37 @@ func TestEntriesFromBeforeAStartAreAsOldAsItsLoadingTook(t *testing.T) {
 	c.write(1, 100)
 	if got := quiet(); got > time.Since(before) {
 		t.Errorf("a new entry is said to be %v old", got)
+	}
+}
+
+// A late turn brings two ticks in quick succession.
+func TestAnEntryFromALateTurnIsNoOlderThanItIs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, smallDisk, 1)
+	c.write(1, 100)
+	g := c.nodes[1].groups[0]
+	inTurn := func(f func()) {
+		done := make(chan struct{})
+		c.await("a turn", func() bool { return g.Do(func() { f(); close(done) }) })
+		<-done
+	}
+	for late := timing.Tick; late < 2*timing.Tick; late += timing.Tick / 8 {
+		var before time.Time
+		inTurn(func() {
+			time.Sleep(late)
+			before = time.Now()
+			if !g.Propose(make([]byte, 100)) {
+				t.Error("the only replica took no proposal")
+			}
+		})
+		for time.Since(before) < 2*timing.Tick && !t.Failed() {
+			inTurn(func() {
+				if got, age := loop.System.Now()-g.GrewAt(), time.Since(before); got > age {
+					t.Errorf("an entry of %v ago is said to be %v old", age, got)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 

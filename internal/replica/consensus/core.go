@@ -88,6 +88,9 @@ type Env interface {
 	SendSnapshot(to NodeID, offer Message)
 	// Keep replaces the replica's Mark with a copy of m before it returns, or else destroys it.
 	Keep(m *Mark)
+	// Grew says that the log took a proposal or a snapshot. That may be long
+	// before the proposal is applied, when an election lies between.
+	Grew()
 	// Silent is the opinion of the node's Contact.
 	Silent(node NodeID) bool
 	// Backlogged, Apply, Lead and Follow are the state machine's.
@@ -112,8 +115,6 @@ type Options struct {
 
 // Core is one replica. It is not safe for concurrent use.
 type Core struct {
-	bootedAt ticks
-
 	Stored
 	opts Options
 	env  Env
@@ -168,7 +169,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 		now: retainEntriesFor, // so that tick 0 is long ago
 	}
 	c.Dropped = false
-	c.boot, c.bootedAt = c.rand.Uint64()|1, c.now
+	c.boot = c.rand.Uint64() | 1
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.rebase(p)
@@ -338,13 +339,6 @@ func (c *Core) Place(members []NodeID, preferred NodeID) {
 func (c *Core) Shed(on bool) {
 	c.review = c.review || on != c.shedding
 	c.shedding = on
-}
-
-// Quiet returns a lower bound on the time since the last proposal reached this
-// replica. That may be long before it is applied, when an election lies between.
-// It reports false if none has since this Core began.
-func (c *Core) Quiet() (time.Duration, bool) {
-	return time.Duration(max(0, c.now-max(c.grewAt, c.bootedAt)-1)) * TickInterval, c.grewAt != 0
 }
 
 // Halt makes the core ignore everything from now on.

@@ -183,7 +183,8 @@ func (c *Core) Installed(p Point) {
 	}
 	c.drain()
 	leader := c.leader
-	c.receiving, c.applied, c.members, c.narrow, c.grewAt = false, p.Applied, p.members, nil, c.now
+	c.receiving, c.applied, c.members, c.narrow = false, p.Applied, p.members, nil
+	c.env.Grew()
 	c.rebase(p)
 	c.restartRaft()
 	c.write(c.log.last(), nil)

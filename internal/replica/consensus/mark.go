@@ -113,7 +113,7 @@ func (c *Core) ownBoot() {
 // unwitnessed says whether a follower may still know only an earlier boot, which would disprove
 // a new mark if this process were stopped now. Followers greet one another every second.
 func (c *Core) unwitnessed() bool {
-	fresh := c.mark.boots[1] == 0 && c.now-c.bootedAt < 2*second
+	fresh := c.mark.boots[1] == 0 && c.now-c.startedAt < 2*second
 	return fresh && slices.ContainsFunc(c.members.all, func(id NodeID) bool {
 		p := c.peers[id]
 		return id != c.opts.ID && (p == nil || !p.aware)

@@ -15,7 +15,6 @@ type writes struct {
 	held               []reply  // oldest first
 	durable            Position // every record before it is on disk
 	changeAt           uint64   // the index of the last membership change written since the start, if it stands
-	grewAt             ticks    // when the log last took a proposal, or a snapshot; 0 for never
 	syncedAt, laggedAt ticks
 	// promised is what the last record promises, and promisedAt the first record that does.
 	promised   Promises
@@ -160,7 +159,7 @@ func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 		if e.GetType() == pb.EntryConfChangeV2 {
 			c.changeAt = e.GetIndex()
 		} else if len(e.Data) > 0 {
-			c.grewAt = c.now
+			c.env.Grew()
 		}
 	}
 	w := unsyncedWrite{at: c.Newest, since: c.now, bytes: payloadBytes(entries), promises: c.Promises, last: c.log.last()}

@@ -61,6 +61,7 @@ type life struct {
 	unsynced []storedRecord
 	syncing  bool
 	ticks    int64
+	grewAt   time.Duration
 	busy     bool // with a checkpoint or a snapshot
 	paused   bool
 	deferred []func(*life)
@@ -98,7 +99,7 @@ func (n *node) start() {
 }
 
 func (n *node) begin(stored consensus.Stored) {
-	l := &life{node: n, machine: n.newMachine(n.world), head: 1}
+	l := &life{node: n, machine: n.newMachine(n.world), head: 1, grewAt: n.now}
 	if k := len(n.disk.records); k > 0 {
 		l.head = n.disk.records[k-1].at + 1
 	}
@@ -423,6 +424,8 @@ func (l *life) Apply(data []byte) {
 	}
 }
 
+func (l *life) Grew() { l.grewAt = l.now }
+
 func (l *life) Lead() {
 	term := l.core.Term
 	l.note("node %d leads in term %d", l.id, term)
@@ -431,8 +434,7 @@ func (l *life) Lead() {
 	}
 	l.counts.terms++
 	l.leading, l.proposed = true, nil
-	quiet, _ := l.core.Quiet()
-	l.machine.lead(quiet)
+	l.machine.lead(l.now - l.grewAt)
 	l.checkHoldsAcknowledged(l.machine, term, term)
 }
 

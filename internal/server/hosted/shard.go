@@ -115,7 +115,7 @@ func (s *Shard) Lead() {
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	now := env.Process.Now()
-	leader := shard.NewLeader(s.state, min(s.appliedAt, now-s.Replica.Quiet()), now, shard.Settings{
+	leader := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, shard.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: cmp.Or(env.RecentBytes, recentBytes) / env.Shards,
 		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(),
 		Models: env.Historian.Models, Pace: env.Pool.Pace, Burial: env.Burial,
