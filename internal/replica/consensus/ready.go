@@ -133,6 +133,9 @@ func (c *Core) store(m *pb.Message, promised bool) {
 	} else if promised {
 		c.write(c.log.last(), nil)
 	}
+	if slices.ContainsFunc(m.Entries, isProposal) {
+		c.env.Grew()
+	}
 	for _, r := range m.Responses {
 		if r.GetType() == pb.MsgStorageAppendResp {
 			// Raft means this to follow the sync. It is safe now because every reply,
@@ -143,6 +146,8 @@ func (c *Core) store(m *pb.Message, promised bool) {
 		c.hold(NodeID(r.GetTo()), fromRaft(r))
 	}
 }
+
+func isProposal(e *pb.Entry) bool { return e.GetType() != pb.EntryConfChangeV2 && len(e.Data) > 0 }
 
 // write queues a record that makes the log end with prev and then entries.
 func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
@@ -158,8 +163,6 @@ func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 	for _, e := range entries {
 		if e.GetType() == pb.EntryConfChangeV2 {
 			c.changeAt = e.GetIndex()
-		} else if len(e.Data) > 0 {
-			c.env.Grew()
 		}
 	}
 	w := unsyncedWrite{at: c.Newest, since: c.now, bytes: payloadBytes(entries), promises: c.Promises, last: c.log.last()}

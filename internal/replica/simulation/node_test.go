@@ -348,7 +348,12 @@ func (l *life) checkpoint(spare bool) {
 		return
 	}
 	l.busy = true
+	l.core.Flush()
+	grewAt := l.grewAt
 	p, at, err := l.core.Checkpoint()
+	if l.grewAt != grewAt {
+		l.fail("a checkpoint made node %d take old entries for new, so their copies would be held afresh", l.id)
+	}
 	if errors.Is(err, consensus.ErrDeferring) {
 		l.busy = false
 		return
