@@ -3,12 +3,12 @@ package mesh
 import (
 	"slices"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const (
-	// On a connection that has ever answered within quickTrip, waits are the nodes' own, and sending twice would add to them.
-	quickTrip = 100 * time.Millisecond
-	// Else it may be as much as has lately got through in a windowSpan, or leastWindow.
+	// The room for a backlog is as much as has lately got through in a windowSpan, or leastWindow.
 	windowSpan  = 700 * time.Millisecond
 	leastWindow = 256 << 10
 )
@@ -18,7 +18,8 @@ const (
 type window struct {
 	// These count the connection's bytes.
 	queued, arrived, backlogEnd int64
-	quick                       bool
+	// On a connection that has ever answered within timing.LongTrip, waits are the nodes' own, and sending twice would add to them.
+	quick bool
 
 	probes  []position // not yet echoed, by when they were sent
 	earlier []position // the values of arrived, back to one that is windowSpan old
@@ -36,7 +37,7 @@ func (w *window) echoed(sent, now time.Duration) {
 	if i < 0 {
 		return
 	}
-	w.arrived, w.quick = w.probes[i].bytes, w.quick || now-sent <= quickTrip
+	w.arrived, w.quick = w.probes[i].bytes, w.quick || now-sent <= timing.LongTrip
 	w.probes = slices.Delete(w.probes, 0, i+1)
 	w.earlier = append(w.earlier, position{now, w.arrived})
 	for len(w.earlier) > 1 && now-w.earlier[1].at >= windowSpan {
@@ -51,7 +52,7 @@ func (w *window) admit(size int, now, trip time.Duration) bool {
 		since := w.earlier[0]
 		room = max(room, (w.arrived-since.bytes)*windowSpan.Milliseconds()/max(now-since.at, windowSpan).Milliseconds())
 	}
-	if !w.quick && trip > quickTrip && w.backlogEnd > w.arrived && w.queued-w.arrived > room {
+	if !w.quick && trip > timing.LongTrip && w.backlogEnd > w.arrived && w.queued-w.arrived > room {
 		return false
 	}
 	w.backlogEnd = w.queued + int64(size)
