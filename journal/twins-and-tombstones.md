@@ -120,4 +120,15 @@ And the settling of kept frames knows meters by row over several ticks, so it be
 The rest is mostly the earlier session's listing. Cutting the tables short held the shard for 31 ms. **The peak is as it was**, so a node still needs the memory for it. No cluster of 27M was taken through this.
 
 Random runs seldom move a row that is in use: a planted bug that ignored signposts passed 20 of them, and only its staged test caught it. So the whole simulation was run once with a leader that moves a quarter of
-all sessions every half second, up or down. No audit failed. Four scenarios did, which count entries or fill a small disk; I put that down to the moves' own entries and checkpoints, and did not trace it.
+all sessions every half second, up or down. No audit failed. Four scenarios did, which count entries or fill a small disk. Repeated with controls, on the default seeds:
+
+| the leader | entries of one that cannot commit (limit 240) | the three scenarios with a small disk |
+|---|---|---|
+| As built | 185 | pass |
+| Proposes the moves, and `Apply` ignores them | 207 | pass |
+| Moves, and buries signposts at the usual pace | 231 | all stay full |
+| Moves, and buries them within 0.3 s | 335 | one stays full; the rest of the simulation passes |
+
+Both causes belong to the forcing. A move *up* adds a row, which a real move never does: even with quick burial 51,500 sessions took 77,000 rows, so the tables filled the disk
+and no confirmation could free it. And the extra entries are the moves and the sweeps of their signposts. That did show that a leader goes on sweeping while it cannot commit.
+It is left so: that is one small entry a tick, and a burial that comes twice finds its row no longer due.
