@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -152,6 +153,28 @@ func FuzzParseCredential(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if c, err := parseCredential(text); err == nil && c.Identity() != must(IdentityOf(c.Certificate())) {
 			t.Error("the identity is not the certificate's")
+		}
+	})
+}
+
+func FuzzBarredNodes(f *testing.F) {
+	authority := must(NewAuthority())
+	node, speaker, seed := issue(authority, "node:1").Certificate(), issue(authority, "node:2").Certificate(), issue(authority, "node:3")
+	seed.path = filepath.Join(f.TempDir(), "c.pem")
+	seed.Hear(speaker, []*api.Revocation{{Identity: "node:1", IssuedUpToUnix: math.MaxInt64}})
+	f.Add(must(os.ReadFile(seed.path + trustSuffix)))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		seed.path, seed.trust.words = filepath.Join(t.TempDir(), "c.pem"), nil
+		if err := os.WriteFile(seed.path+trustSuffix, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if seed.loadTrust() != nil {
+			return
+		}
+		seed.Hear(speaker, []*api.Revocation{{Identity: "node:4"}})
+		verdict := seed.Trusts(node)
+		if err := seed.loadTrust(); err != nil || !errors.Is(seed.Trusts(node), verdict) {
+			t.Fatalf("the verdict %v did not outlast a restart: %v", verdict, err)
 		}
 	})
 }

@@ -1,6 +1,9 @@
 package layout
 
 import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
 	"log/slog"
 	"os"
 	"slices"
@@ -43,4 +46,20 @@ func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// FuzzLoad gives the file a right checksum, whatever else it says.
+func FuzzLoad(f *testing.F) {
+	const ours = "\x01\x01\x00\x00\x00"
+	f.Add([]byte(ours + "\x04ours\x08\x07"))
+	f.Fuzz(func(t *testing.T, rest []byte) {
+		l := newLayout(Config{FS: vfs.System, Dir: t.TempDir(), Node: 1, Cluster: []byte("ours"), Logger: slog.New(slog.DiscardHandler)})
+		if err := os.WriteFile(l.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(rest)), rest...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		top, err := l.load()
+		if err == nil && top.SizeVT() > 0 && !bytes.HasPrefix(rest, []byte(ours+"\x04ours")) && !bytes.HasPrefix(rest, []byte(ours+"\x00")) {
+			t.Fatalf("another's topology was taken from %q", rest)
+		}
+	})
 }

@@ -6,6 +6,9 @@ import (
 	"hash/crc32"
 	"os"
 	"testing"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 // lines unpacks any bytes.
@@ -33,6 +36,36 @@ func FuzzPack(f *testing.F) {
 		d.lacking(0, []uint64{wordKey(first)})
 		if d.unpack(0, new(window)) == nil {
 			t.Fatal("blocks came back that do not match their checksums")
+		}
+	})
+}
+
+// FuzzReceive reads all of any snapshot that a feed has taken.
+func FuzzReceive(f *testing.F) {
+	sender := New(f.TempDir(), Options{SegmentBlocks: smallSegment})
+	defer sender.Close()
+	for _, records := range []int{2, 8} {
+		var sent bytes.Buffer
+		fill(sender, records)
+		must(f, sender.Capture().Send(&sent, 0))
+		f.Add(sent.Bytes())
+	}
+	f.Fuzz(func(t *testing.T, sent []byte) {
+		receiver := packedOn(fake.New(1), loop.System)
+		defer receiver.Close()
+		install, err := receiver.Receive(bytes.NewReader(sent))
+		if err != nil {
+			return
+		}
+		install()
+		oldest, err := receiver.Oldest()
+		for reader := receiver.NewReader(); err == nil && oldest < receiver.End(); {
+			var run Run
+			run, err = reader.Read(oldest)
+			if err == nil && (run.First != oldest || run.End <= oldest) {
+				t.Fatalf("asked for %d, got %d to %d", oldest, run.First, run.End)
+			}
+			oldest = run.End
 		}
 	})
 }

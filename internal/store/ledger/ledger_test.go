@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"math/rand/v2"
@@ -119,4 +120,30 @@ func TestACrashOrAFullDiskLeavesTheLastCheckpointOrALaterOne(t *testing.T) {
 	if crashes < 500 {
 		t.Errorf("only %d crashes", crashes)
 	}
+}
+
+// FuzzRead gives a file the mark of all its bytes, or one that is a little off.
+func FuzzRead(f *testing.F) {
+	f.Add([]byte("a part"), uint8(2), int16(0), uint32(0))
+	f.Add([]byte("a part"), uint8(1), int16(-1), uint32(1))
+	f.Fuzz(func(t *testing.T, start []byte, pages uint8, longer int16, otherBits uint32) {
+		files, content := fake.New(1).Mount(loop.System), make([]byte, int(pages%4)*vfs.Align)
+		copy(content, start)
+		l := New(files, dir)
+		if err := errors.Join(vfs.MakeDir(files, dir), vfs.WriteFile(files, l.path(1), content)); err != nil {
+			t.Fatal(err)
+		}
+		mark := Mark{1, int64(len(content)) + int64(longer), crc32.Checksum(content, castagnoli) ^ otherBits}
+		err := l.Read(mark, func(r io.Reader) error {
+			var size uint16
+			if err := binary.Read(r, le, &size); err != nil {
+				return err
+			}
+			_, err := io.CopyN(io.Discard, r, int64(size))
+			return err
+		})
+		if err == nil && (mark.Bytes < 0 || mark.Bytes > int64(len(content)) || mark.CRC != crc32.Checksum(content[:mark.Bytes], castagnoli)) {
+			t.Fatalf("a file of %d bytes passed for %+v", len(content), mark)
+		}
+	})
 }

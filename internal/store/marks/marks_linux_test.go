@@ -72,3 +72,18 @@ func TestMarksThatMayBeOldAreNotUsed(t *testing.T) {
 		})
 	}
 }
+
+func FuzzLoad(f *testing.F) {
+	f.Add([]byte("\x06second"))
+	f.Add([]byte("\x07cut"))
+	f.Fuzz(func(t *testing.T, slot []byte) {
+		file, err := os.CreateTemp(t.TempDir(), "")
+		must(t, err)
+		defer file.Close()
+		_, err = file.WriteAt(slot, offset(3))
+		must(t, err)
+		if mark := (&File{file: file}).Load(3); mark != nil && !bytes.HasPrefix(slot, append([]byte{byte(len(mark))}, mark...)) {
+			t.Fatalf("%q gave %q", slot, mark)
+		}
+	})
+}

@@ -169,9 +169,17 @@ func (s *Server) Watch(ctx context.Context, applications []string, ready func(),
 		filters = append(filters, "application/"+application+"/device/+/event/join")
 	}
 	return s.config.Broker.Subscribe(ctx, s.config.ClientID, filters, ready, func(topic string) {
-		// The broker may remember the subscriptions of an earlier run.
-		if levels := strings.Split(topic, "/"); len(levels) == 6 && slices.Contains(applications, levels[1]) {
-			changed(metersync.Device{Application: levels[1], ID: strings.ToLower(levels[3])})
+		if device, ours := deviceOf(topic, applications); ours {
+			changed(device)
 		}
 	})
+}
+
+// deviceOf checks the application, since the broker may remember the subscriptions of an earlier run.
+func deviceOf(topic string, applications []string) (_ metersync.Device, ours bool) {
+	levels := strings.Split(topic, "/")
+	if len(levels) != 6 || !slices.Contains(applications, levels[1]) {
+		return metersync.Device{}, false
+	}
+	return metersync.Device{Application: levels[1], ID: strings.ToLower(levels[3])}, true
 }

@@ -1,0 +1,54 @@
+package kafka
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/forward"
+)
+
+func FuzzPosition(f *testing.F) {
+	f.Add([]byte(`{"version":1,"cluster":"ours","cursors":{"0":7,"47":18446744073709551615}}`))
+	f.Add([]byte(`{"version":1,"cluster":"theirs","cursors":{}}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		topic := new(Topic)
+		p, err := topic.parsePosition(text, "ours")
+		if err != nil {
+			if !errors.Is(err, forward.ErrWrongStore) {
+				t.Fatalf("a forwarder would wait for this to pass: %v", err)
+			}
+			return
+		}
+		p.Cursors[1]++
+		again, err := topic.parsePosition((&connection{Topic: topic, position: p}).positionRecord().Value, "ours")
+		if err != nil || !maps.Equal(again.Cursors, p.Cursors) {
+			t.Fatalf("%v came back as %v: %v", p, again, err)
+		}
+	})
+}
+
+// FuzzStoredRecord follows a record's value through the files of a restore.
+func FuzzStoredRecord(f *testing.F) {
+	f.Add((&connection{Topic: new(Topic)}).record(3, &api.Reading{Offset: 1 << 60, DevEui: 1, DevAddr: 2, Session: 1 << 63, Fcnt: 4, Payload: []byte{5}}).Value)
+	f.Fuzz(func(t *testing.T, value []byte) {
+		s := &Stored{scratch: t.TempDir(), shards: map[uint32]*shardFile{}}
+		defer s.Close()
+		if s.add(&kgo.Record{Value: value}) != nil {
+			return
+		}
+		var r reading
+		_ = json.Unmarshal(value, &r) // as add has
+		var got []shard.Delivery
+		_, err := s.Delivered(t.Context(), r.Shard, r.Offset, func(d shard.Delivery) { got = append(got, d) })
+		want := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}
+		if err != nil || len(got) != 1 || got[0] != want || want.Session == 0 {
+			t.Fatalf("%s came back as %v: %v", value, got, err)
+		}
+	})
+}
