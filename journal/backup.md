@@ -37,6 +37,9 @@ A topic is divided by meter, and a restore goes by shard. One pass of the topic 
 would take 60 GB. So one pass sorts the readings into a file for each shard. It starts ten minutes before the backup's time, by the forwarder's clock. That clock is
 not trusted: the cursors say how many readings each shard must have, and a restore that finds fewer stops. It writes nothing to Kafka, so a rehearsal fences no forwarder.
 
+The table had no such count, though its owner may delete rows. One that is emptied as it is billed passed for a witness, and closed nothing. Both are now counted by one rule.
+A shortfall had also left only the choice of no witness at all, so `--accept-repeats` now goes with one, and closes what it has. Where offsets jump, nothing can be counted.
+
 ## Details
 
 - **A second restore from one backup.** The table's cursors are then of an era that the backup never saw. A fork of no

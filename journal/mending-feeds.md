@@ -36,6 +36,8 @@ of its shards in turn: two turns in four for readings, one for kept frames and o
 - A pack's two checksums are enough, so nothing is unpacked.
 - Segments under an hour old are left out, and so is a disk that is slow. Live consumers read those segments anyway. The timed tests and benchmarks therefore never see the scrub.
 - By arithmetic, a day's readings of 27M meters take some days to go through. A faster pass would read more than the node writes.
+- A segment costs 0.9 to 1.1 ms of CPU if it is packed (2 MB), and 2.6 to 3.3 ms if not (4 MB), so at most 0.3% of a core. The wait for the disk added 0.4 to 0.9 ms.
+  That is `BenchmarkScrub -benchtime 100x`, three runs, past the page cache, on a shared machine's fast disk. The tombstones' megabyte was not timed.
 - The place is not stored, so a restart begins at the oldest again.
 
 ## A block that nobody has
@@ -49,5 +51,14 @@ A consumer that reaches such a block waits there: to pass it would skip readings
 A cursor past the hole always worked, but nothing said where that was. The client retries `UNAVAILABLE` without a word, so the offsets are in the node's alert.
 A final error for the reader was weighed and left: a node cannot tell a lost block from one whose last holder is away. So the operator decides, with
 `consumers skip`, which is only `Confirm` and `Settle`. It refuses while the consumer has readings before the hole to confirm.
+
+The PostgreSQL and Kafka forwarders keep cursors of their own, and the manual had the operator move those by hand. Tried end to end, that doubled 196 readings in Kafka.
+Its cursors cannot be edited, so the advice was to delete them. But then *every* shard starts from the cluster's confirmation, which is up to a second behind the topic.
+
+| option | trouble |
+|---|---|
+| Follow the cluster's position whenever it is ahead | A database restored from an old backup looks the same, and would lose readings that the cluster still has |
+| Record each skip in the shard | New replicated state and API, for an event that takes three bad disks |
+| **`--skip SPAN`, which moves one cursor if it lies in the span** | Chosen. It may stay in a service's file. It refuses to pass the cluster's position, so a span must be typed alike twice |
 
 The search for an offset also failed if it only passed over a bad block, so one could hide half of a feed. It now goes by the next good one.

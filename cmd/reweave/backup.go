@@ -13,6 +13,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -78,12 +80,29 @@ type restoreCmd struct {
 	Dir   string   `arg:"" help:"A new directory for the cluster's files."`
 	Nodes []string `arg:"" optional:"" name:"node" help:"Three or more of HOST:PORT or HOST:PORT@ZONE. Default: those of the lost nodes."`
 
-	Postgres      string   `xor:"postgres" placeholder:"URL" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again."`
+	Postgres      string   `placeholder:"URL" help:"The database of 'forward postgres'. Nothing that it got after the backup is delivered again."`
 	Table         []string `default:"reweave_readings" help:"Its tables of readings."`
-	AcceptRepeats bool     `xor:"postgres,kafka" help:"Go without a database or topic. A reading that was delivered after the backup may be delivered again."`
+	AcceptRepeats bool     `help:"Go without a database or topic, or with one that lacks some readings. A reading that was delivered after the backup may be delivered again."`
 
-	Kafka      []string `group:"Kafka" xor:"kafka" placeholder:"HOST:PORT" help:"The brokers of 'forward kafka', for the same purpose as --postgres."`
+	Kafka      []string `group:"Kafka" placeholder:"HOST:PORT" help:"The brokers of 'forward kafka', for the same purpose as --postgres."`
 	kafkaFlags `group:"Kafka"`
+}
+
+// witness lets a restore go on with the readings that a store still has, if the operator allows it.
+type witness struct {
+	backup.Witness
+	mayLack bool
+}
+
+func (w witness) Delivered(ctx context.Context, number uint32, from uint64, visit func(shard.Delivery)) (uint64, error) {
+	cursor, err := w.Witness.Delivered(ctx, number, from, visit)
+	switch {
+	case !errors.Is(err, forward.ErrIncomplete):
+		return cursor, err
+	case w.mayLack:
+		return cursor, nil
+	}
+	return cursor, fmt.Errorf("%w. Those may be delivered again: to go ahead, add --accept-repeats", err)
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
@@ -116,7 +135,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 			return failed(err)
 		}
 		defer stored.Close(ctx)
-		witnesses = append(witnesses, stored)
+		witnesses = append(witnesses, witness{stored, c.AcceptRepeats})
 	}
 	if c.Kafka != nil {
 		topic, err := c.topicAt(c.Kafka)
@@ -128,7 +147,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 			return failed(err)
 		}
 		defer stored.Close()
-		witnesses = append(witnesses, stored)
+		witnesses = append(witnesses, witness{stored, c.AcceptRepeats})
 	}
 	made, err := from.Restore(ctx, provision.Dir(c.Dir), parseNodes(c.Nodes), witnesses)
 	if err != nil {

@@ -196,7 +196,7 @@ func (c *consumersSkipCmd) Run(ctx context.Context) error {
 			err = cluster.Settle(ctx, c.Name, lost)
 		}
 		if err == nil {
-			fmt.Printf("%s is past %s.\n", c.Name, c.Span)
+			fmt.Printf("%s is past %s. If it is 'forward postgres' or 'forward kafka', start it with --skip %[2]s.\n", c.Name, c.Span)
 		}
 		return err
 	})

@@ -11,12 +11,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/cli"
 	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/mqtt"
 	"fernmoor.example/reweave/internal/forward/netserver"
 	"fernmoor.example/reweave/internal/forward/postgres"
+	"fernmoor.example/reweave/internal/ops/tail"
 	"fernmoor.example/reweave/internal/probe"
 )
 
@@ -127,8 +129,24 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 	})
 }
 
-type forwardPostgresCmd struct {
+type storeFlags struct {
 	sourceFlags
+	Skip string `placeholder:"SPAN" help:"Move the stored cursor past the lost readings that were given to 'consumers skip'."`
+}
+
+func (f *storeFlags) runStore(ctx context.Context, target string, store forward.Store) (err error) {
+	var lost *api.Span
+	if f.Skip != "" {
+		lost, err = tail.ParseSpan(f.Skip)
+	}
+	if err != nil {
+		return err
+	}
+	return f.run(ctx, target, func(ctx context.Context, from forward.Source) error { return forward.RunStore(ctx, from, store, lost) })
+}
+
+type forwardPostgresCmd struct {
+	storeFlags
 	URL   string `arg:"" help:"postgres://user@host/database. A password goes in PGPASSWORD or ~/.pgpass."`
 	Table string `default:"reweave_readings" help:"Table for the readings, made if need be, with its cursors in TABLE_cursors."`
 }
@@ -138,5 +156,5 @@ func (c *forwardPostgresCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.run(ctx, "postgres", table.Run)
+	return c.runStore(ctx, "postgres", table)
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/kafka"
 )
 
@@ -31,7 +30,7 @@ func (c *kafkaFlags) topicAt(brokers []string) (*kafka.Topic, error) {
 }
 
 type forwardKafkaCmd struct {
-	sourceFlags
+	storeFlags
 	Brokers []string `arg:"" help:"HOST:PORT of one or more brokers."`
 	kafkaFlags
 }
@@ -44,5 +43,5 @@ func (c *forwardKafkaCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.run(ctx, "kafka", func(ctx context.Context, from forward.Source) error { return forward.RunStore(ctx, from, topic) })
+	return c.runStore(ctx, "kafka", topic)
 }

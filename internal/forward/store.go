@@ -39,6 +39,8 @@ type StoreConn interface {
 	// Commit stores the readings that the store lacks, and counts them. read is
 	// the cursor after the last reading before these batches, and moves on with them.
 	Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error)
+	// Skip moves a shard's cursor to the end of a span of lost readings, unless it is past that.
+	Skip(ctx context.Context, lost *api.Span) error
 	Close(ctx context.Context)
 }
 
@@ -57,6 +59,18 @@ func (s Source) CheckUnused(confirmed client.Cursors) error {
 	return nil
 }
 
+// ErrIncomplete marks a store that no longer has some of the readings that its cursor has passed.
+var ErrIncomplete = errors.New("they were deleted or skipped, or the forwarder began later")
+
+// CheckComplete compares the count of a shard's readings that were found from an offset on with the
+// store's cursor. It cannot tell where the offsets jump in between.
+func CheckComplete(store string, from, cursor, found uint64) error {
+	if api.Jumps(from, cursor) || from+found >= cursor {
+		return nil
+	}
+	return fmt.Errorf("the %s lacks %d of the readings after the backup: %w", store, cursor-from-found, ErrIncomplete)
+}
+
 // storeError marks a failure that is worth waiting out.
 type storeError struct{ error }
 
@@ -64,15 +78,16 @@ type storer struct {
 	Source
 	store  Store
 	shards int
+	lost   *api.Span // or nil
 
 	mu          sync.Mutex
 	unconfirmed client.Cursors // committed in the store
 }
 
 // RunStore stores readings until ctx ends, or the cluster refuses for good. It waits
-// for a failed store without end.
-func RunStore(ctx context.Context, from Source, store Store) error {
-	f := &storer{Source: from, store: store, unconfirmed: client.Cursors{}}
+// for a failed store without end. If the store waits at a span of lost readings, which may be nil, it is moved past them.
+func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) error {
+	f := &storer{Source: from, store: store, lost: lost, unconfirmed: client.Cursors{}}
 	if err := f.CheckNew(ctx, func() error {
 		conn, _, err := f.open(ctx, nil)
 		if err == nil {
@@ -144,6 +159,9 @@ func (f *storer) session(ctx context.Context, initial client.Cursors) error {
 		}
 	}
 	defer conn.Close(ctx)
+	if err := f.skipLost(ctx, conn, cursors); err != nil {
+		return err
+	}
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
 	received := make(chan *api.ReadingBatch, uncommittedBatches)
 	all, ctx := errgroup.WithContext(ctx)
@@ -164,6 +182,29 @@ func (f *storer) session(ctx context.Context, initial client.Cursors) error {
 	return all.Wait()
 }
 
+// skipLost goes no further than the cluster's own position for this name, so one mistyped span drops nothing.
+func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cursors) error {
+	lost := f.lost
+	if lost == nil || cursors[lost.Shard] < lost.From || cursors[lost.Shard] >= lost.To {
+		return nil
+	}
+	consumer, err := f.Client.AwaitRegistration(ctx, f.Name)
+	if err != nil {
+		return err
+	}
+	if cursorsOf(consumer)[lost.Shard] < lost.To {
+		return fmt.Errorf("the cluster still owes %s those readings: give the same span to `reweave consumers skip` first", f.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, StorePatience)
+	defer cancel()
+	if err := conn.Skip(ctx, lost); err != nil {
+		return storeError{err}
+	}
+	f.Log.Warn("skipped lost readings", "shard", lost.Shard, "from", cursors[lost.Shard], "to", lost.To)
+	cursors[lost.Shard] = lost.To
+	return nil
+}
+
 func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {
 	began := time.Now()
 	err := f.Client.ReadReadings(ctx, client.ReadOptions{Cursors: cursors, Share: f.Share}, func(b *api.ReadingBatch) error {
@@ -181,7 +222,7 @@ func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *
 		// A second forwarder may have stored and confirmed what this one had yet to read.
 		return storeError{err}
 	}
-	return fmt.Errorf("the cursors of %s are from an old backup, or of a history that the cluster gave up: %w", f.store, err)
+	return fmt.Errorf("the cursors of %s are from an old backup, of a history that the cluster gave up, or in need of --skip: %w", f.store, err)
 }
 
 func (f *storer) write(ctx context.Context, conn StoreConn, read client.Cursors, received <-chan *api.ReadingBatch) error {

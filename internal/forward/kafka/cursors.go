@@ -7,6 +7,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -27,6 +28,12 @@ type position struct {
 func (c *connection) positionRecord() *kgo.Record {
 	text, _ := json.Marshal(c.position) // numbers and a string
 	return &kgo.Record{Topic: c.cursors, Key: []byte(positionKey), Value: text}
+}
+
+// Skip implements forward.StoreConn.
+func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
+	c.position.Cursors[lost.Shard] = lost.To
+	return c.transact(ctx, c.positionRecord())
 }
 
 func (t *Topic) parsePosition(text []byte, cluster string) (p position, err error) {

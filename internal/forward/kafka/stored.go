@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -14,7 +15,6 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -150,10 +150,7 @@ func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit 
 			found++
 		}
 	})
-	if err == nil && !api.Jumps(from, cursor) && from+found < cursor {
-		err = fmt.Errorf("the topic lacks %d of the readings after the backup: they have expired, or the forwarder began later or its clock was behind", cursor-from-found)
-	}
-	return cursor, err
+	return cursor, cmp.Or(err, forward.CheckComplete("topic", from, cursor, found))
 }
 
 func (f *shardFile) each(visit func(storedReading)) error {

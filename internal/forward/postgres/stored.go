@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 		" WHERE shard = $1 AND feed_offset >= $2 ORDER BY feed_offset", number, from) // ForEachRow has the error
 	var eui, session, addr string
 	var fcnt uint32
-	_, err = pgx.ForEachRow(rows, []any{&eui, &session, &addr, &fcnt}, func() (bad error) {
+	found, err := pgx.ForEachRow(rows, []any{&eui, &session, &addr, &fcnt}, func() (bad error) {
 		parse := func(hex string, bits int) uint64 {
 			n, err := strconv.ParseUint(hex, 16, bits)
 			bad = errors.Join(bad, err)
@@ -66,5 +67,6 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 		}
 		return bad
 	})
-	return s.cursors[number], err
+	cursor = s.cursors[number]
+	return cursor, cmp.Or(err, forward.CheckComplete("table", from, cursor, uint64(found.RowsAffected())))
 }

@@ -108,11 +108,6 @@ func New(url, table string) (*Table, error) {
 
 func (t *Table) String() string { return strings.Join(t.readings, ".") }
 
-// Run stores readings until ctx ends, or the cluster refuses for good.
-func (t *Table) Run(ctx context.Context, from forward.Source) error {
-	return forward.RunStore(ctx, from, t)
-}
-
 // connection implements forward.StoreConn.
 type connection struct {
 	*Table
@@ -195,6 +190,14 @@ func columnsOf(cursors client.Cursors) (shards []uint32, offsets []uint64) {
 		shards, offsets = append(shards, shard), append(offsets, offset)
 	}
 	return shards, offsets
+}
+
+// Skip implements forward.StoreConn.
+func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
+	return pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, "UPDATE "+c.cursors.Sanitize()+" SET next_offset = $3 WHERE shard = $1 AND next_offset BETWEEN $2 AND $3", lost.Shard, lost.From, lost.To)
+		return err
+	})
 }
 
 // Commit implements forward.StoreConn. Offsets may jump, so only read can tell
