@@ -3,6 +3,7 @@
 package forward_test
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
@@ -104,5 +106,26 @@ func TestTheServerGetsEachGatewaysBestCopyOfTheLatestFrame(t *testing.T) {
 	await.Until(t, "the retransmission", func() bool { return slices.Contains(tmsts(), 80_000_000) })
 	if got := tmsts(); !slices.Equal(got, []uint32{2, 3, 60_000_000, 80_000_000}) {
 		t.Errorf("the server got the copies %v", got)
+	}
+}
+
+func TestAReplayKeepsToItsShare(t *testing.T) {
+	t.Parallel()
+	c, server := startCluster(t), semtechtest.NewNetworkServer(t)
+	stop := c.load(100, 1000)
+	await.Until(t, "readings in most shards", func() bool { return c.acked.Load() >= 100 })
+	sent := stop()
+	// Each holder leaves in doubt what it was sent, for the next to find.
+	await.Until(t, "all to be in doubt", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		must(c.admin.Register(t.Context(), consumerName+"/network-server"))
+		_ = c.admin.NewSubscription(consumerName+"/network-server", client.SubscribeOptions{ManualConfirm: true}).Run(ctx, func(*api.ReadingBatch) error { return nil })
+		return len(c.inDoubt("network-server")) == sent
+	})
+	run(t, c.forwardArgs("network-server", server.Address(), "--replay", "--share", "1/2")...)
+	left := c.consumer("network-server").InDoubt
+	if slices.ContainsFunc(left, func(s *api.Span) bool { return s.Shard%2 == 0 }) || len(left) == 0 || framesAt(server) != sent-len(c.inDoubt("network-server")) {
+		t.Errorf("the server has %d of %d, and in doubt are %v", framesAt(server), sent, left)
 	}
 }

@@ -10,20 +10,21 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// Replay sends the readings that are in doubt again, labelled as replays, and
+// Replay sends its share of the readings in doubt again, labelled as replays, and
 // settles them. It does not take the subscription, so a forwarder may be running.
 func Replay(ctx context.Context, from Source, to Target) error {
 	consumer, err := from.Client.GetConsumer(ctx, from.Name)
 	if err != nil {
 		return err
 	}
+	doubts := slices.DeleteFunc(consumer.InDoubt, func(span *api.Span) bool { return !from.Share.Has(span.Shard) })
 	conn, err := to.Connect(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	var settled int64
-	for _, span := range consumer.InDoubt {
+	for _, span := range doubts {
 		err := from.Client.Replay(ctx, span, func(b *api.ReadingBatch) error {
 			items := itemsOf(b, true)
 			err := conn.Send(ctx, items)
@@ -39,7 +40,7 @@ func Replay(ctx context.Context, from Source, to Target) error {
 		}
 	}
 	from.Log.Info("replayed", "consumer", from.Name, "readings", settled)
-	if left := count(consumer.InDoubt) - settled; left > 0 {
+	if left := count(doubts) - settled; left > 0 {
 		return fmt.Errorf("the target did not take %d readings, which stay in doubt", left)
 	}
 	return nil

@@ -24,17 +24,21 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 )
 
-// loseFirstReadings empties every replica's first file of a meter's shard, once that is written.
+func hasBytes(path string, least int64) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() >= least
+}
+
+// loseFirstReadings empties every replica's first segment of a meter's shard, once that is written.
 func (c *cluster) loseFirstReadings(meter uint32) {
 	number := shard.OfAddr(fleet.Session(meter).Addr.NwkAddr(), len(must(c.admin.Topology(c.t.Context())).Shards))
 	var paths []string
 	for _, n := range c.nodes {
-		path := filepath.Join(n.Data, "feeds", fmt.Sprint(number), "readings", "0000000000000000.packed")
-		await.Until(c.t, "a feed to be written", func() bool {
-			info, err := os.Stat(path)
-			return err == nil && info.Size() >= 256<<10
+		path := filepath.Join(n.Data, "feeds", fmt.Sprint(number), "readings", "0000000000000000")
+		await.Until(c.t, "a feed to be written", func() bool { // plain, if the node is short of CPU
+			return hasBytes(path+".packed", 256<<10) || hasBytes(path, 1<<20)
 		})
-		paths = append(paths, path)
+		paths = append(paths, path, path+".packed")
 	}
 	for _, path := range paths {
 		check(os.WriteFile(path, nil, 0o600))
