@@ -88,3 +88,4 @@ was the other way, but on a small disk they exceed the reserve, which feeds and 
 
 Left: on a simulated disk of 5.5 MB, a quarter of the least that is supported, the entries in flight to a replica that resumes
 overran the reserve in 2 of 14 runs, and its log then left no room for a checkpoint.
+On the scenario's own 7 MB that happens in 2 of 25 new seeds. On the least supported disk, 20 MB, at three times the traffic, it did in none of 40.
