@@ -17,9 +17,15 @@ import (
 //
 // A handshake holds its slot across a short sleep. On a busy node, waking from
 // it waits for the other work, so the pace falls by itself.
-type handshakeLimiter chan struct{}
+type handshakeLimiter struct {
+	slots chan struct{}
+	// Until mustered is closed, the node would only send each station away, and it would dial again.
+	mustered <-chan struct{}
+}
 
-func newHandshakeLimiter() handshakeLimiter { return make(handshakeLimiter, runtime.GOMAXPROCS(0)) }
+func newHandshakeLimiter(mustered <-chan struct{}) handshakeLimiter {
+	return handshakeLimiter{make(chan struct{}, runtime.GOMAXPROCS(0)), mustered}
+}
 
 // pass is a tls.Config's GetConfigForClient, which runs before the expensive part.
 func (t handshakeLimiter) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -30,9 +36,14 @@ func (t handshakeLimiter) pass(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	ctx, cancel := context.WithTimeout(hello.Context(), time.Second)
 	defer cancel()
 	select {
-	case t <- struct{}{}:
+	case <-t.mustered:
+	case <-ctx.Done():
+		return nil, errors.New("this node is starting")
+	}
+	select {
+	case t.slots <- struct{}{}:
 		time.Sleep(500 * time.Microsecond)
-		<-t
+		<-t.slots
 		return nil, nil
 	case <-ctx.Done():
 		return nil, errors.New("too many stations are connecting")

@@ -38,7 +38,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 
 	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
-	config.GetConfigForClient = newHandshakeLimiter().pass
+	config.GetConfigForClient = newHandshakeLimiter(s.node.Load().Mustered()).pass
 	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()

@@ -42,6 +42,8 @@ type Assessment struct {
 	// Started says that it has been ready, and Ready that another node may be stopped.
 	Started, Ready bool
 	Door           Door
+	// Mustering says that the Door is Shut only until the shards have started, which is worth a station's wait.
+	Mustering bool
 	// MoveStations is how many it should send elsewhere now.
 	MoveStations int
 	// Unfit is the cause for which it should lead nothing, if any. Shed says that it should hand over.
@@ -64,6 +66,7 @@ type Judge struct {
 	last     time.Duration
 	started  bool
 	grace    time.Duration // how much longer a shard may lack a leader, as one that changes hands does
+	muster   muster
 	door     door
 	disk     slowness
 	full     time.Duration // for how long its disk still counts as full
@@ -90,7 +93,10 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	a := &Assessment{Started: j.started, Peers: j.peers, Fsync: o.Disk.latency()}
 	a.RoundTrip = j.distance.judge(o.RoundTrips, o.Held, o.Alive)
 	a.Far, a.LeastRoundTrip = j.distance.far(), slices.Min(j.distance.recent[:])
-	a.Door = j.door.judge(o, passed)
+	a.Door, a.Mustering = j.door.judge(o, passed), j.muster.judge(o, passed)
+	if a.Mustering {
+		a.Door = Shut
+	}
 	a.Ready = ready && a.Door != Shut && !o.Stopping
 	a.MoveStations = j.excessStations(o, passed)
 	j.full = max(0, j.full-passed)

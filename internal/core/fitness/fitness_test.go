@@ -67,6 +67,38 @@ func TestTheDoorAsksStationsToMoveBeforeItRefusesThem(t *testing.T) {
 	}
 }
 
+func TestANodeThatStartsTakesNoStationsWhileItsShardsComeUp(t *testing.T) {
+	type stretch struct {
+		unreachable uint32
+		lasts       time.Duration
+	}
+	const almost = timing.Lull - timing.Watch
+	for name, c := range map[string]struct {
+		shut []stretch
+		then uint32
+		want Door
+	}{
+		"all come":        {[]stretch{{6, 2 * timing.Lull}, {5, almost}, {1, almost}}, 0, Open},
+		"one never comes": {[]stretch{{1, timing.Lull}}, 1, Open},
+		"one flickers":    {[]stretch{{1, timing.Watch}, {2, almost}}, 1, Open},
+		"they come late":  {[]stretch{{6, timing.Deadline - timing.Watch}}, 5, Open},
+		"none comes":      {[]stretch{{6, timing.Deadline - timing.Watch}}, 6, Shut},
+	} {
+		r := newRig()
+		for _, s := range c.shut {
+			r.Unreachable = s.unreachable
+			if a := r.after(s.lasts); a.Door != Shut || !a.Mustering {
+				t.Errorf("%s, after %+v: %+v", name, s, a)
+			}
+		}
+		for _, r.Unreachable = range []uint32{c.then, 6} { // it musters only once
+			if a := r.look(); a.Door != c.want || a.Mustering {
+				t.Errorf("%s, at last: %+v", name, a)
+			}
+		}
+	}
+}
+
 func TestOnlyALastingSlownessShedsLeaders(t *testing.T) {
 	for _, c := range []struct {
 		fsync, slowFor time.Duration

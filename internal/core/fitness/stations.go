@@ -25,6 +25,25 @@ func (d Door) String() string { return [...]string{Shut: "shut", Leaving: "leavi
 // wakingFor follows a stall of this process, which peers' silence may only reflect.
 const wakingFor = 3 * timing.Watch
 
+// muster keeps stations from a node that has just started, while its shards are still finding leaders.
+// Their backlog would take the CPU from the last shards, whose verdicts are owed already.
+type muster struct {
+	over          bool
+	lasted, lull  time.Duration // since the start, and since it reached another shard
+	mostReachable uint32
+}
+
+func (m *muster) judge(o *Observations, passed time.Duration) (goesOn bool) {
+	m.lasted += passed
+	if reachable := o.Shards - o.Unreachable; reachable > m.mostReachable {
+		m.mostReachable, m.lull = reachable, 0
+	} else if m.mostReachable > 0 {
+		m.lull += passed
+	}
+	m.over = m.over || o.Unreachable == 0 || m.lull >= timing.Lull || m.lasted >= timing.Deadline
+	return !m.over
+}
+
 // door sends stations away when another node would serve them better. They are
 // first asked to move, which loses nothing if the trouble passes, and their
 // reports are refused only if it lasts. A node that hears all its peers is never

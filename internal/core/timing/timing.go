@@ -91,6 +91,8 @@ const (
 	// Leave and Shut are how long it may be stranded before it asks its stations to move, and refuses them.
 	Leave = 600 * time.Millisecond
 	Shut  = 1200 * time.Millisecond
+	// Lull is how long one that has just started waits for another shard, before it takes stations without the rest.
+	Lull = 2 * time.Second
 	// PeerFit is how long a peer must look well to be given groups, and PeerUnfit how long silent to lose them.
 	PeerFit   = 500 * time.Millisecond
 	PeerUnfit = 2 * time.Second

@@ -36,6 +36,7 @@ func TestOrder(t *testing.T) {
 		{2 * Ping, Fresh, "one late ping does not disqualify a go-between"},
 		{Fresh + Watch - 1, Detour, "a go-between vouches for a leader only if that outlived the link"},
 		{Detour, Alive, "requests take a detour before the node can count as stranded"},
+		{2 * failover, Lull + 1, "a node that starts takes no stations while a shard's second election may yet be won"},
 		{Leave, Shut, "stations are asked to move before they are refused"},
 		{failover, Shut, "an election elsewhere refuses no station"},
 		{Shut, Store, "a stranded node gives reports back before they time out"},

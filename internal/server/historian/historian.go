@@ -38,8 +38,10 @@ type Config struct {
 	// Workers is how many cores it may use while it is behind.
 	Workers int
 	// Busy reports whether the node needs its CPU for reports and searches. A refill then waits.
-	Busy   func() bool
-	Logger *slog.Logger
+	Busy func() bool
+	// Starting, if set, reports whether it needs its CPU to start its shards. The first fit, which takes seconds, then waits.
+	Starting func() bool
+	Logger   *slog.Logger
 }
 
 // Historian is safe for concurrent use.
@@ -150,6 +152,9 @@ func (h *Historian) rest() time.Duration {
 // fit renews the models, and sizes the index.
 func (h *Historian) fit(ctx context.Context) {
 	for loop.Sleep(ctx, h.cfg.Process, fitEvery) {
+		if h.cfg.Starting != nil && h.cfg.Starting() {
+			continue
+		}
 		refill := h.Models.Fit()
 		if refill {
 			h.predicts.Store(true)

@@ -74,7 +74,8 @@ func (n *Node) Open() (err error) {
 	others := &peers.Peers{Self: n.ID, Process: n.Process, Mesh: n.mesh, Router: n.router, Connect: n.Network.Peer}
 	models := historian.New(historian.Config{
 		FS: n.FS, Workers: n.SearchWorkers, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
-		Busy: func() bool { return n.intake.Busy() || n.searcher.Pool().Short() },
+		Busy:     func() bool { return n.intake.Busy() || n.searcher.Pool().Short() },
+		Starting: func() bool { return n.watcher.Assessment().Mustering },
 	})
 	n.searcher = searcher.New(
 		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},

@@ -39,6 +39,9 @@ func (n *Node) ServePeer(from uint32, protocol string, conn net.Conn) error {
 // Intake serves the stations that do not speak gRPC.
 func (n *Node) Intake() *intake.Intake { return n.intake }
 
+// Mustered is closed once a station's handshake is worth its cost.
+func (n *Node) Mustered() <-chan struct{} { return n.watcher.Mustered() }
+
 // Metrics returns the node's instruments.
 func (n *Node) Metrics() *metrics.Node { return n.metrics }
 

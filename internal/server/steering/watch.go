@@ -48,6 +48,7 @@ type Watcher struct {
 	Node
 	assessment atomic.Pointer[fitness.Assessment]
 	stopping   atomic.Bool
+	mustered   chan struct{}
 
 	judge    fitness.Judge
 	beacon   control.Beacon
@@ -56,13 +57,16 @@ type Watcher struct {
 
 // NewWatcher returns one that holds the node unfit until it runs.
 func NewWatcher(n Node) *Watcher {
-	w := &Watcher{Node: n, beacon: control.Beacon{Level: topology.Level}}
-	w.assessment.Store(&fitness.Assessment{Unfit: "starting"})
+	w := &Watcher{Node: n, beacon: control.Beacon{Level: topology.Level}, mustered: make(chan struct{})}
+	w.assessment.Store(&fitness.Assessment{Unfit: "starting", Mustering: true})
 	return w
 }
 
 // Assessment returns the latest.
 func (w *Watcher) Assessment() *fitness.Assessment { return w.assessment.Load() }
+
+// Mustered is closed once the node no longer keeps stations waiting for its shards to start.
+func (w *Watcher) Mustered() <-chan struct{} { return w.mustered }
 
 // Run judges until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
@@ -93,6 +97,9 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.Prefixes, b.MostReplicas = w.Replicas.Prefixes(), w.MostReplicas()
 
 	w.Intake.SetDoor(a.Door)
+	if was.Mustering && !a.Mustering {
+		close(w.mustered)
+	}
 	w.Intake.SetRoundTrip(a.LeastRoundTrip)
 	w.Intake.Move(a.MoveStations)
 	if a.Door == fitness.Shut {
