@@ -213,6 +213,9 @@ func (h *Host) write(id GroupID, r *consensus.Record, wake wal.Waker) consensus.
 	if len(r.Entries) > 0 {
 		h.grow(size)
 	}
+	if r.OpensTerm() {
+		h.log.OpensTerm()
+	}
 	return consensus.Position(at)
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -43,6 +44,11 @@ type Record struct {
 	// The log now ends with Prev and then Entries.
 	Prev    EntryID
 	Entries []*pb.Entry
+}
+
+// OpensTerm says whether r has the empty entry with which a leader begins.
+func (r *Record) OpensTerm() bool {
+	return slices.ContainsFunc(r.Entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) == 0 })
 }
 
 // AppendTo appends the stored form of r to b.

@@ -57,16 +57,17 @@ type life struct {
 	core    *consensus.Core
 	machine machine
 
-	head     consensus.Position
-	unsynced []storedRecord
-	syncing  bool
-	ticks    int64
-	grewAt   time.Duration
-	busy     bool // with a checkpoint or a snapshot
-	paused   bool
-	deferred []func(*life)
-	contacts [maxNodes + 1]consensus.Contact
-	heard    [maxNodes + 1]bool
+	head      consensus.Position
+	unsynced  []storedRecord
+	syncing   bool
+	ticks     int64
+	grewAt    time.Duration
+	opensTerm bool // some record that waits for a sync does
+	busy      bool // with a checkpoint or a snapshot
+	paused    bool
+	deferred  []func(*life)
+	contacts  [maxNodes + 1]consensus.Contact
+	heard     [maxNodes + 1]bool
 
 	leading  bool
 	proposed [][]byte
@@ -254,6 +255,7 @@ func (l *life) Write(r *consensus.Record) consensus.Position {
 	l.head++
 	l.noteRecord(r)
 	l.unsynced = append(l.unsynced, storedRecord{at, r.AppendTo(nil)})
+	l.opensTerm = l.opensTerm || r.OpensTerm()
 	l.sync()
 	if l.bug == ackBeforeFsync {
 		l.later(0, func() { l.core.Durable(at + 1) })
@@ -283,7 +285,8 @@ func (l *life) sync() {
 		return
 	}
 	l.syncing = true
-	n, end := len(l.unsynced), l.head
+	n, end, opensTerm := len(l.unsynced), l.head, l.opensTerm
+	l.opensTerm = false
 	took := l.fsync/2 + l.upTo(l.fsync)
 	if l.crawl > 0 {
 		took = l.crawl - l.upTo(l.crawl/8)
@@ -296,7 +299,7 @@ func (l *life) sync() {
 		}
 		l.persist(n)
 		l.core.Durable(end)
-		l.later(wal.Linger(took), func() {
+		l.later(wal.Linger(took, opensTerm), func() {
 			l.syncing = false
 			l.sync()
 		})

@@ -53,6 +53,8 @@ type batch struct {
 	since time.Duration
 	end   uint64
 	after uint64 // the size of the record before the first
+
+	opensTerm bool
 }
 
 // cut says that a new segment begins at buf[offset].
@@ -105,6 +107,13 @@ func (l *Log) Append(wake Waker, encode func([]byte) []byte) uint64 {
 	}
 	l.lastRecord = size
 	return at
+}
+
+// OpensTerm says that a queued record holds a new leader's first entry. It only affects Linger.
+func (l *Log) OpensTerm() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queued.opensTerm = true
 }
 
 // Flush has the queued records written, and does not wait for it.

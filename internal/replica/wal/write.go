@@ -46,16 +46,20 @@ func (l *Log) writeLoop() {
 		if took >= slowSync {
 			l.opts.Logger.Debug("a sync of the log was slow", "took", took.String(), "bytes", len(b.buf))
 		}
-		next = began + max(l.opts.SyncInterval, took+Linger(took))
+		next = began + max(l.opts.SyncInterval, took+Linger(took, b.opensTerm))
 	}
 }
 
 // Linger is the pause after a batch that took so long. What a sync sets off, such
 // as a new leader's first entry, arrives a round trip later. Were the next sync
 // under way by then, each step of an election or a change would wait for two.
-func Linger(took time.Duration) time.Duration {
-	if took < slowSync {
+// After a term's first entry, a node must also set up all its new leaders.
+func Linger(took time.Duration, opensTerm bool) time.Duration {
+	switch {
+	case took < slowSync:
 		return 0
+	case opensTerm:
+		return min(took/4, 125*time.Millisecond)
 	}
 	return 25 * time.Millisecond
 }
