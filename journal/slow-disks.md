@@ -92,6 +92,24 @@ The two spares lasted 10 s, and then the feeds' writes began. Syncs grew to 4 an
 Demoting such a disk was the other candidate. It gains nothing with three nodes: the group then waits for the second node instead.
 Cutting the 4 s hold to 3 s would gain a second, and would break what consumers were promised.
 
+## New leaders that missed the pause
+
+A later check on separate machines took 8.9 s. I took the same steps with real processes: 5,000 packets a second, one disk capped for 14 to 25 s, and then another node lost.
+At 8 operations a second the slowest verdicts took 5.7 to 6.0 s. At 4, with the node paused, they took 6.0 to 6.9 s six times, and **9.1 s** once.
+
+In that run the disk had been slow 10 s earlier too, and its syncs stayed at 0.77 s in the election, where the others fell to 0.26 s. It probably had no spare file. It also took one sync more than the three that are needed.
+The log pauses 25 ms after a sync for what that sets off. But a node that has just won 25 groups took 13 to 26 ms to set up their leaders and propose, even on quick cores.
+A trace of the consensus simulation at 9.3 s showed the same miss, by 7 ms. That the 8.9 s had this cause is a guess: it left no record of its syncs.
+
+| option | result |
+|---|---|
+| A longer pause after every slow sync | Not built. Every step pays, and the log has less of the disk |
+| Give up copies in the term's first entry | Not built. It would save one more sync. But an intact copy needs a leader's last look, and a fork must come first |
+| Have the simulated leader propose at once, as a node tries to | 9.3 s at worst in 2,400 runs. It only hides what real nodes miss, so it was dropped |
+| **Pause for a quarter of the sync, up to 125 ms, after one that held a term's first entry** | Chosen. With syncs of 1 s, the worst of 900 runs fell from 9.6 to 8.9 s. With 0.5 s it rose by 0.1 s |
+
+Another 4,000 seeds with syncs of 1 s took up to **9.5 s**, so such a disk keeps the deadline with little to spare. The runs with real processes were not repeated at 4 operations a second.
+
 ## What stays open
 
 A disk too slow for the log's bytes alone falls ever further behind, and commits that need it wait until it has caught up.
@@ -112,7 +130,7 @@ No rule about who may vote, win or commit changed: only when things are tried.
 | a disk is | when | then |
 |---|---|---|
 | lagging | a write has waited 200 ms | Its replica campaigns last. If its vote is needed, nobody begins a new round of the election. For the first 10 s in which it is needed, the leader begins no handover and demotes nobody. |
-| slow | syncs take 150 ms | Feeds write one at a time, in larger pieces. Checkpoints wait until the log is twice its target. The log pauses 25 ms after each sync, so that the next step of an election joins the next one. |
+| slow | syncs take 150 ms | Feeds write one at a time, in larger pieces. Checkpoints wait until the log is twice its target. The log pauses 25 ms after each sync, or up to 125 ms after a term begins, so that the next step of an election joins the next one. |
 | outpaced | it is slow, and its node has given up leading | The log goes first. Other writes wait while it is 0.7 s behind, and for 8 s after a change of leader. A replica whose feeds are full goes on storing and voting, and applies later. The log stretches its segment and may fill a quarter of the disk, and its spare files are kept for elections. |
 | stalled | no sync has finished for 2 s | A leader hands over. After 10 s the replica is demoted. |
 
