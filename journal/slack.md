@@ -132,12 +132,11 @@ the cut still owed most of their 4 s, however long the start had taken.
 | **If the log has not grown since the start, its last entry is older than the node's lock on it** | Chosen. It is a true lower bound, on the node's own clock |
 
 `TestDeadlineWhenAllNodesAreSlowToStart` holds the nodes still for 6.5 s as they start. All 4 seeds had late verdicts before, and none of 60 after.
-**The run on separate machines was not repeated,** so it is not shown that this was its only cause. Its late verdicts came all at once, which a hold that runs out does not explain.
-A start that takes 9 s is still late, and a leader that catches up after the start still counts from then.
+It was not the only cause: [a checkpoint did the same](starting-after-a-power-cut.md).
 
 ## What is left
 
-- Greeting all followers changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again, but that weakness is real.
+- Greeting all followers changed the consensus simulation's timing, and one seed with syncs of 1 s then took **10.2 s**. The greeting is gone again. A slow disk now pauses for new leaders' proposals, and the worst of 4,900 runs since took 9.5 s.
 - The slow disk's 8.5 s came at the failover itself. That still needs three of its syncs in a row, behind whatever it had queued.
   [A third set of four](separate-machines.md) took at most 7.9 s, but nothing had been changed for it.
 - One disk with syncs of a whole second took up to 9.96 s in the consensus simulation, and three at 0.5 s took 8.3 s (600 new seeds each).
