@@ -30,28 +30,43 @@ var onRequest = sync.OnceValue(func() bool {
 	return bytes.Contains(setting, []byte("[madvise]"))
 })
 
-// CollapseHeap moves the well-filled parts of the process's memory to huge pages until ctx
+// CollapseHeap moves the full parts of the process's memory to huge pages until ctx
 // ends. Advising the heap instead would fill its gaps, and make whoever touches a
-// new page wait while the kernel finds a huge one.
-func CollapseHeap(ctx context.Context) {
+// new page wait while the kernel finds a huge one. It takes no rests while hurry reports true.
+func CollapseHeap(ctx context.Context, hurry func() bool) {
 	if !onRequest() || !collapses() {
 		return
 	}
-	asked, passes := map[uintptr]bool{}, 0
+	asked, passes := askedPages{}, 0
 	loop.Every(ctx, loop.System, collapseEvery, func() {
 		passes++
 		if passes%rememberFor == 0 {
 			clear(asked)
 		}
 		for page := range heapPages {
-			if !asked[page] && ctx.Err() == nil && eighthsInUse(page) >= 7 {
-				asked[page] = true
+			if hurried := hurry(); ctx.Err() == nil && asked.take(page, hurried) {
 				began := time.Now()
 				collapse(page)
-				loop.Sleep(ctx, loop.System, restFor*time.Since(began))
+				if !hurried {
+					loop.Sleep(ctx, loop.System, restFor*time.Since(began))
+				}
 			}
 		}
 	})
+}
+
+// askedPages tells which have been collapsed, as far as is known.
+type askedPages map[uintptr]bool
+
+// take reports whether to collapse a page now. Only a full one is, so that the process does not grow.
+// A hurry comes with much allocation, which breaks pages up, and so it looks at all of them again.
+func (asked askedPages) take(page uintptr, hurried bool) bool {
+	was := asked[page]
+	if was && !hurried {
+		return false
+	}
+	asked[page] = eighthsInUse(page) == 8
+	return asked[page] && !was
 }
 
 func collapse(page uintptr) { whileAdvised(page, func() { hint(page, unix.MADV_COLLAPSE) }) }

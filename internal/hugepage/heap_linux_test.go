@@ -8,15 +8,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestTheHeapsPagesAreFoundWithHowFullTheyAre(t *testing.T) {
+// mapPages returns untouched memory for three huge pages, and its address.
+func mapPages(t *testing.T) ([]byte, uintptr) {
 	memory, err := unix.Mmap(-1, 0, 4*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = unix.Munmap(memory) }()
+	t.Cleanup(func() { _ = unix.Munmap(memory) })
 	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // or one byte could fill a page
 	skipped := -uintptr(unsafe.Pointer(&memory[0])) % pageBytes
-	pages, start := memory[skipped:], uintptr(unsafe.Pointer(&memory[skipped]))
+	return memory[skipped:], uintptr(unsafe.Pointer(&memory[skipped]))
+}
+
+func TestTheHeapsPagesAreFoundWithHowFullTheyAre(t *testing.T) {
+	pages, start := mapPages(t)
 	for i, used := range []int{pageBytes / 2, pageBytes * 15 / 16, 0} {
 		copy(pages[i*pageBytes:], slices.Repeat([]byte{1}, used))
 	}
@@ -29,4 +34,28 @@ func TestTheHeapsPagesAreFoundWithHowFullTheyAre(t *testing.T) {
 	if !slices.Equal(eighths, []int{4, 7, 0}) {
 		t.Errorf("the pages have %v eighths in use, want 4, 7 and 0", eighths)
 	}
+}
+
+func TestAFullPageIsTakenOnceUntilAHurrySeesItBroken(t *testing.T) {
+	pages, page := mapPages(t)
+	asked, full := askedPages{}, slices.Repeat([]byte{1}, pageBytes)
+	expect := func(when string, hurried, want bool) {
+		t.Helper()
+		if got := asked.take(page, hurried); got != want {
+			t.Errorf("%s, hurried %v: taken is %v", when, hurried, got)
+		}
+	}
+	copy(pages, full[:pageBytes*15/16])
+	expect("with a gap", false, false)
+	expect("with a gap", true, false)
+	copy(pages, full)
+	expect("full", false, true)
+	expect("taken", false, false)
+	expect("taken", true, false)
+	if err := unix.Madvise(pages[:pageBytes/2], unix.MADV_DONTNEED); err != nil {
+		t.Fatal(err)
+	}
+	expect("broken", true, false)
+	copy(pages, full)
+	expect("full again", true, true)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -24,6 +25,13 @@ func memoryUsed() uint64 {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	return live[0].Value.Uint64()
+}
+
+// collapseHeap keeps up with a large import, which outgrows the usual pace by gigabytes. Small pages slow
+// every look-up, and a failover too: a killed process closes its sockets only when its memory has been freed.
+func (s *server) collapseHeap(ctx context.Context) {
+	const large = 1 << 30
+	hugepage.CollapseHeap(ctx, func() bool { return s.node.Load().Importing() && memoryUsed() > large })
 }
 
 // heap is what decides how much garbage may gather between collections.
@@ -69,7 +77,7 @@ func (h heap) limit(headroom, beside uint64) int64 {
 }
 
 // paceCollector keeps to that headroom and limit, unless the environment sets its own.
-func paceCollector(ctx context.Context) {
+func (s *server) paceCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -84,6 +92,9 @@ func paceCollector(ctx context.Context) {
 	loop.Every(ctx, loop.System, time.Second/samplesPerSecond, func() {
 		metrics.Read(samples)
 		total := samples[2].Value.Uint64()
+		if s.node.Load().Importing() { // room for its garbage would cost more to get and give back than it saves
+			allocated = total
+		}
 		h.observe(samples[0].Value.Uint64(), samples[1].Value.Uint64(), total-allocated)
 		allocated = total
 		headroom := h.headroom(machine)

@@ -13,7 +13,6 @@ import (
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
-	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/node"
@@ -80,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	s.node.Store(n)
 	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(n.Topology().Shards))
-	return n.Run(ctx, paceCollector, hugepage.CollapseHeap, s.remindOfRenewal, func(life context.Context) { s.accept(life, listener) })
+	return n.Run(ctx, s.paceCollector, s.collapseHeap, s.remindOfRenewal, func(life context.Context) { s.accept(life, listener) })
 }
 
 // TopologyChanged implements node.Network.

@@ -64,6 +64,8 @@ type env struct {
 	disk       atomic.Pointer[space.Disk]
 	fleet      fleet
 	risk       riskTotals
+	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
+	importingUntil atomic.Int64
 
 	spare *vfs.Spare
 	// copyBytes is the most that a shard's checkpoint may write before it deletes as much.

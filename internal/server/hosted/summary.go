@@ -33,6 +33,20 @@ type summary struct {
 	droppedAt time.Duration // when its leader last had no room for a frame
 }
 
+// importLingers outlasts the pauses of an import, and the settling of the tables after it.
+const importLingers = 3 * time.Second
+
+// showsImport tells an import from everyday joins, and from a replica that loads or catches up.
+func (now *summary) showsImport(was *summary) bool {
+	const many = 256
+	return was.current && now.current && now.totals.GetSessions() > was.totals.GetSessions()+many
+}
+
+// Importing reports whether meters are being registered in bulk.
+func (set *Set) Importing() bool {
+	return set.env.Process.Now() < time.Duration(set.env.importingUntil.Load())
+}
+
 // summarize refreshes the summary, and what else changes slowly.
 func (s *Shard) summarize() {
 	env := s.env
@@ -52,6 +66,9 @@ func (s *Shard) summarize() {
 	}
 	if now.at/time.Second != s.summary.Load().at/time.Second {
 		s.state.Settle()
+	}
+	if now.showsImport(s.summary.Load()) {
+		env.importingUntil.Store(int64(now.at + importLingers))
 	}
 	s.summarizeKept(now)
 	s.summary.Store(now)

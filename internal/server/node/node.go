@@ -140,6 +140,9 @@ func (n *Node) openFront() {
 	})
 }
 
+// Importing reports whether meters are being registered in bulk.
+func (n *Node) Importing() bool { return n.replicas.Importing() }
+
 func (n *Node) mostReplicas() uint32 {
 	if n.MemoryUsed == nil {
 		return 0
