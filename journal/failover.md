@@ -143,6 +143,38 @@ so handshakes are the smaller part. Yielding in place of the turnstile's sleep g
 With 1,800 stations, two thirds of a station's CPU is TLS and the system calls under it, once for each message.
 Sending in step with the nodes' pulse would save few messages at 50 reports a second, by arithmetic, and needs a right clock.
 
+## A large node is slow to die
+
+At 27M meters a kill's failover had risen from 0.5–0.9 s to 0.9–1.7. I held an idle connection to the victim, and timed its end from the kill:
+518 ms, against 259 for 62d01fb. `perf` showed one thread in `exit_mmap` for all that time. Linux frees a process's memory before it closes its files,
+so until then peers and stations see only silence. The rest, 0.3 to 0.6 s of elections and handshakes, was about the same in both.
+
+Size was only part of it. Those two runs give about 150 ms for a GB on small pages, and 50 on huge ones. The node had 2.3 GB on small pages, and 62d01fb 0.8.
+An import's tables mostly land in memory that garbage has used, which is too late for a huge page, and collapsing was paced for a node that serves: it needed minutes to catch up.
+
+| option | result |
+|---|---|
+| Discard a new table's pages, and touch them again as huge ones | Not built. It leaves each chunk's ends, a fifth of all, and works inside `Apply` |
+| Have another thread or process hold the memory, or watch for the death | Not built. Which thread leaves last is chance, and a process that shares memory needs assembly |
+| Collapse without rests, always | 238 ms, in one run. It would also take a core in a surge, or at a restart |
+| **Without rests while meters are imported, past 1 GiB** | Below. Only full pages are now collapsed, where seven eighths was enough |
+
+Three pairs in turn, with 27M meters, `lean`, random payloads and a storm of 12,000 packets a second for 16 s. Three nodes with `GOMAXPROCS=4` shared 6 cores with the player, on a crowded machine.
+"After" also has both changes of [the second attempt at CPU](winning-back-cpu.md#a-second-attempt), though the timers' slack was not kept. Recovery was the same, and every audit clean.
+An earlier pair with the collapsing alone, on 2 cores a node, had failovers of 1,279 and 691 ms, of which 628 and 138 until the sockets closed.
+
+| | before | after |
+|---|---|---|
+| On small pages, GB | 2.1, 2.0, 2.1 | 1.0, 1.1, 1.0 |
+| Until the sockets closed, ms | 552, 401, 500 | 135, 247, 205 |
+| Failover, ms | 929, 1,152, 875 | 512, 849, 532 |
+| Receipt p99, ms | 512, 554, 512 | 195, 448, 160 |
+| CPU, µs a report | 91, 94, 81 | 85, 93, 86 |
+| Import, s | 53, 61, 60 | **69, 64, 65** |
+| Peak memory, MB | 5,629, 5,672, 5,637 | **5,763, 5,714, 5,743** |
+
+So the import pays, at least where cores are short. I did not find why the peak is higher. The gain is for the minutes after an import, since paced collapsing should get there in the end.
+
 ## In the replicas' simulation
 
 The longest wait for an acknowledgement after each fault, over 1,000 simulated runs with a 1 ms

@@ -66,6 +66,46 @@ so it is worth trying again on nodes of 4 idle cores. With it a normal day cost 
 | A small table for a frame's address and counter; two shifts in place of six to gather bits | Within the noise |
 | No headroom for the collector from the rate of allocation | Nothing at the normal load, and 5% worse when saturated |
 
+## A second attempt
+
+A normal day still cost a tenth more than in 62d01fb. The profile was as flat as before: receipts had saved 12 points, and applying, packing and compacting had taken more than that.
+A trace at a low load showed what is fixed. In each second a node's threads slept 2,600 times, and Go's monitor as often again, at some 25 µs a time.
+
+**The timers' slack looks right for nodes of four cores or more, but is still out.** With `GOMAXPROCS=4` it delayed nothing that I could measure, which fits the guess above. I set it from outside, in runs of 12 s at 9,000 packets a second:
+
+| slack of 500 µs for | µs a report | delivery p50, ms | p99 |
+|---|---|---|---|
+| No thread | 90.5, 97.0, 99.1 | 29.5, 30.3, 31.7 | 78, 106, 69 |
+| The monitor alone | 89.6, 84.5, 92.1 | 29.9, 29.5, 31.7 | 83, 73, 82 |
+| All | 87.3, 89.8, 87.6 | 30.3, 30.9, 31.1 | 66, 65, 72 |
+
+The monitor alone would need a privilege, and passes its slack on to the threads that it starts. To bring it back, take a0c2785, and return early if `runtime.GOMAXPROCS(0) < 4`.
+It changes every timer of a node, and so needs the whole fault suite, several times. It has passed only `TestOverload` twice, and `TestFailover`, `TestAllKilled` and `TestSlowDiskBesideCrash` once.
+
+**An import's garbage now earns the collector no headroom.** It had left a node of 2M meters at 1.7 GB, with 0.6 live, and so twice as [slow to die](failover.md#a-large-node-is-slow-to-die) as in 62d01fb.
+
+Both together, in turn, on the normal model with 2M meters for 10 s. Nodes had `GOMAXPROCS=4` and shared the 6 cores. Recovery was the same, and every audit clean.
+
+| | neither | both |
+|---|---|---|
+| µs a report | 59.7, 57.4, 57.7 | 51.7, 52.7, 53.1 |
+| Delivery p99, ms | 254, 114, 130 | 64, 106, 61 |
+| Peak memory, MB | 1,835, 1,707, 1,777 | 1,215, 1,208, 1,197 |
+| Import, s | 5.4, 5.3, 5.7 | 5.6, 5.3, 5.7 |
+
+The CPU is the slack's gain, and the memory the headroom's. The p99s are mostly the crowded machine's. In a storm with 27M meters the gain was lost in the noise. On whole cores at the full rate, expect less: [an older trial](pulse-and-transport.md#what-did-not-help) saved 3%.
+
+For small effects I changed one node of three, and then each other one, since the first node costs a tenth more in every run:
+
+| change | that node's CPU |
+|---|---|
+| The headroom alone | No change |
+| Huge pages at once for a small heap too | No change |
+| Leaving `TCP_QUICKACK` alone, which is 1.6% of the profile | 1% more |
+
+I left the other leads, for their share of a node: AES key schedules 1.3%, writing traces 0.5% with random payloads, and fitting models 1.7% with water.
+In a storm with water, the search is 23% and packing 7%. Nearly half of the latter is segments that the run's earlier readings had left plain.
+
 ## What is left
 
 A node with 48 shards spends a third of a core on 3,000 reports a second: entries, syncs and wakings that come with every pulse.
