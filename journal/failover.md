@@ -174,6 +174,7 @@ An earlier pair with the collapsing alone, on 2 cores a node, had failovers of 1
 | Peak memory, MB | 5,629, 5,672, 5,637 | **5,763, 5,714, 5,743** |
 
 So the import pays, at least where cores are short. I did not find why the peak is higher. The gain is for the minutes after an import, since paced collapsing should get there in the end.
+With water readings, where memory is tightest, one run of the kept code at 15,000 packets a second peaked at 6,287 MB of the 6,500 allowed. It recovered 94.1%, and failed over in 840 ms.
 
 ## In the replicas' simulation
 
