@@ -78,13 +78,16 @@ answer comes before its timeout, that few commands queue.
 Two planted bugs went unnoticed again once feeds could be trimmed past a checkpoint: within the scenario's 12 s, that
 alone freed the disk. It now stays full for 40 s.
 
+On 4761672 one of 18 went unnoticed: no room held for a copy of the tables. Its scenario ran one seed, and shows that bug in only 4 of 20, so any change of timing could hide it.
+It now runs five, of which two show it. The sound code passed 50.
+
 ## What it costs
 
 A run takes about 0.5 s of one core. On real nodes, three pairs of runs before and after the change (commits fdd2bf6^
 and 2082450; a storm of 10,000 packets a second, on a busy machine) took 113, 138 and 131 against 123, 139 and 119 µs
 of CPU a report, and recovered the same share. That rules out a large cost, and not one of a few percent.
 
-## Not merged
+## Not merged at first
 
 `fitness.Judge` is one function of observations and time, but still holds the earlier rules and their thresholds, side by
 side. The limiters of admission are as they were, and `Node` still has over 60 methods. `State.Apply` still calls the leader in mid-step, and `sim score` has

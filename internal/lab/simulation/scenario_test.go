@@ -117,7 +117,7 @@ func TestStalledConsumerFillsOneDisk(t *testing.T) {
 
 // The readings that the node can trim are smaller than the copy of its tables that it must write.
 func TestAnotherProgramTakesTheLastByte(t *testing.T) {
-	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 1000, 128<<20 }, func(c *cluster) {
+	scenario(t, 20, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 1000, 128<<20 }, func(c *cluster) {
 		var silent []*meter
 		for i := range uint64(50_000) {
 			silent = append(silent, &meter{eui: 1<<32 + i, session: c.newSession()})
