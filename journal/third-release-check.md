@@ -1,15 +1,20 @@
 # Checking the third release from what its clients saw
 
-This check was made from the design and the docs, in two rounds, by checkers who wrote none of the product. The server's source was read only to explain a failure.
-Every run is listed. No limit, timetable or workload was changed after a failure. Each run drew a new seed, except two repeats in the second round.
+This check was made from the design and the docs, in three rounds, by checkers who wrote none of the product. The server's source was read only to explain a failure.
+Every run is listed. No limit, timetable or workload was eased after a failure. Each run drew a new seed, except for the repeats and one comparison, which the tables show.
 
-In 59 runs of a loaded cluster no reading was wrong or doubled, and no acknowledged report lacked its verdict. Ten runs failed.
+**The last code checked, 4761672, passed [all 14 of its runs](#the-third-round):** every timetable but D4. Outside the excused periods its slowest verdict took 8.0 s, and 9.1 s once when the recorder was starved.
+That is one run of each timetable, and two of `network`, so it cannot rule out a rare failure.
 
-**The last code checked, c6252d9, misses promise 4 after two power cuts of all nodes.** Both runs of `network` had [verdicts up to 0.4 s late](#late-verdicts-after-two-power-cuts), and the check was not repeated after [a fix](slack.md#a-slow-start-after-a-power-cut).
-It passed the seven other timetables that it ran, a restore and an accepted loss. One of those seven first failed by a mistake of the check. Six timetables did not run on it.
+In 77 runs of a loaded cluster no reading was wrong or doubled, and no acknowledged report lacked its verdict. Ten runs failed, all on earlier code.
 
-The first round, up to 69adc41, had 46 runs and seven failures. Two showed a late verdict at 400 ms between nodes, two a fault of the agent, and two the limit of a 16-bit digest.
-All three causes were fixed. One was a mistake of the check. The sections before [the second round](#the-second-round) describe the first.
+| round | up to | runs | failures |
+|---|---|---|---|
+| First | 69adc41 | 46 | Two late verdicts at 400 ms between nodes, two by a fault of the agent, and two by the limit of a 16-bit digest. All three causes were fixed. One mistake of the check |
+| [Second](#the-second-round) | c6252d9 | 13 | Two with [verdicts up to 0.4 s late](#late-verdicts-after-two-power-cuts) after power cuts of all nodes. [Two causes](starting-after-a-power-cut.md) were fixed, but the first of those runs is still unexplained. One mistake of the check |
+| [Third](#the-third-round) | 4761672 | 18 | None |
+
+The sections before the second round describe the first.
 
 ## Method
 
@@ -234,8 +239,8 @@ For a restore, a backup is taken under load, all nodes are killed 10 s later, an
 The first three had only the cluster with no faults to compare with. Missing readings are those of its 16,000 that the table lacks. None had a clean copy, and each run also repaired a few that it had not.
 An accepted loss may repeat readings, as the docs say. The first `replace` took 50 s, while it waited for the other lost node.
 
-**Still not checked** is the first round's list, less backup, restore, `accept-loss` and `replace` at this small size. Neither `restore --kafka` nor a subscription across an era was tried.
-Full, six, moves, the old client, Fernmoor and D4 were not repeated. The index of senders is still refilled up to 160 times in a run.
+**Not checked in this round** was the first round's list, less backup, restore, `accept-loss` and `replace` at this small size. Neither `restore --kafka` nor a subscription across an era was tried.
+Full, six, moves, the old client, Fernmoor and D4 were not repeated in it. The index of senders was still refilled up to 160 times in a run.
 
 ### Tests changed since 16b93f9
 
@@ -250,3 +255,62 @@ Every change to an existing test up to c6252d9 was read.
 | Half the seeds of the feeds' power-loss test are hurried, and about half the medleys give back rows | The same assertions on more cases. The old case has about half as many seeds |
 | The simulation's hasty burials give back rows; a digest test registers in smaller steps; a pressed search's hook | As strict |
 | `TestTraceOutlastsASession` is gone | So is `Rebase`, which only it called |
+
+## The third round
+
+The method is the second round's, with 290 s of play (330 s in full), and 5.1M to 6.6M reports. Up to eight clusters ran side by side. It differs in these ways:
+
+- **The timetables were rebuilt again, from the earlier rounds' logs,** since the scripts had not been kept. Kills, pauses and starts are as logged. Partitions, packet loss and slow disks
+  were read from the nodes' reactions, and may be off by a few seconds. The cut link in `network` left no trace, so its time is a guess. Slow disks had 10 operations a second.
+- An excuse now ends within 0.6 s of the start or the mending, and often before it. In the two runs of c53cc81 it ended up to 1.4 s after the start.
+- The recorder was built to print its longest waits outside the excused periods as well. Its limits were the same.
+- Nodes logged at debug level. The load of `network` and Fernmoor had 8 cores, on one machine.
+
+| commit | timetable | seed | longest wait for an acknowledgement | for a verdict, less excused periods | result |
+|---|---|---|---|---|---|
+| c53cc81 | network, with profiles of each start | 2557239708 | 15.9 | 5.6 | Passed |
+| | the same | 2473309721 | 17.2 | 7.0, or 8.3 from the start | Passed |
+| d59cf73 | three times a slow disk and two power cuts; 240 s | 970631650 | 17.2 | 6.5 | Passed |
+| 8d28647, a draft of 102985f | the same | 970631650 | 15.2 | 6.1 | Passed |
+| 4761672 | network | 2557239708 | 14.7 | 5.4 | Passed |
+| | network | 2738457613 | 15.8 | 5.5 | Passed |
+| | single | 3830235712 | 7.6 | 9.1 | Passed |
+| | overlap | 2581056081 | 20.6 | 7.0 | Passed |
+| | D1 | 3556663575 | 3.4 | 7.0 | Passed |
+| | D2 | 2331257484 | 18.0 | 8.0 | Passed |
+| | D3 | 3265690706 | 17.4 | 6.6 | Passed |
+| | D5 | 3249631560 | 6.4 | 7.2 | Passed |
+| | upgrade | 2561070198 | 2.2 | 6.2 | Passed |
+| | six | 482242789 | 80.2 | 5.9 | Passed |
+| | full | 770277124 | 24.3 | 7.3 | Passed |
+| | moves | 4029177292 | 2.6 | 5.6 | Passed |
+| | old client | 3666755344 | 1.1 | 6.2 | Passed |
+| | Fernmoor, of 12M reports | 3706572151 | 1.3 | 5.5 | Passed; 92.2% recovered |
+
+Waits for an acknowledgement include the excused periods. In single, overlap and network on 4761672, PostgreSQL and Kafka got each of 1.7M or more readings once, and so did MQTT with its replay.
+
+**The seed that failed twice now passes, but the slow start did not recur.** After the two power cuts, nodes were ready in 3.1 to 5.1 s on c53cc81, and in 2.5 to 3.0 s on 4761672,
+where the failed repeat had taken 7 s. So no run here shows what a start of 7 s does now; only a simulation does. The 8.3 s on c53cc81 led to [the second cause](starting-after-a-power-cut.md), and the profiles are discussed there.
+
+**The 9.1 s in single was most likely the recorder's.** It came 24 s after the last fault. The load machine was 92 to 97% busy just then, and stalled for up to 7.1 s in that run.
+No node had held a copy for over 8 s since its last start. The run's next slowest verdict took 6.4 s. Four cores are too few for a load with all forwarders: overlap's stalled for 6.8 s.
+
+### What was not checked on the last code
+
+The list of promises above was compared with the docs of 4761672, and still holds. One line is new, that a starting node takes no stations until its shards have leaders; it was exercised, and not asserted.
+
+- D4, and so overload at scale.
+- Restore and accepted loss, last checked on c6252d9. Since then `restore` refuses a table that lacks rows, forwarders have `--skip`, and a replay obeys `--share`. None of those was tried.
+- Data stored by d3a9ffb, and the getting-started steps of 62d01fb, both last checked in the first round.
+- The rest of the first round's list, and `pilot`, `report`, the dashboard, the admin log and Kubernetes.
+
+### Tests changed since c6252d9
+
+Every change to an existing test up to 5301a9c was read. None is weaker, and none was removed. The fault suite did not change.
+
+| change | judgement |
+|---|---|
+| The consensus simulation keeps the time of its last entry itself, and pauses longer after a sync that opens a term | As strict. Both follow the real node, and the deadlines are the same |
+| It flushes before a checkpoint, and checks that this makes no entry young | Stricter. A checkpoint began with a flush anyway |
+| `TestAnotherProgramTakesTheLastByte` runs five seeds, not one | Stricter |
+| The order of timers has a new row; the replica tests' hosts can be slow to load; a test of huge pages shares its set-up | As strict |
