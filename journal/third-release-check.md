@@ -271,7 +271,7 @@ The method is the second round's, with 290 s of play (330 s in full), and 5.1M t
 | c53cc81 | network, with profiles of each start | 2557239708 | 15.9 | 5.6 | Passed |
 | | the same | 2473309721 | 17.2 | 7.0, or 8.3 from the start | Passed |
 | d59cf73 | three times a slow disk and two power cuts; 240 s | 970631650 | 17.2 | 6.5 | Passed |
-| 8d28647, a draft of 102985f | the same | 970631650 | 15.2 | 6.1 | Passed |
+| A draft of 102985f | the same | 970631650 | 15.2 | 6.1 | Passed |
 | 4761672 | network | 2557239708 | 14.7 | 5.4 | Passed |
 | | network | 2738457613 | 15.8 | 5.5 | Passed |
 | | single | 3830235712 | 7.6 | 9.1 | Passed |
