@@ -295,13 +295,30 @@ where the failed repeat had taken 7 s. So no run here shows what a start of 7 s 
 **The 9.1 s in single was most likely the recorder's.** It came 24 s after the last fault. The load machine was 92 to 97% busy just then, and stalled for up to 7.1 s in that run.
 No node had held a copy for over 8 s since its last start. The run's next slowest verdict took 6.4 s. Four cores are too few for a load with all forwarders: overlap's stalled for 6.8 s.
 
+### Old data, old steps and restore, on the last code
+
+These ran once each on one machine, and all passed.
+
+- **Old data.** d3a9ffb stored 27,783 readings and 90,899 verdicts (seeds 82158046 and 82158047), and was killed. The new program gave them back byte for byte at the same offsets, from each node and with both programs' `tail`.
+  They were still the same after more load and a restart.
+- **The trial in 62d01fb's getting-started steps** worked as written, with its example, PostgreSQL and Mosquitto. The MQTT step still waits for a subscriber. The later sections need a real gateway, and were not run.
+- **Restore and accepted loss** followed [the second round's method](#restore-and-accepted-loss). As then, no missing reading had a clean copy, and each run repaired a few others (5 to 12).
+
+| trial | seed | repeats | wrong | missing |
+|---|---|---|---|---|
+| restore | 49306732 | 0 | 0 | 20 |
+| loss, and two `cluster replace` | 6456243 | 4,340 | 0 | 6 |
+| restore from a table that lacks rows | 20787646 | Only the 121 deleted later rows | 0 | 5, and the 120 deleted earlier rows |
+
+In the last trial, deleting 120 rows from before the backup did not stop `restore`. With one later row deleted, and then 121, it refused and made no directory. It went ahead with `--accept-repeats`.
+
 ### What was not checked on the last code
 
 The list of promises above was compared with the docs of 4761672, and still holds. One line is new, that a starting node takes no stations until its shards have leaders; it was exercised, and not asserted.
 
 - D4, and so overload at scale.
-- Restore and accepted loss, last checked on c6252d9. Since then `restore` refuses a table that lacks rows, forwarders have `--skip`, and a replay obeys `--share`. None of those was tried.
-- Data stored by d3a9ffb, and the getting-started steps of 62d01fb, both last checked in the first round.
+- Restore and accepted loss at scale or on separate machines, `restore --kafka`, and a subscription across an era.
+- The forwarders' `--skip`, and a replay with `--share`.
 - The rest of the first round's list, and `pilot`, `report`, the dashboard, the admin log and Kubernetes.
 
 ### Tests changed since c6252d9
