@@ -18,3 +18,8 @@ Neither simulation had found this. That the CI failure had this cause is read fr
 | Subtract two ticks | Not built. A late ticker and a late turn add up, so no constant is safe, and each tick costs 50 ms of the deadline |
 | Hold copies 50 ms longer | Not built. It hides the error, and the error adds up over elections |
 | **The core tells its host that the log grew, and the host reads the node's clock** | Chosen. It is exact, wins back up to 100 ms at each election, and needs no second rule for [a start](slack.md#a-slow-start-after-a-power-cut) |
+
+## Looking for more like it
+
+Three runs of CI had each failed in another fault test. So the whole suite was run seven times on 16 cores, with twice as many tests to a core as in CI, and other work on the rest of the machine.
+All seven passed, the first of them without this fix. So a fault as rare as this one may remain. 25,000 new runs of the cluster simulation passed too, 5,000 of them on 4761672.

@@ -2,7 +2,51 @@
 
 These replace [an earlier series](against-the-second-release.md), after the work on [overload](level-past-the-limit.md), [a storm's searches](a-storms-searches.md) and [CPU](winning-back-cpu.md).
 The commits took turns with no warm-up, and each played with its own `sim run --cores-per-node 4`. Only the new one keeps its player off the nodes' cores, which favours it a little.
-Waits are in ms, and CPU in µs a report. No audit had a violation. One change of the product came later: [the age of copies at a start](slack.md#a-slow-start-after-a-power-cut).
+Waits are in ms, and CPU in µs a report. No audit had a violation.
+
+## The final code (4761672)
+
+The commands and the machine are those of c6252d9, below. A light check ran on four of the generator's cores during some of the main runs.
+
+| run | seed | recovered, % | refused | peak MB | CPU | receipt p99 | delivery p99 | slowest verdict | failover | import, s | generator late, p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 96ee495 | 9501 | 27.5 | 15,640 | 3,374 | 67.0 | 819 | 1,018 | 6,678 | 835 | 34 | 124 |
+| | 9502 | 27.6 | 0 | 3,367 | 71.6 | 560 | 525 | 6,906 | 1,452 | 39 | 11 |
+| | 9503 | 27.5 | 0 | 3,361 | 71.1 | 323 | 294 | 6,632 | 1,127 | 35 | 6 |
+| 62d01fb | 9501 | 64.4 | 4,259 | 3,665 | 56.4 | 211 | 410 | 5,459 | 880 | 45 | 6 |
+| | 9502 | 64.4 | 0 | 3,684 | 54.4 | 79 | 234 | 5,356 | 480 | 35 | 4 |
+| | 9503 | 64.2 | 0 | 3,669 | 50.4 | 60 | 210 | 5,327 | 436 | 32 | 2 |
+| `lean`, random | 9501 | 64.4 | 0 | 5,778 | 51.3 | 135 | 330 | 5,280 | 658 | 53 | 3 |
+| | 9502 | 64.5 | 0 | 5,813 | 49.6 | 213 | 275 | 5,265 | 566 | 41 | 2 |
+| | 9503 | 64.3 | 0 | 5,798 | 50.3 | 248 | 266 | 5,279 | 539 | 42 | 2 |
+| `lean`, water | 9501 | 94.1 | 0 | 6,459 | 62.4 | 187 | 480 | 5,268 | 622 | 52 | 2 |
+| | 9502 | 94.0 | 0 | 6,391 | 63.6 | 570 | 1,139 | 5,266 | 594 | 46 | 107 |
+| | 9503 | 93.9 | 498 | 6,460 | 72.6 | 678 | 954 | 5,671 | 1,963 | 36 | 245 |
+| `spread`, water | 9501 | 99.0 | 0 | 6,501 | 55.6 | 124 | 178 | 5,226 | 539 | 40 | 3 |
+
+With random payloads, CPU and failover are now no worse than 62d01fb's. The import is slower, and `spread` passed the memory limit by 1 MB.
+
+At 90,000 packets a second, with nothing else running:
+
+| run | seed | recovered, % | refused | peak MB | CPU | receipt p99 | delivery p99 | slowest verdict | failover | import, s | generator late, p99 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 62d01fb | 9501 | 36.5 | 4,859,100 | 1,742 | 33.2 | 33,792 | 29,491 | 5,596 | 35,708 | 10 | 44 |
+| | 9502 | 36.5 | 4,892,420 | 1,742 | 33.8 | 33,792 | 29,491 | 5,418 | 35,938 | 10 | 54 |
+| | 9503 | 36.6 | 4,884,594 | 1,746 | 34.5 | 33,792 | 29,491 | 5,511 | 35,857 | 11 | 33 |
+| random | 9501 | 64.3 | 7,130 | 3,580 | 23.9 | 736 | 1,466 | 5,544 | 3,896 | 15 | 4 |
+| | 9502 | 64.3 | 2,937 | 3,607 | 24.3 | 445 | 1,139 | 5,557 | 3,593 | 15 | 3 |
+| | 9503 | 64.2 | 13,833 | 3,602 | 24.7 | 851 | 1,357 | 5,467 | 3,498 | 15 | 7 |
+| water | 9501 | 92.6 | 0 | 3,849 | 26.2 | 554 | 1,958 | 5,767 | 1,825 | 14 | 6 |
+| | 9502 | 92.6 | 4,492 | 3,788 | 26.4 | 634 | 2,086 | 5,537 | 4,135 | 15 | 3 |
+| | 9503 | 92.4 | 0 | 3,845 | 26.7 | 550 | 1,414 | 5,700 | 1,738 | 15 | 4 |
+| 59b0358, random | 9501 | 64.2 | 0 | 3,676 | 25.1 | 579 | 2,291 | 5,815 | 1,783 | 15 | 4 |
+| | 9503 | 64.0 | 21,250 | 3,661 | 23.6 | 870 | 1,997 | 5,698 | 4,257 | 15 | 79 |
+| ef3bb8f, random | 9501 | 64.2 | 0 | 3,620 | 24.8 | 477 | 1,504 | 5,709 | 1,396 | 14 | 3 |
+| | 9503 | 63.9 | 1,519 | 3,640 | 22.7 | 810 | 2,061 | 5,871 | 4,225 | 16 | 257 |
+
+**"No refusal" is not met here,** though ef3bb8f met it three times on another machine. I suspected [the new handling of an import's memory](failover.md#a-large-node-is-slow-to-die), and ran the two commits before it.
+Each refused nothing on one seed. On the other each refused some, with a late generator. The final code refused some in all three runs, with a punctual one. So that change may cost something here, and two runs do not settle it.
+It stays, since it shortens the failover at Fernmoor's own load. The next thing to try is its headroom rule alone.
 
 ## The main number (c6252d9)
 
@@ -27,7 +71,7 @@ Each run had 2.66M reports.
 
 \* Tests were running on four other cores for part of the time.
 
-Failover is slower than in 62d01fb in every pair. My guess is that a killed process of 6 GB takes longer to close its sockets, as [smaller ones did](failover.md#a-killed-node-and-the-clients-cost). It was not traced.
+Failover is slower than in 62d01fb in every pair. That was [traced later](failover.md#a-large-node-is-slow-to-die).
 
 ## Heavier loads (ef3bb8f)
 
