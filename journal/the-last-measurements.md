@@ -24,7 +24,7 @@ The commands and the machine are those of c6252d9, below. A light check ran on f
 | | 9503 | 93.9 | 498 | 6,460 | 72.6 | 678 | 954 | 5,671 | 1,963 | 36 | 245 |
 | `spread`, water | 9501 | 99.0 | 0 | 6,501 | 55.6 | 124 | 178 | 5,226 | 539 | 40 | 3 |
 
-With random payloads, CPU and failover are now no worse than 62d01fb's. The import is slower, and `spread` passed the memory limit by 1 MB.
+With random payloads, CPU is now no worse than 62d01fb's, and failover is within its range. The import is slower, and `spread` passed the memory limit by 1 MB.
 
 At 90,000 packets a second, with nothing else running:
 
