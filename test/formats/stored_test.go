@@ -20,7 +20,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
@@ -88,9 +87,6 @@ func TestTheStoredClusterOpensWhole(t *testing.T) { inEachVersion(t, theStoredCl
 func theStoredClusterOpensWhole(t *testing.T, golden string) {
 	s := openStored(t, golden)
 	before := s.storedTotals()
-	await.Until(s, "the cluster takes up the new formats", func() bool {
-		return must(s.admin.Topology(s.ctx)).Level == topology.Level
-	})
 	answers := s.answers(before)
 	if hasLaterMeters(golden) {
 		s.laterAnswers(answers)
@@ -98,9 +94,6 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 	for name, got := range answers {
 		want := got.ProtoReflect().New().Interface()
 		s.storedAnswer(name, want)
-		if top, ok := want.(*api.Topology); ok {
-			want = topology.Raise(top, topology.Level)
-		}
 		if !proto.Equal(got, want) {
 			t.Errorf("%s has changed:\n got %.2000v\nwant %.2000v", name, got, want)
 		}

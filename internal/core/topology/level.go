@@ -8,7 +8,7 @@ import (
 
 // Level is the newest level of formats that this release knows. A cluster takes
 // it up once all its nodes do, and no node of an earlier release can follow it then.
-const Level = 2
+const Level = 3
 
 // Raise returns the topology at a level, or t itself if it has reached that.
 func Raise(t *api.Topology, level uint32) *api.Topology {

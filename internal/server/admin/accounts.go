@@ -32,9 +32,6 @@ func readState[T any](ctx context.Context, p PeerService, number uint32, read fu
 
 // GetAccounts implements api.AdminServer.
 func (s Service) GetAccounts(ctx context.Context, r *api.AccountsRequest) (*api.Accounts, error) {
-	if !s.Layout.Raised() {
-		return nil, status.Error(codes.FailedPrecondition, "accounts are kept once every node is upgraded")
-	}
 	all, err := s.sumAccounts(ctx, r.SinceDay)
 	if err != nil || r.SinceDay == 0 {
 		return all, err

@@ -27,7 +27,7 @@ func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.P
 		return nil, err
 	}
 	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
-		g.Upgrading, g.AddLengths = !s.Layout.Raised(), s.addLengths
+		g.AddLengths = s.addLengths
 		return g.PutMeters(ctx, r)
 	})
 }

@@ -57,7 +57,7 @@ func newShard(h *Group) *Shard {
 	env := h.env
 	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks}
 	s := &Shard{Group: h, kept: feed.New(filepath.Join(dir, "kept"), on)}
-	on.Packs, on.Packing = env.Layout.Raised, shard.KeyedReadings{Packing: shard.ReadingPacking}
+	on.Packing = shard.KeyedReadings{Packing: shard.ReadingPacking}
 	on.Hurried = func() bool { return env.Strained() && !env.disk.Load().Filling }
 	s.Readings = feed.New(filepath.Join(dir, "readings"), on)
 	on.Packing = shard.KeyedVerdicts{Packing: shard.VerdictPacking, Format: env.Format}

@@ -62,9 +62,7 @@ func (t *term) end() {
 }
 
 func (t *term) serve(r routing.Request) {
-	if t.env.Layout.Raised() {
-		t.leader.Raise()
-	}
+	t.leader.Raise()
 	now := t.env.Process.Now()
 	// A report that is taken while commits are late might be resolved too late.
 	behind := len(t.sentAt) > 0 && now-t.sentAt[0] > timing.CommitWait

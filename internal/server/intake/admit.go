@@ -111,9 +111,6 @@ func (in *Intake) queue(s *stream, ahead int, kind shard.Kind, r *api.Report, he
 	if room := (admit.Quota[int]{Limit: in.shardLimit(), Used: box.inFlight}); !room.Allows(ahead) {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
-	if len(r.Radio) > 0 && !in.cfg.KeepsRadio() {
-		r.Radio = nil
-	}
 	box.inFlight++
 	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt)
 	box.senders = append(box.senders, sender{s, r.Id})

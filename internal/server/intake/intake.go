@@ -43,8 +43,6 @@ type Config struct {
 	Store func(shard int, reports []byte, done func(Outcome))
 	// Servers returns the addresses that stations may move to.
 	Servers func() []string
-	// KeepsRadio says whether every node can read a report with radio details.
-	KeepsRadio func() bool
 	// Acked and Refused feed the metrics.
 	Acked   func(wait time.Duration)
 	Refused func(reason api.RefusalReason, reports int)

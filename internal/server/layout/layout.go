@@ -154,8 +154,9 @@ func (l *Layout) Servers() []string {
 	return addresses
 }
 
-// Raised reports whether the whole cluster knows this release's formats.
-func (l *Layout) Raised() bool { return l.Get().Level >= topology.Level }
+// Final reports whether the cluster has taken up this release's formats. Until then, whatever
+// this node stores or sends must be readable by the release before, to which any node may go back.
+func (l *Layout) Final() bool { return l.Get().Level >= topology.Level }
 
 // Rewrite changes the topology on this node alone, and takes the result only once it is stored.
 func (l *Layout) Rewrite(change func(*api.Topology) (*api.Topology, error)) (*api.Topology, error) {

@@ -108,7 +108,7 @@ func (n *Node) Open() (err error) {
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
-	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.RunStations, n.pulse.RunLeaders, n.watcher.Run, placer.Run, steered.RaiseLevel, steered.FollowLengths,
+	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.RunStations, n.pulse.RunLeaders, n.watcher.Run, placer.Run, steered.FollowLengths,
 		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	for range n.SearchWorkers {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Reserve)
@@ -131,12 +131,12 @@ func (n *Node) openFront() {
 		},
 	})
 	n.router = routing.New(routing.Config{
-		Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1, Raised: n.layout.Raised,
+		Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1,
 		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group) },
 	})
 	n.intake = intake.New(intake.Config{
 		Process: n.Process, Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.router.Store,
-		Servers: n.layout.Servers, KeepsRadio: n.layout.Raised, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
+		Servers: n.layout.Servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
 }
 

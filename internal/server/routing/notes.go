@@ -30,10 +30,6 @@ type note interface {
 
 // Resolve tells a shard what some of its copies were.
 func (r *Router) Resolve(number int, resolution *control.Resolution) {
-	if !r.cfg.Raised() { // the first level knows no Notes
-		r.send(number, Resolve, control.Encode(resolution), timing.Hold, noReply)
-		return
-	}
 	r.note(number, Resolve, resolution)
 }
 

@@ -10,10 +10,10 @@ import (
 )
 
 // leading returns a router that leads its only shard, and the requests that have come to that.
-func leading(raised bool) (*Router, *[]Request) {
+func leading() (*Router, *[]Request) {
 	got := new([]Request)
 	r := New(Config{
-		Process: loop.System, Mesh: mesh.New(mesh.Config{}), Self: 1, Groups: 2, Raised: func() bool { return raised },
+		Process: loop.System, Mesh: mesh.New(mesh.Config{}), Self: 1, Groups: 2,
 		Accept: func(q Request, _ int) bool {
 			*got = append(*got, q)
 			return true
@@ -24,7 +24,7 @@ func leading(raised bool) (*Router, *[]Request) {
 }
 
 func TestAPulsesNotesGoTogetherAndInOrder(t *testing.T) {
-	r, got := leading(true)
+	r, got := leading()
 	var sent, heard []uint64
 	for n := range uint64(1000) {
 		r.Refer(0, &control.Stray{Held: 2 * n, Report: make([]byte, n%90)})
@@ -46,15 +46,6 @@ func TestAPulsesNotesGoTogetherAndInOrder(t *testing.T) {
 	}
 	if len(*got) != 2 || !slices.Equal(heard, sent) {
 		t.Errorf("%d of %d notes came, in %d requests", len(heard), len(sent), len(*got))
-	}
-}
-
-func TestTheFirstLevelGetsEachResolutionByItself(t *testing.T) {
-	r, got := leading(false)
-	r.Resolve(0, &control.Resolution{Held: []uint64{7}})
-	var resolution control.Resolution
-	if len(*got) != 1 || (*got)[0].Kind != Resolve || resolution.UnmarshalVT((*got)[0].Body) != nil || !slices.Equal(resolution.Held, []uint64{7}) {
-		t.Errorf("got %v", *got)
 	}
 }
 

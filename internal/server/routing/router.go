@@ -41,8 +41,6 @@ type Config struct {
 	Groups  int
 	// Accept gives a request to this node's replica of a group, and reports false if it cannot.
 	Accept func(r Request, group int) bool
-	// Raised reports whether every node knows the second level.
-	Raised func() bool
 }
 
 // Router is safe for concurrent use.

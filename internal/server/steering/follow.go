@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -26,23 +25,6 @@ func (n Node) FollowLengths(ctx context.Context) {
 
 // UseLengths tells the search, the intake and so the stations of the lengths in use.
 func (n Node) UseLengths(top *api.Topology) {
-	if top.Level >= topology.Level {
-		n.Pool.SetLongest(topology.LongestFormat(top))
-		n.Intake.SetLengths(topology.ReadingBytes(top))
-	}
-}
-
-// RaiseLevel ends an upgrade, once the last node runs this release.
-func (n Node) RaiseLevel(ctx context.Context) {
-	loop.Every(ctx, n.Process, 200*time.Millisecond, func() {
-		if n.Layout.Raised() || n.Router.Leader(n.Shards).Node != n.ID {
-			return
-		}
-		alive := n.Router.Alive()
-		alive[n.ID] = &control.Beacon{Level: topology.Level}
-		if topology.CanRaise(n.Layout.Get(), func(node uint32) uint32 { return alive[node].GetLevel() }) {
-			_, err := n.Router.Execute(ctx, n.Shards, &control.Command{Op: &control.Command_Raise{Raise: topology.Level}})
-			n.Logger.Info("every node is upgraded, so the cluster takes up the new formats", "formats", topology.Level, "error", err)
-		}
-	})
+	n.Pool.SetLongest(topology.LongestFormat(top))
+	n.Intake.SetLengths(topology.ReadingBytes(top))
 }
