@@ -36,9 +36,6 @@ func (g Registry) check(meters []*api.Meter) error {
 		if err := checkMeter(m); err != nil {
 			return status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
 		}
-		if g.Upgrading && shard.NeedsSecondLevel(m) {
-			return status.Errorf(codes.FailedPrecondition, "meter %s: %s", frame.EUI64(m.DevEui), shard.NotYetUpgraded)
-		}
 		from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
 		if other, seen := senders[from]; seen && other != m.DevEui {
 			return status.Errorf(codes.InvalidArgument, "meters %s and %s have the same address and network key, so their frames could not be told apart",

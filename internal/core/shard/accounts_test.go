@@ -150,7 +150,7 @@ func TestAccountsStartWithWhatTheFirstLevelDelivered(t *testing.T) {
 	r.put(m)
 	r.bring(m, 0, 1, 100)
 	r.bring(m, 3, 1, 100)
-	r.leader.Raise()
+	r.upgrade()
 	r.bring(m, 1, 1, 100)
 	r.bring(m, 5, 1, 100)
 	r.expectTally(4, 0, 1)

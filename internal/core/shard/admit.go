@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"iter"
-	"math"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -226,13 +225,11 @@ func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
 		l.entry = append(l.proof(result).append(l.op(opClean)), u.report...)
 	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
-	case !l.modern() && l.hasTwinsAt(u.addr): // the first level keeps no frame, so its station must
-		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	case result.Doubtful && u.layout.Profile() == frame.Plain:
 		l.unverified(u.report, api.Reason_REASON_UNCONFIRMED, followsRetry)
 	case len(l.meters) > 0:
 		reason := l.whyUnverified(u)
-		if result.Doubtful && l.modern() {
+		if result.Doubtful {
 			reason = api.Reason_REASON_UNCONFIRMED
 		}
 		l.unverified(u.report, reason, followsSearch)
@@ -258,13 +255,6 @@ func (l *Leader) tryIntact(now time.Duration, r Report, layout *frame.Layout, ad
 	}
 	result := l.Budget.Clean(now, r.Station(), layout, r.Frame(), meters)
 	l.saveCharges(now)
-	// The first level keeps no frame, so to doubt one would be to lose it.
-	if !l.modern() && layout.Profile() == frame.Plain && !result.OK && !result.Starved {
-		if result.Doubtful {
-			return verify.Result{OK: true, Meter: result.Meter, FCnt: result.FCnt}
-		}
-		result = verify.Try(layout, r.Frame(), meters, verify.Far, math.MaxInt)
-	}
 	return result
 }
 

@@ -83,8 +83,10 @@ func (s *State) apply(entry []byte) error {
 		return s.applyFork(&c)
 	case modernEntryVersion:
 		s.raise()
+	case finalEntryVersion:
+		s.finalize()
 	default:
-		return fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, modernEntryVersion)
+		return fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, finalEntryVersion)
 	}
 	s.clock = max(s.clock, time.Duration(c.u64()))
 	s.endExpired()

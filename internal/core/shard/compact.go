@@ -77,7 +77,7 @@ func (v *vocabulary) newCompactor() *compactor { return &compactor{frames: v.fra
 
 // compact appends the compact form of an entry.
 func (k *compactor) compact(dst, entry []byte) []byte {
-	dst = append(append(dst, modernEntryVersion), entry[1:entryHeader]...)
+	dst = append(dst, entry[:entryHeader]...)
 	dst = append(dst, 0, 0, 0, 0)
 	start := len(dst)
 	for c := (cursor{data: entry[entryHeader:]}); len(c.data) > 0; {

@@ -58,6 +58,9 @@ func (s *State) appendForks(head []byte) (_ []byte, addToVersion byte) {
 	for i, fork := range s.readingForks {
 		head = appendWords(head, fork.Base, fork.At, s.verdictForks[i].At)
 	}
+	if s.final() {
+		return head, finalImage
+	}
 	if s.modern() {
 		return head, modernImage
 	}

@@ -62,25 +62,20 @@ func TestTheMeterAtItsAddressTellsADamagedFramesLayout(t *testing.T) {
 	}
 }
 
-func TestAWrongLengthIsNamedOnceTheClusterIsUpgraded(t *testing.T) {
+func TestAWrongLengthIsNamed(t *testing.T) {
 	m, unrelated := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	for _, c := range []struct {
 		name            string
 		from            meter
 		damaged, sparse bool
-		firstLevel      bool
 		want            api.Reason
 	}{
 		{name: "intact", from: m, want: api.Reason_REASON_WRONG_LENGTH},
 		{name: "damaged, in a sparse fleet", from: m, damaged: true, sparse: true, want: api.Reason_REASON_WRONG_LENGTH},
 		{name: "damaged, in a dense one", from: m, damaged: true, want: api.Reason_REASON_NOISE},
 		{name: "damaged, from nobody", from: unrelated, damaged: true, sparse: true, want: api.Reason_REASON_NOISE},
-		{name: "during an upgrade", from: m, sparse: true, firstLevel: true, want: api.Reason_REASON_NOISE},
 	} {
 		r, lengths := newRig(t), frame.Lengths{40}
-		if c.firstLevel {
-			r, lengths = newFirstLevelRig(t), nil
-		}
 		r.put(m)
 		if c.sparse {
 			r.leader.SparseBelow = 100
@@ -89,7 +84,7 @@ func TestAWrongLengthIsNamedOnceTheClusterIsUpgraded(t *testing.T) {
 		if c.damaged {
 			damaged(report)
 		}
-		if shard := KindOf(frame.Default(), lengths, report).Shard(report, 48); !c.firstLevel && shard != OfAddr(c.from.session.Addr.NwkAddr(), 48) {
+		if shard := KindOf(frame.Default(), lengths, report).Shard(report, 48); shard != OfAddr(c.from.session.Addr.NwkAddr(), 48) {
 			t.Errorf("%s: it goes to shard %d", c.name, shard)
 		}
 		r.offerAmong(lengths, report)

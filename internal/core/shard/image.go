@@ -21,7 +21,7 @@ import (
 // The head holds, in this order: the clock, the needed offset,
 // the count of holders, the totals, and counted lists of the expiries, consumers and held copies.
 // Versions 3 and 4 are 1 and 2 with forks: see forkedImage. Versions 5 and 6 are those of the
-// second level: see appendModernHead.
+// second level, and 7 and 8 those of the third: see appendModernHead.
 type Image struct {
 	head    []byte
 	tables  []*tableImage
@@ -138,7 +138,7 @@ func (im *Image) Save(w io.Writer, to Ledger) error {
 	}
 	mark, err := store(func(file io.Writer) error {
 		for i, t := range im.tables {
-			if err := t.writePart(beside{file, w}, parts[i], im.variant == modernImage); err != nil {
+			if err := t.writePart(beside{file, w}, parts[i], im.variant >= modernImage); err != nil {
 				return err
 			}
 		}
@@ -178,7 +178,10 @@ func (s *State) Load(r io.Reader, from Ledger) error {
 		return err
 	}
 	version, forked := start[0], start[0] > forkedImage
-	if version > modernImage {
+	if version > finalImage {
+		s.finalize()
+		version -= finalImage
+	} else if version > modernImage {
 		s.raise()
 		version -= modernImage
 	} else if forked {

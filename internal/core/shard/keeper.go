@@ -89,7 +89,7 @@ func (l *Leader) devAddrOf(r Report) frame.DevAddr { return r.Layout(l.state.for
 // keeps reports whether a frame is of a kind that is kept.
 func (l *Leader) keeps(r Report) bool {
 	addr := l.devAddrOf(r)
-	return l.modern() && l.KeptRoom > 0 && (l.state.prefixes[addr.Prefix()] > 0 || l.InFleet(addr))
+	return l.KeptRoom > 0 && (l.state.prefixes[addr.Prefix()] > 0 || l.InFleet(addr))
 }
 
 // isNew reports false for a copy of a frame that was kept lately. Whether a plain
@@ -136,7 +136,7 @@ func (l *Leader) keptStep(step byte, fields []byte, r Report) {
 // where a match's delivery would have, and no election loses the one and keeps the other.
 func (l *Leader) saveCharges(now time.Duration) {
 	switch k := &l.keeper; {
-	case !l.Budget.PlainChanged() || !l.modern():
+	case !l.Budget.PlainChanged():
 	case now-k.savedAt < time.Second:
 		l.keptStep(keptCharges, l.Budget.AppendCharges(nil), nil)
 	default:
@@ -152,7 +152,7 @@ func (l *Leader) markDue(addr dueAddr) uint64 {
 }
 
 // lastChance is for a held frame whose time is up. If it was not kept, the first
-// meter of its range may have come since, or the second level.
+// meter of its range may have come since.
 func (l *Leader) lastChance(now time.Duration, h *Held) {
 	layout, data := h.Report.Layout(l.state.format), h.Report.Frame()
 	if l.keeps(h.Report) {
@@ -182,7 +182,7 @@ func (l *Leader) tendKept(now time.Duration) {
 		mostWaiting = 2 * entryTarget
 	)
 	k, clock := &l.keeper, now+l.skew
-	if !l.modern() || l.KeptRoom == 0 {
+	if l.KeptRoom == 0 {
 		return
 	}
 	k.work, k.workedAt = min(k.work+l.RetryRate*(now-k.workedAt).Seconds(), mostWork), now

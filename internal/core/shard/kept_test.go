@@ -99,7 +99,7 @@ func TestAFrameThatOutrunsItsRekeyHasACleanVerdict(t *testing.T) {
 		"the re-key is a new leader's": func(r *rig, m meter) { r.commit(); r.elect(); r.put(m) },
 		"an election follows it":       func(r *rig, m meter) { r.put(m); r.elect() },
 	} {
-		for i, start := range []func(rapid.TB) *rig{newRig, newRig, newFirstLevelRig} {
+		for i, start := range []func(rapid.TB) *rig{newRig, newRig, newSecondLevelRig} {
 			r, m := start(t), newMeter(1, frame.Lean, 0)
 			if i > 0 {
 				other := newMeter(2, frame.Lean, 0)

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
 )
 
 const (
@@ -157,25 +156,4 @@ func (s *State) freeUnusedKinds() {
 			delete(s.kinds.numbers, k)
 		}
 	}
-}
-
-// NotYetUpgraded is why a meter that NeedsSecondLevel is refused at the first.
-const NotYetUpgraded = "a type, a reading length, other formats, a pending session and the spread profile need every node to be upgraded first"
-
-// NeedsSecondLevel reports whether a meter has a setting that the first release cannot store.
-func NeedsSecondLevel(m *api.Meter) bool {
-	return m.GetType() != "" || m.ReadingBytes != 0 || len(m.OtherFormats) > 0 || m.Profile == api.Profile_PROFILE_SPREAD || m.Pending
-}
-
-// tooEarly returns the refusal of a command that the shard would apply only in
-// part, or nil. It is for the moment in which its leader has yet to hear that the upgrade is over.
-func (l *Leader) tooEarly(encoded []byte) *control.Result {
-	var command control.Command
-	if l.modern() || command.UnmarshalVT(encoded) != nil {
-		return nil
-	}
-	if slices.ContainsFunc(command.GetPut().GetMeters(), NeedsSecondLevel) || slices.ContainsFunc(command.GetEnrol().GetRefs(), (*control.SessionRef).GetPending) {
-		return failure(codes.Unavailable, NotYetUpgraded)
-	}
-	return nil
 }

@@ -40,12 +40,3 @@ func TestKindsAreBoundedAndTheirNumbersUsedAgain(t *testing.T) {
 		}
 	}
 }
-
-func TestTheFirstLevelTakesNoNewSettings(t *testing.T) {
-	r, m := newFirstLevelRig(t), newMeter(1, frame.Lean, 0)
-	m.ReadingBytes = 24
-	r.put(m)
-	if len(r.log) > 0 {
-		t.Fatal("a put that older replicas would apply in part went into the log")
-	}
-}

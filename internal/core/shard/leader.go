@@ -42,9 +42,9 @@ type Leader struct {
 	state *State
 	skew  time.Duration // the shard's clock less the node's
 	since time.Duration // when the term began, on the shard's clock
-	// raising is set once every node knows the second level.
-	raising bool
-	// From then on, entries go through compactor, into spareCompact if there is one.
+	// finalizing is set once the upgrade is final, which the log may have yet to say.
+	finalizing bool
+	// Entries go through compactor, into spareCompact if there is one.
 	compactor    *compactor
 	spareCompact []byte
 
@@ -87,7 +87,7 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings Settings) *Leade
 	l := &Leader{Settings: settings, state: s, skew: s.clock - appliedAt, suspects: newSuspectIndex(settings.MaxHeld)}
 	l.room = admit.NewWindow(now, HoldFor)
 	l.since, l.sweep.at = now+l.skew, now+l.skew
-	l.recent = newRecent(settings.RecentBytes)
+	l.recent, l.compactor = newRecent(settings.RecentBytes), s.vocabulary.newCompactor()
 	l.resumeKeeping(now)
 	for _, h := range s.held {
 		if h != nil {
@@ -186,7 +186,7 @@ func (l *Leader) Try(now time.Duration, id RequestID, request *control.Candidate
 
 // recoveryOp starts the operation for a candidate from an address.
 func (l *Leader) recoveryOp(request *control.Candidates, addr uint64) []byte {
-	if n := len(request.Expected); n > 0 && n <= frame.MaxReadingLen && uint64(request.ExpectedFrom) == addr && l.modern() {
+	if n := len(request.Expected); n > 0 && n <= frame.MaxReadingLen && uint64(request.ExpectedFrom) == addr {
 		return appendSmall(l.op(opInferred), request.Expected)
 	}
 	return l.op(opRecovered)
@@ -196,10 +196,6 @@ func (l *Leader) recoveryOp(request *control.Candidates, addr uint64) []byte {
 func (l *Leader) Execute(id RequestID, command []byte) {
 	if len(command) > MaxCommand {
 		l.answer(Answer{To: id, Result: failure(codes.InvalidArgument, "the request is too large")})
-		return
-	}
-	if refusal := l.tooEarly(command); refusal != nil {
-		l.answer(Answer{To: id, Result: refusal})
 		return
 	}
 	l.entry = appendLarge(l.op(opCommand), command)
@@ -229,7 +225,6 @@ func (l *Leader) Flush(now time.Duration) []byte {
 	default:
 		return nil
 	}
-	entry[0] = entryVersion
 	le.PutUint64(entry[1:], uint64(now+l.skew))
 	l.inFlight = append(l.inFlight, waiting)
 	return l.stored(entry)
@@ -237,12 +232,8 @@ func (l *Leader) Flush(now time.Duration) []byte {
 
 // Recycle takes back an entry that the caller no longer needs.
 func (l *Leader) Recycle(entry []byte) {
-	switch {
-	case cap(entry) > entryTarget:
-	case l.compactor != nil:
+	if cap(entry) <= entryTarget {
 		l.spareCompact = entry
-	default:
-		l.spare = entry
 	}
 }
 

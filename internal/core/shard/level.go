@@ -1,18 +1,30 @@
 package shard
 
-// A cluster is upgraded one node at a time, and every replica must give the
-// same feeds for the same log. So a shard keeps to the rules and formats of the
-// first level until every node knows the second. Its leader then writes entries
-// of modernEntryVersion, and the first of them raises the shard for good.
+// A cluster is upgraded one node at a time, and every replica must give the same feeds
+// for the same log. So a shard's level, which chooses its rules and formats, is in its log:
+// the first entry of a higher level raises the shard for good.
+//
+// A leader writes the second level, which the last release reads and applies in the same
+// way, until it is told that the upgrade is final. The first level is only ever replayed.
 const (
-	modernEntryVersion = 3
-	// modernImage is added to the version of a raised shard's image, whose head
+	modernEntryVersion, finalEntryVersion = 3, 4
+	// One of these is added to the version of a raised shard's image, whose head
 	// always ends with the list of forks.
-	modernImage = 4
+	modernImage, finalImage = 4, 6
 )
 
-// modern reports whether the shard is at the second level.
+// modern reports whether the shard is at the second level or above.
 func (s *State) modern() bool { return s.raised }
+
+// final reports whether the shard is at the third level. Until it is, entries must be
+// applied, and images and feeds written, exactly as the last release does.
+func (s *State) final() bool { return s.finalized }
+
+// finalize takes the shard to the third level.
+func (s *State) finalize() {
+	s.raise()
+	s.finalized = true
+}
 
 // raise takes the shard to the second level.
 func (s *State) raise() {
@@ -51,20 +63,22 @@ func (s *State) readModernHead(c *cursor) error {
 	return c.err()
 }
 
-// Raise says that every node knows the second level. All entries that Flush
-// returns from now on are of it.
-func (l *Leader) Raise() { l.raising = true }
+// Finalize says that no node will go back to the last release. All entries that
+// Flush returns from now on are of the third level, and there is one even if the shard is idle.
+func (l *Leader) Finalize() {
+	if !l.final() {
+		l.finalizing, l.entry = true, le.AppendUint64(l.op(opGiveUp), l.givenUp)
+	}
+}
 
-// modern reports whether what the leader writes now is applied at the second level.
-func (l *Leader) modern() bool { return l.raising || l.state.modern() }
+// final reports whether what the leader writes now is applied at the third level.
+func (l *Leader) final() bool { return l.finalizing || l.state.final() }
 
 // stored returns an entry as the log takes it.
 func (l *Leader) stored(entry []byte) []byte {
-	if !l.modern() {
-		return entry
-	}
-	if l.compactor == nil {
-		l.compactor = l.state.vocabulary.newCompactor()
+	entry[0] = modernEntryVersion
+	if l.final() {
+		entry[0] = finalEntryVersion
 	}
 	compact := l.compactor.compact(l.spareCompact[:0], entry)
 	l.spareCompact = nil

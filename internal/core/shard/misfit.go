@@ -15,10 +15,10 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 		if m.is(flagEnded) {
 			continue
 		}
-		if l.modern() && m.is(flagTwin) {
+		if m.is(flagTwin) {
 			return api.Reason_REASON_SHARED_KEYS
 		}
-		if !l.modern() || u.layout.Profile() == frame.Plain {
+		if u.layout.Profile() == frame.Plain {
 			return api.Reason_REASON_BAD_TAG
 		}
 		header, hasLength := l.state.usualFor(m, u.layout)
@@ -41,20 +41,11 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 	return api.Reason_REASON_BAD_TAG
 }
 
-func (l *Leader) hasTwinsAt(addr frame.DevAddr) bool {
-	for r := range l.state.sessions.find(uint64(addr)) {
-		if l.state.twins[r] {
-			return true
-		}
-	}
-	return false
-}
-
 // whyNoLayout returns the reason for a frame that is not intact, and whose size
 // no meter is registered with. Only in a sparse fleet does its address say that
 // it is a meter's.
 func (l *Leader) whyNoLayout(r Report) api.Reason {
-	if l.modern() && r.crc() == api.RadioCRC_RADIO_CRC_ABSENT && l.state.totals.sessions < l.SparseBelow {
+	if r.crc() == api.RadioCRC_RADIO_CRC_ABSENT && l.state.totals.sessions < l.SparseBelow {
 		if lean := frame.LayoutOf(frame.Lean, len(r.Frame())); lean != nil && l.registered(lean.NwkAddr(r.Frame())) {
 			return api.Reason_REASON_WRONG_LENGTH
 		}

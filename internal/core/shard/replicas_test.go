@@ -88,7 +88,7 @@ func (w *medley) command() {
 	case 2:
 		command.Op = &control.Command_Supersede{Supersede: refs}
 	case 3, 4:
-		refs.Refs[0].Pending = w.chance(2)
+		refs.Refs[0].Pending = w.chance(2) && !w.firstLevel
 		command.Op = &control.Command_Enrol{Enrol: refs}
 	case 5:
 		command.Op = &control.Command_Unlist{Unlist: refs}
@@ -205,8 +205,13 @@ func (w *medley) step() {
 		w.unapplied = nil
 		w.elect()
 	case n < 94:
-		w.firstLevel = false
-		w.leader.Raise()
+		if w.firstLevel {
+			w.unapplied = nil
+			w.upgrade()
+		} else if w.secondLevel {
+			w.secondLevel = false
+			w.leader.Finalize()
+		}
 	case n < 95:
 		w.follow()
 		snapshot := imageBytes(w.t, w.steady.State)
@@ -271,7 +276,7 @@ func (w *medley) checkAccounts() {
 
 func newMedley(t testing.TB, seed uint64) *medley {
 	w := &medley{
-		rig: (&rig{t: t, firstLevel: seed%3 == 0, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+		rig: (&rig{t: t, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
 		steady: new(follower).reset(), restarted: new(follower).reset(),
 		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
 	}

@@ -34,12 +34,17 @@ type rig struct {
 	archive            *archive.Archive // never saved
 	spillAt            uint32
 	spare              int
-	firstLevel         bool // its leaders do not raise the shard
+	firstLevel         bool       // its leaders' entries are turned into those of the first level
+	secondLevel        bool       // its leaders are not told that the upgrade is final
+	written            vocabulary // of the leader's entries, at the first level
 }
 
 func newRig(t rapid.TB) *rig { return (&rig{t: t}).start() }
 
-// newFirstLevelRig is a shard of a cluster that is not yet wholly upgraded.
+// newSecondLevelRig is a shard of a cluster whose upgrade is not final.
+func newSecondLevelRig(t rapid.TB) *rig { return (&rig{t: t, secondLevel: true}).start() }
+
+// newFirstLevelRig is a shard whose log the first release wrote.
 func newFirstLevelRig(t rapid.TB) *rig { return (&rig{t: t, firstLevel: true}).start() }
 
 func (r *rig) start() *rig {
@@ -75,9 +80,18 @@ func (r *rig) lead() {
 	index := new(KeptIndex)
 	r.gather = func(retry *Retry) { r.must(index.Gather(retry, r.kept.read, 0)) }
 	r.carryOut()
-	if !r.firstLevel {
-		r.leader.Raise()
+	if r.firstLevel {
+		r.leader.KeptRoom, r.written = 0, newVocabulary()
+	} else if !r.secondLevel {
+		r.leader.Finalize()
+		r.commit()
 	}
+}
+
+// upgrade starts a term whose leader writes what this release does.
+func (r *rig) upgrade() {
+	r.firstLevel = false
+	r.elect()
 }
 
 func imageBytes(t rapid.TB, s *State) []byte {
@@ -112,7 +126,12 @@ func (r *rig) carryOut() {
 func (r *rig) nextEntry() []byte {
 	r.leader.Tick(r.now)
 	r.carryOut()
-	return r.leader.Flush(r.now)
+	entry := r.leader.Flush(r.now)
+	if entry == nil || !r.firstLevel {
+		return entry
+	}
+	ops, _ := expanded(&r.written, entry)
+	return slices.Concat([]byte{entryVersion}, entry[1:entryHeader], ops)
 }
 
 func (r *rig) applyEntry(entry []byte) {

@@ -24,7 +24,7 @@ type Feed interface{ Append(record []byte) }
 type State struct {
 	format             *frame.Format
 	readings, verdicts Feed
-	raised             bool // see modern
+	raised, finalized  bool // see modern and final
 
 	// clock is the last entry's. It runs at the pace of some leader's monotonic
 	// clock, and never back, so deadlines survive failover and stepped clocks.

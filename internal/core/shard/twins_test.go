@@ -91,9 +91,6 @@ func TestStoredTwinsDeliverNothingUntilOneIsRemoved(t *testing.T) {
 	r.put(typo)
 	r.send(right, 10)
 	r.put(right)
-	if r.refusals(AppendReport(nil, r.heard(right, 11, 0), 1, 0)) != 1 {
-		t.Fatal("the first level took a frame that it can neither deliver nor keep")
-	}
 	for _, r.firstLevel = range []bool{true, false} {
 		r.elect()
 		if !r.firstLevel {
@@ -148,7 +145,7 @@ func TestAnIntactFrameThatWaitsForATwinToGoIsClean(t *testing.T) {
 	typo, right := twins()
 	r.put(typo)
 	r.put(right)
-	r.leader.Raise()
+	r.upgrade()
 	report := r.heard(right, 10, 0)
 	r.offer(report)
 	r.remove(typo)

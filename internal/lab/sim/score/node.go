@@ -77,7 +77,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		leader := shard.NewLeader(state, 0, 0, shard.Settings{
 			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Models: n.history.models,
 		})
-		leader.Raise()
+		leader.Finalize()
 		n.shards = append(n.shards, &replica{number, state, leader})
 	}
 	n.register(ms.listed)
