@@ -23,8 +23,6 @@ import (
 // Registry serves the meter calls of the admin API. It keeps no state.
 type Registry struct {
 	Shards control.Shards
-	// Upgrading says that some node may still run the first release.
-	Upgrading bool
 	// AddLengths, if set, is told of meters' reading lengths before they are stored.
 	AddLengths func(context.Context, []uint32) error
 }

@@ -82,8 +82,4 @@ func TestBadSettingsAreRefused(t *testing.T) {
 			t.Errorf("%v: got %v", settings, err)
 		}
 	}
-	g.Upgrading = true
-	if _, err := put(t, g, with(joined(1, 1), &api.Meter{Type: new("gas")})); status.Code(err) != codes.FailedPrecondition || len(sessionsOf(t, g, 1)) > 0 {
-		t.Errorf("during an upgrade: got %v", err)
-	}
 }

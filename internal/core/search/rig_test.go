@@ -78,6 +78,7 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 			r.leaders[number] = shard.NewLeader(state, 0, 0, shard.Settings{
 				Budget: verify.NewBudget(0, 2500), MaxHeld: 1 << 16, RecentBytes: 1 << 16, Noise: r.pools[leaderOf(number)].NoiseTest(),
 			})
+			r.leaders[number].Finalize()
 		}
 		test(t, r)
 		stop()

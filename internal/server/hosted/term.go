@@ -61,8 +61,15 @@ func (t *term) end() {
 	}
 }
 
+// followLevel tells the leader once the upgrade is final.
+func (t *term) followLevel() {
+	if t.env.Layout.Final() {
+		t.leader.Finalize()
+	}
+}
+
 func (t *term) serve(r routing.Request) {
-	t.leader.Raise()
+	t.followLevel()
 	now := t.env.Process.Now()
 	// A report that is taken while commits are late might be resolved too late.
 	behind := len(t.sentAt) > 0 && now-t.sentAt[0] > timing.CommitWait
@@ -189,6 +196,7 @@ func (t *term) consider(from uint32, body []byte) {
 
 func (t *term) flush() bool {
 	now := t.env.Process.Now()
+	t.followLevel()
 	t.leader.Tick(now)
 	t.carryOut(t.leader.Output())
 	for entry := t.leader.Flush(now); entry != nil; entry = t.leader.Flush(now) {
