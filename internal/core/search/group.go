@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard"
 )
 
 const maxEchoes = 64
@@ -90,17 +91,18 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 	var g *group
 	news := false
 	for _, other := range p.index.add(c) {
-		theirs := other.group
-		if theirs == g || !repair.Similar(other.Report.Frame(), c.Report.Frame()) {
+		if other.group == g || !repair.Similar(other.Report.Frame(), c.Report.Frame()) {
 			continue
 		}
+		p.settled(other.group) // which may give it another
+		theirs := other.group
 		switch {
+		case theirs == g || p.mayBeRival(c, theirs.finding):
 		case g == nil:
 			g = theirs
-			p.settled(g)
 		case g.finding != nil:
 			p.settle(theirs, g.finding)
-		case p.settled(theirs):
+		case theirs.finding != nil:
 			p.settle(g, theirs.finding)
 		default:
 			for _, moved := range theirs.copies {
@@ -131,12 +133,39 @@ func (p *Pool) settled(g *group) bool {
 	return g.finding != nil
 }
 
-// settle ends a group's search, and tells its copies' shards.
+// settle ends a group's search, and tells its copies' shards. Those that
+// may be of another reading make up a new group, whose search goes on.
 func (p *Pool) settle(g *group, finding []byte) {
-	if g.finding == nil {
-		g.finding = finding
-		p.resolve(g.copies, finding)
+	if g.finding != nil {
+		return
 	}
+	var rivals *group
+	g.finding, g.copies = finding, slices.DeleteFunc(g.copies, func(c *Copy) bool {
+		if !p.mayBeRival(c, finding) {
+			return false
+		}
+		if rivals == nil {
+			rivals = &group{news: true}
+		}
+		rivals.take(c)
+		return true
+	})
+	p.resolve(g.copies, finding)
+	if rivals != nil {
+		p.schedule.add(rivals, quickLane, p.now())
+	}
+}
+
+// mayBeRival reports whether a copy may be of another reading with the counter of a finding, if there
+// is one. A verdict names a reading only for its copies, and a shard believes what the search tells it.
+// One from which the frame was rebuilt is beyond doubt, however much of its tag it lost.
+func (p *Pool) mayBeRival(c *Copy, finding []byte) bool {
+	if finding == nil || c.source || c.finding() != nil {
+		return false
+	}
+	f, err := shard.ParseFinding(finding)
+	layout, heard := c.Report.Layout(p.cfg.Format), c.Report.Frame()
+	return err == nil && len(heard) == len(f.Frame) && repair.MayBeRival(layout, heard, f.Frame, true)
 }
 
 func (p *Pool) resolve(copies []*Copy, finding []byte) {

@@ -52,6 +52,7 @@ type Copy struct {
 	votes, fresh bool
 	unmatched    bool // it has yet to be compared with history
 	soughtAfar   bool
+	source       bool  // a frame whose tag holds was rebuilt from it
 	claimed      bool  // by a frame that was delivered from another address
 	queued       uint8 // a bit for each lane in which it stands for its group
 }
@@ -119,7 +120,7 @@ type Pool struct {
 
 // finding is a shard's word that one of a group's candidates held.
 type finding struct {
-	copy    serial
+	sources []serial // the copies that were searched
 	encoded []byte
 }
 
@@ -218,11 +219,11 @@ func (p *Pool) Add(c *Copy) {
 // Pulse wakes the workers. It never waits for them.
 func (p *Pool) Pulse() { p.cfg.Wake() }
 
-// found notes a finding for a copy's group. Work on it starts at the next Pulse.
-func (p *Pool) found(t serial, encoded []byte) {
+// found notes a finding for the group of the copies that gave it. Work on it starts at the next Pulse.
+func (p *Pool) found(sources []serial, encoded []byte) {
 	p.inboxMu.Lock()
 	defer p.inboxMu.Unlock()
-	p.findings = append(p.findings, finding{t, encoded})
+	p.findings = append(p.findings, finding{sources, encoded})
 }
 
 // readInbox settles what has been found, and groups the new copies. p.mu must
@@ -233,8 +234,15 @@ func (p *Pool) readInbox(now time.Duration) {
 	p.arrivals, p.findings, p.roused = nil, nil, false
 	p.inboxMu.Unlock()
 	for _, f := range findings {
-		if c := p.index.at(f.copy); c != nil {
-			p.settle(c.group, f.encoded)
+		for _, t := range f.sources {
+			if c := p.index.at(t); c != nil {
+				c.source = true
+			}
+		}
+		for _, t := range f.sources { // their own shards may have parted them meanwhile
+			if c := p.index.at(t); c != nil {
+				p.settle(c.group, f.encoded)
+			}
 		}
 	}
 	before := p.index.count

@@ -65,7 +65,7 @@ func (w *Worker) searchNext() bool {
 	}
 	began := w.now()
 	w.task = w.hand.next()
-	w.likely = w.search(w.copy.serial, w.effort)
+	w.likely = w.search(w.effort)
 	w.cfg.Searched(effortNames[w.effort], w.now()-began)
 	return true
 }
@@ -118,7 +118,7 @@ func (w *Worker) giveBack() (some bool) {
 
 // search sends each candidate to the shard that owns its address, and reports
 // whether the best is likely to hold.
-func (w *Worker) search(t serial, effort repair.Effort) (likely bool) {
+func (w *Worker) search(effort repair.Effort) (likely bool) {
 	w.copies, w.reports = w.copies[:0], w.reports[:0]
 	layout := w.layout()
 	for _, c := range w.voters {
@@ -147,7 +147,11 @@ func (w *Worker) search(t serial, effort repair.Effort) (likely bool) {
 		if w.match.Found() {
 			w.request.ExpectedFrom, w.request.Expected = uint32(w.match.Addr), w.searcher.Expected()
 		}
-		w.send(func(finding []byte) { w.found(t, finding) })
+		sources := make([]serial, len(w.voters))
+		for i, c := range w.voters {
+			sources[i] = c.serial
+		}
+		w.send(func(finding []byte) { w.found(sources, finding) })
 	}
 	return likely
 }
