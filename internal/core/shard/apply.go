@@ -127,8 +127,7 @@ func (s *State) applyOp(c *cursor) (ok bool) {
 		if c.short || !s.fits(p, layout) {
 			return false
 		}
-		f := s.deliver(p, layout, r.Frame(), r, false)
-		f.Frame = nil
+		f := s.deliverClean(p, layout, r)
 		s.judge(r, &f)
 	case opCleanHeld:
 		if p, h := c.proof(), s.heldCopy(c.u64()); h != nil {
@@ -136,8 +135,7 @@ func (s *State) applyOp(c *cursor) (ok bool) {
 			if c.short || !s.fits(p, layout) {
 				return false
 			}
-			f := s.deliver(p, layout, h.Report.Frame(), h.Report, false)
-			f.Frame = nil
+			f := s.deliverClean(p, layout, h.Report)
 			s.release(h, &f)
 		}
 	case opInferred:
@@ -199,6 +197,19 @@ func rebuiltLayout(f *frame.Format, rebuilt, reports []byte) *frame.Layout {
 
 func (s *State) fits(p proof, layout *frame.Layout) bool {
 	return layout != nil && int64(p.session) < int64(s.sessions.rows)
+}
+
+// deliverClean delivers an intact frame. If its session has ended since the leader checked
+// the tag, the frame is kept in the same step, as it would have been a moment later.
+func (s *State) deliverClean(p proof, layout *frame.Layout, r Report) Finding {
+	f := s.deliver(p, layout, r.Frame(), r, false)
+	f.Frame = nil
+	if s.final() && (f.Reason == api.Reason_REASON_UNKNOWN_METER || f.Reason == api.Reason_REASON_SHARED_KEYS) {
+		addr := layout.Addr(r.Frame())
+		s.appendKept(addr, r)
+		s.kept.retry(dueAddr(addr) | dueChanged) // another session may have its keys by now
+	}
+	return f
 }
 
 // deliver checks a verified frame's counter, marks it and appends the reading.

@@ -50,6 +50,15 @@ func (l *Leader) keepOwing(addr frame.DevAddr) {
 	}
 }
 
+// handOnArrears gives an ended session's arrears to the one that has its address and network key now.
+func (s *State) handOnArrears(from, to row) {
+	if a := s.arrearsOf(from); a.to > 0 {
+		a.session, a.position = session(s.sessions.at(to)).id(), s.kept.dueEnd()
+		s.kept.arrears[to] = a
+		delete(s.kept.arrears, from)
+	}
+}
+
 func (k *kept) prolongArrears(r row, clock time.Duration) {
 	if a, ok := k.arrears[r]; ok {
 		a.until = clock + KeepFor
@@ -61,6 +70,12 @@ func (s *State) owes(r row, fcnt uint32) bool {
 	a := s.arrearsOf(r)
 	_, paid := a.find(fcnt)
 	return fcnt < a.to && !paid
+}
+
+// wasPaid reports whether an owed counter has had its reading.
+func (s *State) wasPaid(r row, fcnt uint32) bool {
+	_, paid := s.arrearsOf(r).find(fcnt)
+	return paid
 }
 
 // arrearsOf returns none if the row has since gone to another session.
@@ -76,6 +91,9 @@ func (s *State) deliverOwed(p proof, layout *frame.Layout, r Report) {
 	s.kept.paid(p.session, p.fcnt)
 	keys := session(s.sessions.at(p.session)).keys(p.usual)
 	s.phy = layout.AppendPHYPayload(s.phy[:0], r.Frame(), &keys, p.fcnt)
+	if s.final() {
+		s.digests.add(p.session, s.sessions.at(p.session), p.fcnt, digestOf(s.phy))
+	}
 	s.appendReading(p.session, layout, r.Frame(), &keys, p.fcnt, r, false)
 }
 

@@ -111,7 +111,7 @@ func (s *State) whyUndelivered(r row, fcnt uint32, phy []byte) api.Reason {
 		return api.Reason_REASON_COUNTER_RESET
 	case same:
 		return api.Reason_REASON_UNSPECIFIED
-	case state == counterDelivered, s.modern() && fcnt >= m.accountedFrom():
+	case state == counterDelivered, s.modern() && fcnt >= m.accountedFrom(), s.final() && s.wasPaid(r, fcnt):
 		return api.Reason_REASON_COUNTER_USED
 	}
 	return api.Reason_REASON_COUNTER_TOO_OLD

@@ -88,7 +88,7 @@ func (l *Leader) stepRetry(now time.Duration, work int) (used int) {
 			l.keptStep(keptMove, le.AppendUint64(nil, f.offset), f.report)
 			used += deliveryWork
 		case l.isOvertaken(r, r.frames[0].addr):
-			pop(&r.frames)
+			l.keepOwing(pop(&r.frames).addr)
 			used++
 		default:
 			r.current = l.newSettling(r, now+l.skew)

@@ -88,6 +88,9 @@ func (s *State) leaveTwins(r row, twins []row) {
 func (s *State) takeOver(r row, others []row) {
 	for _, other := range others {
 		s.closeAs(r, slices.Clone(s.sessions.at(other)))
+		if s.final() {
+			s.handOnArrears(other, r)
+		}
 	}
 }
 

@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// neighbourOf returns another meter at the same address, as a dense address space has many.
+func neighbourOf(m meter, eui uint64) meter {
+	other := newMeter(eui, m.session.Profile, 0)
+	other.DevAddr, other.session.Addr = m.DevAddr, m.session.Addr
+	return other
+}
+
+// The first import's Retry is still reading the disk when a second import names the same address.
+func TestOwedFramesSurviveAnOvertakenRetry(t *testing.T) {
+	for i, p := range allProfiles {
+		t.Run(p.String(), func(t *testing.T) {
+			r, m := (&rig{t: t, secondLevel: i%2 == 1}).start(), newMeter(1, p, 12)
+			r.offer(r.heard(m, 10, 0))
+			r.offer(r.heard(m, 11, 0))
+			r.run(holdAtMost)
+
+			gather := r.gather
+			var slow *Retry
+			r.gather = func(retry *Retry) { slow = retry }
+			r.put(m)
+			r.run(100 * time.Millisecond)
+			r.put(neighbourOf(m, 2))
+			r.gather = gather
+			r.run(time.Second) // the leader next says how far it has come as soon as this Retry ends
+			r.now += time.Second
+			gather(slow)
+			r.run(holdAtMost)
+			r.wantCounters(m, 10, 11)
+			r.checkFollower()
+		})
+	}
+}
+
+// With no timing arranged: a list is imported in parts, and has as many meters as its range has addresses.
+func TestALateImportOfADenseFleetLosesNothing(t *testing.T) {
+	const meters, part = 20_000, 200
+	r, random := newRig(t), rand.New(rand.NewPCG(1, 2))
+	var list []*api.Meter
+	for eui := range uint64(meters) {
+		m := newMeter(1+eui, frame.Lean, 12)
+		m.session.Addr = 0x26000000 + frame.DevAddr(random.Uint32N(meters))
+		le.PutUint64(m.session.NwkSKey[8:], eui)
+		m.DevAddr, m.NwkSKey = uint32(m.session.Addr), m.session.NwkSKey[:]
+		r.offerFrom(eui%100, r.heard(m, 10, 0))
+		r.offerFrom(eui%100, r.heard(m, 11, 0))
+		list = append(list, m.Meter)
+	}
+	r.run(holdAtMost)
+	for some := range slices.Chunk(list, part) {
+		r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: some}}})
+		r.run(40 * time.Millisecond)
+	}
+	r.run(time.Minute)
+	if len(r.readings) != 2*meters {
+		t.Errorf("%d of %d kept frames were delivered; %+v", len(r.readings), 2*meters, r.state.Kept().KeptCounts)
+	}
+}
+
+// The list had a mistyped EUI and a wrong port, so the first import delivered nothing.
+func TestOwedFramesSurviveACorrectedEUI(t *testing.T) {
+	r, right := newRig(t), newMeter(1, frame.Lean, 12)
+	r.put(newMeter(3, frame.Lean, 0))
+	r.offer(r.heard(right, 10, 0))
+	r.offer(r.heard(right, 11, 0))
+	r.run(holdAtMost)
+
+	typo := right.clone()
+	typo.DevEui, typo.Fport = 2, 8
+	r.put(typo)
+	r.run(holdAtMost)
+	r.wantCounters(typo)
+	r.remove(typo)
+	r.put(right)
+	r.run(holdAtMost)
+	r.wantCounters(right, 10, 11)
+	r.checkFollower()
+}
+
+// The leader checks the tag while the removal is on its way to the log.
+func TestAFrameThatMeetsItsMetersRemovalIsKept(t *testing.T) {
+	for _, p := range allProfiles {
+		t.Run(p.String(), func(t *testing.T) {
+			r, m := newRig(t), newMeter(1, p, 0)
+			r.put(m)
+			r.offer(r.heard(m, 0, 0))
+
+			r.leader.Execute(Nobody, r.prepare(&control.Command{Op: &control.Command_End{End: m.refs()}}))
+			r.offer(r.heard(m, 1, 0)) // in the same entry, after the removal
+			r.offer(r.heard(m, 2, 0)) // once it has committed
+			r.run(holdAtMost)
+			r.put(m)
+			r.run(holdAtMost)
+			r.wantCounters(m, 0, 1, 2)
+			r.checkFollower()
+		})
+	}
+}
+
+// A second station's backlog brings a copy of a frame that was delivered because it was owed.
+func TestAFurtherCopyOfAnOwedReadingIsNotTooOld(t *testing.T) {
+	for _, p := range allProfiles {
+		t.Run(p.String(), func(t *testing.T) {
+			r, m := newRig(t), newMeter(1, p, 12)
+			r.offer(r.heard(m, 10, 0))
+			r.offer(r.heard(m, 11, 0))
+			r.run(holdAtMost)
+			r.put(m)
+			r.run(time.Second)
+			r.wantCounters(m, 10, 11)
+
+			again := r.heard(m, 11, 0)
+			r.offerFrom(2, again)
+			r.run(holdAtMost)
+			if v := r.verdictOf(again); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN && v.GetReason() != api.Reason_REASON_COUNTER_USED {
+				t.Errorf("a copy of the reading with counter 11 got %v, %v", v.GetOutcome(), v.GetReason())
+			}
+			r.wantCounters(m, 10, 11)
+		})
+	}
+}
+
+// The tag holds while the session's 24 hours last, and they are over when the entry is applied.
+func TestAFrameThatMeetsTheEndOfItsSessionsGraceIsKept(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
+	r.now += Grace
+	r.offer(r.heard(m, 0, 0))
+	r.put(m)
+	r.run(time.Second)
+	r.wantCounters(m, 0)
+}
+
+func TestAFrameThatMeetsTheCorrectionOfItsMetersEUIGoesToTheRightOne(t *testing.T) {
+	r := newRig(t)
+	typo, right := twins()
+	r.put(typo)
+	r.leader.Execute(Nobody, r.prepare(&control.Command{Op: &control.Command_End{End: typo.refs()}}))
+	r.leader.Execute(Nobody, r.prepare(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{right.Meter}}}}))
+	r.offer(r.heard(right, 10, 0))
+	r.run(time.Second)
+	r.wantCounters(right, 10)
+}
