@@ -1532,6 +1532,10 @@ type NodeStatus struct {
 	DiskFull bool `protobuf:"varint,21,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// It is still entering meters' histories in its index of senders, as after a start.
 	HistoryIndexing bool `protobuf:"varint,22,opt,name=history_indexing,json=historyIndexing,proto3" json:"history_indexing,omitempty"`
+	// The newest level of formats that its release reads; 0 stands for 2.
+	Level uint32 `protobuf:"varint,40,opt,name=level,proto3" json:"level,omitempty"`
+	// The level that its cluster has taken up, as far as this node knows.
+	ClusterLevel uint32 `protobuf:"varint,41,opt,name=cluster_level,json=clusterLevel,proto3" json:"cluster_level,omitempty"`
 	// With detail.
 	Stations         []*StationStatus `protobuf:"bytes,18,rep,name=stations,proto3" json:"stations,omitempty"`
 	WorstMeters      []*MeterTrouble  `protobuf:"bytes,19,rep,name=worst_meters,json=worstMeters,proto3" json:"worst_meters,omitempty"`
@@ -1701,6 +1705,20 @@ func (x *NodeStatus) GetHistoryIndexing() bool {
 		return x.HistoryIndexing
 	}
 	return false
+}
+
+func (x *NodeStatus) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClusterLevel() uint32 {
+	if x != nil {
+		return x.ClusterLevel
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetStations() []*StationStatus {
@@ -2454,6 +2472,7 @@ type TopologyChange struct {
 	//	*TopologyChange_Remove
 	//	*TopologyChange_Replace
 	//	*TopologyChange_Revoke
+	//	*TopologyChange_Finalize
 	Change        isTopologyChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2541,6 +2560,15 @@ func (x *TopologyChange) GetRevoke() *Revocation {
 	return nil
 }
 
+func (x *TopologyChange) GetFinalize() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_Finalize); ok {
+			return x.Finalize
+		}
+	}
+	return 0
+}
+
 type isTopologyChange_Change interface {
 	isTopologyChange_Change()
 }
@@ -2566,6 +2594,12 @@ type TopologyChange_Revoke struct {
 	Revoke *Revocation `protobuf:"bytes,5,opt,name=revoke,proto3,oneof"`
 }
 
+type TopologyChange_Finalize struct {
+	// Makes an upgrade final: the cluster takes up this level of formats, for good.
+	// It fails with FAILED_PRECONDITION unless every node answers and reads that level.
+	Finalize uint32 `protobuf:"varint,6,opt,name=finalize,proto3,oneof"`
+}
+
 func (*TopologyChange_Add) isTopologyChange_Change() {}
 
 func (*TopologyChange_Drain) isTopologyChange_Change() {}
@@ -2575,6 +2609,8 @@ func (*TopologyChange_Remove) isTopologyChange_Change() {}
 func (*TopologyChange_Replace) isTopologyChange_Change() {}
 
 func (*TopologyChange_Revoke) isTopologyChange_Change() {}
+
+func (*TopologyChange_Finalize) isTopologyChange_Change() {}
 
 // Replacement removes one node, and gives its replicas to a new one.
 type Replacement struct {
@@ -2910,7 +2946,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xe4\x06\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\x9f\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2932,7 +2968,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eexpected_wrong\x18\x10 \x01(\x01R\rexpectedWrong\x128\n" +
 	"\x18certificate_expires_unix\x18\x11 \x01(\x03R\x16certificateExpiresUnix\x12\x1b\n" +
 	"\tdisk_full\x18\x15 \x01(\bR\bdiskFull\x12)\n" +
-	"\x10history_indexing\x18\x16 \x01(\bR\x0fhistoryIndexing\x125\n" +
+	"\x10history_indexing\x18\x16 \x01(\bR\x0fhistoryIndexing\x12\x14\n" +
+	"\x05level\x18( \x01(\rR\x05level\x12#\n" +
+	"\rcluster_level\x18) \x01(\rR\fclusterLevel\x125\n" +
 	"\bstations\x18\x12 \x03(\v2\x19.reweave.v1.StationStatusR\bstations\x12;\n" +
 	"\fworst_meters\x18\x13 \x03(\v2\x18.reweave.v1.MeterTroubleR\vworstMeters\x12@\n" +
 	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\"\xd4\x03\n" +
@@ -3006,13 +3044,14 @@ const file_admin_proto_rawDesc = "" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
 	"\aprofile\x18\x03 \x01(\x0e2\x13.reweave.v1.ProfileR\aprofile\x12\x1c\n" +
 	"\trecovered\x18\x04 \x01(\rR\trecovered\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\rR\x04lost\"\xd9\x01\n" +
+	"\x04lost\x18\x05 \x01(\rR\x04lost\"\xf7\x01\n" +
 	"\x0eTopologyChange\x12$\n" +
 	"\x03add\x18\x01 \x01(\v2\x10.reweave.v1.NodeH\x00R\x03add\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\rH\x00R\x05drain\x12\x18\n" +
 	"\x06remove\x18\x03 \x01(\rH\x00R\x06remove\x123\n" +
 	"\areplace\x18\x04 \x01(\v2\x17.reweave.v1.ReplacementH\x00R\areplace\x120\n" +
-	"\x06revoke\x18\x05 \x01(\v2\x16.reweave.v1.RevocationH\x00R\x06revokeB\b\n" +
+	"\x06revoke\x18\x05 \x01(\v2\x16.reweave.v1.RevocationH\x00R\x06revoke\x12\x1c\n" +
+	"\bfinalize\x18\x06 \x01(\rH\x00R\bfinalizeB\b\n" +
 	"\x06change\"C\n" +
 	"\vReplacement\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\rR\x03old\x12\"\n" +
@@ -3190,6 +3229,7 @@ func file_admin_proto_init() {
 		(*TopologyChange_Remove)(nil),
 		(*TopologyChange_Replace)(nil),
 		(*TopologyChange_Revoke)(nil),
+		(*TopologyChange_Finalize)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

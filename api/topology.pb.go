@@ -92,7 +92,7 @@ type Topology struct {
 	Metadata *Placement   `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Consumers get only those that may be of nodes.
 	Revoked []*Revocation `protobuf:"bytes,6,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	// The newest level of formats that every node reads; 0 stands for 1. It never falls.
+	// The level of formats that the cluster has taken up. An operator raises it, and it never falls.
 	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
 	// The other lengths that meters have been given, in order. None is ever removed.
 	OtherReadingBytes []uint32 `protobuf:"varint,8,rep,packed,name=other_reading_bytes,json=otherReadingBytes,proto3" json:"other_reading_bytes,omitempty"`

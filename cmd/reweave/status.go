@@ -32,7 +32,7 @@ func (r *reporting) print(report fmt.Stringer) error {
 
 type statusCmd struct {
 	reporting
-	NodesOnly bool `help:"Leave out the problems of meters, stations and consumers, as while upgrading nodes."`
+	NodesOnly bool `help:"Leave out the problems of meters, stations and consumers, and an upgrade that is not final. Use it between restarts of nodes."`
 }
 
 func (statusCmd) Help() string {

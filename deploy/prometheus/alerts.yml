@@ -170,6 +170,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Many plain frames fail the MIC at a meter's own counter, so others may have to wait for a second frame. Look for wrong keys or a forging station.
+      - alert: ReweaveUpgradeNotFinal
+        expr: max(reweave_format_level{of="node"}) > max(reweave_format_level{of="cluster"})
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: An upgrade was begun over a day ago, and is not final. reweave status names the nodes that are left, and the fixes that wait.
       - alert: ReweaveCertificateExpiring
         expr: reweave_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -36,7 +36,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer services.Stop()
 	defer s.gate.sweep(true)
 
-	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, node.SnapshotProtocol, "h2")
+	config := s.Credential.ServerTLS(api.StationProtocol, currentMesh, mesh.Protocol, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
 	config.GetConfigForClient = newHandshakeLimiter(s.node.Load().Mustered()).pass
 	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
@@ -87,8 +87,12 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 		} else {
 			s.node.Load().Intake().ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
 		}
-	case mesh.Protocol, node.SnapshotProtocol:
+	case currentMesh, mesh.Protocol, node.SnapshotProtocol:
 		if err := s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName); err != nil {
+			return err
+		}
+		if err := checkRelease(s.topology(), id.NodeID(), state.NegotiatedProtocol); err != nil {
+			s.tooOld.Do(func() { s.Logger.Warn(err.Error()) })
 			return err
 		}
 		if err := s.node.Load().ServePeer(id.NodeID(), state.NegotiatedProtocol, conn); err != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -59,13 +60,14 @@ func (p *peers) Dial(ctx context.Context, peer uint32, protocol string) (net.Con
 	if err != nil {
 		return nil, err
 	}
-	config := p.cred.PeerTLS(peer, protocol)
+	config := p.cred.PeerTLS(peer, offered(protocol)...)
 	config.DynamicRecordSizingDisabled = true
 	under := &corked{Conn: raw}
 	conn := tls.Client(under, config)
 	err = conn.HandshakeContext(ctx)
 	if err == nil {
-		err = admissible(p.topology(), conn.ConnectionState().PeerCertificates[0])
+		top, state := p.topology(), conn.ConnectionState()
+		err = cmp.Or(admissible(top, state.PeerCertificates[0]), checkRelease(top, peer, state.NegotiatedProtocol))
 	}
 	if err != nil {
 		_ = raw.Close()

@@ -10,6 +10,9 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -35,6 +38,8 @@ type server struct {
 	Config
 	*peers
 	gate *gate
+	// tooOld spaces out the complaints of a peer that keeps dialling.
+	tooOld rate.Sometimes
 	// node is nil until it is open.
 	node atomic.Pointer[node.Node]
 }
@@ -45,7 +50,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if id == 0 {
 		return fmt.Errorf("the credential is for %s, and serving needs a node's", cfg.Credential.Identity())
 	}
-	s := &server{Config: cfg}
+	s := &server{Config: cfg, tooOld: rate.Sometimes{Interval: time.Minute}}
 	s.Logger = cfg.Logger.With("node", id)
 	stopHTTP, err := s.serveHTTP()
 	if err != nil {

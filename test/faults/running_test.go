@@ -76,8 +76,8 @@ func TestRunningCluster(t *testing.T) {
 		s.agents = 4
 	}
 	upgrading := *earlierProgram != ""
-	if upgrading { // the last release has no history, and loses late keys' frames
-		s.predictable, s.lives = false, 0
+	if upgrading { // the last release loses some of late keys' frames
+		s.lives = 0
 	}
 	if *runningStalled > 0 {
 		s.diskBytes = smallDisk // of a running cluster, this says only that verdicts may age out
@@ -98,7 +98,7 @@ func TestRunningCluster(t *testing.T) {
 			}
 			if upgrading && r.status().GetTopology().GetLevel() == topology.Level {
 				upgrading = false
-				r.note("the cluster has taken up the new formats")
+				r.note("the upgrade has been made final")
 				r.addLoad(r.startLives(*runningLives))
 			}
 			p, waits := r.history.Progress(), r.history.Interval()

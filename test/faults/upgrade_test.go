@@ -3,52 +3,90 @@
 package faults
 
 import (
+	"bytes"
 	"flag"
+	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
 var earlierProgram = flag.String("earlier", "", "the last release's program, as an absolute `path`, for TestUpgrade")
 
-// upgrade has a node that is down run the program under test.
-func (n *node) upgrade() {
-	n.process.Argv[slices.Index(n.process.Argv, "serve")-1] = os.Getenv(binaryVariable)
+// install has a node that is down run another program.
+func (n *node) install(program string) {
+	n.process.Argv[slices.Index(n.process.Argv, "serve")-1] = program
 }
 
-// storeTwins gives two meters one address and network key, as the last release allowed.
-// The function that it returns follows the advice of the upgraded cluster.
-func (r *rig) storeTwins() (settle func()) {
-	h := r.newHousehold("stored twins", r.fork(), []*station{r.handStation()})
-	h.session.Profile, h.length = frame.Strong, frame.DefaultReadingLen
-	h.put(h.row())
-	before := h.talk(2)
-	twin := h.row()
-	twin.DevEui, twin.AppSKey, twin.NextFcnt = h.newEUI(), h.randomBytes(16), 0
-	h.put(twin)
-	return func() {
-		r.await("the status names the twins", patience, func() bool {
-			said, _ := r.reweave("status")
-			return strings.Contains(said, frame.EUI64(twin.DevEui).String())
+// rollOut restarts each node with a program, and waits between them as the manual says.
+func (r *rig) rollOut(program string, between func(*rig)) {
+	for _, n := range r.shuffled() {
+		n.stop()
+		n.install(program)
+		n.start()
+		r.awaitReady(r.nodes...)
+		r.await("status --nodes-only exits with 0", patience, func() bool {
+			return exec.Command(program, "status", "--nodes-only", "--credential", r.dir.Admin()).Run() == nil
 		})
-		h.want(h.offer(0, h.next(2, early)...), api.Reason_REASON_SHARED_KEYS)
-		_, err := r.admin.RemoveMeters(r.ctx, twin.DevEui)
-		r.must(err)
-		h.settleable()
-		h.want(h.offer(0, before...), clean, counterUsed)
-		h.talk(1)
+		between(r)
 	}
 }
 
-// TestUpgrade takes a loaded cluster from the last release to this one, a node at a
-// time. Its agents and its forwarder stay as they were.
+// wantRefusal requires a command to fail, and to say something.
+func (r *rig) wantRefusal(says string, args ...string) {
+	r.Helper()
+	if said, ok := r.reweave(args...); ok || !strings.Contains(said, says) {
+		r.Errorf("reweave %s did not fail with %q:\n%s", args, says, said)
+	}
+}
+
+// finalize makes the upgrade final, which only the operator's word does, and only with every node's.
+func (r *rig) finalize() {
+	r.wantRefusal("reweave cluster finalize", "status")
+	r.wantRefusal("add --yes", "cluster", "finalize")
+	absent := r.shuffled()[0]
+	absent.stop()
+	r.wantRefusal("does not answer", "cluster", "finalize", "--yes")
+	absent.start()
+	r.awaitReady(r.nodes...)
+	if level := r.status().GetTopology().GetLevel(); level != topology.LastLevel {
+		r.Fatalf("the cluster went to level %d unasked", level)
+	}
+	if said, ok := r.reweave("cluster", "finalize", "--yes"); !ok {
+		r.Fatal(said)
+	}
+}
+
+// goBackTooLate starts the last release in a final cluster, on a node's own directory and then on an empty one.
+func (r *rig) goBackTooLate() {
+	n := r.shuffled()[0]
+	n.stop()
+	said, err := exec.Command(*earlierProgram, "serve", "--credential", r.dir.NodeCredential(n.id), "--data", n.data()).CombinedOutput()
+	if err == nil || !bytes.Contains(said, []byte("has format version")) || bytes.Contains(said, []byte("panic")) {
+		r.Errorf("on an upgraded directory the last release said: %s", said)
+	}
+	n.wipeDisk()
+	n.install(*earlierProgram)
+	n.start()
+	r.await("the status names the node that is too old", patience, func() bool {
+		said, _ := r.reweave("status")
+		return strings.Contains(said, fmt.Sprintf("node %d is too old", n.id))
+	})
+	time.Sleep(audit.Lag)
+	n.stop() // which fails the test if it has crashed
+	n.install(os.Getenv(binaryVariable))
+	n.start()
+	r.awaitReady(r.nodes...)
+}
+
+// TestUpgrade takes a loaded cluster from the last release to this one, a node at a time, then
+// back, then forward again, and makes that final. Its agents and its forwarder stay as they were.
 func TestUpgrade(t *testing.T) {
 	if *earlierProgram == "" {
 		t.Skip("needs -earlier")
@@ -73,18 +111,15 @@ func TestUpgrade(t *testing.T) {
 			s := checkpointing
 			s.program, s.agents = *earlierProgram, 2
 			run(t, s, func(r *rig) {
-				settleTwins := r.storeTwins()
-				for _, n := range r.shuffled() {
-					n.stop()
-					n.upgrade()
-					n.start()
-					r.awaitReady(r.nodes...)
-					between(r)
-				}
-				r.await("the cluster takes up the new formats", audit.Deadline, func() bool { return r.status().GetTopology().GetLevel() == topology.Level })
-				settleTwins()
+				r.wantRefusal("upgrade it first", "cluster", "finalize", "--yes")
+				r.rollOut(os.Getenv(binaryVariable), between)
+				r.rollOut(*earlierProgram, func(*rig) {})
+				between(r)
+				r.rollOut(os.Getenv(binaryVariable), func(*rig) {})
+				r.finalize()
 				r.addLoad(r.startLives(mixed.lives))
 				time.Sleep(audit.Deadline)
+				r.goBackTooLate()
 				r.rebuildAll()
 			})
 		})

@@ -20,6 +20,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
@@ -130,6 +131,14 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 	s.wantNoDamageLogged()
 }
 
+// finalize makes the stored cluster's upgrade final, once all its nodes answer.
+func (s *site) finalize() {
+	await.Until(s, "the upgrade is final", func() bool {
+		_, err := s.admin.ChangeTopology(s.ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: topology.Level}})
+		return err == nil
+	})
+}
+
 // A node gets round a file that it cannot read, so only its log tells.
 func (s *site) wantNoDamageLogged() {
 	for _, n := range s.Nodes() {
@@ -143,10 +152,19 @@ func (s *site) wantNoDamageLogged() {
 	}
 }
 
-func TestNoDeliveredCounterReopens(t *testing.T) { inEachVersion(t, noDeliveredCounterReopens) }
+func TestNoDeliveredCounterReopens(t *testing.T) {
+	inEachVersion(t, func(t *testing.T, golden string) { noDeliveredCounterReopens(t, golden, openStored(t, golden)) })
+}
 
-func noDeliveredCounterReopens(t *testing.T, golden string) {
-	s := openStored(t, golden)
+func TestNoDeliveredCounterReopensOnceTheUpgradeIsFinal(t *testing.T) {
+	inEachVersion(t, func(t *testing.T, golden string) {
+		s := openStored(t, golden)
+		s.finalize()
+		noDeliveredCounterReopens(t, golden, s)
+	})
+}
+
+func noDeliveredCounterReopens(t *testing.T, golden string, s *site) {
 	before := s.storedTotals()
 	all := slices.Concat(sessionsOf(0), sessionsOf(1))
 	var repeats, fresh []*api.Report

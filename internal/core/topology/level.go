@@ -1,14 +1,41 @@
 package topology
 
 import (
+	"cmp"
+	"fmt"
+
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 )
 
-// Level is the newest level of formats that this release knows. A cluster takes
-// it up once all its nodes do, and no node of an earlier release can follow it then.
-const Level = 3
+const (
+	// Level is the newest level of formats that this release knows. A cluster takes it up
+	// when its operator makes the upgrade final, and no earlier release can follow it then.
+	Level = 3
+	// LastLevel is that of the last release. This one writes nothing older, and while
+	// an upgrade is not final it stores and sends nothing newer.
+	LastLevel = 2
+)
+
+// AwaitingFinal lists, for operators, what works only at Level.
+var AwaitingFinal = []string{
+	"Frames that are kept for late keys can still be lost when imports overlap, an EUI is corrected or a meter is removed.",
+}
+
+// LevelOf returns the level of formats that a cluster writes.
+func LevelOf(t *api.Topology) uint32 { return max(t.GetLevel(), LastLevel) }
+
+// LevelRead returns the newest level that a node reads. The last release does not say.
+func LevelRead(node *api.NodeStatus) uint32 { return cmp.Or(node.Level, LastLevel) }
+
+// CheckLevel says why this release cannot serve a cluster of some level, if it cannot.
+func CheckLevel(level uint32) error {
+	if level > Level {
+		return fmt.Errorf("this release is too old for its cluster, which has taken up formats of level %d: it reads up to level %d, so install a newer one", level, Level)
+	}
+	return nil
+}
 
 // Raise returns the topology at a level, or t itself if it has reached that.
 func Raise(t *api.Topology, level uint32) *api.Topology {
@@ -21,13 +48,16 @@ func Raise(t *api.Topology, level uint32) *api.Topology {
 	return next
 }
 
-// CanRaise reports whether a cluster is below Level although every node that
-// may still come back knows it.
-func CanRaise(t *api.Topology, levelOf func(node uint32) uint32) bool {
-	for _, node := range t.Nodes {
-		if node.State != removed && levelOf(node.Id) < Level {
-			return false
+// CheckRaise says why a cluster cannot take up a level, if it cannot. Every node that
+// may still come back must answer, since a silent one may run the last release.
+func CheckRaise(cluster *api.ClusterStatus, level uint32) error {
+	for _, node := range cluster.Nodes {
+		switch {
+		case node.Error != "":
+			return fmt.Errorf("node %d does not answer, so its release is unknown: start it, or replace it", node.Id)
+		case LevelRead(node) < level:
+			return fmt.Errorf("node %d reads formats only up to level %d: upgrade it first", node.Id, LevelRead(node))
 		}
 	}
-	return t.Level < Level
+	return nil
 }

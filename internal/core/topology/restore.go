@@ -37,5 +37,6 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 	}
 	t.Version, t.Nodes = max(lost.Version+1, uint64(max(nowUnix, 0))), append(gone, t.Nodes...)
 	t.Revoked, t.OtherReadingBytes = lost.Revoked, lost.OtherReadingBytes
+	t.Level = LevelOf(lost) // only the operator makes an upgrade final
 	return t, nil
 }

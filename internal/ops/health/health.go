@@ -33,6 +33,8 @@ type Report struct {
 	Groups    []Group    `json:"groups"`
 	Consumers []Consumer `json:"consumers"`
 	Totals    Totals     `json:"totals"`
+	// Level is that of the formats which the cluster has taken up.
+	Level uint32 `json:"level"`
 	// ReadingBytes are the lengths that meters' readings may have.
 	ReadingBytes []uint32 `json:"reading_bytes"`
 	// WrongPerYear is the expected number of wrong lean or strong deliveries in
@@ -49,6 +51,7 @@ type Node struct {
 	State              string    `json:"state"`
 	Error              string    `json:"error,omitempty"`
 	Version            string    `json:"version"`
+	Level              uint32    `json:"level"` // the newest level of formats that it reads
 	UptimeS            float64   `json:"uptime_s"`
 	Replicas           int       `json:"replicas"`
 	Leads              int       `json:"leads"`
@@ -70,7 +73,7 @@ const secondsAYear = 365.25 * 24 * 3600
 // Assess judges the cluster. Stations that are gone show only in a status with detail.
 func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status), Consumers: []Consumer{}}
-	r.ReadingBytes = topology.ReadingBytes(status.Topology)
+	r.Level, r.ReadingBytes = topology.LevelOf(status.Topology), topology.ReadingBytes(status.Topology)
 	for _, s := range status.Nodes {
 		r.Nodes = append(r.Nodes, nodeOf(s, status.Topology))
 		r.WrongPerYear += WrongPerYear(s.ExpectedWrong, s.UptimeS)
@@ -92,14 +95,17 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	slices.SortFunc(r.Consumers, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
 
 	traffic, overdue := trafficProblems(status, r.Totals, now)
-	r.Problems, r.Totals.Overdue = append(problemsOf(r, status, now), traffic...), overdue
+	r.Problems, r.Totals.Overdue = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), traffic), overdue
+	if r.Problems == nil {
+		r.Problems = []Problem{} // a list in JSON too
+	}
 	r.judge()
 	return r
 }
 
-// OfNodes leaves out the problems of meters, stations and consumers.
+// OfNodes leaves out the problems of meters, stations and consumers, and an upgrade that is under way.
 func (r Report) OfNodes() Report {
-	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic })
+	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic || p.Upgrade })
 	r.judge()
 	return r
 }
@@ -116,9 +122,9 @@ func WrongPerYear(expected, seconds float64) float64 {
 	return expected / max(seconds, 1) * secondsAYear
 }
 
-func nodeOf(s *api.NodeStatus, topology *api.Topology) Node {
+func nodeOf(s *api.NodeStatus, top *api.Topology) Node {
 	var listed *api.Node
-	for _, n := range topology.GetNodes() {
+	for _, n := range top.GetNodes() {
 		if n.Id == s.Id {
 			listed = n
 		}
@@ -135,6 +141,9 @@ func nodeOf(s *api.NodeStatus, topology *api.Topology) Node {
 		n.State = "draining"
 	case !s.Ready:
 		n.State = "not ready"
+	}
+	if s.Error == "" {
+		n.Level = topology.LevelRead(s)
 	}
 	if s.CertificateExpiresUnix != 0 {
 		n.CertificateExpires = time.Unix(s.CertificateExpiresUnix, 0).UTC()

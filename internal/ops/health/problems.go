@@ -22,6 +22,8 @@ type Problem struct {
 	Do      string   `json:"do,omitempty"`
 	// Traffic marks a problem of meters, stations or consumers, and not of the nodes.
 	Traffic bool `json:"traffic,omitempty"`
+	// Upgrade marks an upgrade that is not final, which need not hold up the next node's restart.
+	Upgrade bool `json:"upgrade,omitempty"`
 }
 
 // Risk says whether a problem costs readings.

@@ -42,15 +42,15 @@ func (r Report) String() string {
 	}
 
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "\nNODE\tADDRESS\tZONE\tSTATE\tLEADS\tSTATIONS\tMEMORY\tDISK FREE\tUP\tVERSION")
+	fmt.Fprintln(w, "\nNODE\tADDRESS\tZONE\tSTATE\tLEADS\tSTATIONS\tMEMORY\tDISK FREE\tUP\tVERSION\tLEVEL")
 	for _, n := range r.Nodes {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t", n.ID, report.Printable(n.Address), report.Printable(cmp.Or(n.Zone, "-")), n.State)
 		if n.Error != "" {
-			fmt.Fprintln(w, "-\t-\t-\t-\t-\t-")
+			fmt.Fprintln(w, "-\t-\t-\t-\t-\t-\t-")
 			continue
 		}
-		fmt.Fprintf(w, "%d of %d\t%d\t%s\t%s\t%s\t%s\n", n.Leads, n.Replicas, n.Stations, humanize.Bytes(n.ResidentBytes),
-			humanize.Bytes(n.DiskFreeBytes), time.Duration(n.UptimeS)*time.Second, report.Printable(n.Version))
+		fmt.Fprintf(w, "%d of %d\t%d\t%s\t%s\t%s\t%s\t%d\n", n.Leads, n.Replicas, n.Stations, humanize.Bytes(n.ResidentBytes),
+			humanize.Bytes(n.DiskFreeBytes), time.Duration(n.UptimeS)*time.Second, report.Printable(n.Version), n.Level)
 	}
 	t := r.Totals
 	fmt.Fprintf(w, "\nReadings\t%s\n", t.Summary())
@@ -69,6 +69,7 @@ func (r Report) String() string {
 	fmt.Fprintf(w, "Unrecoverable reports\t%s\n", cmp.Or(strings.Join(reasons, ", "), "none"))
 	fmt.Fprintf(w, "Frames kept for late keys\t%s waiting, %s delivered, %s expired, %s dropped\n",
 		count(t.Kept.Waiting), count(t.Kept.Delivered), count(t.Kept.Expired), count(t.Kept.Dropped))
+	fmt.Fprintf(w, "Level of formats\t%d\n", r.Level)
 	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year\n", r.WrongPerYear)
 	for _, c := range r.Consumers {
 		fmt.Fprintf(w, "Consumer %s\t%s readings behind\n", report.Printable(c.Name), count(c.Lag))

@@ -16,6 +16,14 @@ import (
 // ChangeTopology implements api.AdminServer.
 func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
 	command := &control.Command{Op: &control.Command_Change{Change: change}}
+	if level := change.GetFinalize(); level > topology.LevelOf(s.Layout.Get()) {
+		if err := topology.CheckRaise(s.clusterStatus(ctx, &api.StatusRequest{}), level); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+		command.Op = &control.Command_Raise{Raise: level}
+	} else if level != 0 {
+		return s.Layout.Get(), nil
+	}
 	if change.GetReplace() != nil && s.survivesAlone() {
 		return s.changeAlone(command)
 	}

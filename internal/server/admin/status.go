@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 )
@@ -81,7 +82,7 @@ func (n *Node) Status(detail bool) *api.NodeStatus {
 	s := &api.NodeStatus{
 		Id: n.ID, Ready: n.Assessment().Ready, Version: version(), UptimeS: n.Process.Now().Seconds(),
 		DiskFreeBytes: d.Free, DiskTotalBytes: d.Total, DiskFull: d.Full, Alerts: slices.Concat(hosted.Alerts(n.Replicas), n.notices()),
-		StationConnections: uint32(n.Intake.Streams()),
+		StationConnections: uint32(n.Intake.Streams()), Level: topology.Level, ClusterLevel: topology.LevelOf(n.Layout.Get()),
 	}
 	n.Describe(s)
 	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()

@@ -3,6 +3,7 @@ package layout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -27,6 +28,8 @@ import (
 //	| CRC-32 of the rest (4) | version (1) | node id (4) | cluster's length (1) | cluster | api.Topology |
 //
 // The cluster is the key id of its first authority, and is empty before the first start.
+// A node reads this file before any other, so the version also guards the whole directory: it is
+// the cluster's level from level 3 on, and 1 before. An earlier release stops here, and erases nothing.
 type Layout struct {
 	cfg  Config
 	path string
@@ -35,7 +38,12 @@ type Layout struct {
 	top     atomic.Pointer[api.Topology]
 }
 
-const version = 1
+func versionOf(top *api.Topology) byte {
+	if top.Level <= topology.LastLevel {
+		return 1
+	}
+	return byte(top.Level)
+}
 
 // Config says whose layout it is, and where.
 type Config struct {
@@ -75,7 +83,7 @@ func Open(ctx context.Context, cfg Config) (*Layout, error) {
 		}
 		top = cfg.Ask(ctx)
 		loop.Sleep(ctx, l.cfg.Process, 100*time.Millisecond)
-		err = ctx.Err()
+		err = cmp.Or(ctx.Err(), topology.CheckLevel(top.Level))
 	}
 	if err == nil {
 		l.Adopt(top)
@@ -96,8 +104,9 @@ func (l *Layout) load() (*api.Topology, error) {
 	case len(data) < head || len(data) < head+int(data[9]) || binary.LittleEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]):
 		l.cfg.Logger.Warn("the stored topology is corrupt", "path", l.path)
 		return top, nil
-	case data[4] != version:
-		return nil, fmt.Errorf("%s has format version %d, and this release reads %d", l.path, data[4], version)
+	}
+	if err := topology.CheckLevel(uint32(data[4])); err != nil {
+		return nil, err
 	}
 	node, cluster := binary.LittleEndian.Uint32(data[5:]), data[head:head+int(data[9])]
 	if len(cluster) > 0 && !bytes.Equal(cluster, l.cfg.Cluster) {
@@ -114,7 +123,7 @@ func (l *Layout) save(top *api.Topology) error {
 	if err != nil {
 		return err
 	}
-	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, version}, l.cfg.Node)
+	data := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, versionOf(top)}, l.cfg.Node)
 	data = slices.Concat(data, []byte{byte(len(l.cfg.Cluster))}, l.cfg.Cluster, body)
 	binary.LittleEndian.PutUint32(data, crc32.ChecksumIEEE(data[4:]))
 	return vfs.WriteFile(l.cfg.FS, l.path, data)

@@ -2,14 +2,18 @@ package layout
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"hash/crc32"
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -48,17 +52,46 @@ func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
 	}
 }
 
+func TestTheLastReleaseCanOpenADirectoryOnlyUntilTheUpgradeIsFinal(t *testing.T) {
+	cfg := Config{FS: vfs.System, Dir: t.TempDir(), Node: 1}
+	for level, want := range map[uint32]byte{0: 1, topology.LastLevel: 1, topology.Level: topology.Level} {
+		l, err := Create(cfg, &api.Topology{Level: level})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if stored, err := os.ReadFile(l.path); err != nil || stored[4] != want {
+			t.Errorf("level %d was stored as %v, %v", level, stored, err)
+		}
+	}
+}
+
+func TestANodeThatIsTooOldForItsClusterSaysSo(t *testing.T) {
+	later := &api.Topology{Version: 9, Level: topology.Level + 1, Nodes: []*api.Node{{Id: 1}}}
+	cfg := Config{
+		FS: vfs.System, Dir: t.TempDir(), Node: 1, Process: loop.System, Logger: slog.New(slog.DiscardHandler),
+		Ask: func(context.Context) *api.Topology { return later },
+	}
+	for _, directory := range []string{"empty", "upgraded"} {
+		if _, err := Open(t.Context(), cfg); err == nil || !strings.Contains(err.Error(), "too old for its cluster") {
+			t.Errorf("an %s directory gave %v", directory, err)
+		}
+		if _, err := Create(cfg, later); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // FuzzLoad gives the file a right checksum, whatever else it says.
 func FuzzLoad(f *testing.F) {
-	const ours = "\x01\x01\x00\x00\x00"
-	f.Add([]byte(ours + "\x04ours\x08\x07"))
+	const ours = "\x01\x00\x00\x00"
+	f.Add([]byte("\x01" + ours + "\x04ours\x08\x07"))
 	f.Fuzz(func(t *testing.T, rest []byte) {
 		l := newLayout(Config{FS: vfs.System, Dir: t.TempDir(), Node: 1, Cluster: []byte("ours"), Logger: slog.New(slog.DiscardHandler)})
 		if err := os.WriteFile(l.path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(rest)), rest...), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		top, err := l.load()
-		if err == nil && top.SizeVT() > 0 && !bytes.HasPrefix(rest, []byte(ours+"\x04ours")) && !bytes.HasPrefix(rest, []byte(ours+"\x00")) {
+		if err == nil && top.SizeVT() > 0 && !bytes.HasPrefix(rest[1:], []byte(ours+"\x04ours")) && !bytes.HasPrefix(rest[1:], []byte(ours+"\x00")) {
 			t.Fatalf("another's topology was taken from %q", rest)
 		}
 	})

@@ -36,6 +36,9 @@ func (e emitter) node(s *api.NodeStatus) {
 		ready = 1
 	}
 	e.gauge("reweave_build_info", "Always 1; the label holds the version.", 1, "version", s.Version)
+	const levels = "The newest level of formats that this node reads, and the level that its cluster has taken up."
+	e.gauge("reweave_format_level", levels, float64(s.Level), "of", "node")
+	e.gauge("reweave_format_level", levels, float64(s.ClusterLevel), "of", "cluster")
 	e.gauge("reweave_ready", "1 if every replica on this node is a trusted, caught-up voter.", ready)
 	e.gauge("reweave_alerts", "Alerts that the node raises; reweave status prints them.", float64(len(s.Alerts)))
 	e.gauge("reweave_disk_free_bytes", "Free space on the data directory's disk.", float64(s.DiskFreeBytes))

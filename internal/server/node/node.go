@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/admin"
@@ -195,13 +196,16 @@ func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 	return errors.Join(failure, n.replicas.Host().Close())
 }
 
-// awaitFailure returns why a group cannot run at all, or nil when ctx ends.
+// awaitFailure returns why this node or one of its groups cannot run at all, or nil when ctx ends.
 func (n *Node) awaitFailure(ctx context.Context) error {
 	for loop.Sleep(ctx, n.Process, timing.Watch) {
 		select {
 		case err := <-n.replicas.Host().Failed():
 			return err
 		default:
+		}
+		if err := topology.CheckLevel(n.layout.Get().Level); err != nil {
+			return err
 		}
 	}
 	return nil

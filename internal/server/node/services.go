@@ -29,7 +29,7 @@ func (n *Node) Backup() control.BackupServer { return admin.BackupService{Node: 
 
 // ServePeer serves a connection that another node's Network has dialled, until it ends.
 func (n *Node) ServePeer(from uint32, protocol string, conn net.Conn) error {
-	if protocol == mesh.Protocol {
+	if protocol != SnapshotProtocol {
 		return n.mesh.Serve(from, conn)
 	}
 	n.replicas.Host().ServeStream(replica.NodeID(from), conn)

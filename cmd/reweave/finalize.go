@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+type finalizeCmd struct {
+	connection
+	Yes bool `help:"Go ahead. Without it, the command only checks the nodes and says what would change."`
+}
+
+func (c *finalizeCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) error {
+		cluster, err := admin.GetStatus(ctx, &api.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		if level := topology.LevelOf(cluster.Topology); level >= topology.Level {
+			fmt.Printf("The cluster has already taken up the formats of level %d.\n", level)
+			return nil
+		}
+		// The node that takes the call checks this too, but one of the last release would not understand it.
+		if err := topology.CheckRaise(cluster, topology.Level); err != nil {
+			return err
+		}
+		if !c.Yes {
+			fmt.Println("Every node is upgraded. Making that final ends these:")
+			for _, waiting := range topology.AwaitingFinal {
+				fmt.Println("  " + waiting)
+			}
+			return errors.New("nothing was done. No node can go back to the earlier release afterwards, and this cannot be undone. To go ahead, add --yes")
+		}
+		_, err = admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: topology.Level}})
+		if err == nil {
+			fmt.Printf("The upgrade is final: the cluster has taken up the formats of level %d.\n", topology.Level)
+		}
+		return err
+	})
+}
