@@ -35,7 +35,7 @@ func passphrase(leastBytes int) (string, error) {
 type backupCmd struct {
 	connection
 	authorityFlag
-	File string `arg:"" type:"path" help:"The file to write. An earlier backup there is replaced once the new one is whole."`
+	File string `arg:"" type:"path" help:"The file to write. An earlier backup of this cluster, with the same passphrase, is replaced once the new one is whole."`
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
@@ -47,12 +47,16 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := backup.CheckReplaceable(c.File); err != nil {
+	opener, err := age.NewScryptIdentity(secret)
+	if err != nil {
 		return err
 	}
 	return c.with(func(admin *client.Client) error {
 		authority, _, err := c.loadAuthority(&c.connection)
 		if err != nil {
+			return err
+		}
+		if err := backup.CheckReplaceable(c.File, opener, authority.Cluster()); err != nil {
 			return err
 		}
 		top, err := admin.Topology(ctx)

@@ -7,8 +7,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/ops/pilot"
@@ -19,7 +17,7 @@ type pilotCmd struct {
 	Since      since         `default:"7d" placeholder:"WHEN" help:"A span such as 24h, or a day such as 2026-11-30. The default is 7d, if the feeds go that far."`
 	Reports    int           `default:"20000000" help:"About how many reports to read at most. Beyond that, windows of time are sampled."`
 	JSON       bool          `help:"Print one JSON object, with every type and station."`
-	Log        string        `type:"path" placeholder:"FILE" help:"Also write the damage as a reception log, with no keys or readings."`
+	Log        string        `type:"path" placeholder:"FILE" help:"Also write the damage to this new file, as a reception log with no keys or readings."`
 	LogProfile frame.Profile `default:"spread" placeholder:"PROFILE" help:"Fit the log's masks to this profile. Only strong differs from the rest."`
 }
 
@@ -31,15 +29,10 @@ func (c *pilotCmd) Run(ctx context.Context) error {
 	case c.Reports < leastReports || c.Reports > pilot.MostReports:
 		return fmt.Errorf("--reports must be from %d to %d", leastReports, pilot.MostReports)
 	}
-	var log *renameio.PendingFile
-	if c.Log != "" {
-		var err error
-		log, err = renameio.NewPendingFile(c.Log)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = log.Cleanup() }()
-	}
+	return intoNewFile(c.Log, func(log *os.File) error { return c.run(ctx, log) })
+}
+
+func (c *pilotCmd) run(ctx context.Context, log *os.File) error {
 	return c.with(func(cluster *client.Client) error {
 		now := time.Now()
 		logf := func(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
@@ -49,9 +42,6 @@ func (c *pilotCmd) Run(ctx context.Context) error {
 		}
 		if log != nil {
 			if err := sample.WriteLog(log, c.LogProfile); err != nil {
-				return err
-			}
-			if err := log.CloseAtomicallyReplace(); err != nil {
 				return err
 			}
 		}

@@ -30,7 +30,7 @@ type simRunCmd struct {
 	Linger        *time.Duration `placeholder:"10ms" help:"How long a station holds a report for others to join it."`
 	Drain         time.Duration  `default:"30s" help:"How long stations go on retrying after the last report is due."`
 	VerdictsAfter bool           `help:"Read the verdicts only after the nodes' CPU has been measured."`
-	CPUProfile    string         `type:"path" placeholder:"FILE" help:"Write a profile of the player itself."`
+	CPUProfile    string         `type:"path" placeholder:"FILE" help:"Write a profile of the player itself to this new file."`
 
 	Scenario string        `group:"In place of a log" placeholder:"NAME" help:"Generate this scenario while it plays. See 'sim generate'."`
 	Changes  scenarioFlags `group:"In place of a log" embed:""`
@@ -50,6 +50,10 @@ type simRunCmd struct {
 }
 
 func (c *simRunCmd) Run(ctx context.Context) error {
+	return intoNewFile(c.CPUProfile, func(profile *os.File) error { return c.run(ctx, profile) })
+}
+
+func (c *simRunCmd) run(ctx context.Context, profile *os.File) error {
 	config, err := c.config()
 	if err != nil {
 		return err
@@ -74,13 +78,8 @@ func (c *simRunCmd) Run(ctx context.Context) error {
 		_, err := play.Register(ctx, config)
 		return err
 	}
-	if c.CPUProfile != "" {
-		f, err := os.Create(c.CPUProfile)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		if err := pprof.StartCPUProfile(f); err != nil {
+	if profile != nil {
+		if err := pprof.StartCPUProfile(profile); err != nil {
 			return err
 		}
 		defer pprof.StopCPUProfile()

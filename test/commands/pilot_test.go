@@ -23,6 +23,7 @@ func TestPilot(t *testing.T) {
 	s.run("sim run --profile plain --credential " + s.Dir.Admin() + " plain.jsonl")
 	var report pilot.Report
 	await.Until(t, "the reports to settle", func() bool {
+		_ = os.Remove(filepath.Join(s.work, "damage.jsonl")) // the last try may have written one
 		out, err := s.command("pilot --json --log damage.jsonl").Output()
 		return err == nil && json.Unmarshal(out, &report) == nil && report.Fleet.Lost > 250
 	})

@@ -121,8 +121,9 @@ func (s *snapshot) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// CheckReplaceable keeps a slip of the hand from writing a backup over another file, such as the authority.
-func CheckReplaceable(path string) error {
+// CheckReplaceable keeps a slip of the hand from writing a backup over another file, such as the
+// authority. Only decrypting a file tells a backup of this cluster from whatever else age has encrypted.
+func CheckReplaceable(path string, key age.Identity, cluster string) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -130,8 +131,13 @@ func CheckReplaceable(path string) error {
 		return err
 	}
 	defer file.Close()
-	if _, err := age.ExtractHeader(file); err != nil {
-		return fmt.Errorf("%s exists and is not a backup, so it stays as it is", path)
+	switch earlier, err := Open(file, key); {
+	case errors.Is(err, errPassphrase):
+		return fmt.Errorf("%s exists and this passphrase does not open it, so it stays as it is: name another file, or move that one away", path)
+	case err != nil:
+		return fmt.Errorf("%s exists and is not a backup that can be read, so it stays as it is", path)
+	case earlier.Authority.Cluster() != cluster:
+		return fmt.Errorf("%s is a backup of another cluster, so it stays as it is", path)
 	}
 	return nil
 }

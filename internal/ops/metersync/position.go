@@ -45,7 +45,7 @@ func OpenBookmark(path string) (*Bookmark, error) {
 		return nil, err
 	}
 	var file bookmarkFile
-	if json.Unmarshal(text, &file) != nil || file.Version != bookmarkVersion || file.Offset < 0 {
+	if json.Unmarshal(text, &file) != nil || file.Version != bookmarkVersion || file.ID == "" || file.Offset < 0 {
 		return nil, fmt.Errorf("%s is not a state file of version %d: name another, or delete it", path, bookmarkVersion)
 	}
 	return &Bookmark{file.ID, file.position, path}, nil

@@ -2,7 +2,9 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"fernmoor.example/reweave/api"
@@ -127,7 +129,12 @@ func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, 
 		return err
 	}
 	path := o.Dir.NodeCredential(n.Id)
-	if earlier, err := pki.LoadCredential(path); err != nil || after != before || !o.Authority.Signed(earlier) {
+	earlier, err := pki.LoadCredential(path)
+	absent := errors.Is(err, fs.ErrNotExist)
+	if !absent && (err != nil || !o.Authority.Signed(earlier) || earlier.Identity() != pki.NodeIdentity(n.Id)) {
+		return fmt.Errorf("%s exists and is not this cluster's credential for node %d, so it stays as it is: move it away", path, n.Id)
+	}
+	if absent || after != before {
 		if err := (Issuer{o.Authority, topology.Addresses(after), pki.DefaultValidity}).Issue(pki.NodeIdentity(n.Id), path); err != nil {
 			return err
 		}
