@@ -105,7 +105,9 @@ func (x *Tally) GetAirtimeWithoutUs() uint64 {
 type AccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first day, counted from 1 January 1970 in UTC. 0 is for all.
-	SinceDay      uint32 `protobuf:"varint,1,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
+	SinceDay uint32 `protobuf:"varint,1,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
+	// The last day. 0 is for none.
+	UntilDay      uint32 `protobuf:"varint,2,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *AccountsRequest) GetSinceDay() uint32 {
 	return 0
 }
 
+func (x *AccountsRequest) GetUntilDay() uint32 {
+	if x != nil {
+		return x.UntilDay
+	}
+	return 0
+}
+
 // Accounts divide readings in three ways. Old days are merged into day 0, which
 // only a request for all includes.
 type Accounts struct {
@@ -156,8 +165,10 @@ type Accounts struct {
 	Stations []*StationAccount      `protobuf:"bytes,3,rep,name=stations,proto3" json:"stations,omitempty"`
 	// The first day that no shard has merged, for days and types, and for stations.
 	// If since_day is earlier but not 0, the accounts start here. 0 if none is merged.
-	DaysFrom      uint32 `protobuf:"varint,4,opt,name=days_from,json=daysFrom,proto3" json:"days_from,omitempty"`
-	StationsFrom  uint32 `protobuf:"varint,5,opt,name=stations_from,json=stationsFrom,proto3" json:"stations_from,omitempty"`
+	DaysFrom     uint32 `protobuf:"varint,4,opt,name=days_from,json=daysFrom,proto3" json:"days_from,omitempty"`
+	StationsFrom uint32 `protobuf:"varint,5,opt,name=stations_from,json=stationsFrom,proto3" json:"stations_from,omitempty"`
+	// The request's. A node of an earlier release leaves it 0, and counts the later days too.
+	UntilDay      uint32 `protobuf:"varint,6,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +234,13 @@ func (x *Accounts) GetDaysFrom() uint32 {
 func (x *Accounts) GetStationsFrom() uint32 {
 	if x != nil {
 		return x.StationsFrom
+	}
+	return 0
+}
+
+func (x *Accounts) GetUntilDay() uint32 {
+	if x != nil {
+		return x.UntilDay
 	}
 	return 0
 }
@@ -405,15 +423,17 @@ const file_report_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x12\x1d\n" +
 	"\n" +
 	"airtime_us\x18\x04 \x01(\x04R\tairtimeUs\x12,\n" +
-	"\x12airtime_without_us\x18\x05 \x01(\x04R\x10airtimeWithoutUs\".\n" +
+	"\x12airtime_without_us\x18\x05 \x01(\x04R\x10airtimeWithoutUs\"K\n" +
 	"\x0fAccountsRequest\x12\x1b\n" +
-	"\tsince_day\x18\x01 \x01(\rR\bsinceDay\"\xdf\x01\n" +
+	"\tsince_day\x18\x01 \x01(\rR\bsinceDay\x12\x1b\n" +
+	"\tuntil_day\x18\x02 \x01(\rR\buntilDay\"\xfc\x01\n" +
 	"\bAccounts\x12*\n" +
 	"\x04days\x18\x01 \x03(\v2\x16.reweave.v1.DayAccountR\x04days\x12-\n" +
 	"\x05types\x18\x02 \x03(\v2\x17.reweave.v1.TypeAccountR\x05types\x126\n" +
 	"\bstations\x18\x03 \x03(\v2\x1a.reweave.v1.StationAccountR\bstations\x12\x1b\n" +
 	"\tdays_from\x18\x04 \x01(\rR\bdaysFrom\x12#\n" +
-	"\rstations_from\x18\x05 \x01(\rR\fstationsFrom\"G\n" +
+	"\rstations_from\x18\x05 \x01(\rR\fstationsFrom\x12\x1b\n" +
+	"\tuntil_day\x18\x06 \x01(\rR\buntilDay\"G\n" +
 	"\n" +
 	"DayAccount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12'\n" +

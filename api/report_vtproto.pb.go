@@ -107,6 +107,11 @@ func (m *AccountsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UntilDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilDay))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.SinceDay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceDay))
 		i--
@@ -144,6 +149,11 @@ func (m *Accounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntilDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilDay))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.StationsFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StationsFrom))
@@ -380,6 +390,9 @@ func (m *AccountsRequest) SizeVT() (n int) {
 	if m.SinceDay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceDay))
 	}
+	if m.UntilDay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilDay))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -413,6 +426,9 @@ func (m *Accounts) SizeVT() (n int) {
 	}
 	if m.StationsFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StationsFrom))
+	}
+	if m.UntilDay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilDay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -667,6 +683,25 @@ func (m *AccountsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilDay", wireType)
+			}
+			m.UntilDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilDay |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -854,6 +889,25 @@ func (m *Accounts) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StationsFrom |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilDay", wireType)
+			}
+			m.UntilDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilDay |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

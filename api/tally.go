@@ -24,3 +24,9 @@ func (t *ShardTotals) Tally() *Tally {
 func WorstFirst(a, b *MeterTrouble) int {
 	return cmp.Or(cmp.Compare(b.Lost, a.Lost), cmp.Compare(b.Recovered, a.Recovered), cmp.Compare(a.DevEui, b.DevEui))
 }
+
+// SplitsMerged reports whether the request asks for only some of the days before
+// from, which are known only as one sum.
+func (r *AccountsRequest) SplitsMerged(from uint32) bool {
+	return from > r.SinceDay && (r.SinceDay > 0 || r.UntilDay > 0 && r.UntilDay+1 < from)
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,6 +18,15 @@ type since struct{ time time.Time }
 // UnmarshalText is called by kong.
 func (s *since) UnmarshalText(text []byte) (err error) {
 	s.time, err = report.ParseSince(string(text), time.Now())
+	return err
+}
+
+// until is a flag that gives the end of a period.
+type until struct{ time time.Time }
+
+// UnmarshalText is called by kong.
+func (u *until) UnmarshalText(text []byte) (err error) {
+	u.time, err = report.ParseUntil(string(text), time.Now())
 	return err
 }
 
@@ -43,11 +53,20 @@ type reportCmd struct {
 	tabulating
 	HTML  bool  `xor:"format" help:"Print a web page with plots."`
 	Since since `placeholder:"WHEN" help:"A span such as 30d, or a day such as 2026-11-30. The report starts with that whole day, in UTC."`
+	Until until `placeholder:"WHEN" help:"The report ends with this whole day. --since 1d --until 1d gives yesterday."`
+	Daily bool  `help:"With --csv or --json, give each type and each station a row for each day."`
 }
 
 func (c *reportCmd) Run(ctx context.Context) error {
+	ask := report.Ask
+	if c.Daily {
+		if !c.CSV && !c.JSON {
+			return errors.New("--daily needs --csv or --json")
+		}
+		ask = report.AskDaily
+	}
 	return c.with(func(admin *client.Client) error {
-		r, err := report.Ask(ctx, admin, c.Since.time, time.Now())
+		r, err := ask(ctx, admin, report.Period{Since: c.Since.time, Until: c.Until.time}, time.Now())
 		if err != nil {
 			return err
 		}

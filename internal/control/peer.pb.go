@@ -557,6 +557,7 @@ type ShardAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	SinceDay      uint32                 `protobuf:"varint,2,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
+	UntilDay      uint32                 `protobuf:"varint,3,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +602,13 @@ func (x *ShardAccountsRequest) GetShard() uint32 {
 func (x *ShardAccountsRequest) GetSinceDay() uint32 {
 	if x != nil {
 		return x.SinceDay
+	}
+	return 0
+}
+
+func (x *ShardAccountsRequest) GetUntilDay() uint32 {
+	if x != nil {
+		return x.UntilDay
 	}
 	return 0
 }
@@ -1100,10 +1108,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x02of\x18\x02 \x01(\v2\x1f.reweave.v1.MeterHistoryRequestR\x02of\x12\x1b\n" +
-	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"I\n" +
+	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"f\n" +
 	"\x14ShardAccountsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\tsince_day\x18\x02 \x01(\rR\bsinceDay\"\x9b\x03\n" +
+	"\tsince_day\x18\x02 \x01(\rR\bsinceDay\x12\x1b\n" +
+	"\tuntil_day\x18\x03 \x01(\rR\buntilDay\"\x9b\x03\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +

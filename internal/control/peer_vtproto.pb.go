@@ -523,6 +523,11 @@ func (m *ShardAccountsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UntilDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilDay))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.SinceDay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceDay))
 		i--
@@ -1180,6 +1185,9 @@ func (m *ShardAccountsRequest) SizeVT() (n int) {
 	}
 	if m.SinceDay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceDay))
+	}
+	if m.UntilDay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilDay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2428,6 +2436,25 @@ func (m *ShardAccountsRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SinceDay |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilDay", wireType)
+			}
+			m.UntilDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilDay |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,7 +35,7 @@ func TestNoCommandWritesOverAFileThatIsNotItsOwn(t *testing.T) {
 	for _, c := range []struct{ command, content, why string }{
 		{"pilot --log precious", log, "exists"},
 		{"sim run --scenario normal --profile lean --duration 1s --cpu-profile precious", log, "exists"},
-		{"backup precious", encrypted(must(age.GenerateX25519Identity()).Recipient(), "payroll"), "stays as it is"},
+		{"backup precious", encrypted(must(age.GenerateHybridIdentity()).Recipient(), "payroll"), "stays as it is"},
 		{"backup precious", encrypted(samePhrase, "a longer text than a backup's first word"), "stays as it is"},
 		{"backup precious", othersBackup, "another cluster"},
 		{"tail --no-follow --cursors precious", log, "not a cursors file"},

@@ -1,10 +1,12 @@
 package commands_test
 
 import (
+	"encoding/csv"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -179,4 +181,42 @@ func TestAWrongKeyShowsAsOverdueReadingsUntilItIsMended(t *testing.T) {
 	put(m.NwkSKey[:])
 	s.delivered(40)
 	awaitOverdue(0)
+}
+
+func TestReportsOfSuccessiveDaysAddUpToTheTotal(t *testing.T) {
+	s := newSite(t)
+	fleet, station := s.register(4), s.station(s.credential("station:"+gateway), client.StationOptions{})
+	now := time.Now().UTC()
+	day := func(back int) string { return now.AddDate(0, 0, -back).Format(time.DateOnly) }
+	for fcnt, d := range []struct{ back, meters int }{{3, 4}, {1, 3}, {0, 1}} {
+		for _, m := range fleet[:d.meters] {
+			s.check(station.Offer(m.report(uint32(fcnt)), now.AddDate(0, 0, -d.back).Add(time.Duration(d.back)*time.Millisecond)))
+		}
+		s.check(station.Flush(s.ctx))
+	}
+	s.awaitFigures(figures{Delivered: 8})
+
+	for back, want := range []int{1, 3, 0, 4} {
+		period := fmt.Sprintf("report --since %s --until %[1]s", day(back))
+		got := decoded[accounts](s, period+" --json")
+		if got.Delivered != want || len(got.Days) != 1 || want > 0 && (got.Types[0].Delivered != want || got.Stations[0].Delivered != want) {
+			t.Errorf("%s gave %+v, want %d readings", period, got, want)
+		}
+		s.run(period+" --csv", fmt.Sprintf("total,,%s,%d,", day(back), want))
+		s.run(period, fmt.Sprintf("From %s to %[1]s (UTC): %d delivered", day(back), want))
+		s.run(period+" --html", fmt.Sprintf("%d delivered", want))
+	}
+	s.run("report --until "+day(1), "7 delivered")
+	s.refused("report --since 1d --until 2d", "before")
+
+	sums := map[string]int{}
+	for _, record := range must(csv.NewReader(strings.NewReader(s.run("report --csv --daily"))).ReadAll())[1:] {
+		sums[record[0]] += must(strconv.Atoi(record[3]))
+		sums[record[0]+" "+record[2]] += must(strconv.Atoi(record[3]))
+	}
+	for _, by := range []string{"day", "type", "station"} {
+		if sums[by] != 8 || sums["total"] != 8 || sums[by+" "+day(3)] != 4 || sums[by+" "+day(1)] != 3 {
+			t.Errorf("by %s, the daily rows add up to %v", by, sums)
+		}
+	}
 }

@@ -299,11 +299,11 @@ func (s *State) heardClean(id uint64, fcnt uint32) {
 	}
 }
 
-// Accounts returns the shard's readings from a day on. A day, type or station may come more than once.
-func (s *State) Accounts(sinceDay uint32) *api.Accounts {
+// Accounts returns the shard's readings of some days. A day, type or station may come more than once.
+func (s *State) Accounts(r *api.AccountsRequest) *api.Accounts {
 	as := &s.accounts
-	all := &api.Accounts{DaysFrom: as.types.from(), StationsFrom: as.stations.from()}
-	as.types.since(sinceDay, func(a account) {
+	all := &api.Accounts{DaysFrom: as.types.from(), StationsFrom: as.stations.from(), UntilDay: r.UntilDay}
+	as.types.between(r.SinceDay, r.UntilDay, func(a account) {
 		var name string
 		if n := a.owner(); n > 0 && n <= uint64(len(as.typeNames)) {
 			name = as.typeNames[n-1]
@@ -311,7 +311,7 @@ func (s *State) Accounts(sinceDay uint32) *api.Accounts {
 		all.Days = append(all.Days, &api.DayAccount{Day: uint32(a.day()), Tally: a.tally()})
 		all.Types = append(all.Types, &api.TypeAccount{Type: name, Tally: a.tally()})
 	})
-	as.stations.since(sinceDay, func(a account) {
+	as.stations.between(r.SinceDay, r.UntilDay, func(a account) {
 		all.Stations = append(all.Stations, &api.StationAccount{Station: a.owner(), Tally: a.tally(), LastReadingUnix: int64(a.lastReading())})
 	})
 	return all

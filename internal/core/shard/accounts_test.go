@@ -34,7 +34,7 @@ func (r *rig) rebuild(m meter, fcnt uint32, station uint64, day int64) {
 // expectTally also checks that each way of dividing the readings adds up to the totals.
 func (r *rig) expectTally(delivered, rescued, lost int) {
 	r.t.Helper()
-	total, accounts := r.state.Totals().Tally(), r.state.Accounts(0)
+	total, accounts := r.state.Totals().Tally(), r.state.Accounts(&api.AccountsRequest{})
 	if got := [3]int{int(total.Delivered), int(total.Rescued), int(total.Lost)}; got != [3]int{delivered, rescued, lost} {
 		r.t.Fatalf("delivered, rescued and lost are %v, want %d, %d and %d", got, delivered, rescued, lost)
 	}
@@ -112,7 +112,7 @@ func TestALateReadingIsTakenFromTheAccountsThatLostIt(t *testing.T) {
 	r.bring(m, 54, 8, 101)
 	r.bring(m, 51, 9, 100)
 	r.expectTally(5, 0, 3)
-	for _, a := range r.state.Accounts(0).Stations {
+	for _, a := range r.state.Accounts(&api.AccountsRequest{}).Stations {
 		if want := map[uint64]uint64{8: 2, 9: 1}[a.Station]; a.Tally.Lost != want {
 			t.Errorf("station %d lost %d, want %d", a.Station, a.Tally.Lost, want)
 		}
@@ -140,7 +140,7 @@ func TestOldDaysAreMergedAndNothingIsDropped(t *testing.T) {
 	}
 	r.wait(HoldFor)
 	r.expectTally(stations*days, stations*days/4, stations*days-1)
-	if a := r.state.Accounts(110); r.state.accounts.stations.rows > bookRows || a.StationsFrom != 105 || a.DaysFrom != 0 || len(a.Stations) != 2*stations || len(a.Days) != 2 {
+	if a := r.state.Accounts(&api.AccountsRequest{SinceDay: 110}); r.state.accounts.stations.rows > bookRows || a.StationsFrom != 105 || a.DaysFrom != 0 || len(a.Stations) != 2*stations || len(a.Days) != 2 {
 		t.Errorf("stations from day %d and days from %d, with %d and %d accounts", a.StationsFrom, a.DaysFrom, len(a.Stations), len(a.Days))
 	}
 }

@@ -144,10 +144,10 @@ func (b *book) findLoss(owner uint64, from day) account {
 	return b.edit(b.hand)
 }
 
-// since visits the accounts from a day on. Only 0 includes the merged ones.
-func (b *book) since(first uint32, visit func(account)) {
+// between visits the accounts of some days. Only a first day of 0 includes the merged ones, and a last day of 0 is no limit.
+func (b *book) between(first, last uint32, visit func(account)) {
 	for r := range row(b.rows) {
-		if a := account(b.at(r)); uint32(a.day()) >= first && !isFree(a) {
+		if a := account(b.at(r)); uint32(a.day()) >= first && (last == 0 || uint32(a.day()) <= last) && !isFree(a) {
 			visit(a)
 		}
 	}
@@ -162,4 +162,4 @@ func (b *book) from() uint32 {
 }
 
 // survey works out what follows from a table that has just been loaded.
-func (b *book) survey() { b.since(1, func(a account) { b.noteDay(a.day()) }) }
+func (b *book) survey() { b.between(1, 0, func(a account) { b.noteDay(a.day()) }) }

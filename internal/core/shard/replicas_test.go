@@ -265,7 +265,7 @@ func (w *medley) checkReadings() {
 func (w *medley) checkAccounts() {
 	for _, b := range []*book{&w.state.accounts.types, &w.state.accounts.stations} {
 		var delivered, rescued, lost uint64
-		b.since(0, func(a account) {
+		b.between(0, 0, func(a account) {
 			delivered, rescued, lost = delivered+a.get(deliveredAt), rescued+a.get(rescuedAt), lost+a.get(lostAt)
 		})
 		if want := w.state.Totals().Tally(); w.state.modern() && (delivered != want.Delivered || rescued != want.Rescued || lost != want.Lost) {

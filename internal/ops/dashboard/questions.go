@@ -70,7 +70,7 @@ func (v *Viewer) report(ctx context.Context, form url.Values) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return report.Ask(ctx, v.source, since, time.Now())
+	return report.Ask(ctx, v.source, report.Period{Since: since}, time.Now())
 }
 
 func (v *Viewer) worst(ctx context.Context, _ url.Values) (any, error) {

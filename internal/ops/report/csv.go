@@ -8,18 +8,33 @@ import (
 	"strconv"
 )
 
-// WriteCSV writes a row for the total, and one for each day, type and station.
+// WriteCSV writes a row for the total, and one for each day, type and station. In a daily
+// report, the types and stations have a row for each day, whose since and until are that day.
+// The rows of any one kind add up to the total.
 func (r Report) WriteCSV(w io.Writer) error {
-	records := [][]string{{"by", "name", "since", "delivered", "rescued", "lost", "airtime_saved_s", "airtime_saved_share"}}
-	for _, d := range append([]division{{"total", r.Since, []Row{{Figures: r.Figures}}}}, r.divisions()...) {
-		for _, row := range d.Rows {
-			records = append(records, []string{
-				d.By, inert(row.Name), d.Since, fmt.Sprint(row.Delivered), fmt.Sprint(row.Rescued), fmt.Sprint(row.Lost),
-				strconv.FormatFloat(row.AirtimeSavedS, 'f', 3, 64), strconv.FormatFloat(row.AirtimeSavedShare, 'f', 5, 64),
+	out := csv.NewWriter(w)
+	_ = out.Write([]string{"by", "name", "since", "delivered", "rescued", "lost", "airtime_saved_s", "airtime_saved_share", "until"}) // Error gives any
+	write := func(by, since, until string, rows ...Row) {
+		for _, row := range rows {
+			_ = out.Write([]string{
+				by, inert(row.Name), since, fmt.Sprint(row.Delivered), fmt.Sprint(row.Rescued), fmt.Sprint(row.Lost),
+				strconv.FormatFloat(row.AirtimeSavedS, 'f', 3, 64), strconv.FormatFloat(row.AirtimeSavedShare, 'f', 5, 64), until,
 			})
 		}
 	}
-	return csv.NewWriter(w).WriteAll(records)
+	write("total", r.Since, r.Until, Row{Figures: r.Figures})
+	if r.Daily == nil {
+		for _, d := range r.divisions() {
+			write(d.By, d.Since, r.Until, d.Rows...)
+		}
+	}
+	for i, d := range r.Daily {
+		write("day", d.Day, d.Day, r.Days[i])
+		write("type", d.Day, d.Day, d.Types...)
+		write("station", d.Day, d.Day, d.Stations...)
+	}
+	out.Flush()
+	return out.Error()
 }
 
 func asCSV(w io.Writer, records iter.Seq[[]string]) error {

@@ -5,10 +5,9 @@ package report
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -45,6 +44,10 @@ func (f Figures) Summary() string {
 type Row struct {
 	Name string `json:"name"`
 	Figures
+
+	// Only a day's row has these.
+	day   uint32
+	tally *api.Tally
 }
 
 // Report is the cluster's accounts.
@@ -52,6 +55,8 @@ type Report struct {
 	// Since is the first day, unless it has all. Stations' figures may start later.
 	Since         string `json:"since,omitempty"`
 	StationsSince string `json:"stations_since,omitempty"`
+	// Until is the last day, if one was asked for.
+	Until string `json:"until,omitempty"`
 	Figures
 	// Silent counts the meters that have stopped, whose losses no counter shows yet.
 	Silent uint64 `json:"silent_meters"`
@@ -60,9 +65,9 @@ type Report struct {
 	// Types and Stations have those with the most lost readings first. A name is empty for none.
 	Types    []Row `json:"types"`
 	Stations []Row `json:"stations"`
+	// Daily has an entry for each of the Days, in a report from AskDaily.
+	Daily []Day `json:"daily,omitempty"`
 }
-
-const daySeconds = 24 * 3600
 
 // Source has what a report needs. A client.Client is one.
 type Source interface {
@@ -70,37 +75,77 @@ type Source interface {
 	GetAccounts(context.Context, *api.AccountsRequest) (*api.Accounts, error)
 }
 
-// Ask makes a report from the day of a time on, or of all for the zero time.
-func Ask(ctx context.Context, from Source, since, now time.Time) (r Report, err error) {
-	request := &api.AccountsRequest{SinceDay: uint32(max(since.Unix()/daySeconds, 0))}
-	accounts, err := from.GetAccounts(ctx, request)
+// Ask makes the report of a period.
+func Ask(ctx context.Context, from Source, period Period, now time.Time) (r Report, err error) {
+	request, err := period.request()
 	if err != nil {
 		return r, err
 	}
-	r = New(request, accounts)
+	accounts, err := askAccounts(ctx, from, request)
+	if err != nil {
+		return r, err
+	}
+	r = New(request, accounts, now)
 	r.Silent, err = countSilent(ctx, from, now)
 	return r, err
 }
 
-func dayName(day uint32) string {
-	if day == 0 {
-		return "earlier"
+func askAccounts(ctx context.Context, from Source, request *api.AccountsRequest) (*api.Accounts, error) {
+	accounts, err := from.GetAccounts(ctx, request)
+	if err == nil && accounts.UntilDay != request.UntilDay {
+		return nil, errors.New("a report can have a last day once every node runs this release")
 	}
-	return time.Unix(int64(day)*daySeconds, 0).UTC().Format(time.DateOnly)
+	return accounts, err
+}
+
+// everyDay also has a row for each day with no readings, so that an outage of a whole day shows.
+func everyDay(accounts []*api.DayAccount, first, last uint32) []Row {
+	const mostEmptyDays = 400 // before the first with readings
+	tallies, rows := map[uint32]*api.Tally{}, []Row{}
+	if first == 0 {
+		first = last + 1
+	}
+	first = max(first, last-min(last, mostEmptyDays))
+	for _, a := range accounts {
+		tallies[a.Day] = a.Tally
+		if a.Day > 0 {
+			first, last = min(first, a.Day), max(last, a.Day)
+		} else {
+			rows = append(rows, Row{dayName(0), FiguresOf(a.Tally), 0, a.Tally})
+		}
+	}
+	for day := first; day <= last; day++ {
+		rows = append(rows, Row{dayName(day), FiguresOf(tallies[day]), day, tallies[day]})
+	}
+	return rows
 }
 
 // New makes a report of the answer to a request.
-func New(asked *api.AccountsRequest, accounts *api.Accounts) Report {
-	r, total := Report{Days: []Row{}, Types: []Row{}, Stations: []Row{}}, new(api.Tally)
-	if asked.SinceDay > 0 {
-		r.Since, r.StationsSince = dayName(max(asked.SinceDay, accounts.DaysFrom)), dayName(max(asked.SinceDay, accounts.StationsFrom))
+func New(asked *api.AccountsRequest, accounts *api.Accounts, now time.Time) Report {
+	r, total := Report{Types: []Row{}, Stations: []Row{}}, new(api.Tally)
+	start := func(from uint32) (day uint32, name string) {
+		day = asked.SinceDay
+		if asked.SplitsMerged(from) {
+			day = from
+		}
+		if day > 0 {
+			name = dayName(day)
+		}
+		return day, name
 	}
+	first, since := start(accounts.DaysFrom)
+	last := dayOf(now)
+	r.Since = since
+	_, r.StationsSince = start(accounts.StationsFrom)
+	if asked.UntilDay > 0 {
+		r.Until, last = dayName(asked.UntilDay), min(last, asked.UntilDay)
+	}
+	r.Days = everyDay(accounts.Days, first, last)
 	for _, a := range accounts.Days {
 		total.Add(a.Tally)
-		r.Days = append(r.Days, Row{dayName(a.Day), FiguresOf(a.Tally)})
 	}
 	for _, a := range accounts.Types {
-		r.Types = append(r.Types, Row{a.Type, FiguresOf(a.Tally)})
+		r.Types = append(r.Types, Row{Name: a.Type, Figures: FiguresOf(a.Tally)})
 	}
 	for _, a := range accounts.Stations {
 		row := Row{Figures: FiguresOf(a.Tally)}
@@ -128,31 +173,13 @@ func (r Report) divisions() []division {
 }
 
 func (r Report) period() string {
-	if r.Since == "" {
+	switch {
+	case r.Since == "" && r.Until == "":
 		return "Since the cluster was made"
+	case r.Until == "":
+		return "Since " + r.Since + " (UTC)"
+	case r.Since == "":
+		return "Up to the end of " + r.Until + " (UTC)"
 	}
-	return "Since " + r.Since + " (UTC)"
-}
-
-// ParseSince reads a time: a span back from now, such as 90m, 24h or 7d, a day in UTC, or RFC 3339.
-func ParseSince(text string, now time.Time) (time.Time, error) {
-	span, err := time.ParseDuration(text)
-	if number, ok := strings.CutSuffix(text, "d"); ok {
-		var days uint64
-		days, err = strconv.ParseUint(number, 10, 16)
-		span = time.Duration(days) * daySeconds * time.Second
-	}
-	if err == nil && span >= 0 {
-		return now.Add(-span), nil
-	}
-	for _, layout := range []string{time.DateOnly, time.RFC3339} {
-		t, err := time.Parse(layout, text)
-		if err == nil && t.After(now) {
-			return time.Time{}, fmt.Errorf("%s is in the future", text)
-		}
-		if err == nil {
-			return t, nil
-		}
-	}
-	return time.Time{}, fmt.Errorf("%q is no time: give a span such as 24h or 7d, a day such as 2026-11-30, or 2026-11-30T08:00:00Z", text)
+	return "From " + r.Since + " to " + r.Until + " (UTC)"
 }

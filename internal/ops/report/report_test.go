@@ -15,7 +15,7 @@ import (
 func TestNamesStayText(t *testing.T) {
 	const name = "=1+1,\"<script>\x1b[2J\n"
 	tally := &api.Tally{Delivered: 96, Rescued: 4, Lost: 4, AirtimeUs: 113e6, AirtimeWithoutUs: 104e6}
-	r := New(&api.AccountsRequest{}, &api.Accounts{Days: []*api.DayAccount{{Day: 20_000, Tally: tally}}, Types: []*api.TypeAccount{{Type: name, Tally: tally}}})
+	r := New(&api.AccountsRequest{}, &api.Accounts{Days: []*api.DayAccount{{Day: 20_000, Tally: tally}}, Types: []*api.TypeAccount{{Type: name, Tally: tally}}}, time.Unix(20_000*daySeconds, 0))
 	var page, table strings.Builder
 	if err := r.WritePage(&page); err != nil || strings.Contains(page.String(), "<script") || !strings.Contains(page.String(), "2024-10-04: 4.00%") {
 		t.Errorf("%v in the page\n%s", err, &page)
@@ -24,7 +24,7 @@ func TestNamesStayText(t *testing.T) {
 		t.Fatal(err)
 	}
 	records, err := csv.NewReader(strings.NewReader(table.String())).ReadAll()
-	if want := []string{"type", "'" + name, "", "96", "4", "4", "-9.000", "-0.08654"}; err != nil || !slices.Equal(records[3], want) {
+	if want := []string{"type", "'" + name, "", "96", "4", "4", "-9.000", "-0.08654", ""}; err != nil || !slices.Equal(records[3], want) {
 		t.Errorf("%v in the CSV\n%s", err, &table)
 	}
 	if text := r.String(); strings.Contains(text, "\x1b") || !strings.Contains(text, "96 delivered, 4 rescued (4.00%), 4 lost (4.00%)") {
@@ -33,7 +33,7 @@ func TestNamesStayText(t *testing.T) {
 }
 
 func TestAReportSaysWhereItsStationsStart(t *testing.T) {
-	r := New(&api.AccountsRequest{SinceDay: 20_000}, &api.Accounts{StationsFrom: 20_004})
+	r := New(&api.AccountsRequest{SinceDay: 20_000}, &api.Accounts{StationsFrom: 20_004}, time.Unix(20_009*daySeconds, 0))
 	if r.Since != "2024-10-04" || !strings.Contains(r.String(), "These are since 2024-10-08") {
 		t.Errorf("the text is\n%s", r)
 	}

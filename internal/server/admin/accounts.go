@@ -32,20 +32,21 @@ func readState[T any](ctx context.Context, p PeerService, number uint32, read fu
 
 // GetAccounts implements api.AdminServer.
 func (s Service) GetAccounts(ctx context.Context, r *api.AccountsRequest) (*api.Accounts, error) {
-	all, err := s.sumAccounts(ctx, r.SinceDay)
-	if err != nil || r.SinceDay == 0 {
-		return all, err
+	all, err := s.sumAccounts(ctx, r.SinceDay, r.UntilDay)
+	if err != nil {
+		return nil, err
 	}
+	all.UntilDay = r.UntilDay
 	// Shards merge their days at different times, and all must start at one.
-	if all.DaysFrom > r.SinceDay {
-		later, err := s.sumAccounts(ctx, all.DaysFrom)
+	if r.SplitsMerged(all.DaysFrom) {
+		later, err := s.sumAccounts(ctx, all.DaysFrom, r.UntilDay)
 		if err != nil {
 			return nil, err
 		}
 		all.Days, all.Types = later.Days, later.Types
 	}
-	if all.StationsFrom > r.SinceDay {
-		later, err := s.sumAccounts(ctx, all.StationsFrom)
+	if r.SplitsMerged(all.StationsFrom) {
+		later, err := s.sumAccounts(ctx, all.StationsFrom, r.UntilDay)
 		if err != nil {
 			return nil, err
 		}
@@ -54,7 +55,7 @@ func (s Service) GetAccounts(ctx context.Context, r *api.AccountsRequest) (*api.
 	return all, nil
 }
 
-func (s Service) sumAccounts(ctx context.Context, sinceDay uint32) (*api.Accounts, error) {
+func (s Service) sumAccounts(ctx context.Context, sinceDay, untilDay uint32) (*api.Accounts, error) {
 	const atOnce = 4
 	var mu sync.Mutex
 	sum := newAccountSum()
@@ -62,9 +63,12 @@ func (s Service) sumAccounts(ctx context.Context, sinceDay uint32) (*api.Account
 	for first := range uint32(atOnce) {
 		calls.Try(func() error {
 			for number := first; number < uint32(s.Shards); number += atOnce {
-				part, err := peers.AskLeader(ctx, s.Peers, number, control.PeerClient.GetShardAccounts, &control.ShardAccountsRequest{Shard: number, SinceDay: sinceDay})
+				part, err := peers.AskLeader(ctx, s.Peers, number, control.PeerClient.GetShardAccounts, &control.ShardAccountsRequest{Shard: number, SinceDay: sinceDay, UntilDay: untilDay})
 				if err != nil {
 					return err
+				}
+				if part.UntilDay != untilDay {
+					return status.Error(codes.FailedPrecondition, "a report can have a last day once every node runs this release")
 				}
 				mu.Lock()
 				sum.add(part)
@@ -81,9 +85,13 @@ func (s Service) sumAccounts(ctx context.Context, sinceDay uint32) (*api.Account
 
 // GetShardAccounts implements control.PeerServer.
 func (p PeerService) GetShardAccounts(ctx context.Context, r *control.ShardAccountsRequest) (*api.Accounts, error) {
-	all, err := readState(ctx, p, r.Shard, func(s *shard.State) *api.Accounts { return s.Accounts(r.SinceDay) })
+	all, err := readState(ctx, p, r.Shard, func(s *shard.State) *api.Accounts {
+		return s.Accounts(&api.AccountsRequest{SinceDay: r.SinceDay, UntilDay: r.UntilDay})
+	})
 	if err != nil {
 		return nil, err
 	}
-	return newAccountSum().add(all).accounts(), nil
+	sum := newAccountSum().add(all).accounts()
+	sum.UntilDay = all.UntilDay
+	return sum, nil
 }

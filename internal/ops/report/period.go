@@ -1,0 +1,78 @@
+package report
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+const daySeconds = 24 * 3600
+
+// Period is the whole UTC days from that of Since to that of Until. A zero time leaves its end open.
+type Period struct{ Since, Until time.Time }
+
+// ErrBackwards reports a period that ends before it starts.
+var ErrBackwards = errors.New("the end of the period is before its start")
+
+func (p Period) request() (*api.AccountsRequest, error) {
+	r := &api.AccountsRequest{SinceDay: dayOf(p.Since)}
+	if !p.Until.IsZero() {
+		r.UntilDay = max(dayOf(p.Until), 1)
+	}
+	if r.UntilDay > 0 && r.UntilDay < r.SinceDay {
+		return nil, ErrBackwards
+	}
+	return r, nil
+}
+
+func dayOf(t time.Time) uint32 { return uint32(max(t.Unix()/daySeconds, 0)) }
+
+func dayName(day uint32) string {
+	if day == 0 {
+		return "earlier"
+	}
+	return time.Unix(int64(day)*daySeconds, 0).UTC().Format(time.DateOnly)
+}
+
+// ParseSince reads a time in the past: a span back from now, such as 90m, 24h or 7d, a day in UTC, or a moment.
+func ParseSince(text string, now time.Time) (time.Time, error) {
+	t, _, err := parseTime(text, now)
+	if err == nil && t.After(now) {
+		return time.Time{}, fmt.Errorf("%s is in the future", text)
+	}
+	return t, err
+}
+
+// ParseUntil reads the same forms. A day stands for its last moment, and may be yet to come.
+func ParseUntil(text string, now time.Time) (time.Time, error) {
+	t, lasts, err := parseTime(text, now)
+	if lasts > 0 {
+		t = t.Add(lasts - time.Millisecond)
+	}
+	return t, err
+}
+
+// parseTime also says how long the named day, minute or second lasts. It takes every form that reports and the dashboard print.
+func parseTime(text string, now time.Time) (_ time.Time, lasts time.Duration, _ error) {
+	span, err := time.ParseDuration(text)
+	if number, ok := strings.CutSuffix(text, "d"); ok {
+		var days uint64
+		days, err = strconv.ParseUint(number, 10, 16)
+		span = time.Duration(days) * daySeconds * time.Second
+	}
+	if err == nil && span >= 0 {
+		return now.Add(-span), 0, nil
+	}
+	for layout, lasts := range map[string]time.Duration{
+		time.DateOnly: daySeconds * time.Second, "2006-01-02 15:04": time.Minute, time.DateTime: time.Second, time.RFC3339: time.Second,
+	} {
+		if t, err := time.Parse(layout, strings.TrimSuffix(text, " UTC")); err == nil {
+			return t, lasts, nil
+		}
+	}
+	return time.Time{}, 0, fmt.Errorf("%q is no time: give a span such as 24h or 7d, a day such as 2026-11-30, or 2026-11-30 08:00 in UTC", text)
+}
