@@ -388,7 +388,9 @@ type ReadRequest struct {
 	ConfirmedRepeatsOnly bool `protobuf:"varint,4,opt,name=confirmed_repeats_only,json=confirmedRepeatsOnly,proto3" json:"confirmed_repeats_only,omitempty"`
 	// If any: send just these stations' verdicts, or the readings with a
 	// reception from one of them. At most 32,768.
-	Stations      []uint64 `protobuf:"fixed64,5,rep,packed,name=stations,proto3" json:"stations,omitempty"`
+	Stations []uint64 `protobuf:"fixed64,5,rep,packed,name=stations,proto3" json:"stations,omitempty"`
+	// Readings only: fill each batch's types.
+	WithTypes     bool `protobuf:"varint,6,opt,name=with_types,json=withTypes,proto3" json:"with_types,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +460,13 @@ func (x *ReadRequest) GetStations() []uint64 {
 	return nil
 }
 
+func (x *ReadRequest) GetWithTypes() bool {
+	if x != nil {
+		return x.WithTypes
+	}
+	return false
+}
+
 // ReadingBatch holds readings of one shard: consecutive ones, unless filtered.
 type ReadingBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +478,10 @@ type ReadingBatch struct {
 	EndOffset uint64 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
 	Replay    bool   `protobuf:"varint,5,opt,name=replay,proto3" json:"replay,omitempty"`
 	// In a subscription's first batch for the shard: all that is in doubt there.
-	InDoubt       []*Span `protobuf:"bytes,6,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt []*Span `protobuf:"bytes,6,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// If the request had with_types: for each reading, the type that its session
+	// has now. It is empty if there is none, and may be once the session has ended.
+	Types         []string `protobuf:"bytes,7,rep,name=types,proto3" json:"types,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +554,13 @@ func (x *ReadingBatch) GetReplay() bool {
 func (x *ReadingBatch) GetInDoubt() []*Span {
 	if x != nil {
 		return x.InDoubt
+	}
+	return nil
+}
+
+func (x *ReadingBatch) GetTypes() []string {
+	if x != nil {
+		return x.Types
 	}
 	return nil
 }
@@ -1513,13 +1532,15 @@ const file_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xe9\x01\n" +
+	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\x88\x02\n" +
 	"\vReadRequest\x12,\n" +
 	"\acursors\x18\x01 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12,\n" +
 	"\x12shards_from_oldest\x18\x02 \x03(\rR\x10shardsFromOldest\x12,\n" +
 	"\x12shards_from_newest\x18\x03 \x03(\rR\x10shardsFromNewest\x124\n" +
 	"\x16confirmed_repeats_only\x18\x04 \x01(\bR\x14confirmedRepeatsOnly\x12\x1a\n" +
-	"\bstations\x18\x05 \x03(\x06R\bstations\"\xda\x01\n" +
+	"\bstations\x18\x05 \x03(\x06R\bstations\x12\x1d\n" +
+	"\n" +
+	"with_types\x18\x06 \x01(\bR\twithTypes\"\xf0\x01\n" +
 	"\fReadingBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12\x1f\n" +
@@ -1528,7 +1549,8 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06replay\x18\x05 \x01(\bR\x06replay\x12+\n" +
-	"\bin_doubt\x18\x06 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\"\x89\x04\n" +
+	"\bin_doubt\x18\x06 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\x12\x14\n" +
+	"\x05types\x18\a \x03(\tR\x05types\"\x89\x04\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +

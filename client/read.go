@@ -35,6 +35,8 @@ type ReadOptions struct {
 	// with a reception from one of them. With either filter, a batch may be
 	// empty and only move the cursor on.
 	Stations []uint64
+	// WithTypes asks for the type of each reading's meter, which the batch's TypeOf gives.
+	WithTypes bool
 }
 
 // ReadReadings gives handle each reading once, in its shard's order, through
@@ -103,7 +105,7 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, open r
 			shard: shard,
 			roams: true,
 			open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[Batch], error) {
-				request := &api.ReadRequest{ConfirmedRepeatsOnly: options.ConfirmedRepeatsOnly, Stations: options.Stations}
+				request := &api.ReadRequest{ConfirmedRepeatsOnly: options.ConfirmedRepeatsOnly, Stations: options.Stations, WithTypes: options.WithTypes}
 				switch {
 				case at.known:
 					request.Cursors = []*api.Cursor{{Shard: shard, Offset: at.next}}

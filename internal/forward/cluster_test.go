@@ -133,12 +133,24 @@ func (c *cluster) forward(args ...string) *localcluster.Process {
 	return p
 }
 
+func registered(meter uint32) *api.Meter {
+	s := fleet.Session(meter)
+	return &api.Meter{DevEui: uint64(fleet.EUI(meter)), DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Type: meterType(meter),
+		Profile: api.Profile_PROFILE_LEAN, NextFcnt: 1, Fport: uint32(s.Usual.Port), Confirmed: s.Usual.Confirmed, Adr: s.Usual.ADR}
+}
+
+// meterType gives types to two meters in five.
+func meterType(meter uint32) *string {
+	if meter%5 > 1 {
+		return nil
+	}
+	return new("acme/w'" + strconv.Itoa(int(meter%5)))
+}
+
 func (c *cluster) register(meters uint32) {
 	must(c.admin.LoadMeters(c.t.Context(), func(yield func(*api.Meter) bool) {
 		for meter := range meters {
-			s := fleet.Session(meter)
-			if !yield(&api.Meter{DevEui: uint64(fleet.EUI(meter)), DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:],
-				Profile: api.Profile_PROFILE_LEAN, NextFcnt: 1, Fport: uint32(s.Usual.Port), Confirmed: s.Usual.Confirmed, Adr: s.Usual.ADR}) {
+			if !yield(registered(meter)) {
 				return
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -44,6 +45,8 @@ func follow(t *testing.T, brokers []string) *committed {
 					DevEUI  frame.EUI64 `json:"dev_eui"`
 					FCnt    uint32
 					Payload []byte
+					Type    *string
+					Profile string
 				}
 				check(json.Unmarshal(record.Value, &r))
 				meter, _ := fleet.Meter(r.DevEUI)
@@ -51,6 +54,9 @@ func follow(t *testing.T, brokers []string) *committed {
 				c.seen[[2]uint32{meter, r.FCnt}]++
 				if c.seen[[2]uint32{meter, r.FCnt}] > 1 || !bytes.Equal(r.Payload, fleet.AppendReading(nil, meter, r.FCnt)) || string(record.Key) != r.DevEUI.String() {
 					t.Errorf("repeated or wrong: %s", record.Value)
+				}
+				if r.Profile != "lean" || !reflect.DeepEqual(r.Type, meterType(meter)) {
+					t.Errorf("the wrong type or profile: %s", record.Value)
 				}
 				c.mu.Unlock()
 			}
@@ -123,7 +129,7 @@ func TestKafkaHasEachReadingExactlyOnce(t *testing.T) {
 	awaitLogged(t, other, "another cluster's readings")
 }
 
-func TestANewTableIsPartitionedByDayAndAnOldOneIsLeftAsItIs(t *testing.T) {
+func TestANewTableIsPartitionedByDayAndAnOldOneIsNot(t *testing.T) {
 	t.Parallel()
 	c, db := startCluster(t), startPostgres(t)
 	check(db.with(func(ctx context.Context, conn *pgx.Conn) error {

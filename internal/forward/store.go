@@ -207,7 +207,7 @@ func (f *storer) skipLost(ctx context.Context, conn StoreConn, cursors client.Cu
 
 func (f *storer) read(ctx context.Context, cursors client.Cursors, into chan<- *api.ReadingBatch) error {
 	began := time.Now()
-	err := f.Client.ReadReadings(ctx, client.ReadOptions{Cursors: cursors, Share: f.Share}, func(b *api.ReadingBatch) error {
+	err := f.Client.ReadReadings(ctx, client.ReadOptions{Cursors: cursors, Share: f.Share, WithTypes: true}, func(b *api.ReadingBatch) error {
 		select {
 		case into <- b:
 			return nil

@@ -84,15 +84,16 @@ func TestAKafkaTopicGoesOnFromTheStoredPosition(t *testing.T) {
 		t.Fatal(cursors, err)
 	}
 	defer conn.Close(t.Context())
-	must(conn.Commit(t.Context(), cursors, []*api.ReadingBatch{{Readings: []*api.Reading{{
+	must(conn.Commit(t.Context(), cursors, []*api.ReadingBatch{{Types: []string{"w2"}, Readings: []*api.Reading{{
 		Offset: 4, TimeUnixMs: 1_799_150_400_250, DevEui: 0x70b3d57ed0000001, DevAddr: 0x26011f2a, Session: 0xabc, Fcnt: 70000, Fport: new(uint32(2)),
-		Confirmed: true, Recovered: true, Payload: []byte{1, 2, 3}, Receptions: []*api.Reception{{Station: gateway}},
+		Profile: api.Profile_PROFILE_LEAN, Confirmed: true, Recovered: true, Payload: []byte{1, 2, 3}, Receptions: []*api.Reception{{Station: gateway}},
 	}}}}))
 	var records []*kgo.Record
 	for len(records) < 2 {
 		records = append(records, earlier.PollFetches(t.Context()).Records()...)
 	}
-	if got := fmt.Sprintf("%s %s %s", records[1].Key, records[1].Headers, records[1].Value); got != "70b3d57ed0000001 [{reweave-version 1}] "+kafkaReading {
+	const gained = `,"type":"w2","profile":"lean"}`
+	if got := fmt.Sprintf("%s %s %s", records[1].Key, records[1].Headers, records[1].Value); got != "70b3d57ed0000001 [{reweave-version 1}] "+strings.TrimSuffix(kafkaReading, "}")+gained {
 		t.Errorf("the record is now %s", got)
 	}
 }

@@ -35,7 +35,7 @@ func FuzzPosition(f *testing.F) {
 
 // FuzzStoredRecord follows a record's value through the files of a restore.
 func FuzzStoredRecord(f *testing.F) {
-	f.Add((&connection{Topic: new(Topic)}).record(3, &api.Reading{Offset: 1 << 60, DevEui: 1, DevAddr: 2, Session: 1 << 63, Fcnt: 4, Payload: []byte{5}}).Value)
+	f.Add((&connection{Topic: new(Topic)}).record(3, &api.Reading{Offset: 1 << 60, DevEui: 1, DevAddr: 2, Session: 1 << 63, Fcnt: 4, Payload: []byte{5}}, "w2").Value)
 	f.Fuzz(func(t *testing.T, value []byte) {
 		s := &Stored{scratch: t.TempDir(), shards: map[uint32]*shardFile{}}
 		defer s.Close()

@@ -147,8 +147,8 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	var encoding sync.WaitGroup // on every core, since a topic has only one forwarder
 	for i, batch := range batches {
 		encoding.Go(func() {
-			for _, r := range batch.Readings {
-				encoded[i] = append(encoded[i], c.record(batch.Shard, r))
+			for n, r := range batch.Readings {
+				encoded[i] = append(encoded[i], c.record(batch.Shard, r, batch.TypeOf(n)))
 			}
 		})
 		if n := len(batch.Readings); n > 0 {
@@ -164,7 +164,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	return len(records), c.transact(ctx, append(records, c.positionRecord())...)
 }
 
-// reading is a record's value. Its fields are the columns of the PostgreSQL table.
+// reading is a record's value. Its fields are the columns that the forwarder fills in a PostgreSQL table.
 type reading struct {
 	Shard     uint32        `json:"shard"`
 	Offset    uint64        `json:"feed_offset,string"`
@@ -178,12 +178,18 @@ type reading struct {
 	Recovered bool          `json:"recovered"`
 	Payload   []byte        `json:"payload"`
 	Stations  []frame.EUI64 `json:"stations"`
+	Type      *string       `json:"type"`
+	Profile   string        `json:"profile"`
 }
 
-func (c *connection) record(shard uint32, r *api.Reading) *kgo.Record {
+func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo.Record {
 	value := reading{
 		Shard: shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr),
 		Session: frame.EUI64(r.Session), FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Recovered: r.Recovered, Payload: append([]byte{}, r.Payload...),
+		Profile: r.Profile.Name(),
+	}
+	if meterType != "" {
+		value.Type = &meterType
 	}
 	for _, reception := range r.Receptions {
 		value.Stations = append(value.Stations, frame.EUI64(reception.Station))

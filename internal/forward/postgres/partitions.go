@@ -2,64 +2,116 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"fernmoor.example/reweave/api"
 )
 
-const day = 24 * time.Hour
+// The table's owner may add, drop and detach partitions at any time, so the forwarder remembers
+// nothing of them. It looks only when the database finds no place for a row.
 
-// askWhetherPartitioned leaves alone a table of version 1, even if its owner has partitioned it.
-func (c *connection) askWhetherPartitioned(ctx context.Context) error {
-	var ours bool
-	err := c.conn.QueryRow(ctx, `SELECT relkind = 'p' AND obj_description(to_regclass($2)) IS DISTINCT FROM 'Reweave feed cursors, version 1'
-		FROM pg_class WHERE oid = to_regclass($1)`, c.readings.Sanitize(), c.cursors.Sanitize()).Scan(&ours)
-	if ours {
-		c.days = map[time.Time]bool{}
-	}
-	return err
+const (
+	day          = 24 * time.Hour
+	maxNameBytes = 63 // beyond which PostgreSQL cuts a name
+)
+
+// mayLackPartition knows the code check_violation, which is also that of an owner's CHECK.
+func mayLackPartition(err error) bool {
+	refusal, is := errors.AsType[*pgconn.PgError](err)
+	return is && refusal.Code == "23514"
 }
 
-// addPartitions gives each UTC day of the readings a partition, TABLE_YYMMDD.
+// span is the times that a partition takes: from its start, and up to its end.
+type span struct{ Start, End time.Time }
+
+// spansQuery reads the bounds of a table's partitions. The catalog gives them only as SQL. A bound
+// that is no time is MINVALUE, MAXVALUE or infinite. A default partition has none, and takes all.
+const spansQuery = `
+SELECT coalesce(substring(bound FROM 'FROM \(''(\d[^'']*)''')::timestamptz, '0001-01-01'), coalesce(substring(bound FROM 'TO \(''(\d[^'']*)''')::timestamptz, '9999-01-01')
+FROM pg_inherits JOIN pg_class ON oid = inhrelid, pg_get_expr(relpartbound, oid) AS bound WHERE inhparent = to_regclass($1)`
+
+// gapAt returns the part of a time's UTC day that lies between partitions, or false if one covers the time.
+func gapAt(at time.Time, partitions []span) (span, bool) {
+	midnight := at.UTC().Truncate(day)
+	gap := span{midnight, midnight.Add(day)}
+	for _, p := range partitions {
+		switch {
+		case !at.Before(p.Start) && at.Before(p.End):
+			return span{}, false
+		case at.Before(p.Start) && p.Start.Before(gap.End):
+			gap.End = p.Start.UTC()
+		case !at.Before(p.End) && p.End.After(gap.Start):
+			gap.Start = p.End.UTC()
+		}
+	}
+	return gap, true
+}
+
+// addPartitions makes one wherever none covers a reading's time.
 func (c *connection) addPartitions(ctx context.Context, batches []*api.ReadingBatch) error {
-	for _, batch := range batches {
-		for _, r := range batch.Readings {
-			if start := time.UnixMilli(r.TimeUnixMs).UTC().Truncate(day); c.days != nil && !c.days[start] {
-				if err := c.addPartition(ctx, start); err != nil {
-					return err
+	return pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
+		var byTime bool
+		err := tx.QueryRow(ctx, `SELECT pg_get_partkeydef(to_regclass($1)) IS NOT DISTINCT FROM 'RANGE ("time")'
+			FROM set_config('datestyle', 'ISO', true)`, c.readings.Sanitize()).Scan(&byTime) // in which a time names its offset
+		if err != nil || !byTime {
+			return err
+		}
+		if err := c.lockSchema(ctx, tx); err != nil {
+			return err
+		}
+		rows, _ := tx.Query(ctx, spansQuery, c.readings.Sanitize()) // CollectRows has the error
+		partitions, err := pgx.CollectRows(rows, pgx.RowToStructByPos[span])
+		if err != nil {
+			return err
+		}
+		for _, batch := range batches {
+			for _, r := range batch.Readings {
+				if gap, found := gapAt(time.UnixMilli(r.TimeUnixMs), partitions); found {
+					if err := c.addPartition(ctx, tx, gap); err != nil {
+						return err
+					}
+					partitions = append(partitions, gap)
 				}
-				c.days[start] = true
 			}
 		}
+		return nil
+	})
+}
+
+func (c *connection) addPartition(ctx context.Context, tx pgx.Tx, gap span) error {
+	name, err := c.freeName(ctx, tx, gap.Start)
+	if err != nil {
+		return err
+	}
+	bounds := fmt.Sprintf("FOR VALUES FROM ('%s') TO ('%s')", gap.Start.Format(time.RFC3339Nano), gap.End.Format(time.RFC3339Nano))
+	// Attaching, unlike CREATE TABLE PARTITION OF, does not wait for long queries of the table.
+	_, err = tx.Exec(ctx, fmt.Sprintf("CREATE TABLE %[1]s (LIKE %[2]s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED); ALTER TABLE %[2]s ATTACH PARTITION %[1]s %[3]s",
+		name.Sanitize(), c.readings.Sanitize(), bounds))
+	if err != nil {
+		return fmt.Errorf("a partition is missing, and the forwarder cannot make it: %w. The table's owner can run: CREATE TABLE %s PARTITION OF %s %s; readings wait until then",
+			err, strings.Join(name, "."), c.Table, bounds)
 	}
 	return nil
 }
 
-func (c *connection) addPartition(ctx context.Context, start time.Time) error {
-	name := slices.Clone(c.readings)
-	name[len(name)-1] += start.Format("_060102")
-	return pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
-		if missing, err := c.lockAndLookFor(ctx, tx, name); err != nil || !missing {
-			return err
+// freeName returns TABLE_YYMMDD, with a number after it if that is taken, as by a detached partition.
+func (c *connection) freeName(ctx context.Context, tx pgx.Tx, start time.Time) (pgx.Identifier, error) {
+	name, last := slices.Clone(c.readings), len(c.readings)-1
+	for n := 1; ; n++ {
+		table, suffix := c.readings[last], start.Format("_060102")
+		if n > 1 {
+			suffix += fmt.Sprint("_", n)
 		}
-		// Attaching, unlike CREATE TABLE PARTITION OF, does not wait for long queries of the table.
-		_, err := tx.Exec(ctx, fmt.Sprintf("CREATE TABLE %[1]s (LIKE %[2]s INCLUDING DEFAULTS INCLUDING CONSTRAINTS INCLUDING GENERATED); ALTER TABLE %[2]s ATTACH PARTITION %[1]s FOR VALUES FROM ('%[3]s') TO ('%[4]s')",
-			name.Sanitize(), c.readings.Sanitize(), start.Format(time.RFC3339), start.Add(day).Format(time.RFC3339)))
-		return err
-	})
-}
-
-// lockAndLookFor reports whether a table is missing, and keeps other forwarders
-// from making it. IF NOT EXISTS alone fails when two race, and for a role that
-// may write to the tables but not make them.
-func (t *Table) lockAndLookFor(ctx context.Context, tx pgx.Tx, table pgx.Identifier) (missing bool, err error) {
-	if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext($1))", t.cursors.Sanitize()); err != nil {
-		return false, err
+		name[last] = table[:min(len(table), maxNameBytes-len(suffix))] + suffix
+		if free, err := isMissing(ctx, tx, name); free || err != nil {
+			return name, err
+		}
 	}
-	err = tx.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", table.Sanitize()).Scan(&missing)
-	return missing, err
 }

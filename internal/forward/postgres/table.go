@@ -10,34 +10,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"maps"
 	"regexp"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/forward"
 )
 
 const schema = `
-CREATE TABLE IF NOT EXISTS %[1]s (
-	shard       integer     NOT NULL,
-	feed_offset bigint      NOT NULL,
-	time        timestamptz NOT NULL,
-	dev_eui     text        NOT NULL,
-	dev_addr    text        NOT NULL,
-	session     text        NOT NULL,
-	fcnt        bigint      NOT NULL,
-	fport       smallint,
-	confirmed   boolean     NOT NULL,
-	recovered   boolean     NOT NULL,
-	payload     bytea       NOT NULL,
-	stations    text[]      NOT NULL,
-	PRIMARY KEY (shard, feed_offset, time)
-) PARTITION BY RANGE (time);
+CREATE TABLE IF NOT EXISTS %[1]s (%[4]s, PRIMARY KEY (shard, feed_offset, time)) PARTITION BY RANGE (time);
 CREATE INDEX IF NOT EXISTS %[3]s ON %[1]s (dev_eui, time);
 CREATE TABLE IF NOT EXISTS %[2]s (
 	shard       integer PRIMARY KEY,
@@ -45,21 +33,6 @@ CREATE TABLE IF NOT EXISTS %[2]s (
 	cluster     text   NOT NULL
 );
 COMMENT ON TABLE %[2]s IS 'Reweave feed cursors, version 2'`
-
-var columns = []string{"shard", "feed_offset", "time", "dev_eui", "dev_addr", "session", "fcnt", "fport", "confirmed", "recovered", "payload", "stations"}
-
-func row(shard uint32, r *api.Reading) []any {
-	stations := make([]string, len(r.Receptions))
-	for i, reception := range r.Receptions {
-		stations[i] = frame.EUI64(reception.Station).String()
-	}
-	var fport any
-	if r.Fport != nil {
-		fport = int16(*r.Fport)
-	}
-	return []any{int32(shard), int64(r.Offset), time.UnixMilli(r.TimeUnixMs), frame.EUI64(r.DevEui).String(), frame.DevAddr(r.DevAddr).String(),
-		frame.EUI64(r.Session).String(), int64(r.Fcnt), fport, r.Confirmed, r.Recovered, append([]byte{}, r.Payload...), stations}
-}
 
 // begin opens every transaction. The cluster may delete what has been
 // confirmed, so a commit must be durable whatever the database's default; a
@@ -111,8 +84,11 @@ func (t *Table) String() string { return strings.Join(t.readings, ".") }
 // connection implements forward.StoreConn.
 type connection struct {
 	*Table
-	conn *pgx.Conn
-	days map[time.Time]bool // that have a partition; nil if the table needs none from us
+	conn      *pgx.Conn
+	log       *slog.Logger
+	filled    []column
+	migrateAt time.Time // zero if the table lacks no column
+	complaint rate.Sometimes
 }
 
 // Open implements forward.Store.
@@ -121,10 +97,10 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial client.Cu
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Table: t, conn: conn}
+	c := &connection{Table: t, conn: conn, log: from.Log, complaint: rate.Sometimes{Interval: time.Hour}}
 	cursors, err := t.prepare(ctx, conn, from, initial)
 	if err == nil {
-		err = c.askWhetherPartitioned(ctx)
+		err = c.migrate(ctx)
 	}
 	if err != nil {
 		c.Close(ctx)
@@ -139,7 +115,10 @@ func (c *connection) Close(ctx context.Context) { c.conn.Close(ctx) }
 // cursor the one in initial, and returns them all.
 func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source, initial client.Cursors) (stored client.Cursors, err error) {
 	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
-		missing, err := t.lockAndLookFor(ctx, tx, t.cursors)
+		if err := t.lockSchema(ctx, tx); err != nil {
+			return err
+		}
+		missing, err := isMissing(ctx, tx, t.cursors)
 		if err != nil {
 			return err
 		}
@@ -147,7 +126,7 @@ func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source
 			if err := from.CheckUnused(initial); err != nil {
 				return err
 			}
-			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, t.readings.Sanitize(), t.cursors.Sanitize(), pgx.Identifier{t.readings[len(t.readings)-1] + "_meter"}.Sanitize())); err != nil {
+			if _, err := tx.Exec(ctx, fmt.Sprintf(schema, t.readings.Sanitize(), t.cursors.Sanitize(), pgx.Identifier{t.readings[len(t.readings)-1] + "_meter"}.Sanitize(), definitions())); err != nil {
 				return err
 			}
 		}
@@ -158,6 +137,18 @@ func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source
 		return err
 	})
 	return stored, err
+}
+
+// lockSchema keeps other forwarders from making tables. IF NOT EXISTS alone fails
+// when two race, and for a role that may write to the tables but not make them.
+func (t *Table) lockSchema(ctx context.Context, tx pgx.Tx) error {
+	_, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtext($1))", t.cursors.Sanitize())
+	return err
+}
+
+func isMissing(ctx context.Context, tx pgx.Tx, table pgx.Identifier) (missing bool, err error) {
+	err = tx.QueryRow(ctx, "SELECT to_regclass($1) IS NULL", table.Sanitize()).Scan(&missing)
+	return missing, err
 }
 
 func (t *Table) lockCursors(ctx context.Context, tx pgx.Tx) (client.Cursors, error) {
@@ -200,42 +191,58 @@ func (c *connection) Skip(ctx context.Context, lost *api.Span) error {
 	})
 }
 
-// Commit implements forward.StoreConn. Offsets may jump, so only read can tell
-// whether the table has all that came before.
-func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (count int, err error) {
+// Commit implements forward.StoreConn.
+func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
+	count, err := c.insert(ctx, read, batches)
+	if !mayLackPartition(err) {
+		return count, err
+	}
 	if err := c.addPartitions(ctx, batches); err != nil {
 		return 0, err
 	}
-	t, conn := c.Table, c.conn
-	moved := client.Cursors{}
-	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
-		stored, err := t.lockCursors(ctx, tx)
+	return c.insert(ctx, read, batches)
+}
+
+// insert moves read on only if it commits. Offsets may jump, so only read can tell
+// whether the table has all that came before.
+func (c *connection) insert(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error) {
+	if !c.migrateAt.IsZero() && time.Now().After(c.migrateAt) {
+		if err := c.migrate(ctx); err != nil {
+			return 0, err
+		}
+	}
+	var rows []row
+	passed, moved := maps.Clone(read), client.Cursors{}
+	err := pgx.BeginTxFunc(ctx, c.conn, begin, func(tx pgx.Tx) error {
+		stored, err := c.lockCursors(ctx, tx)
 		if err != nil {
 			return err
 		}
-		var rows [][]any
 		for _, batch := range batches {
-			for _, r := range batch.Readings {
-				if next, known := stored[batch.Shard]; !known || read[batch.Shard] > next {
+			for i, r := range batch.Readings {
+				if next, known := stored[batch.Shard]; !known || passed[batch.Shard] > next {
 					return errRewound
 				} else if r.Offset >= next {
-					rows = append(rows, row(batch.Shard, r))
+					rows = append(rows, row{r, batch.Shard, batch.TypeOf(i)})
 					stored[batch.Shard], moved[batch.Shard] = r.Offset+1, r.Offset+1
 				}
-				read[batch.Shard] = r.Offset + 1
+				passed[batch.Shard] = r.Offset + 1
 			}
 		}
-		count = len(rows)
-		if count == 0 {
+		if len(rows) == 0 {
 			return nil
 		}
-		if _, err := tx.CopyFrom(ctx, t.readings, columns, pgx.CopyFromRows(rows)); err != nil {
+		if err := c.copyRows(ctx, tx, rows); err != nil {
 			return err
 		}
 		shards, offsets := columnsOf(moved)
-		_, err = tx.Exec(ctx, "UPDATE "+t.cursors.Sanitize()+
+		_, err = tx.Exec(ctx, "UPDATE "+c.cursors.Sanitize()+
 			" SET next_offset = moved.next FROM unnest($1::integer[], $2::bigint[]) AS moved(number, next) WHERE shard = moved.number", shards, offsets)
 		return err
 	})
-	return count, err
+	if err != nil {
+		return 0, err
+	}
+	maps.Copy(read, passed)
+	return len(rows), nil
 }

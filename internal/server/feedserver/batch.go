@@ -63,6 +63,10 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if len(b.records) == 0 && !due && !jumped {
 		return false, nil
 	}
+	types, err := f.takeTypes()
+	if err != nil {
+		return false, err
+	}
 	end := f.feed.End()
 	if err := f.check(); err != nil { // after the end is read, which emptying the feed sets back
 		return false, err
@@ -70,7 +74,7 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if f.feed == f.Verdicts {
 		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset)}
 	} else {
-		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Replay: f.replay}
+		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Replay: f.replay, Types: types}
 	}
 	began := f.server.now()
 	err = out.send(b)
@@ -112,6 +116,9 @@ func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error
 	for offset, record := range run.All() {
 		if !f.stations.heardAny(record) {
 			continue
+		}
+		if f.withTypes {
+			f.origins = append(f.origins, shard.OriginOf(record))
 		}
 		dst, err = shard.AppendReading(dst, offset, record)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -34,6 +35,8 @@ type follower struct {
 	repeatsOnly bool
 	inTouchAt   time.Duration
 	largeUntil  time.Duration
+	withTypes   bool
+	origins     []shard.Origin // of the batch that is being filled, if withTypes
 }
 
 func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {

@@ -45,7 +45,7 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	}
 	out := &sharedStream{ServerStream: stream}
 	return starts.run(stream.Context(), s, verdicts, func(ctx context.Context, f *follower) error {
-		f.stations, f.repeatsOnly = stations, request.ConfirmedRepeatsOnly
+		f.stations, f.repeatsOnly, f.withTypes = stations, request.ConfirmedRepeatsOnly, request.WithTypes
 		return f.pump(ctx, noLimit, out)
 	})
 }

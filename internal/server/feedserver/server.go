@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
@@ -48,6 +49,8 @@ type Replica struct {
 	Replaced func() bool
 	// Incomplete, if set, reports whether it lacks its oldest unconfirmed readings.
 	Incomplete func() bool
+	// Visit has read called with the shard's state, unless it returns false.
+	Visit func(read func(*shard.State)) bool
 }
 
 // Server implements api.FeedServer.

@@ -154,7 +154,7 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 		return nil, status.Errorf(codes.Unavailable, "node %d is slow, and leaves the readers of shard %d to the others", set.env.ID, number)
 	}
 	return &feedserver.Replica{
-		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.mender.readings.lacking,
+		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.mender.readings.lacking, Visit: s.Visit,
 		InTouch: func() bool { return s.Replica.Status().Current },
 		Replaced: func() bool {
 			return generation != s.generation.Load() || set.groups[number].Load() != s.Group || outpaced()

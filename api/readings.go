@@ -1,0 +1,23 @@
+package api
+
+import "strings"
+
+// TypeOf returns the type of the meter that sent the batch's reading i, or "" if none is known.
+// Only a stream that asked for types has them.
+func (b *ReadingBatch) TypeOf(i int) string {
+	if i >= len(b.Types) {
+		return ""
+	}
+	return b.Types[i]
+}
+
+// Name returns the profile as users write it, such as "lean".
+func (p Profile) Name() string { return profileNames[p] }
+
+var profileNames = func() map[Profile]string {
+	names := map[Profile]string{}
+	for number, name := range Profile_name {
+		names[Profile(number)] = strings.ToLower(strings.TrimPrefix(name, "PROFILE_"))
+	}
+	return names
+}()
