@@ -37,6 +37,8 @@ type ReadOptions struct {
 	Stations []uint64
 	// WithTypes asks for the type of each reading's meter, which the batch's TypeOf gives.
 	WithTypes bool
+	// OnStream, if set, is told each time that a node is asked for a shard. The shard's next batches come from that node.
+	OnStream func(shard uint32, server string)
 }
 
 // ReadReadings gives handle each reading once, in its shard's order, through
@@ -113,6 +115,9 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, open r
 					request.ShardsFromNewest = []uint32{shard}
 				default:
 					request.ShardsFromOldest = []uint32{shard}
+				}
+				if options.OnStream != nil {
+					options.OnStream(shard, ch.server)
 				}
 				return open(api.NewFeedClient(ch), ctx, request)
 			},

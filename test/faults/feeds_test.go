@@ -67,21 +67,20 @@ func (r *rig) startFeeds() {
 		cancel()
 		r.followers.Wait()
 	}
-	options := client.ReadOptions{Concurrent: true}
 	reader, verdictReader := r.history.Reader("main"), r.history.VerdictReader("main")
 	for shard := range uint32(r.shards) {
 		reader.Resume(shard, 0)
 		verdictReader.Resume(shard, 0)
 	}
 	r.follow("the reader", func(ctx context.Context) error {
-		return r.consumer.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
+		return r.consumer.ReadReadings(ctx, client.ReadOptions{Concurrent: true, OnStream: reader.ServedBy}, func(b *api.ReadingBatch) error {
 			reader.Readings(time.Now(), b)
 			r.keepHandMadeReadings(b)
 			return r.advance(r.readings, b.Shard, b.NextOffset)
 		})
 	})
 	r.follow("the verdict reader", func(ctx context.Context) error {
-		return r.consumer.ReadVerdicts(ctx, options, func(b *api.VerdictBatch) error {
+		return r.consumer.ReadVerdicts(ctx, client.ReadOptions{Concurrent: true, OnStream: verdictReader.ServedBy}, func(b *api.VerdictBatch) error {
 			verdictReader.Verdicts(time.Now(), b)
 			r.keepHandMadeVerdicts(b)
 			return r.advance(r.verdicts, b.Shard, b.NextOffset)

@@ -51,9 +51,11 @@ func (r *rig) newStation(options client.StationOptions) *station {
 		}
 	}
 	options.OnRefusal = s.refused
-	options.OnConnection = func(_ string, err error) {
+	options.OnConnection = func(server string, err error) {
 		if err != nil {
 			r.brokenConnections.Add(1)
+		} else {
+			r.history.Connected(time.Now(), s.eui, server)
 		}
 	}
 	var err error

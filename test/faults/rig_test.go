@@ -285,6 +285,7 @@ func (r *rig) describeIfFailed() {
 	status := r.status()
 	r.note("at the end: owed %+v, refusals %v, %v; violations so far: %v",
 		r.history.Pending(), r.refusalCounts(), r.machine.since(time.Time{}), r.history.Progress().Err())
+	r.note("the evidence for those, and for all that is owed, is in %q", r.history.Finish().EvidenceFile)
 	for _, n := range status.GetNodes() {
 		var unready []*api.ReplicaStatus
 		for _, replica := range n.Replicas {

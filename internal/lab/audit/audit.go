@@ -11,8 +11,13 @@
 //	for !a.Pending().None() { ... }     // wait, for as long as you care to
 //	result := a.Finish()
 //
-// Arguments are not kept: bytes are remembered as fingerprints. A report costs
-// about 10 bytes once it is settled, and a transmission about 56.
+// Arguments are not kept. A report costs about 10 bytes of memory once it is settled, and a
+// transmission about 56. Every event also goes into a diary, of which all but the newest
+// 384 MB lies in a file. Finish takes from there the evidence for each violation.
+//
+// Whether a copy is damaged is decided by its bytes. Elsewhere fingerprints stand for
+// bytes, where two that agree by chance can hide a violation. They could invent one only if a
+// meter used a counter for two payloads that agree in 64 bits, and the evidence would show both.
 package audit
 
 import (
@@ -42,6 +47,11 @@ type Config struct {
 	Agent func(station uint64) bool
 	// Start is no later than anything in the history. It defaults to an hour ago.
 	Start time.Time
+	// Dir takes the diary and the evidence. It defaults to the directory for temporary files.
+	Dir string
+
+	// shrink halves the diary's memory so many times, in tests.
+	shrink int
 }
 
 // Auditor checks one history. Its methods are safe for concurrent use.
@@ -55,12 +65,18 @@ type Auditor struct {
 	verdicts sightings
 	waits    [stripes]waits
 	findings findings
+	diaries  [stripes]diary
+	archive  *archive
+	sources  sources
 
 	reports, acked, refused, refusals atomic.Int64
 	unresolved, owed                  atomic.Int64
 	delivered, deliveredRecovered     atomic.Int64
 	verdictCount                      atomic.Int64
 	lossAccepted                      atomic.Bool
+
+	finishing sync.Once
+	result    Result
 
 	mu            sync.Mutex
 	excused       []period
@@ -74,7 +90,7 @@ const stripes = 64
 
 // New returns an Auditor for an empty history.
 func New(config Config) *Auditor {
-	return &Auditor{config: config, start: cmp.Or(config.Start, time.Now().Add(-time.Hour)), subscriptions: map[string]*Subscription{}}
+	return &Auditor{config: config, start: cmp.Or(config.Start, time.Now().Add(-time.Hour)), subscriptions: map[string]*Subscription{}, archive: newArchive(config.Dir)}
 }
 
 func (a *Auditor) audits(devEUI uint64) bool {

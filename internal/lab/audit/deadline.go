@@ -66,10 +66,10 @@ func (a *Auditor) judgeOverdue() {
 			continue
 		}
 		if wait.kind == ResolvedLate {
-			a.findings.add(wait.kind, "station %016x report %d, acknowledged at %s, waited %v for its verdict, until %s",
+			a.findings.add(wait.kind, about(reportOf(wait.who, wait.serial)), "station %016x report %d, acknowledged at %s, waited %v for its verdict, until %s",
 				wait.who, wait.serial, a.clock(wait.from), stretch, a.clock(wait.to))
 		} else {
-			a.findings.add(wait.kind, "meter %016x counter %d came at %s, %v after its clean copy was acknowledged at %s",
+			a.findings.add(wait.kind, a.sentWith(wait.who, uint32(wait.serial)), "meter %016x counter %d came at %s, %v after its clean copy was acknowledged at %s",
 				wait.who, wait.serial, a.clock(wait.to), stretch, a.clock(wait.from))
 		}
 		spells[wait.kind] = extend(spells[wait.kind], a.time(wait.from), a.time(wait.to), stretch)

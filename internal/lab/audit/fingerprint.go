@@ -4,7 +4,10 @@ import "hash/maphash"
 
 var seed = maphash.MakeSeed()
 
-func sum(b []byte) uint64 { return maphash.Bytes(seed, b) }
+// sumBits lets a test make fingerprints collide.
+var sumBits = ^uint64(0)
+
+func sum(b []byte) uint64 { return maphash.Bytes(seed, b) & sumBits }
 
 // mix hashes a short list of numbers.
 func mix(values ...uint64) uint64 {

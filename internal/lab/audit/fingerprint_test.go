@@ -75,3 +75,15 @@ func TestViolationsKeepTheirBytes(t *testing.T) {
 		}
 	}
 }
+
+// With a fingerprint that is the same for all bytes, an audit may miss faults, but must invent none.
+func TestNoCollisionInventsAViolation(t *testing.T) {
+	defer func(usual uint64) { sumBits = usual }(sumBits)
+	sumBits = 0
+	s := newScript(Config{})
+	s.serve(2)
+	s.recoverAs(func(*api.Reading) {})
+	if r := s.Finish(); r.Err() != nil || r.Recovered != 1 {
+		t.Errorf("%d recovered: %v", r.Recovered, r.Err())
+	}
+}

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"sync"
@@ -35,13 +36,14 @@ const Noise Origin = 0
 
 // truth is what is kept of a Transmission and its fate.
 type truth struct {
-	devEUI         uint64
-	session        uint64 // or 0 for any
-	content, frame uint64 // fingerprints, too wide for any run to meet a collision
-	fcnt           uint32
-	firstOffer     instant
-	cleanAck       instant // or when it became deliverable, if that was later
-	state          txState
+	devEUI     uint64
+	session    uint64 // or 0 for any
+	content    uint64 // a fingerprint
+	frame      place  // on its stripe's tape
+	fcnt       uint32
+	firstOffer instant
+	cleanAck   instant // or when it became deliverable, if that was later
+	state      txState
 }
 
 type txState uint16
@@ -89,6 +91,7 @@ type meterStripe struct {
 	mu     sync.Mutex
 	chunks []*[truthsPerChunk]truth
 	count  uint32
+	frames tape
 	// index maps a hash of device and counter to a position in chunks. An entry
 	// whose key is taken uses the next free one, which keeps keys at 4 bytes.
 	index map[uint32]uint32
@@ -118,7 +121,7 @@ func locate(devEUI uint64, fcnt uint32) (stripe, key uint32) {
 func (a *Auditor) Sent(tx Transmission) Origin {
 	fresh := truth{
 		devEUI: tx.DevEUI, fcnt: tx.FCnt, session: tx.Session,
-		content: contentPrint(tx.Payload, tx.PHYPayload, tx.PHYPayload != nil), frame: sum(tx.Frame),
+		content: contentPrint(tx.Payload, tx.PHYPayload, tx.PHYPayload != nil),
 	}
 	if tx.Optional {
 		fresh.state |= txOptional
@@ -131,11 +134,19 @@ func (a *Auditor) Sent(tx Transmission) Origin {
 	}
 	stripe, key := locate(tx.DevEUI, tx.FCnt)
 	s := &a.meters[stripe]
+	origin, isNew := a.enter(s, stripe, key, fresh, &tx)
+	if isNew {
+		a.note(&event{kind: eventSent, origin: origin, bytes: [2][]byte{tx.Payload, tx.PHYPayload}}, 0)
+	}
+	return origin
+}
+
+func (a *Auditor) enter(s *meterStripe, stripe, key uint32, fresh truth, tx *Transmission) (_ Origin, isNew bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, t := range s.from(key) {
-		if t.bears(tx.DevEUI, tx.Session, tx.FCnt) && t.content == fresh.content && t.frame == fresh.frame {
-			return Origin(i*stripes + stripe + 1)
+		if t.bears(tx.DevEUI, tx.Session, tx.FCnt) && t.content == fresh.content && bytes.Equal(a.frameOf(s, t), tx.Frame) {
+			return Origin(i*stripes + stripe + 1), false
 		}
 		key++
 	}
@@ -147,14 +158,52 @@ func (a *Auditor) Sent(tx Transmission) Origin {
 		s.chunks = append(s.chunks, new([truthsPerChunk]truth))
 	}
 	s.count++
+	fresh.frame = s.frames.add(tx.Frame, frameChunks>>a.config.shrink, a.archive)
 	s.index[key], *s.at(i) = i, fresh
-	return Origin(i*stripes + stripe + 1)
+	return Origin(i*stripes + stripe + 1), true
+}
+
+// frameOf needs the stripe's lock, and its result is valid only under that.
+func (a *Auditor) frameOf(s *meterStripe, t *truth) []byte {
+	frame, err := s.frames.get(t.frame, a.archive)
+	if err != nil {
+		a.findings.add(HistoryInvalid, nil, "%v", err)
+	}
+	return frame
+}
+
+// withFrame is withTruth, with the frame that was sent.
+func (a *Auditor) withFrame(o Origin, change func(t *truth, frame []byte)) {
+	a.withTruth(o, func(t *truth) { change(t, a.frameOf(&a.meters[(o-1)%stripes], t)) })
+}
+
+// wasSentAs reports whether some bytes are a transmission's frame.
+func (a *Auditor) wasSentAs(o Origin, data []byte) (same bool) {
+	a.withFrame(o, func(_ *truth, frame []byte) { same = bytes.Equal(frame, data) })
+	return same
+}
+
+// sentWith returns the transmissions that have a meter's counter, in any session.
+func (a *Auditor) sentWith(devEUI uint64, fcnt uint32) (all []subject) {
+	stripe, key := locate(devEUI, fcnt)
+	s := &a.meters[stripe]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, t := range s.from(key) {
+		if t.devEUI == devEUI && t.fcnt == fcnt {
+			all = append(all, transmissionOf(Origin(i*stripes+stripe+1)))
+		}
+	}
+	return all
 }
 
 // Settleable records that the service has all it needs to deliver a Kept transmission.
 func (a *Auditor) Settleable(at time.Time, o Origin) {
 	a.withTruth(o, func(t *truth) { t.state, t.cleanAck = t.state&^txKept, max(t.cleanAck, a.instant(at)) })
 }
+
+// Forgo makes a transmission Optional after all, as when it has waited for its keys for too long.
+func (a *Auditor) Forgo(o Origin) { a.withTruth(o, func(t *truth) { t.state |= txOptional }) }
 
 // Relayed records that an agent has taken a clean copy. Its reading is then owed,
 // with no deadline, since the cluster's acknowledgement cannot be seen.

@@ -12,28 +12,39 @@ type Reader struct{ cursors }
 
 // Reader starts the record of such a consumer. Keep it across reconnections.
 func (a *Auditor) Reader(name string) *Reader {
-	return &Reader{cursors{auditor: a, name: "reader " + name, next: map[uint32]uint64{}}}
+	return &Reader{cursors{consumer: consumer{auditor: a, name: "reader " + name}, feed: aboutReading, next: map[uint32]uint64{}}}
 }
 
 // Readings records a batch that the consumer got.
 func (r *Reader) Readings(at time.Time, batch *api.ReadingBatch) {
 	advance(&r.cursors, batch.Shard, batch.Readings, batch.NextOffset, Duplicate)
-	r.auditor.enterReadings(at, batch)
+	r.auditor.enterReadings(at, r.source(batch.Shard), batch)
 }
 
 // enterReadings judges each reading when the first consumer sees it. The rest
 // must see the same at that offset.
-func (a *Auditor) enterReadings(at time.Time, batch *api.ReadingBatch) {
+func (a *Auditor) enterReadings(at time.Time, source uint64, batch *api.ReadingBatch) {
 	feed := a.readings.lock(batch.Shard)
 	defer feed.mu.Unlock()
 	for _, r := range batch.Readings {
 		fresh, changed := feed.enter(r.Offset, mix(r.DevEui, r.Session, uint64(r.Fcnt), sum(r.Payload), sum(r.PhyPayload), uint64(r.TimeUnixMs), sum(r.ExpectedPayload)))
 		if changed {
-			a.findings.add(OffsetChanged, "shard %d offset %d now holds meter %016x counter %d", batch.Shard, r.Offset, r.DevEui, r.Fcnt)
+			a.findings.add(OffsetChanged, about(readingAt(batch.Shard, r.Offset)), "shard %d offset %d now holds meter %016x counter %d", batch.Shard, r.Offset, r.DevEui, r.Fcnt)
 		}
-		if fresh && a.audits(r.DevEui) {
-			a.judgeReading(a.instant(at), batch.Shard, r)
+		if !fresh {
+			continue
 		}
+		e := event{kind: eventOtherReading, at: a.instant(at), numbers: [mostNumbers]uint64{source, uint64(batch.Shard), r.Offset, 0, r.DevEui, r.Session, uint64(r.Fcnt)}}
+		if r.Recovered {
+			e.numbers[3] = 1
+		}
+		if a.audits(r.DevEui) {
+			e.origin, e.bytes = a.judgeReading(e.at, batch.Shard, r), [2][]byte{r.Payload, r.PhyPayload}
+		}
+		if e.origin != Noise {
+			e.kind = eventReading
+		}
+		a.note(&e, uint64(batch.Shard))
 	}
 }
 
@@ -58,9 +69,14 @@ func (a *Auditor) identify(r *api.Reading) (match Origin, counterUsed, rivalDeli
 	return match, counterUsed, rivalDelivered
 }
 
-func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
+// judgeReading returns the transmission that a reading is, or Noise if it is wrong.
+func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) Origin {
 	flag := func(kind Kind, why string) {
-		a.findings.add(kind, "meter %016x counter %d, at shard %d offset %d: %s; %v", r.DevEui, r.Fcnt, shard, r.Offset, why, (*readingBytes)(r))
+		subjects := append(a.sentWith(r.DevEui, r.Fcnt), readingAt(shard, r.Offset))
+		for _, c := range r.Receptions {
+			subjects = append(subjects, reportOf(c.Station, c.Report.GetId()))
+		}
+		a.findings.add(kind, subjects, "meter %016x counter %d, at shard %d offset %d: %s; %v", r.DevEui, r.Fcnt, shard, r.Offset, why, (*readingBytes)(r))
 	}
 	origin, counterUsed, rivalDelivered := a.identify(r)
 	if origin == Noise {
@@ -69,7 +85,7 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 		} else {
 			flag(Wrong, "the meter never used that session and counter")
 		}
-		return
+		return Noise
 	}
 	var was truth
 	a.withTruth(origin, func(t *truth) {
@@ -81,13 +97,13 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 	})
 	if rivalDelivered || was.is(txDelivered) {
 		flag(Duplicate, "it stands at another offset too")
-		return
+		return origin
 	}
 	a.delivered.Add(1)
 	switch {
 	case r.Recovered:
 		a.deliveredRecovered.Add(1)
-		if sum(r.RebuiltFrame) != was.frame {
+		if !a.wasSentAs(origin, r.RebuiltFrame) {
 			flag(FrameChanged, "the rebuilt frame is not the one that was sent")
 		}
 	case !was.is(txIntactOffered):
@@ -114,6 +130,7 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) {
 		}
 	}
 	a.recordWait(uint64(shard), stageDeliver, sufficed, now)
+	return origin
 }
 
 // readingBytes prints what is needed to trace a reading to its sender and its run.

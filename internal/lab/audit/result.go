@@ -1,6 +1,9 @@
 package audit
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // Result is the outcome of an audit, or of its progress so far.
 type Result struct {
@@ -42,6 +45,9 @@ type Result struct {
 	DeliverMaxMs  float64 `json:"deliver_max_ms"`
 
 	Violations []Violation `json:"violations"`
+	// EvidenceFile has every example of the violations, each with its evidence. EvidenceError says why not, if not.
+	EvidenceFile  string `json:"evidence_file,omitzero"`
+	EvidenceError string `json:"evidence_error,omitzero"`
 }
 
 // Count returns the number of violations of the given kinds.
@@ -62,6 +68,12 @@ func (r Result) Err() error {
 	for _, v := range r.Violations {
 		errs = append(errs, v)
 	}
+	if r.EvidenceFile != "" {
+		errs = append(errs, fmt.Errorf("the evidence for each is in %s", r.EvidenceFile))
+	}
+	if r.EvidenceError != "" {
+		errs = append(errs, fmt.Errorf("some evidence could not be saved: %s", r.EvidenceError))
+	}
 	return errors.Join(errs...)
 }
 
@@ -79,22 +91,39 @@ func (a *Auditor) Progress() Result {
 }
 
 // Finish ends the history and judges it. What is still owed counts as lost,
-// except a report that was refused and never acknowledged. Call it once, after
-// recording has stopped.
+// except a report that was refused and never acknowledged. If a promise was broken, it
+// saves the evidence. So call it for a run that was cut short, too. Later calls give the same result.
 func (a *Auditor) Finish() Result {
+	a.finishing.Do(func() {
+		a.result = a.judgeAll()
+		if len(a.result.Violations) == 0 {
+			return
+		}
+		var err error
+		if a.result.EvidenceFile, err = a.saveEvidence(a.result.Violations); err != nil {
+			a.result.EvidenceError = err.Error()
+		}
+	})
+	return a.result
+}
+
+func (a *Auditor) judgeAll() Result {
 	a.judgeOverdue()
+	a.mu.Lock()
 	for _, s := range a.subscriptions {
 		s.finish()
 	}
-	for _, s := range a.stations.all {
+	a.mu.Unlock()
+	for _, s := range a.stations.list() {
 		a.finishStation(s.eui, s)
 	}
 	var heard, noClean, inTime, late int64
 	for i := range a.meters {
 		s := &a.meters[i]
+		s.mu.Lock()
 		for j := range s.count {
 			t := s.at(j)
-			a.finishTransmission(t)
+			a.finishTransmission(Origin(j*stripes+uint32(i)+1), t)
 			if !t.is(txOffered) {
 				continue
 			}
@@ -109,6 +138,7 @@ func (a *Auditor) Finish() Result {
 				late++
 			}
 		}
+		s.mu.Unlock()
 	}
 	r := a.Progress()
 	r.Readings, r.NoCleanCopy, r.Recovered, r.RecoveredLate = heard, noClean, inTime, late
@@ -121,27 +151,29 @@ func (a *Auditor) Finish() Result {
 }
 
 func (a *Auditor) finishStation(eui uint64, s *station) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for number, p := range s.pages {
 		for i, r := range p.reports {
 			id := number*reportsPerPage + uint64(i)
 			switch {
 			case r.is(reportAcked) && !r.is(reportResolved):
-				a.findings.add(AckedUnresolved, "station %016x report %d, acknowledged at %s", eui, id, a.clock(p.timings[i].answered))
+				a.findings.add(AckedUnresolved, about(reportOf(eui, id)), "station %016x report %d, acknowledged at %s", eui, id, a.clock(p.timings[i].answered))
 			case r.is(reportOffered) && !r.is(reportAcked|reportRefused):
-				a.findings.add(Unanswered, "station %016x report %d, offered at %s", eui, id, a.clock(p.timings[i].offered))
+				a.findings.add(Unanswered, about(reportOf(eui, id)), "station %016x report %d, offered at %s", eui, id, a.clock(p.timings[i].offered))
 			}
 		}
 	}
 }
 
-func (a *Auditor) finishTransmission(t *truth) {
+func (a *Auditor) finishTransmission(o Origin, t *truth) {
 	if t.is(txDelivered) {
 		return
 	}
 	if t.is(txCleanAcked) && !t.is(txOptional) {
-		a.findings.add(CleanMissed, "%v, acknowledged at %s", t, a.clock(t.cleanAck))
+		a.findings.add(CleanMissed, about(transmissionOf(o)), "%v, acknowledged at %s", t, a.clock(t.cleanAck))
 	}
 	if t.is(txNamed) {
-		a.findings.add(VerdictWithoutReading, "%v, first offered at %s", t, a.clock(t.firstOffer))
+		a.findings.add(VerdictWithoutReading, about(transmissionOf(o)), "%v, first offered at %s", t, a.clock(t.firstOffer))
 	}
 }

@@ -61,10 +61,10 @@ func (a *Auditor) mayJump(cursor, offset uint64) bool {
 // cursors follows one consumer through a feed, and checks that it gets each
 // offset once, in order. Only an accepted loss lets offsets jump.
 type cursors struct {
-	auditor *Auditor
-	name    string
-	mu      sync.Mutex
-	next    map[uint32]uint64
+	consumer
+	feed subjectKind // aboutReading or aboutVerdict
+	mu   sync.Mutex
+	next map[uint32]uint64
 	// Filtered is set, before the first batch, for a consumer that asked for
 	// only some stations. Its offsets have gaps; what it misses is still found.
 	Filtered bool
@@ -92,20 +92,21 @@ func advance[R record](c *cursors, shard uint32, records []R, batchNext uint64, 
 			next = records[0].GetOffset()
 		}
 	}
+	at := func(offset uint64) []subject { return about(subject{c.feed, uint64(shard), offset}) }
 	for _, r := range records {
 		switch offset := r.GetOffset(); {
 		case offset < next:
-			c.auditor.findings.add(onRepeat, "%s got shard %d offset %d again, at cursor %d", c.name, shard, offset, next)
+			c.auditor.findings.add(onRepeat, at(offset), "%s got shard %d offset %d again, at cursor %d", c.where(shard), shard, offset, next)
 		case offset > next && !c.Filtered && !c.auditor.mayJump(next, offset):
-			c.auditor.findings.add(OffsetSkipped, "%s went from cursor %d to offset %d in shard %d", c.name, next, offset, shard)
+			c.auditor.findings.add(OffsetSkipped, at(next), "%s went from cursor %d to offset %d in shard %d", c.where(shard), next, offset, shard)
 		}
 		next = max(next, r.GetOffset()+1)
 	}
 	switch {
 	case batchNext > next && !c.Filtered && (len(records) > 0 || !c.auditor.mayJump(next, batchNext)):
-		c.auditor.findings.add(OffsetSkipped, "%s was moved from cursor %d to %d in shard %d", c.name, next, batchNext, shard)
+		c.auditor.findings.add(OffsetSkipped, at(next), "%s was moved from cursor %d to %d in shard %d", c.where(shard), next, batchNext, shard)
 	case len(records) == 0 && batchNext < next:
-		c.auditor.findings.add(OffsetRepeated, "%s was moved back from cursor %d to %d in shard %d", c.name, next, batchNext, shard)
+		c.auditor.findings.add(OffsetRepeated, at(batchNext), "%s was moved back from cursor %d to %d in shard %d", c.where(shard), next, batchNext, shard)
 	}
 	c.next[shard] = max(next, batchNext)
 }

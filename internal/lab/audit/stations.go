@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -59,12 +60,14 @@ func (p *page) retired(now instant) bool {
 }
 
 type station struct {
-	eui  uint64
-	next *station // in its chain of the stationTable
+	eui    uint64
+	number uint64   // its place in the stationTable's list
+	next   *station // in its chain of the stationTable
 
-	mu    sync.Mutex
-	pages map[uint64]*page
-	timed []*page // those with timings, in the order in which to try retiring them
+	mu          sync.Mutex
+	connections []connection
+	pages       map[uint64]*page
+	timed       []*page // those with timings, in the order in which to try retiring them
 	// recent caches pages by their number's low bits. It spans the seconds
 	// between a busy station's offer and its verdict.
 	recent [32]struct {
@@ -138,20 +141,24 @@ func (a *Auditor) mark(eui, id uint64, add reportState, now instant) (report, ti
 // reports of one station need different ids, which should count upwards:
 // scattered ids cost 1 KB each.
 func (a *Auditor) Offered(at time.Time, eui uint64, r *api.Report, origin Origin) {
-	now, frame := a.instant(at), sum(r.Frame)
-	fresh := report{origin: origin, frame: uint16(frame), state: reportOffered}
+	now, s := a.instant(at), a.stations.findOrAdd(eui)
+	fresh := report{origin: origin, frame: uint16(sum(r.Frame)), state: reportOffered}
+	var start, end int
 	if r.Crc == api.RadioCRC_RADIO_CRC_BAD {
 		fresh.state |= reportBadCRC
 	}
 	if origin != Noise {
-		a.withTruth(origin, func(t *truth) {
+		a.withFrame(origin, func(t *truth, frame []byte) {
 			if !t.is(txOffered) || now < t.firstOffer {
 				t.firstOffer = now
 			}
 			t.state |= txOffered
-			if t.frame == frame {
+			if bytes.Equal(frame, r.Frame) {
 				fresh.state |= reportIntact
 				t.state |= txIntactOffered
+				start = len(frame)
+			} else {
+				start, end = difference(frame, r.Frame)
 			}
 			if fresh.clean() {
 				t.state |= txCleanOffered
@@ -159,13 +166,18 @@ func (a *Auditor) Offered(at time.Time, eui uint64, r *api.Report, origin Origin
 		})
 	}
 
-	s, i := a.stations.findOrAdd(eui), r.Id%reportsPerPage
+	a.note(&event{
+		kind: eventOffered, at: now, origin: origin, bytes: [2][]byte{r.Frame[start : len(r.Frame)-end]},
+		numbers: [mostNumbers]uint64{s.number, r.Id, uint64(r.Crc), uint64(r.Marks), uint64(start), uint64(end)},
+	}, s.number)
+
+	i := r.Id % reportsPerPage
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.open(r.Id, now)
 	if old := p.reports[i]; old.is(reportOffered) {
 		if old.frame != fresh.frame || old.origin != origin {
-			a.findings.add(HistoryInvalid, "station %016x used id %d for two different reports", eui, r.Id)
+			a.findings.add(HistoryInvalid, about(reportOf(eui, r.Id)), "station %016x used id %d for two different reports", eui, r.Id)
 		}
 		return
 	}
@@ -178,12 +190,13 @@ func (a *Auditor) Acked(at time.Time, eui, id uint64) {
 	now := a.instant(at)
 	was, times := a.mark(eui, id, reportAcked, now)
 	if !was.is(reportOffered) {
-		a.findings.add(AnswerUnoffered, "station %016x got an acknowledgement of report %d", eui, id)
+		a.findings.add(AnswerUnoffered, nil, "station %016x got an acknowledgement of report %d", eui, id)
 		return
 	}
 	if was.is(reportAcked) {
 		return
 	}
+	a.noteAnswer(eventAcked, now, was.origin, eui, id)
 	a.recordWait(eui, stageAck, times.offered, now)
 	if was.is(reportResolved) {
 		a.recordWait(eui, stageResolve, now, now)
@@ -202,13 +215,19 @@ func (a *Auditor) Acked(at time.Time, eui, id uint64) {
 
 // Refused records a refusal. The report may be offered again.
 func (a *Auditor) Refused(eui, id uint64) {
-	was, _ := a.mark(eui, id, reportRefused, 0)
+	was, times := a.mark(eui, id, reportRefused, 0)
 	if !was.is(reportOffered) {
-		a.findings.add(AnswerUnoffered, "station %016x got a refusal of report %d", eui, id)
+		a.findings.add(AnswerUnoffered, nil, "station %016x got a refusal of report %d", eui, id)
 		return
 	}
 	a.refusals.Add(1)
 	if !was.is(reportRefused) {
+		a.noteAnswer(eventRefused, times.offered, was.origin, eui, id)
 		a.refused.Add(1)
 	}
+}
+
+func (a *Auditor) noteAnswer(kind eventKind, at instant, origin Origin, eui, id uint64) {
+	number := a.stations.find(eui).number
+	a.note(&event{kind: kind, at: at, origin: origin, numbers: [mostNumbers]uint64{number, id}}, number)
 }

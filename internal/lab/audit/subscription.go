@@ -11,10 +11,9 @@ import (
 // offset may be sent to it twice, and none may be passed over unless it is
 // listed as in doubt.
 type Subscription struct {
-	auditor *Auditor
-	name    string
-	mu      sync.Mutex
-	shards  map[shardEra]*subscribedShard
+	consumer
+	mu     sync.Mutex
+	shards map[shardEra]*subscribedShard
 }
 
 // shardEra is a stretch of a feed whose offsets are consecutive.
@@ -40,7 +39,7 @@ func (a *Auditor) Subscription(name string) *Subscription {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.subscriptions[name] == nil {
-		a.subscriptions[name] = &Subscription{auditor: a, name: name, shards: map[shardEra]*subscribedShard{}}
+		a.subscriptions[name] = &Subscription{consumer: consumer{auditor: a, name: "subscription " + name}, shards: map[shardEra]*subscribedShard{}}
 	}
 	return a.subscriptions[name]
 }
@@ -51,7 +50,7 @@ func (s *Subscription) cover(shard uint32, from, to uint64) *subscribedShard {
 	if s.shards[key] == nil {
 		for other := range s.shards {
 			if other.shard == shard && !s.auditor.lossAccepted.Load() {
-				s.auditor.findings.add(OffsetSkipped, "subscription %s went from era %d to %d in shard %d", s.name, other.era, key.era, shard)
+				s.auditor.findings.add(OffsetSkipped, nil, "%s went from era %d to %d in shard %d", s.name, other.era, key.era, shard)
 			}
 		}
 		s.shards[key] = &subscribedShard{offsets: column[fate]{}, from: from, to: to}
@@ -65,14 +64,14 @@ func (s *Subscription) cover(shard uint32, from, to uint64) *subscribedShard {
 // in place of one lost on the way.
 func (s *Subscription) Readings(at time.Time, batch *api.ReadingBatch) {
 	s.InDoubt(batch.InDoubt)
-	s.auditor.enterReadings(at, batch)
+	s.auditor.enterReadings(at, s.source(batch.Shard), batch)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cover(batch.Shard, batch.NextOffset, batch.NextOffset)
 	for _, r := range batch.Readings {
 		f := s.cover(batch.Shard, r.Offset, r.Offset+1).offsets.at(r.Offset)
 		if *f&fateSent != 0 {
-			s.auditor.findings.add(Duplicate, "subscription %s was sent shard %d offset %d twice", s.name, batch.Shard, r.Offset)
+			s.auditor.findings.add(Duplicate, about(readingAt(batch.Shard, r.Offset)), "%s was sent shard %d offset %d twice", s.where(batch.Shard), batch.Shard, r.Offset)
 		}
 		*f |= fateSent
 	}
@@ -97,7 +96,7 @@ func (s *Subscription) finish() {
 	for key, c := range s.shards {
 		for offset := c.from; offset < c.to; offset++ {
 			if *c.offsets.at(offset) == 0 {
-				s.auditor.findings.add(OffsetSkipped, "subscription %s passed shard %d offset %d, neither sent nor in doubt", s.name, key.shard, offset)
+				s.auditor.findings.add(OffsetSkipped, about(readingAt(key.shard, offset)), "%s passed shard %d offset %d, neither sent nor in doubt", s.name, key.shard, offset)
 			}
 		}
 	}
@@ -109,11 +108,11 @@ func (a *Auditor) Replayed(at time.Time, span *api.Span, batches []*api.ReadingB
 	r.Resume(span.Shard, span.From)
 	for _, batch := range batches {
 		if !batch.Replay {
-			a.findings.add(Mislabelled, "a replay of shard %d before offset %d is not labelled so", batch.Shard, batch.NextOffset)
+			a.findings.add(Mislabelled, nil, "a replay of shard %d before offset %d is not labelled so", batch.Shard, batch.NextOffset)
 		}
 		r.Readings(at, batch)
 	}
 	if end := r.next[span.Shard]; end != span.To {
-		a.findings.add(OffsetSkipped, "a replay of shard %d up to offset %d ended at %d", span.Shard, span.To, end)
+		a.findings.add(OffsetSkipped, about(readingAt(span.Shard, end)), "a replay of shard %d up to offset %d ended at %d", span.Shard, span.To, end)
 	}
 }

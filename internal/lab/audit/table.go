@@ -30,6 +30,13 @@ func (t *stationTable) find(eui uint64) *station {
 	return s
 }
 
+// list returns the stations by their numbers.
+func (t *stationTable) list() []*station {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.all
+}
+
 func (t *stationTable) findOrAdd(eui uint64) *station {
 	if s := t.find(eui); s != nil {
 		return s
@@ -38,7 +45,7 @@ func (t *stationTable) findOrAdd(eui uint64) *station {
 	defer t.mu.Unlock()
 	s := t.find(eui)
 	if s == nil {
-		s = &station{eui: eui, next: t.chain(eui).Load(), pages: map[uint64]*page{}}
+		s = &station{eui: eui, number: uint64(len(t.all)), next: t.chain(eui).Load(), pages: map[uint64]*page{}}
 		t.chain(eui).Store(s)
 		t.all = append(t.all, s)
 	}

@@ -13,30 +13,39 @@ type VerdictReader struct{ cursors }
 // VerdictReader starts the record of such a consumer. Keep it across
 // reconnections.
 func (a *Auditor) VerdictReader(name string) *VerdictReader {
-	return &VerdictReader{cursors{auditor: a, name: "verdict reader " + name, next: map[uint32]uint64{}}}
+	return &VerdictReader{cursors{consumer: consumer{auditor: a, name: "verdict reader " + name}, feed: aboutVerdict, next: map[uint32]uint64{}}}
 }
 
 // Verdicts records a batch that the consumer got.
 func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 	advance(&r.cursors, batch.Shard, batch.Verdicts, batch.NextOffset, OffsetRepeated)
-	a := r.auditor
+	a, source := r.auditor, r.source(batch.Shard)
 	feed := a.verdicts.lock(batch.Shard)
 	defer feed.mu.Unlock()
 	for _, v := range batch.Verdicts {
 		frame := sum(v.Report.GetFrame())
 		fresh, changed := feed.enter(v.Offset, mix(v.Station, v.Report.GetId(), frame, uint64(v.Outcome)<<8|uint64(v.Reason), v.DevEui+uint64(v.Fcnt)))
 		if changed {
-			a.findings.add(OffsetChanged, "verdict offset %d of shard %d now holds station %016x report %d", v.Offset, batch.Shard, v.Station, v.Report.GetId())
+			a.findings.add(OffsetChanged, about(subject{aboutVerdict, uint64(batch.Shard), v.Offset}), "verdict offset %d of shard %d now holds station %016x report %d", v.Offset, batch.Shard, v.Station, v.Report.GetId())
 		}
-		if fresh && !a.byAgent(v.Station) {
-			a.judgeVerdict(a.instant(at), batch.Shard, v, frame)
+		if !fresh {
+			continue
 		}
+		e := event{kind: eventVerdict, at: a.instant(at), numbers: [mostNumbers]uint64{
+			source, uint64(batch.Shard), v.Offset, a.stations.findOrAdd(v.Station).number, v.Report.GetId(), uint64(v.Outcome), uint64(v.Reason),
+		}}
+		if !a.byAgent(v.Station) {
+			e.origin = a.judgeVerdict(e.at, batch.Shard, v, frame)
+		}
+		a.note(&e, uint64(batch.Shard))
 	}
 }
 
-func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame uint64) {
+// judgeVerdict returns the transmission that the report is a copy of.
+func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame uint64) Origin {
 	flag := func(kind Kind, why string) {
-		a.findings.add(kind, "station %016x report %d, %v %v for meter %016x counter %d, at shard %d offset %d: %s; time %d, frame %x, rebuilt %x",
+		a.findings.add(kind, append(a.sentWith(v.DevEui, v.Fcnt), reportOf(v.Station, v.Report.GetId())),
+			"station %016x report %d, %v %v for meter %016x counter %d, at shard %d offset %d: %s; time %d, frame %x, rebuilt %x",
 			v.Station, v.Report.GetId(), v.Outcome, v.Reason, v.DevEui, v.Fcnt, shard, v.Offset, why, v.TimeUnixMs, v.Report.GetFrame(), v.RebuiltFrame)
 	}
 	belongs := v.Outcome == api.Outcome_OUTCOME_CLEAN || v.Outcome == api.Outcome_OUTCOME_RECOVERED
@@ -45,7 +54,7 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		if a.config.Audited == nil || belongs && a.audits(v.DevEui) {
 			flag(AnswerUnoffered, "no such report was offered")
 		}
-		return
+		return Noise
 	}
 	a.verdictCount.Add(1)
 	if was.is(reportAcked) && !was.is(reportResolved) {
@@ -64,7 +73,7 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		if namesMeter {
 			flag(VerdictWrongMeter, "the report was noise")
 		}
-		return
+		return Noise
 	}
 
 	var sent truth
@@ -83,7 +92,7 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		flag(Mislabelled, "the meter never began counting again")
 	case namesMeter && !sent.bears(v.DevEui, v.Session, v.Fcnt):
 		flag(VerdictWrongMeter, "the report was of "+sent.String())
-	case len(v.RebuiltFrame) > 0 && sum(v.RebuiltFrame) != sent.frame:
+	case len(v.RebuiltFrame) > 0 && !a.wasSentAs(was.origin, v.RebuiltFrame):
 		flag(FrameChanged, "the rebuilt frame is not the one that was sent")
 	case v.Outcome == api.Outcome_OUTCOME_CLEAN && !was.is(reportIntact):
 		flag(Mislabelled, "the report was a damaged copy of "+sent.String())
@@ -93,4 +102,5 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 	case gaveUp && !was.clean() && !was.is(reportBadCRC) && now.since(sent.firstOffer) < Hold:
 		flag(GaveUpEarly, fmt.Sprintf("%v after the first copy of %s", now.since(sent.firstOffer), sent.String()))
 	}
+	return was.origin
 }

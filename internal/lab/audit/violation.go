@@ -54,19 +54,36 @@ type Violation struct {
 	Kind     Kind     `json:"kind"`
 	Count    int64    `json:"count"`
 	Examples []string `json:"examples"`
+	// Evidence has, for each example, all that happened to the transmissions, reports and offsets that it concerns. Only Finish gives it.
+	Evidence [][]string `json:"-"`
 	// Spells says when, for ResolvedLate and DeliveredLate.
 	Spells []Spell `json:"spells,omitzero"`
+
+	findings []finding // one for each example
 }
 
-func (v Violation) Error() string {
-	lines := append([]string{fmt.Sprintf("%s: %d, such as", v.Kind, v.Count)}, v.Examples[:min(len(v.Examples), examplesInError)]...)
+// finding is what an example concerns.
+type finding struct{ subjects []subject }
+
+func (v Violation) Error() string { return v.describe(examplesInError) }
+
+func (v Violation) describe(examples int) string {
+	lines := []string{fmt.Sprintf("%s: %d, such as", v.Kind, v.Count)}
+	for i, example := range v.Examples[:min(len(v.Examples), examples)] {
+		lines = append(lines, example)
+		if i < len(v.Evidence) && (i == 0 || examples > examplesInError) {
+			for _, line := range v.Evidence[i] {
+				lines = append(lines, "\t"+line)
+			}
+		}
+	}
 	for _, s := range v.Spells {
 		lines = append(lines, "spell: "+s.String())
 	}
 	return strings.Join(lines, "\n\t")
 }
 
-// A stall can make millions of verdicts late, and an error is for people to read.
+// A stall can make millions of verdicts late, and an error is for people to read. It has only its first example's evidence.
 const maxExamples, examplesInError = 10_000, 5
 
 type findings struct {
@@ -74,7 +91,7 @@ type findings struct {
 	byKind map[Kind]Violation
 }
 
-func (f *findings) add(kind Kind, format string, args ...any) {
+func (f *findings) add(kind Kind, subjects []subject, format string, args ...any) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.byKind == nil {
@@ -84,7 +101,7 @@ func (f *findings) add(kind Kind, format string, args ...any) {
 	v.Kind = kind
 	v.Count++
 	if v.Count <= maxExamples {
-		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
+		v.Examples, v.findings = append(v.Examples, fmt.Sprintf(format, args...)), append(v.findings, finding{subjects})
 	}
 	f.byKind[kind] = v
 }

@@ -126,6 +126,7 @@ func (f *feeds) readings(options client.ReadOptions) readFunc {
 	reader := f.auditor.Reader(f.name)
 	reader.Filtered = options.Stations != nil
 	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
+		options.OnStream = reader.ServedBy
 		return f.client.ReadReadings(ctx, options, func(b *api.ReadingBatch) error {
 			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
 				inTurn(times, b.Readings, b.NextOffset, func(at time.Time, readings []*api.Reading, next uint64) {
@@ -141,6 +142,7 @@ func (f *feeds) verdicts(options client.ReadOptions) readFunc {
 	reader := f.auditor.VerdictReader(f.name)
 	reader.Filtered = options.Stations != nil
 	return func(ctx context.Context, options client.ReadOptions, handle func(batch) error) error {
+		options.OnStream = reader.ServedBy
 		return f.client.ReadVerdicts(ctx, options, func(b *api.VerdictBatch) error {
 			return handle(batch{b.Shard, b.NextOffset, b.EndOffset, func(times *timetable) {
 				inTurn(times, b.Verdicts, b.NextOffset, func(at time.Time, verdicts []*api.Verdict, next uint64) {

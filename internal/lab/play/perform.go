@@ -69,6 +69,9 @@ func (r *run) play(ctx context.Context) error {
 		return r.drain(ctx, stations, bothFeeds)
 	})
 	if err := group.Wait(); err != nil {
+		if r.Auditor.Progress().Err() != nil { // a broken promise may be why the run ended, and needs its evidence
+			return errors.Join(err, r.Auditor.Finish().Err())
+		}
 		return err
 	}
 

@@ -100,7 +100,10 @@ func (s *stations) recording(eui uint64, options client.StationOptions) client.S
 		s.countRefusals(r.Reason.String(), len(r.Ids), r.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED)
 	}
 	connected := false
-	options.OnConnection = func(_ string, err error) {
+	options.OnConnection = func(server string, err error) {
+		if err == nil {
+			s.Connected(time.Now(), eui, server)
+		}
 		if err == nil && connected {
 			s.reconnects.Add(1)
 		}

@@ -318,6 +318,9 @@ func (c *cluster) describe() (text string) {
 		text = b.String()
 	}()
 	fmt.Fprintf(&b, "owed: %+v\n", c.history.Pending())
+	if c.ctx.Err() == nil { // so the audit has yet to speak
+		fmt.Fprintf(&b, "counting what is owed as lost, the audit finds: %v\n", c.history.Finish().Err())
+	}
 	if *trace { // with one seed, these are the run's tasks
 		_ = pprof.Lookup("goroutine").WriteTo(&b, 1) // a Builder never fails
 	}

@@ -29,7 +29,7 @@ func (c *cluster) newConsumer(name string) *consumer {
 	for shard := range uint32(c.shards) {
 		reader.Resume(shard, 0)
 		c.clients.Go(func() {
-			c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, func(stream *call) error {
+			c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, reader.ServedBy, func(stream *call) error {
 				var batch api.ReadingBatch
 				err := stream.RecvMsg(&batch)
 				if err == nil {
@@ -64,7 +64,7 @@ func (c *cluster) readVerdicts() {
 		reader.Resume(shard, 0)
 		cursor := new(uint64)
 		c.clients.Go(func() {
-			c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), func(stream *call) error {
+			c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), reader.ServedBy, func(stream *call) error {
 				var batch api.VerdictBatch
 				err := stream.RecvMsg(&batch)
 				if err == nil {
@@ -78,12 +78,13 @@ func (c *cluster) readVerdicts() {
 }
 
 // follow reads one feed from whichever of its holders serves it. take must move the cursor.
-func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, take func(*call) error) {
+func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, servedBy func(uint32, string), take func(*call) error) {
 	for turn, expired := c.IntN(3), 0; loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
 		if *stalled {
 			continue
 		}
 		holders := c.topology().Shards[shard].Nodes
+		servedBy(shard, nodeName(holders[turn%len(holders)]))
 		err := c.readFrom(holders[turn%len(holders)], method, &api.Cursor{Shard: shard, Offset: *cursor}, func(stream *call) (bool, error) {
 			return !*stalled, take(stream)
 		})
@@ -125,6 +126,7 @@ func (c *cluster) stream(node uint32, method string, request api.Message, silenc
 func (c *cluster) readAfresh(node, shard uint32, from, to uint64) {
 	reader := c.history.Reader("afresh")
 	reader.Resume(shard, from)
+	reader.ServedBy(shard, nodeName(node))
 	for began := c.Now(); from < to; loop.Sleep(c.ctx, c.clients, 200*ms) {
 		err := c.readFrom(node, api.Feed_ReadReadings_FullMethodName, &api.Cursor{Shard: shard, Offset: from}, func(stream *call) (bool, error) {
 			var batch api.ReadingBatch

@@ -54,6 +54,8 @@ type life struct {
 	handlers  map[string]func(*call) error
 }
 
+func nodeName(id uint32) string { return fmt.Sprint("node ", id) }
+
 func address(id uint32) string { return fmt.Sprintf("node%d.invalid:7400", id) }
 
 func (c *cluster) newMachine() *machine {

@@ -47,6 +47,7 @@ func (s *station) run(ctx context.Context) {
 		s.node = servers[s.c.IntN(len(servers))]
 		if stream, err := (channel{s.host, s.node, pki.StationIdentity(s.eui)}).open(ctx, api.Station_Offer_FullMethodName); err == nil {
 			s.stream = stream
+			s.c.history.Connected(s.Wall(), s.eui, nodeName(s.node))
 			s.use(stream)
 			_ = stream.Close()
 		}

@@ -53,6 +53,7 @@ func (c *cluster) hold(s *subscriber, shard uint32) {
 			request.Take, request.Resume = nil, []*api.Cursor{{Shard: shard, Offset: s.cursors[shard]}}
 		}
 		holders := c.topology().Shards[shard].Nodes
+		c.history.Subscription(s.name).ServedBy(shard, nodeName(holders[turn%len(holders)]))
 		err := c.stream(holders[turn%len(holders)], api.Feed_Subscribe_FullMethodName, request, timing.Execute, func(stream *call) (bool, error) {
 			var batch api.ReadingBatch
 			if err := stream.RecvMsg(&batch); err != nil {
