@@ -1,0 +1,34 @@
+package frame
+
+import (
+	"bytes"
+	"encoding/hex"
+)
+
+// Fingerprint tells keys apart, and does not reveal them. It is the first three bytes of
+// the key's AES encryption of sixteen bytes of 0x01, which is no block of any key stream.
+// The more usual block of zeros would show part of CMAC's subkey, in the meters whose two
+// session keys are equal. Readings store fingerprints, so the definition is frozen.
+type Fingerprint [3]byte
+
+func (f Fingerprint) String() string { return hex.EncodeToString(f[:]) }
+
+var fingerprintBlock = block(bytes.Repeat([]byte{1}, len(block{})))
+
+// Fingerprint returns the key's fingerprint.
+func (k *Key) Fingerprint() Fingerprint { return (&KeyStream{cipher: k.cipher()}).Fingerprint() }
+
+// Fingerprint returns that of the stream's key, for the price of one more block.
+func (k *KeyStream) Fingerprint() Fingerprint {
+	k.cipher.Encrypt(k.scratch[:], fingerprintBlock[:])
+	return Fingerprint(k.scratch[:])
+}
+
+// SplitPHYPayload returns the uplink in a standard frame whose whole counter is fcnt. It checks
+// no MIC and decrypts nothing: the result points into phy, and its Payload is the ciphertext.
+func SplitPHYPayload(phy []byte, fcnt uint32) (u Uplink, ok bool) {
+	if !isDataUplink(phy) {
+		return Uplink{FCnt: fcnt}, false
+	}
+	return parseMessage(phy[:len(phy)-micLen], fcnt), true
+}
