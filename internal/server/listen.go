@@ -92,7 +92,7 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 			return err
 		}
 		if err := checkRelease(s.topology(), id.NodeID(), state.NegotiatedProtocol); err != nil {
-			s.tooOld.Do(func() { s.Logger.Warn(err.Error()) })
+			s.tooOld.note(s.Logger, err)
 			return err
 		}
 		if err := s.node.Load().ServePeer(id.NodeID(), state.NegotiatedProtocol, conn); err != nil {

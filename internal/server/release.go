@@ -2,6 +2,11 @@ package server
 
 import (
 	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -27,4 +32,32 @@ func checkRelease(top *api.Topology, peer uint32, negotiated string) error {
 		return fmt.Errorf("node %d runs a release that is too old for this cluster's formats, and is refused until it is upgraded", peer)
 	}
 	return nil
+}
+
+// refusals remembers the peers that checkRelease has lately refused, which go on dialling while they run.
+type refusals struct {
+	mu   sync.Mutex
+	last map[string]time.Time // by reason
+}
+
+const refusalLasts = 10 * time.Second
+
+// note logs a refusal, unless it repeats one.
+func (r *refusals) note(log *slog.Logger, reason error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.last == nil {
+		r.last = map[string]time.Time{}
+	}
+	if time.Since(r.last[reason.Error()]) > refusalLasts {
+		log.Warn(reason.Error())
+	}
+	r.last[reason.Error()] = time.Now()
+}
+
+func (r *refusals) alerts() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.last, func(_ string, at time.Time) bool { return time.Since(at) > refusalLasts })
+	return slices.Sorted(maps.Keys(r.last))
 }

@@ -16,7 +16,7 @@ import (
 // Describe implements node.Network.
 func (s *server) Describe(status *api.NodeStatus) {
 	status.CertificateExpiresUnix = s.Credential.Certificate().NotAfter.Unix()
-	status.Alerts = append(status.Alerts, s.renewalAlerts()...)
+	status.Alerts = slices.Concat(status.Alerts, s.renewalAlerts(), s.tooOld.alerts())
 }
 
 func (s *server) renewalAlerts() []string {

@@ -10,9 +10,6 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -37,9 +34,8 @@ type Config struct {
 type server struct {
 	Config
 	*peers
-	gate *gate
-	// tooOld spaces out the complaints of a peer that keeps dialling.
-	tooOld rate.Sometimes
+	gate   *gate
+	tooOld refusals
 	// node is nil until it is open.
 	node atomic.Pointer[node.Node]
 }
@@ -50,7 +46,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if id == 0 {
 		return fmt.Errorf("the credential is for %s, and serving needs a node's", cfg.Credential.Identity())
 	}
-	s := &server{Config: cfg, tooOld: rate.Sometimes{Interval: time.Minute}}
+	s := &server{Config: cfg}
 	s.Logger = cfg.Logger.With("node", id)
 	stopHTTP, err := s.serveHTTP()
 	if err != nil {

@@ -76,7 +76,7 @@ func (r *rig) goBackTooLate() {
 	n.start()
 	r.await("the status names the node that is too old", patience, func() bool {
 		said, _ := r.reweave("status")
-		return strings.Contains(said, fmt.Sprintf("node %d is too old", n.id))
+		return strings.Contains(said, fmt.Sprintf("node %d runs a release that is too old", n.id))
 	})
 	time.Sleep(audit.Lag)
 	n.stop() // which fails the test if it has crashed

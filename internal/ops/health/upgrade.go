@@ -6,25 +6,20 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
-// upgradeProblems tells of an upgrade that has begun and is not final, and of nodes that a final one has left behind.
+// upgradeProblems tells of an upgrade that has begun and is not final.
 func upgradeProblems(r Report) []Problem {
 	var newest uint32
 	for _, n := range r.Nodes {
 		newest = max(newest, n.Level)
 	}
+	if newest <= r.Level {
+		return nil
+	}
 	var left []uint32
 	for _, n := range r.Nodes {
-		if n.Error == "" && n.Level < max(newest, r.Level) {
+		if n.Error == "" && n.Level < newest {
 			left = append(left, n.ID)
 		}
-	}
-	if newest <= r.Level {
-		if len(left) == 0 {
-			return nil
-		}
-		return []Problem{{State: Degraded, Risk: Safe, Data: "No data is lost: the other nodes hold it. Another failure may stop service.",
-			What: fmt.Sprintf("The release on %s is too old for the cluster's formats, of level %d, so the other nodes refuse it.", nameNumbers("node", left), r.Level),
-			Do:   "Install the newer release there, and restart it."}}
 	}
 	p := Problem{State: Degraded, Upgrade: true, Risk: AtRisk, Details: topology.AwaitingFinal,
 		Data: "The faults above remain until the upgrade is final. Until then any node can go back to the earlier release with its data.",

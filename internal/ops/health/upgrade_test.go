@@ -20,7 +20,6 @@ func TestStatusFollowsAnUpgrade(t *testing.T) {
 		{topology.LastLevel, [3]uint32{last, this, last}, Degraded, Healthy, topology.AwaitingFinal[0]},
 		{topology.LastLevel, [3]uint32{this, this, this}, Degraded, Healthy, "reweave cluster finalize"},
 		{this, [3]uint32{this, this, this}, Healthy, Healthy, "healthy"},
-		{this, [3]uint32{this, last, this}, Degraded, Degraded, "on node 2 is too old"},
 	} {
 		s := sound()
 		s.Topology.Level = c.cluster
