@@ -2,7 +2,7 @@ package api
 
 import (
 	"fmt"
-	"slices"
+	"math/bits"
 	"sync"
 
 	"google.golang.org/grpc/mem"
@@ -73,17 +73,23 @@ func hasMoreFields(data []byte, limit int) bool {
 
 // bufferPool lends memory that is about to be overwritten whole. gRPC's own
 // pool clears it first, a megabyte at a time for any message over 32 KiB.
-type bufferPool struct{ free sync.Pool }
+// Each buffer's size is a power of two, so that a small message never holds on to a large one.
+type bufferPool struct{ free [bits.UintSize]sync.Pool }
 
 var buffers bufferPool
 
+func sizeClass(size int) int { return bits.Len(uint(max(size, 1) - 1)) }
+
+// EncodedBytes returns the most memory that Codec takes for a message.
+func EncodedBytes(m Message) int { return 1 << sizeClass(m.SizeVT()) }
+
 func (p *bufferPool) Get(size int) *[]byte {
-	buf, ok := p.free.Get().(*[]byte)
+	buf, ok := p.free[sizeClass(size)].Get().(*[]byte)
 	if !ok {
-		buf = new([]byte)
+		buf = new(make([]byte, 1<<sizeClass(size)))
 	}
-	*buf = slices.Grow((*buf)[:0], size)[:size]
+	*buf = (*buf)[:size]
 	return buf
 }
 
-func (p *bufferPool) Put(buf *[]byte) { p.free.Put(buf) }
+func (p *bufferPool) Put(buf *[]byte) { p.free[sizeClass(cap(*buf))].Put(buf) }

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
@@ -114,6 +115,22 @@ func (g *gate) watch(w watched, cert *x509.Certificate) {
 	defer g.mu.Unlock()
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
 	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() })}
+}
+
+// hangUp cuts off a consumer for whom too much waits.
+func (s *server) hangUp(call context.Context) {
+	caller, ok := peer.FromContext(call)
+	if !ok {
+		return
+	}
+	s.gate.mu.Lock()
+	defer s.gate.mu.Unlock()
+	for conn := range s.gate.open {
+		if conn.RemoteAddr() == caller.Addr && conn.Close() == nil {
+			id, _, _ := pki.Caller(call)
+			s.Logger.Warn("closed the connection of a consumer that had stopped reading, to free memory", "holder", id.String(), "from", caller.Addr.String())
+		}
+	}
 }
 
 // sweep closes the connections that the topology now bars, or all of them.

@@ -69,6 +69,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer listener.Close()
 	s.gate, s.peers = newGate(n.Topology), newPeers(cfg.Credential, n.Topology, listener.Addr())
+	n.HangUp = s.hangUp
 	if kept, err := marks.Open(marks.Path(marks.Dir, n.Cluster, id)); err != nil {
 		s.Logger.Warn("cannot keep marks in memory: after a restart this node will count as on an old disk", "error", err)
 	} else {

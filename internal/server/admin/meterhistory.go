@@ -147,11 +147,11 @@ func (p PeerService) searchVerdicts(ctx context.Context, s *hosted.Shard, q feed
 // keptFrom returns the time of a feed's oldest records, or 0 unless it has deleted some.
 // It takes the latest in a block, since a station's backlog bears earlier times.
 func keptFrom(f *feed.Feed, timeOf func(record []byte) int64) (unixMs int64) {
-	oldest, err := f.Oldest()
-	if err != nil || oldest == 0 {
+	oldest, err := f.Numbered().Oldest()
+	if err != nil || oldest == f.Numbered().Forks().Offset(0) {
 		return 0
 	}
-	run, _ := f.NewReader().Read(oldest) // the search has met any error
+	run, _ := f.Numbered().NewReader().Read(oldest) // the search has met any error
 	for _, record := range run.All() {
 		unixMs = max(unixMs, timeOf(record))
 	}

@@ -19,13 +19,14 @@ const batchBytes, batchRuns = 32 << 10, 32
 
 // gRPC takes 64 KB from a stream, or one larger message, and then has it wait for the connection's
 // writer. On an overloaded node that is a wait for a core, behind all the reports, and small batches
-// would fall ever further behind. So for largeFor after a send that took heldUp, they are large.
+// would fall ever further behind. So for largeFor after a send that took heldUp, they are large,
+// while the node has ample memory for them.
 const (
-	largeBatchBytes  = 512 << 10
+	largeBatchBytes  = 448 << 10 // with its last run, it fits a buffer of 512 KB
 	heldUp, largeFor = 10 * time.Millisecond, 5 * time.Second
 )
 
-// Streams that have over farBehind records to read take turns, one for each core. If hundreds
+// Streams that have over farBehind records to read, or need the disk, take turns, one for each core. If hundreds
 // were ready to run, every heartbeat and report would wait for a time slice of each.
 const farBehind = 1 << 15
 
@@ -37,7 +38,9 @@ type batch struct {
 }
 
 // Streams share their memory for batches, which keeps it in the processor's cache.
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var smallBatches, largeBatches = sync.Pool{New: newBatch}, sync.Pool{New: newBatch}
+
+func newBatch() any { return new(batch) }
 
 func (b *batch) SizeVT() int { return len(b.records) + b.rest.SizeVT() }
 
@@ -51,13 +54,19 @@ func (b *batch) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
 // sendBatch sends the next records that lie before limit. If there are none,
 // it sends a batch only if one is due, or the offset has jumped.
 func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bool, err error) {
+	out.takeTurn()
+	defer out.turn.Release()
 	jumped, err := f.crossFork()
 	if err != nil {
 		return false, err
 	}
+	batches, size := &smallBatches, batchBytes
+	if f.server.now() < f.largeUntil && f.server.sending.ample() {
+		batches, size = &largeBatches, largeBatchBytes
+	}
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	if err := f.fill(b, limit); err != nil {
+	if err := f.fill(b, size, limit); err != nil {
 		return false, err
 	}
 	if len(b.records) == 0 && !due && !jumped {
@@ -77,24 +86,22 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Replay: f.replay, Types: types}
 	}
 	began := f.server.now()
-	err = out.send(b)
+	err = out.send(b, cap(b.records))
 	if now := f.server.now(); now-began >= heldUp {
 		f.largeUntil = now + largeFor
 	}
 	return true, err
 }
 
-// fill gives a batch the next records that lie before limit.
-func (f *follower) fill(b *batch, limit uint64) error {
-	if f.feed.End() > f.offset+farBehind {
+// fill gives a batch about so many bytes of the next records that lie before limit.
+func (f *follower) fill(b *batch, size int, limit uint64) error {
+	if f.feed.End() > f.offset+farBehind || !f.feed.InMemory(f.offset) {
 		loop.Await(f.server.cfg.Process, f.server.catchingUp)
 		defer f.server.catchingUp.Release()
 	}
+	f.resume()
+	defer f.pause()
 	b.records = b.records[:0]
-	size := batchBytes
-	if f.server.now() < f.largeUntil {
-		size = largeBatchBytes
-	}
 	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
 		run, err := f.take(limit)
 		if err != nil || run.First >= run.End {

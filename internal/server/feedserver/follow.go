@@ -27,6 +27,7 @@ type follower struct {
 	number   int
 	feed     feed.Numbered
 	reader   feed.NumberedReader
+	window   holding // what the reader has between batches
 	offset   uint64
 	atOldest bool // and the client has not been told which offset that is
 	stations *stationSet
@@ -52,13 +53,27 @@ func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {
 		f.feed = r.Verdicts
 	}
 	f.reader = f.feed.NewReader()
+	f.window.evict = f.reader.Shrink
 	return f, nil
 }
+
+// pause lets the node take the reader's memory, until resume.
+func (f *follower) pause() {
+	if bytes := f.reader.Pause(); bytes > 0 {
+		f.server.windows.hold(&f.window, bytes)
+	}
+}
+
+// resume must also end a follower's use.
+func (f *follower) resume() { f.server.windows.release(&f.window) }
 
 // seek moves to an offset. One past this replica's end may only be early, so
 // the leader is asked: waiting for a wrong one would skip records in silence.
 func (f *follower) seek(ctx context.Context, offset uint64) error {
 	f.offset = offset
+	if f.feed.Expired(offset) {
+		return f.notKept()
+	}
 	if offset <= f.feed.End() {
 		return nil
 	}
@@ -74,6 +89,10 @@ func (f *follower) seek(ctx context.Context, offset uint64) error {
 		return status.Errorf(codes.OutOfRange, "offset %d is past the end of shard %d, %d", offset, f.number, end)
 	}
 	return nil
+}
+
+func (f *follower) notKept() error {
+	return status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number)
 }
 
 func (f *follower) seekOldest() (err error) {
@@ -124,7 +143,7 @@ func (f *follower) take(limit uint64) (feed.Run, error) {
 		return f.take(limit)
 	}
 	if errors.Is(err, feed.ErrExpired) {
-		return run, cmp.Or(f.checkComplete(), status.Errorf(codes.OutOfRange, "offset %d of shard %d is no longer kept", f.offset, f.number))
+		return run, cmp.Or(f.checkComplete(), f.notKept())
 	}
 	if err != nil {
 		return run, status.Error(codes.Unavailable, err.Error())

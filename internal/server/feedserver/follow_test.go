@@ -92,7 +92,7 @@ func TestABatchNeverGivesAShortEnd(t *testing.T) {
 		t.Fatal(err)
 	}
 	var sent endsSent
-	out := &sharedStream{ServerStream: &sent}
+	out := s.share(&sent)
 	f.offset = 7 // read from a replica that is a moment ahead of this one
 	if _, err := f.sendBatch(out, math.MaxUint64, true); err != nil || sent.ends[0] != 7 {
 		t.Errorf("a replica that is behind the cursor gave ends %v, and %v", sent.ends, err)
@@ -129,7 +129,7 @@ func TestAStreamKeepsUpThoughEachSendWaits(t *testing.T) {
 	}})
 	process.Go(func() {
 		f, err := s.newFollower(0, true)
-		for out := (&sharedStream{ServerStream: starvedStream{process: process}}); err == nil && f.offset < records.End(); {
+		for out := s.share(starvedStream{process: process}); err == nil && f.offset < records.End(); {
 			_, err = f.sendBatch(out, math.MaxUint64, false)
 		}
 		if err != nil {
@@ -170,7 +170,7 @@ func TestStreamsThatAreFarBehindTakeTurns(t *testing.T) {
 			process.Go(func() {
 				f, _ := s.newFollower(0, true)
 				f.offset = offset
-				if err := f.fill(new(batch), math.MaxUint64); err != nil {
+				if err := f.fill(new(batch), batchBytes, math.MaxUint64); err != nil {
 					t.Error(err)
 				}
 				done++

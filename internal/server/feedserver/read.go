@@ -3,7 +3,6 @@ package feedserver
 import (
 	"context"
 	"math"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -43,7 +42,7 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	for _, number := range request.ShardsFromNewest {
 		starts.add(number, func(ctx context.Context, f *follower) error { return f.seek(ctx, f.feed.End()) })
 	}
-	out := &sharedStream{ServerStream: stream}
+	out := s.share(stream)
 	return starts.run(stream.Context(), s, verdicts, func(ctx context.Context, f *follower) error {
 		f.stations, f.repeatsOnly, f.withTypes = stations, request.ConfirmedRepeatsOnly, request.WithTypes
 		return f.pump(ctx, noLimit, out)
@@ -60,11 +59,15 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 	if err != nil {
 		return err
 	}
+	defer f.resume()
 	if err := f.seek(ctx, span.To); err != nil {
 		return err
 	}
-	out := &sharedStream{ServerStream: stream}
-	for f.offset, f.replay = span.From, true; f.offset < span.To; {
+	if f.offset = span.From; span.From < span.To && f.feed.Expired(span.From) {
+		return f.notKept()
+	}
+	out := s.share(stream)
+	for f.replay = true; f.offset < span.To; {
 		sent, err := f.sendBatch(out, span.To, false)
 		if err == nil && !sent { // this replica is a moment behind
 			err = f.check()
@@ -107,6 +110,7 @@ func (t shardTasks) run(ctx context.Context, s *Server, verdicts bool, serve fun
 	tasks, ctx := loop.WithGroup(ctx, s.cfg.Process)
 	for _, task := range t {
 		tasks.Try(func() error {
+			defer followers[task.number].resume()
 			if err := task.start(ctx, followers[task.number]); err != nil {
 				return err
 			}
@@ -114,17 +118,4 @@ func (t shardTasks) run(ctx context.Context, s *Server, verdicts bool, serve fun
 		})
 	}
 	return tasks.Wait()
-}
-
-// sharedStream lets several goroutines send. api.Codec has copied a message by
-// the time that send returns.
-type sharedStream struct {
-	grpc.ServerStream
-	mu sync.Mutex
-}
-
-func (s *sharedStream) send(m api.Message) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.SendMsg(m)
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Topology func() *api.Topology
 	// Cores is how many the node has.
 	Cores int
+	// HangUp closes the connection that a call came on. By default it does nothing.
+	HangUp func(call context.Context)
 	// Replica returns this node's replica of a shard if it is fit to answer,
 	// and otherwise a gRPC status.
 	Replica func(shard uint32) (*Replica, error)
@@ -58,15 +60,19 @@ type Server struct {
 	api.UnimplementedFeedServer
 	cfg Config
 
-	beat, slowBeat beat
-	beats          int
-	catchingUp     loop.Lock
+	beat, slowBeat   beat
+	beats            int
+	catchingUp       loop.Lock
+	sending, windows budget
 }
 
 // New returns a server, whose streams move only on its beats.
 func New(cfg Config) *Server {
 	cfg.Process = cmp.Or(cfg.Process, loop.System)
-	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores))}
+	if cfg.HangUp == nil {
+		cfg.HangUp = func(context.Context) {}
+	}
+	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
 	s.beat.next.Store(new(make(chan struct{})))
 	s.slowBeat.next.Store(new(make(chan struct{})))
 	return s

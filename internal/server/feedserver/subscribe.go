@@ -24,7 +24,7 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 	if err := s.checkShardCount(len(r.Take) + len(r.Resume)); err != nil {
 		return err
 	}
-	sub := &subscription{name: r.Name, holder: r.Holder, stream: s.cfg.Process.Uint64() | 1, out: &sharedStream{ServerStream: stream}}
+	sub := &subscription{name: r.Name, holder: r.Holder, stream: s.cfg.Process.Uint64() | 1, out: s.share(stream)}
 	claims := shardTasks{}
 	for _, number := range r.Take {
 		claims.add(number, sub.claim(nil))
@@ -54,7 +54,9 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 			return err
 		}
 		f.offset = result.Sent
-		return s.out.send(&api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: result.End, InDoubt: inDoubt(f.number, result)})
+		s.out.takeTurn()
+		defer s.out.turn.Release()
+		return s.out.send(&api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: result.End, InDoubt: inDoubt(f.number, result)}, 0)
 	}
 }
 

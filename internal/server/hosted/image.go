@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/replica"
@@ -16,6 +17,7 @@ import (
 
 // shardImage is a shard at one entry. Saved or sent, it is the reading feed,
 // the verdict feed, the state, and then the feed of kept frames and the archive of tombstones, each if it has had any.
+// The ages of its records come last.
 // A checkpoint keeps the state's tables in a ledger.
 type shardImage struct {
 	service            *Shard
@@ -26,12 +28,13 @@ type shardImage struct {
 	keptState          shard.Kept
 	tombstones         *archive.Image
 	spilled            bool
+	ages               ages
 }
 
 // Capture implements replica.Machine.
 func (s *Shard) Capture() replica.Image {
 	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), s.state.Capture(), s.state.Needed(), s.kept.Capture(), s.state.Kept(),
-		s.tombstones.Capture(), s.state.HasSpilled()}
+		s.tombstones.Capture(), s.state.HasSpilled(), slices.Clone(s.ages)}
 }
 
 // inOrder runs steps until one fails.
@@ -64,19 +67,22 @@ func (im *shardImage) Save(w io.Writer) error {
 		func() error { return im.verdicts.Save(w) },
 		func() error { return im.state.Save(w, im.service.tables) },
 		onlyIf(im.hasKept, func() error { return im.kept.Save(w) }),
-		onlyIf(im.hasSpilled, func() error { return im.tombstones.Save(w) }))
+		onlyIf(im.hasSpilled, func() error { return im.tombstones.Save(w) }),
+		func() error { return im.ages.write(w) })
 }
 
 // Load implements replica.Machine.
 func (s *Shard) Load(r io.Reader) error {
 	s.appliedAt = s.env.Process.Now()
 	defer s.renumber()
+	defer s.noteAges()
 	return inOrder(
 		func() error { return s.Readings.Load(r) },
 		func() error { return s.Verdicts.Load(r) },
 		func() error { return s.state.Load(r, s.tables) },
 		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
 		onlyIf(s.state.HasSpilled, func() error { return s.tombstones.Load(r) }),
+		func() error { return s.ages.read(r) },
 		s.removeLeftovers)
 }
 
@@ -125,7 +131,8 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 		onlyIf(im.hasKept, func() error {
 			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
 		}),
-		onlyIf(im.hasSpilled, func() error { return im.tombstones.Send(w, h.Spills) }))
+		onlyIf(im.hasSpilled, func() error { return im.tombstones.Send(w, h.Spills) }),
+		func() error { return im.ages.write(w) })
 }
 
 // Receive implements replica.Machine.
@@ -139,6 +146,7 @@ func (s *Shard) Receive(r io.Reader) (func(), error) {
 
 func (s *Shard) receive(r io.Reader) (install func(), err error) {
 	var installReadings, installVerdicts func()
+	var ages ages
 	state, installKept, installTombstones := s.newState(), func() {}, func() {}
 	defer s.copier.Repay()
 	err = inOrder(
@@ -146,17 +154,19 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
 		func() error { return state.Read(r) },
 		onlyIf(state.HasKept, func() (err error) { installKept, err = s.kept.Receive(r); return err }),
-		onlyIf(state.HasSpilled, func() (err error) { installTombstones, err = s.tombstones.Receive(r); return err }))
+		onlyIf(state.HasSpilled, func() (err error) { installTombstones, err = s.tombstones.Receive(r); return err }),
+		func() error { return ages.read(r) })
 	if err != nil {
 		return nil, errors.Join(err, s.removeLeftovers())
 	}
 	return func() {
-		s.state, s.appliedAt = state, s.env.Process.Now()
+		s.state, s.appliedAt, s.ages = state, s.env.Process.Now(), ages
 		s.renumber()
 		installReadings()
 		installVerdicts()
 		installKept()
 		installTombstones()
+		s.noteAges()
 	}, nil
 }
 
@@ -175,7 +185,7 @@ func (im *shardImage) Release(saved bool) {
 func (s *Shard) Reset() error {
 	s.generation.Add(1)
 	s.mender.reset()
-	s.state, s.appliedAt = s.newState(), s.env.Process.Now()
+	s.state, s.appliedAt, s.ages = s.newState(), s.env.Process.Now(), nil
 	s.summary.Store(&summary{})
 	defer s.renumber()
 	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.tables.Reset(), s.tombstones.Reset())
@@ -189,7 +199,10 @@ func (s *Shard) Export(ctx context.Context, w *bufio.Writer) error {
 	noHistory, _ := binary.Append(nil, binary.LittleEndian, holding{ReadingsRoom: 1, VerdictsRoom: 1}) // its size is fixed
 	return inOrder(
 		func() error {
-			return s.Replica.Copy(ctx, func(im replica.Image) error { return im.Send(w, noHistory) })
+			return s.Replica.Copy(ctx, func(im replica.Image) error {
+				im.(*shardImage).ages = nil // an older release would refuse to restore them
+				return im.Send(w, noHistory)
+			})
 		},
 		w.Flush)
 }

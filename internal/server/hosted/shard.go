@@ -47,6 +47,7 @@ type Shard struct {
 	state     *shard.State
 	lessons   *historian.Queue // safe for concurrent use
 	appliedAt time.Duration
+	ages      ages
 	budget    *verify.Budget
 	reported  verify.Totals
 
@@ -99,6 +100,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.Verdicts.Publish()
 	s.kept.Publish()
 	s.appliedAt = s.env.Process.Now()
+	s.noteAges()
 	if s.term != nil {
 		s.term.applied(events)
 	}

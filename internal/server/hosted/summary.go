@@ -31,6 +31,9 @@ type summary struct {
 	prefixes  repair.Prefixes
 	kept      shard.Kept
 	droppedAt time.Duration // when its leader last had no room for a frame
+	deletable positions     // the history before these has passed its age
+	// clockUnsaved says that records would expire later if the shard were restarted now.
+	clockUnsaved bool
 }
 
 // importLingers outlasts the pauses of an import, and the settling of the tables after it.
@@ -71,6 +74,7 @@ func (s *Shard) summarize() {
 		env.importingUntil.Store(int64(now.at + importLingers))
 	}
 	s.summarizeKept(now)
+	s.expire(now)
 	s.summary.Store(now)
 	s.budget.SetRate(env.Process.Now(), rate)
 	totals := s.budget.Totals()

@@ -19,7 +19,7 @@ const diskEvery = 200 * time.Millisecond
 
 // Upkeep returns the tasks that must run beside a Set.
 func Upkeep(set *Set) (tasks []func(context.Context)) {
-	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, followConfirmations, mendFeeds, holdSpare, scrub, forgetRemoved} {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, windClocks, followConfirmations, mendFeeds, holdSpare, scrub, forgetRemoved} {
 		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
 	}
 	return tasks
@@ -153,9 +153,9 @@ func removeOrphanFeeds(set *Set) {
 func (s *Shard) trim() error {
 	env := s.env
 	readings, verdicts := env.disk.Load().HistoryRoom(env.HistoryBytes)
-	since, exhausted := env.Process.Wall().Add(-env.History), env.disk.Load().Exhausted
+	aged, exhausted := s.summary.Load().deletable, env.disk.Load().Exhausted
 	return errors.Join(
-		s.Readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Since: since, MaxBytes: env.shardsPart(readings), PastCheckpoint: exhausted}),
+		s.Readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Aged: aged.Readings, MaxBytes: env.shardsPart(readings), PastCheckpoint: exhausted}),
 		s.kept.Trim(feed.Retention{Needed: s.summary.Load().kept.First, PastCheckpoint: exhausted}),
-		s.Verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Since: since, MaxBytes: env.shardsPart(verdicts), PastCheckpoint: exhausted}))
+		s.Verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Aged: aged.Verdicts, MaxBytes: env.shardsPart(verdicts), PastCheckpoint: exhausted}))
 }

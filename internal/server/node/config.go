@@ -36,6 +36,8 @@ type Config struct {
 	Memory uint64
 	// MemoryUsed, if set, returns the bytes of that which are in use, without garbage.
 	MemoryUsed func() uint64
+	// HangUp, if set, closes the connection that a call came on.
+	HangUp func(call context.Context)
 	// Marks may be nil.
 	Marks replica.Marks
 

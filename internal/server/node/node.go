@@ -92,7 +92,7 @@ func (n *Node) Open() (err error) {
 		return err
 	}
 	n.metrics.WatchWaiting(n.replicas.WaitingBytes)
-	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Replica: n.replicas.Feeds, Cores: 2 * n.SearchWorkers})
+	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Replica: n.replicas.Feeds, Cores: 2 * n.SearchWorkers, HangUp: n.HangUp})
 	n.pulse = pulse.New(n.phases())
 
 	steered := steering.Node{

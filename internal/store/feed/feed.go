@@ -49,6 +49,8 @@ type Feed struct {
 	files files
 	end   atomic.Uint64 // open.end(), for readers that poll
 	forks atomic.Pointer[numbering.Forks]
+	// expired is the first offset that Expire has left in sight.
+	expired atomic.Uint64
 
 	// These belong to the appender, which writes past the open block's length
 	// with no lock. A lock would wait for each record's stores to reach memory.
@@ -259,6 +261,7 @@ func (f *Feed) Reset() error {
 	loop.Await(f.Process, f.replacing)
 	defer f.replacing.Release()
 	f.resets.Add(1)
+	f.Expire(0)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	closed := f.closed

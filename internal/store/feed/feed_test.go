@@ -8,7 +8,6 @@ import (
 	"os"
 	"runtime"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 )
@@ -98,7 +97,7 @@ func TestTrimmedOffsetIsAnErrorNotASkip(t *testing.T) {
 	defer f.Close()
 	fill(f, 3000)
 	checkpoint(t, f)
-	must(t, f.Trim(Retention{Needed: 2500, Since: time.Now().Add(-time.Hour), MaxBytes: math.MaxUint64}))
+	must(t, f.Trim(Retention{Needed: 2500, MaxBytes: math.MaxUint64}))
 	expect(t, f, 0, 3000)
 
 	must(t, f.Trim(Retention{Needed: 2500}))

@@ -74,11 +74,11 @@ func (d files) eachFile(number uint64, do func(path string) error) error {
 	return errors.Join(plain, packed)
 }
 
-// stat is info, and notes the size.
-func (d files) stat(start uint64) (vfs.Info, error) {
+// measure notes a segment's size.
+func (d files) measure(start uint64) error {
 	all, err := d.info(start)
 	d.sizes.set(start, uint64(all.Size))
-	return all, err
+	return err
 }
 
 // info describes a segment's files together.
@@ -121,7 +121,7 @@ func (d files) write(number uint64, blocks []block, pack bool) error {
 			err = d.dropPlain(start)
 		}
 	}
-	_, _ = d.stat(start) // a size only guides Trim, which looks again
+	_ = d.measure(start) // a size only guides Trim, which looks again
 	return err
 }
 

@@ -29,7 +29,22 @@ func (n Numbered) End() uint64 {
 // Oldest returns the first offset that is kept.
 func (n Numbered) Oldest() (uint64, error) {
 	oldest, err := n.feed.Oldest()
-	return n.Forks().Offset(oldest), err
+	return n.Forks().Offset(max(oldest, n.feed.expired.Load())), err
+}
+
+// Expired reports whether an offset has passed its age, though its file may still be there.
+func (n Numbered) Expired(offset uint64) bool {
+	position, known := n.Forks().Position(offset)
+	return known && position < n.feed.expired.Load()
+}
+
+// InMemory reports whether an offset can be read without the disk.
+func (n Numbered) InMemory(offset uint64) bool {
+	position, _ := n.Forks().Position(offset)
+	f := n.feed
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return position >= f.open.first() || len(f.tail) > 0 && position >= f.tail[0].first()
 }
 
 // NewReader returns a reader, for one goroutine.
@@ -37,14 +52,14 @@ func (n Numbered) NewReader() NumberedReader { return NumberedReader{n, n.feed.i
 
 // NumberedReader is a Reader of a Numbered feed.
 type NumberedReader struct {
-	feed   Numbered
-	reader *Reader
+	feed Numbered
+	*Reader
 }
 
 // Read is Reader.Read, but stops at a fork, and returns nothing for an offset that no record has.
 func (r NumberedReader) Read(offset uint64) (Run, error) {
 	position, _ := r.feed.Forks().Position(offset)
-	run, err := r.reader.Read(position)
+	run, err := r.Reader.Read(position)
 	forks := r.feed.Forks() // again, for a fork that came just before these records
 	if err != nil || forks.Offset(position) != offset {
 		return Run{First: offset, End: offset}, err

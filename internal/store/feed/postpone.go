@@ -11,7 +11,7 @@ import (
 // segments plain, and afterwards packs one of them for each new one that it completes.
 // Nothing depends on that: a segment that a restart or a sick disk leaves plain reads as well.
 
-// packWithin bounds how much later than its records a segment may be written, since its age goes by its files'.
+// packWithin bounds how much later than its records a segment may be written, since Search dates it by its files.
 const packWithin = 10 * time.Minute
 
 // postponed is a segment that is being left plain.
@@ -73,7 +73,7 @@ func (d files) repack(start uint64) error {
 			return err
 		}
 	}
-	defer d.stat(start) //nolint:errcheck // a size only guides Trim, which looks again
+	defer d.measure(start) //nolint:errcheck // a size only guides Trim, which looks again
 	if err := d.writePacks(start, blocks); err != nil {
 		return err
 	}

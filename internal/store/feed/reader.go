@@ -22,13 +22,13 @@ type Reader struct {
 	feed     *Feed
 	patience time.Duration // for the disk; 0 has no end
 	window   *window       // nil while it reads from memory
-	resets   uint64        // the feed's, when window was made
+	resets   uint64        // the feed's, at the last read
 	next     uint64        // the block after the last one read
 
 	page *page // in which the last run lay, if in memory
-	// The record at offset resume starts resumeAt bytes into that page's records.
-	resume   uint64
-	resumeAt int
+	// The record at offset resume starts resumeAt bytes into the records of the block that begins at resumeIn.
+	resume, resumeIn uint64
+	resumeAt         int
 }
 
 // NewReader returns a reader, for one goroutine.
@@ -93,18 +93,45 @@ func (r *Reader) fromMemory(offset uint64) (Run, bool) {
 	run := p.records()
 	size := len(run.data)
 	if p != r.page {
-		if r.page != nil {
-			r.page.readers--
-		}
+		r.leavePage()
 		r.page = p
 		p.readers++
-	} else if offset >= r.resume {
+	}
+	if r.noteResets(); p.first() == r.resumeIn && offset >= r.resume {
 		run.First, run.data = r.resume, run.data[r.resumeAt:]
 	}
-	r.resume, r.resumeAt = run.End, size
+	r.resume, r.resumeIn, r.resumeAt = run.End, p.first(), size
 	r.next = f.sealed - uint64(len(f.tail)-i) + 1
 	return run, true
 }
+
+// noteResets forgets what the reader knew of a feed that has been emptied since.
+func (r *Reader) noteResets() {
+	if resets := r.feed.resets.Load(); resets != r.resets {
+		r.resets, r.window, r.resume, r.resumeIn, r.resumeAt = resets, nil, 0, 0, 0
+	}
+}
+
+// leavePage needs the feed's lock.
+func (r *Reader) leavePage() {
+	if r.page != nil {
+		r.page.readers--
+		r.page = nil
+	}
+}
+
+// Pause ends the use of the last run. It returns the memory that the reader still has, to spare its next reads the disk.
+func (r *Reader) Pause() (bytes int) {
+	r.feed.mu.Lock()
+	defer r.feed.mu.Unlock()
+	if r.leavePage(); r.window == nil {
+		return 0
+	}
+	return cap(r.window.blocks)
+}
+
+// Shrink frees that memory.
+func (r *Reader) Shrink() { r.window = nil }
 
 // block reads a written block, which Trim may delete at any moment, and notes any damage.
 func (r *Reader) block(number uint64) (block, error) {
@@ -128,8 +155,8 @@ func (r *Reader) block(number uint64) (block, error) {
 
 // read leaves a read that outlasts the reader's patience to end by itself.
 func (r *Reader) read(number uint64) (block, error) {
-	if resets := r.feed.resets.Load(); r.window == nil || r.resets != resets {
-		r.window, r.resets = new(window), resets
+	if r.noteResets(); r.window == nil {
+		r.window = new(window)
 	}
 	w, files := r.window, r.feed.files
 	if b := w.block(number); b != nil {

@@ -122,7 +122,7 @@ func (s *search) segment(reader *Reader, from, to uint64) error {
 
 func (s *search) visit(run Run, old bool) {
 	for position, record := range run.All() {
-		if s.Match(record) {
+		if s.Match(record) && position >= s.feed.expired.Load() {
 			s.mu.Lock()
 			s.found = append(s.found, Record{s.feed.Numbered().Forks().Offset(position), bytes.Clone(record)})
 			if old {

@@ -3,18 +3,21 @@ package feed
 import (
 	"errors"
 	"io/fs"
-	"time"
 )
 
 // Retention says which old records may go.
 type Retention struct {
-	Needed   uint64    // records from this offset on stay, whatever the rest says
-	Since    time.Time // older segments go
-	MaxBytes uint64    // the oldest segments go while the feed is larger
+	Needed   uint64 // records from this offset on stay, whatever the rest says
+	Aged     uint64 // those before this offset go
+	MaxBytes uint64 // the oldest segments go while the feed is larger
 	// PastCheckpoint lets newer segments go too, for a disk that has no room to make the
 	// next checkpoint. A restart from the last one then finds the feed Damaged, for a while.
 	PastCheckpoint bool
 }
+
+// Expire hides the records before an offset from new consumers and from Search. Files hold
+// many records each, so Trim may be unable to delete them for a long time.
+func (f *Feed) Expire(before uint64) { f.expired.Store(before) }
 
 // Bytes returns the feed's size on disk.
 func (f *Feed) Bytes() uint64 {
@@ -75,12 +78,15 @@ func (r *Reader) outlived(first, bytes uint64, keep Retention) (bool, error) {
 	f.mu.Lock()
 	written, lost := f.written, first < f.lostBefore
 	f.mu.Unlock()
-	info, err := f.files.stat(first)
+	err := f.files.measure(first)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	if err == nil && !lost && bytes <= keep.MaxBytes && info.Modified.After(keep.Since) {
-		return false, nil
+	if err == nil && !lost && bytes <= keep.MaxBytes {
+		if keep.Aged == 0 {
+			return false, nil
+		}
+		keep.Needed = min(keep.Needed, keep.Aged)
 	}
 	after := first + f.SegmentBlocks
 	if end, err := f.files.packedEnd(after - 1); err == nil {
