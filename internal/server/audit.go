@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/x509"
 	"log/slog"
 	"path"
 	"sync"
@@ -25,7 +26,7 @@ var polled = map[string]bool{
 	api.Feed_GetTopology_FullMethodName: true, api.Feed_Confirm_FullMethodName: true,
 }
 
-// auditLog logs every call that an admin makes, and every try at an admin's call or a backup.
+// auditLog logs every call that an admin makes, every try at an admin's call or a backup, and every stream of a feed.
 type auditLog struct {
 	log *slog.Logger
 
@@ -42,24 +43,33 @@ func (a *auditLog) unary(ctx context.Context, request any, info *grpc.UnaryServe
 
 // stream logs both ends of a stream, which may last for days.
 func (a *auditLog) stream(server any, s grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if id, cert, err := pki.Caller(s.Context()); err == nil && serviceOf(info.FullMethod) == api.Feed_ServiceDesc.ServiceName {
+		return logRead(a.naming(s.Context(), id, cert), info.FullMethod, s, func(s grpc.ServerStream) error { return handle(server, s) })
+	}
 	a.record(s.Context(), info.FullMethod, nil, "Opened")
 	err := handle(server, s)
 	a.record(s.Context(), info.FullMethod, nil, status.Code(err).String())
 	return err
 }
 
+func serviceOf(method string) string { return path.Base(path.Dir(method)) }
+
+// naming returns a logger that names a call's caller.
+func (a *auditLog) naming(ctx context.Context, id pki.Identity, cert *x509.Certificate) *slog.Logger {
+	from, _ := peer.FromContext(ctx) // pki.Caller has found it
+	return a.log.With("by", id.String(), "serial", pki.Serial(cert), "from", from.Addr.String())
+}
+
 func (a *auditLog) record(ctx context.Context, method string, request any, outcome string) {
 	id, cert, err := pki.Caller(ctx)
-	service := path.Base(path.Dir(method))
+	service := serviceOf(method)
 	if err != nil || id.Role != pki.Admin && service != api.Admin_ServiceDesc.ServiceName && service != control.Backup_ServiceDesc.ServiceName {
 		return
 	}
 	if polled[method] && a.repeats(pki.Serial(cert), method) {
 		return
 	}
-	from, _ := peer.FromContext(ctx) // Caller has found it
-	a.log.Info("admin call", append([]any{"call", path.Base(method), "by", id.String(), "serial", pki.Serial(cert),
-		"from", from.Addr.String(), "outcome", outcome}, subjectOf(request)...)...)
+	a.naming(ctx, id, cert).Info("admin call", append([]any{"call", path.Base(method), "outcome", outcome}, subjectOf(request)...)...)
 }
 
 func (a *auditLog) repeats(serial, method string) bool {

@@ -35,7 +35,18 @@ const farBehind = 1 << 15
 type batch struct {
 	records []byte
 	rest    api.Message
+
+	shard    uint32
+	from, to uint64
 }
+
+// Batch is what the server's streams send.
+type Batch interface {
+	// Offsets returns the stretch of a shard's feed that the batch's records are from. It is empty if there are none.
+	Offsets() (shard uint32, from, to uint64)
+}
+
+func (b *batch) Offsets() (shard uint32, from, to uint64) { return b.shard, b.from, b.to }
 
 // Streams share their memory for batches, which keeps it in the processor's cache.
 var smallBatches, largeBatches = sync.Pool{New: newBatch}, sync.Pool{New: newBatch}
@@ -101,12 +112,16 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	}
 	f.resume()
 	defer f.pause()
-	b.records = b.records[:0]
+	b.records, b.shard, b.from, b.to = b.records[:0], uint32(f.number), 0, 0
 	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
 		run, err := f.take(limit)
 		if err != nil || run.First >= run.End {
 			return err
 		}
+		if runs == 0 {
+			b.from = run.First
+		}
+		b.to = run.End
 		if f.feed == f.Verdicts {
 			b.records, err = f.appendVerdicts(b.records, run)
 		} else {
