@@ -798,12 +798,15 @@ type SessionInfo struct {
 	// The meter was seen to begin counting again under these keys.
 	CounterReset bool `protobuf:"varint,7,opt,name=counter_reset,json=counterReset,proto3" json:"counter_reset,omitempty"`
 	// The usual header.
-	Fport         uint32          `protobuf:"varint,8,opt,name=fport,proto3" json:"fport,omitempty"`
-	Confirmed     bool            `protobuf:"varint,9,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Adr           bool            `protobuf:"varint,10,opt,name=adr,proto3" json:"adr,omitempty"`
-	Type          string          `protobuf:"bytes,11,opt,name=type,proto3" json:"type,omitempty"`
-	ReadingBytes  uint32          `protobuf:"varint,12,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
-	OtherFormats  []*UplinkFormat `protobuf:"bytes,13,rep,name=other_formats,json=otherFormats,proto3" json:"other_formats,omitempty"`
+	Fport        uint32          `protobuf:"varint,8,opt,name=fport,proto3" json:"fport,omitempty"`
+	Confirmed    bool            `protobuf:"varint,9,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Adr          bool            `protobuf:"varint,10,opt,name=adr,proto3" json:"adr,omitempty"`
+	Type         string          `protobuf:"bytes,11,opt,name=type,proto3" json:"type,omitempty"`
+	ReadingBytes uint32          `protobuf:"varint,12,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	OtherFormats []*UplinkFormat `protobuf:"bytes,13,rep,name=other_formats,json=otherFormats,proto3" json:"other_formats,omitempty"`
+	// The profile of its latest readings, which shows whether new firmware has reached
+	// it. Unspecified until the session's first reading at format level 3.
+	Sends         Profile `protobuf:"varint,20,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -927,6 +930,13 @@ func (x *SessionInfo) GetOtherFormats() []*UplinkFormat {
 		return x.OtherFormats
 	}
 	return nil
+}
+
+func (x *SessionInfo) GetSends() Profile {
+	if x != nil {
+		return x.Sends
+	}
+	return Profile_PROFILE_UNSPECIFIED
 }
 
 type ExplainRequest struct {
@@ -2891,7 +2901,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xb7\x03\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xe2\x03\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -2906,7 +2916,8 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\bR\x03adr\x12\x12\n" +
 	"\x04type\x18\v \x01(\tR\x04type\x12#\n" +
 	"\rreading_bytes\x18\f \x01(\rR\freadingBytes\x12=\n" +
-	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\"W\n" +
+	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x12)\n" +
+	"\x05sends\x18\x14 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sends\"W\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +
@@ -3155,62 +3166,63 @@ var file_admin_proto_depIdxs = []int32{
 	36, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 6: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 7: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	11, // 8: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	37, // 9: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	38, // 10: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	11, // 11: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	37, // 12: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	38, // 13: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	28, // 14: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	19, // 15: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	12, // 16: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	28, // 17: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	39, // 18: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	22, // 19: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	23, // 20: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	27, // 21: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	28, // 22: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	37, // 23: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	25, // 24: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	26, // 25: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	24, // 26: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	35, // 27: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	7,  // 28: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	40, // 29: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	36, // 30: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	41, // 31: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	30, // 32: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	42, // 33: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	41, // 34: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 35: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 36: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	8,  // 37: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	10, // 38: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	13, // 39: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	15, // 40: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	17, // 41: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	43, // 42: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	20, // 43: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	29, // 44: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	33, // 45: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	31, // 46: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 47: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 48: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	9,  // 49: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	11, // 50: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	14, // 51: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	16, // 52: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	18, // 53: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	44, // 54: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	21, // 55: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	39, // 56: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	34, // 57: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	32, // 58: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	47, // [47:59] is the sub-list for method output_type
-	35, // [35:47] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	36, // 8: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	11, // 9: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	37, // 10: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	38, // 11: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	11, // 12: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	37, // 13: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	38, // 14: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	28, // 15: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	19, // 16: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	12, // 17: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	28, // 18: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	39, // 19: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	22, // 20: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	23, // 21: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	27, // 22: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	28, // 23: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	37, // 24: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	25, // 25: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	26, // 26: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	24, // 27: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	35, // 28: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	7,  // 29: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	40, // 30: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	36, // 31: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	41, // 32: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	30, // 33: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	42, // 34: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	41, // 35: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 36: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 37: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	8,  // 38: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	10, // 39: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	13, // 40: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	15, // 41: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	17, // 42: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	43, // 43: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	20, // 44: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	29, // 45: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	33, // 46: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	31, // 47: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 48: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 49: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	9,  // 50: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	11, // 51: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	14, // 52: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	16, // 53: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	18, // 54: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	44, // 55: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	21, // 56: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	39, // 57: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	34, // 58: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	32, // 59: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	48, // [48:60] is the sub-list for method output_type
+	36, // [36:48] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

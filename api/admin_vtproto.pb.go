@@ -674,6 +674,13 @@ func (m *SessionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Sends != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sends))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.OtherFormats) > 0 {
 		for iNdEx := len(m.OtherFormats) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OtherFormats[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2856,6 +2863,9 @@ func (m *SessionInfo) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Sends != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sends))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5247,6 +5257,25 @@ func (m *SessionInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sends", wireType)
+			}
+			m.Sends = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sends |= Profile(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

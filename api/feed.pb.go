@@ -29,6 +29,8 @@ const (
 	Profile_PROFILE_LEAN        Profile = 2
 	Profile_PROFILE_STRONG      Profile = 3
 	Profile_PROFILE_SPREAD      Profile = 4
+	// Needs format level 3.
+	Profile_PROFILE_FULL Profile = 5
 )
 
 // Enum value maps for Profile.
@@ -39,6 +41,7 @@ var (
 		2: "PROFILE_LEAN",
 		3: "PROFILE_STRONG",
 		4: "PROFILE_SPREAD",
+		5: "PROFILE_FULL",
 	}
 	Profile_value = map[string]int32{
 		"PROFILE_UNSPECIFIED": 0,
@@ -46,6 +49,7 @@ var (
 		"PROFILE_LEAN":        2,
 		"PROFILE_STRONG":      3,
 		"PROFILE_SPREAD":      4,
+		"PROFILE_FULL":        5,
 	}
 )
 
@@ -1627,13 +1631,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12,\n" +
 	"\acursors\x18\x03 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
-	"\x0fReleaseResponse*o\n" +
+	"\x0fReleaseResponse*\x81\x01\n" +
 	"\aProfile\x12\x17\n" +
 	"\x13PROFILE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPROFILE_PLAIN\x10\x01\x12\x10\n" +
 	"\fPROFILE_LEAN\x10\x02\x12\x12\n" +
 	"\x0ePROFILE_STRONG\x10\x03\x12\x12\n" +
-	"\x0ePROFILE_SPREAD\x10\x04*g\n" +
+	"\x0ePROFILE_SPREAD\x10\x04\x12\x10\n" +
+	"\fPROFILE_FULL\x10\x05*g\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_CLEAN\x10\x01\x12\x15\n" +

@@ -2,7 +2,16 @@ package frame
 
 import "time"
 
-const radioCRCLen = 2
+const (
+	// MinSF is the lowest spreading factor that LoRaWAN uses.
+	MinSF = 7
+	// MaxSF is the highest.
+	MaxSF = 12
+	// DwellLimit is the longest that one frame may take in US915, and in AU915 and AS923 where their limit is on.
+	DwellLimit = 400 * time.Millisecond
+
+	radioCRCLen = 2
+)
 
 // BitsPerSymbol returns how many bits a LoRa payload symbol carries at
 // spreading factor sf, at 125 kHz. SF11 and SF12 give up two bits to the low
@@ -24,5 +33,21 @@ func Airtime(onAirSize, sf int) time.Duration {
 	return time.Duration(quarterSymbols) * 2 * time.Microsecond << sf
 }
 
+// BlockEnd returns the longest frame that takes no more airtime than one of onAirSize
+// bytes at spreading factor sf. If sf is not 7 to 12, as for FSK, that is onAirSize.
+func BlockEnd(onAirSize, sf int) int {
+	end := onAirSize
+	for sf >= MinSF && sf <= MaxSF && Airtime(end+1, sf) == Airtime(onAirSize, sf) {
+		end++
+	}
+	return end
+}
+
 // Airtime returns how long one reading takes in this layout.
-func (l *Layout) Airtime(sf int) time.Duration { return Airtime(l.OnAirSize(), sf) }
+// A full frame is shorter than its layout at the rates that have less room.
+func (l *Layout) Airtime(sf int) time.Duration {
+	if l.profile == Full {
+		return Airtime(l.readingLen+leanOverhead, sf)
+	}
+	return Airtime(l.OnAirSize(), sf)
+}

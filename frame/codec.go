@@ -76,8 +76,8 @@ func (l *Layout) Counter(frame []byte) uint32 {
 // with counter fcnt. Each call is a tag trial, which a wrong frame passes with
 // probability 2^-TagBits: callers must count and limit those that fail.
 //
-// Between Lean and Spread the session's profile decides, here and in Decrypt
-// and AppendPHYPayload, so either layout gives the same answer.
+// Among Lean, Spread and Full the session's profile decides, here and in Decrypt
+// and AppendPHYPayload, so any of their layouts of one size gives the same answer.
 func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
 	if l.profile == Plain {
 		if !isDataUplink(frame) || l.Addr(frame) != s.Addr || l.Counter(frame) != fcnt&0xffff {
@@ -92,13 +92,30 @@ func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
 	}
 	l = l.SentBy(s)
 	var buf [MaxSize]byte
-	return l.sentTag(frame) == l.tag(messageMAC(s, fcnt, l.appendMessage(buf[:0], frame, s, fcnt)))
+	msg, ok := l.appendMessage(buf[:0], frame, s, fcnt)
+	return ok && l.sentTag(frame) == l.tag(messageMAC(s, fcnt, msg))
+}
+
+// HasForm reports whether an intact frame can be read as session s sends its frames.
+// That needs no key. If it cannot, Verify fails for every key, and is no tag trial.
+func (l *Layout) HasForm(frame []byte, s *Session) bool {
+	if l = l.SentBy(s); l.profile != Full {
+		return true
+	}
+	_, ok := l.trailer(frame, s.Form)
+	return ok
 }
 
 // SentBy returns the layout in which session s sends the frames of l's code.
+// For Full it is the one that takes all of the cargo for the reading.
 func (l *Layout) SentBy(s *Session) *Layout {
-	if s.Profile.Valid() && l.format.layouts[s.Profile].code == l.code {
-		return l.format.layouts[s.Profile]
+	switch {
+	case l.code.profile != Lean:
+		return l
+	case s.Profile == Lean || s.Profile == Spread:
+		return l.code.format.layouts[s.Profile]
+	case s.Profile == Full || l.profile == Full:
+		return l.whole()
 	}
 	return l
 }
@@ -111,18 +128,21 @@ func (l *Layout) sentTag(frame []byte) uint64 {
 
 // Decrypt returns the uplink in a frame that Verify accepted for the same
 // session and counter. Its Payload is appended to dst, and is the appended part
-// only; its FOpts point into frame.
+// only; a plain frame's FOpts point into it.
 func (l *Layout) Decrypt(dst, frame []byte, s *Session, fcnt uint32) Uplink {
 	u, start := Uplink{FCnt: fcnt, Header: s.Usual}, len(dst)
 	if !l.fits(frame) || l.profile == Plain && !isDataUplink(frame) {
 		return u
 	}
-	if l.profile == Plain {
-		u = parseMessage(frame[:len(frame)-micLen], fcnt)
-		dst = append(dst, u.Payload...)
-	} else {
-		dst = l.SentBy(s).AppendCipher(dst, frame)
+	msg, ok := frame[:len(frame)-micLen], true
+	if l.profile != Plain {
+		msg, ok = l.SentBy(s).appendMessage(nil, frame, s, fcnt)
 	}
+	if !ok {
+		return u
+	}
+	u = parseMessage(msg, fcnt)
+	dst = append(dst, u.Payload...)
 	u.Payload = dst[start:]
 	s.KeyStream(u.Header.Port).XOR(u.Payload, fcnt)
 	return u
@@ -135,12 +155,20 @@ func (l *Layout) AppendPHYPayload(dst, frame []byte, s *Session, fcnt uint32) []
 		return append(dst, frame...)
 	}
 	l = l.SentBy(s)
-	return binary.LittleEndian.AppendUint32(l.appendMessage(dst, frame, s, fcnt), uint32(l.sentTag(frame)))
+	dst, ok := l.appendMessage(dst, frame, s, fcnt)
+	if !ok {
+		return append(dst, frame...)
+	}
+	return binary.LittleEndian.AppendUint32(dst, uint32(l.sentTag(frame)))
 }
 
 // appendMessage appends the standard frame that frame stands for, less its MIC.
-func (l *Layout) appendMessage(dst, frame []byte, s *Session, fcnt uint32) []byte {
-	return l.AppendCipher(appendHeader(dst, s.Addr, Uplink{FCnt: fcnt, Header: s.Usual}), frame)
+// It reports false if the frame does not have the session's form.
+func (l *Layout) appendMessage(dst, frame []byte, s *Session, fcnt uint32) (_ []byte, ok bool) {
+	if l.profile == Full {
+		return l.appendFullMessage(dst, frame, s, fcnt)
+	}
+	return l.AppendCipher(appendHeader(dst, s.Addr, Uplink{FCnt: fcnt, Header: s.Usual}), frame), true
 }
 
 // tag returns the first TagBits of mac as body bits: its whole bytes, then the
@@ -160,15 +188,21 @@ func HeaderSyndrome(addr DevAddr, fcnt uint32) Syndrome {
 func (l *Layout) encode(dst []byte, s *Session, u Uplink) []byte {
 	var buf [MaxSize]byte
 	msg := appendMessage(buf[:0], s, u)
-	var padded, reading bitString
+	var reading bitString
 	copy(reading[:], msg[len(msg)-l.readingLen:])
-	l.addr.putNumber(&padded, uint64(s.Addr.NwkAddr()))
-	l.reading.scatter(&padded, &reading)
-	l.tagBits.putNumber(&padded, l.tag(messageMAC(s, u.FCnt, msg)))
+	return l.assemble(dst, s.Addr, u.FCnt, &reading, l.tag(messageMAC(s, u.FCnt, msg)))
+}
+
+// assemble appends the frame that has these fields, and computes its other bits.
+func (l *Layout) assemble(dst []byte, addr DevAddr, fcnt uint32, reading *bitString, tag uint64) []byte {
+	var padded bitString
+	l.addr.putNumber(&padded, uint64(addr.NwkAddr()))
+	l.reading.scatter(&padded, reading)
+	l.tagBits.putNumber(&padded, tag)
 
 	dst = append(dst, padded[:l.size]...)
 	frame := dst[len(dst)-l.size:]
-	wrong := l.Syndrome(frame).Xor(HeaderSyndrome(s.Addr, u.FCnt))
+	wrong := l.Syndrome(frame).Xor(HeaderSyndrome(addr, fcnt))
 	for _, p := range l.parity {
 		frame[p.frameBit/8] |= p.of.And(wrong).parity() << (p.frameBit % 8)
 	}

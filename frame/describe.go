@@ -38,7 +38,7 @@ func (f *Format) Describe(p Profile) Description {
 	}
 	letters := make([]byte, len(l.fields))
 	for i, field := range l.fields {
-		letters[i] = "A.TP"[field]
+		letters[i] = "A.HTP"[field]
 	}
 	d.Fields = string(letters)
 	for k := range l.Chunks() {

@@ -2,7 +2,7 @@ package frame
 
 import "slices"
 
-// Field says what a bit of a lean, strong or spread frame carries.
+// Field says what a bit of a frame carries, in any profile but Plain.
 type Field uint8
 
 const (
@@ -10,6 +10,8 @@ const (
 	FieldAddr Field = iota
 	// FieldReading is a bit of the encrypted reading.
 	FieldReading
+	// FieldHeader is a bit of a full frame's cargo that is neither its reading nor sure to be a check.
+	FieldHeader
 	// FieldTag is a bit of the tag.
 	FieldTag
 	// FieldParity is computed from all the rest, to give the frame its HeaderSyndrome.
@@ -23,8 +25,8 @@ func (l *Layout) Field(i int) Field { return l.fields[i] }
 // ReadingBit returns the frame bit that carries bit i of the encrypted reading.
 func (l *Layout) ReadingBit(i int) int { return int(l.readingBits[i]) }
 
-// AppendCipher appends to dst the encrypted reading in a lean, strong or spread
-// frame of the right length, damaged or not.
+// AppendCipher appends to dst the encrypted reading in a frame of the right
+// length, damaged or not. The layout must not be Plain.
 func (l *Layout) AppendCipher(dst, frame []byte) []byte {
 	var padded, reading bitString
 	copy(padded[:], frame)

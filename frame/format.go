@@ -6,11 +6,14 @@
 // immutable and safe for concurrent use.
 package frame
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"sync"
+)
 
 const (
-	// Version numbers the bit layout of the lean, strong and spread profiles.
-	// It is not sent.
+	// Version numbers the bit layout of the profiles. It is not sent.
 	Version = 1
 	// DefaultReadingLen is the usual length of a reading, in bytes.
 	DefaultReadingLen = 40
@@ -34,9 +37,11 @@ type Session struct {
 	NwkSKey Key
 	AppSKey Key
 	Profile Profile
-	// Usual is the header that the meter's lean and strong frames stand for.
-	// They do not carry it, but their tag covers it.
+	// Usual is the header that the meter's frames stand for, unless they are plain
+	// or explicit. They do not carry it, but their tag covers it.
 	Usual Header
+	// Form is how a full frame is to be read. Encode ignores it.
+	Form Form
 }
 
 // Uplink is one message from a meter, in the clear.
@@ -45,17 +50,27 @@ type Uplink struct {
 	Header  Header
 	Payload []byte
 
-	// Only a plain frame can carry the rest.
+	// Only a plain or a full frame can carry these, and only a plain one ClassB.
 	FOpts     []byte // at most 15 bytes of MAC commands
 	ADRACKReq bool
 	ClassB    bool
 	NoPort    bool // neither port nor payload
+
+	// SF is the spreading factor that the frame will be sent with, or 0 for FSK.
+	// A full frame fills that rate's last block.
+	SF int
+	// MaxOnAir is the most bytes, any radio CRC included, that the region allows at the
+	// data rate: its largest MACPayload plus 7. Zero sets no limit.
+	MaxOnAir int
 }
+
+func (u *Uplink) maxOnAir() int { return cmp.Or(u.MaxOnAir, MaxSize) }
 
 // Format is the profiles at one reading length.
 type Format struct {
 	readingLen int
-	layouts    [len(profileNames)]*Layout
+	layouts    [Full]*Layout
+	full       fullLayouts
 }
 
 // NewFormat returns the format for readings of readingLen bytes. It builds
@@ -65,12 +80,14 @@ func NewFormat(readingLen int) (*Format, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.layouts[Spread] = newSpread(f.layouts[Lean])
+	f.layouts[Spread] = newSlotted(f.layouts[Lean], Spread, spreadSlot)
+	f.full.whole = sync.OnceValue(func() *Layout { return newSlotted(f.layouts[Lean], Full, fullSlot) })
 	return f, nil
 }
 
 // NewCustomFormat is NewFormat with other splits of the spare bits, for
-// experiments. No meter, station or node speaks the result. Its Spread is its Lean.
+// experiments. No meter, station or node speaks the result. Its Spread is its Lean,
+// and it has no Full.
 func NewCustomFormat(readingLen int, lean, strong Spec) (*Format, error) {
 	if readingLen < 1 || readingLen > MaxReadingLen {
 		return nil, fmt.Errorf("a reading must be 1 to %d bytes, not %d", MaxReadingLen, readingLen)
@@ -95,15 +112,49 @@ func NewCustomFormat(readingLen int, lean, strong Spec) (*Format, error) {
 // Default returns the format for DefaultReadingLen.
 func Default() *Format { return FormatOf(DefaultReadingLen) }
 
-// ReadingLen returns the length of a reading in a lean or strong frame.
+// ReadingLen returns the length of a usual reading.
 func (f *Format) ReadingLen() int { return f.readingLen }
 
-// Layout returns the layout of p, which must be Valid.
-func (f *Format) Layout(p Profile) *Layout { return f.layouts[p] }
+// Layout returns the layout of p, which must be Valid. For Full it is that of
+// the longest usual frame at any data rate.
+func (f *Format) Layout(p Profile) *Layout {
+	if p != Full {
+		return f.layouts[p]
+	}
+	longest := f.Filled(MinSF)
+	for sf := MinSF + 1; sf <= MaxSF; sf++ {
+		if l := f.Filled(sf); l.size > longest.size {
+			longest = l
+		}
+	}
+	return longest
+}
+
+// Filled returns the layout of a usual full frame at a spreading factor.
+func (f *Format) Filled(sf int) *Layout {
+	bare := f.readingLen + leanOverhead
+	size := min(BlockEnd(bare, sf), MaxReadingLen+leanOverhead)
+	return FullLayout(size, f.readingLen, size-bare)
+}
+
+// Sized returns the layout in which a frame of some size and profile has one of the format's
+// readings, or nil if it cannot. A full frame is taken for a usual one wherever its size allows.
+func (f *Format) Sized(p Profile, size int) *Layout {
+	form, usual := FormOf(size, f.readingLen)
+	switch {
+	case p == Full && usual:
+		return FullLayout(size, f.readingLen, int(form))
+	case p == Full && Carries(size, f.readingLen):
+		return FullLayout(size, f.readingLen, 0)
+	case p == Full || p == Plain || f.layouts[p].size != size:
+		return nil
+	}
+	return f.layouts[p]
+}
 
 // Classify names a reception's profile from what the radio's own header gives:
 // the length, and whether the sender had the radio CRC on. It returns false if
-// no profile has such frames. A Spread frame is classed as Lean.
+// no profile has such frames. A Spread or Full frame of Lean's size is classed as Lean.
 func (f *Format) Classify(length int, radioCRC bool) (Profile, bool) {
 	switch {
 	case radioCRC:
@@ -117,17 +168,25 @@ func (f *Format) Classify(length int, radioCRC bool) (Profile, bool) {
 }
 
 // Encode appends to dst the frame that the meter sends for u, and returns its
-// profile: the session's own, or Plain if that cannot express u. Only Plain is
-// sent with the radio CRC on.
+// profile: the session's own, or Plain if that cannot express u or would pass
+// u.MaxOnAir. Only Plain is sent with the radio CRC on.
 func (f *Format) Encode(dst []byte, s *Session, u Uplink) ([]byte, Profile, error) {
 	if !s.Profile.Valid() {
 		return dst, Plain, fmt.Errorf("unknown %s", s.Profile)
 	}
-	usual := u.Header == s.Usual && len(u.Payload) == f.readingLen &&
-		len(u.FOpts) == 0 && !u.ADRACKReq && !u.ClassB && !u.NoPort
-	if s.Profile == Plain || !usual {
-		dst, err := AppendPHYPayload(dst, s, u)
+	if err := u.check(); err != nil {
 		return dst, Plain, err
 	}
-	return f.layouts[s.Profile].encode(dst, s, u), s.Profile, nil
+	usual := u.Header == s.Usual && len(u.Payload) == f.readingLen &&
+		len(u.FOpts) == 0 && !u.ADRACKReq && !u.ClassB && !u.NoPort
+	switch {
+	case s.Profile == Full:
+		if dst, ok := appendFull(dst, s, u, usual); ok {
+			return dst, Full, nil
+		}
+	case s.Profile != Plain && usual && f.layouts[s.Profile].size <= u.maxOnAir():
+		return f.layouts[s.Profile].encode(dst, s, u), s.Profile, nil
+	}
+	dst, err := AppendPHYPayload(dst, s, u)
+	return dst, Plain, err
 }

@@ -46,7 +46,7 @@ func overhead(p Profile) int {
 }
 
 // Lengths is the reading lengths that a fleet uses. Its methods are for frames
-// that were sent with the radio CRC off, and take Spread for Lean.
+// that were sent with the radio CRC off, and take Spread and Full for Lean.
 type Lengths []int
 
 // LengthsOf converts lengths as the API has them.
@@ -59,15 +59,22 @@ func LengthsOf(readingBytes []uint32) Lengths {
 }
 
 // Layouts returns those that have frames of the given size. Either may be nil.
-// There are two if the fleet has readings nine bytes apart.
+// There are two if the fleet has readings nine bytes apart. A size that only a
+// full frame of the fleet's readings can have counts as Lean.
 func (ls Lengths) Layouts(size int) (lean, strong *Layout) {
-	if slices.Contains(ls, size-leanOverhead) {
-		lean = LayoutOf(Lean, size)
-	}
 	if slices.Contains(ls, size-strongOverhead) {
 		strong = LayoutOf(Strong, size)
 	}
+	if slices.Contains(ls, size-leanOverhead) || strong == nil && slices.ContainsFunc(ls, func(n int) bool { return Carries(size, n) }) {
+		lean = LayoutOf(Lean, size)
+	}
 	return lean, strong
+}
+
+// Carries reports whether a full frame of some size may have a payload of some length, in any form.
+func Carries(size, payloadLen int) bool {
+	trailer := size - leanOverhead - payloadLen
+	return trailer >= 0 && trailer <= MaxTrailer
 }
 
 // burstMarks is how many of strong's eight chunks its usual damage marks at

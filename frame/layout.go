@@ -91,7 +91,7 @@ type Layout struct {
 	// steps lists the frame bits that the encoder computes, in an order in
 	// which none disturbs the syndrome bit of an earlier one.
 	steps  []encoderStep
-	parity []parityBit // what Spread has in their place
+	parity []parityBit // what Spread and Full have in their place
 }
 
 func newLayout(p Profile, spec Spec, readingLen int) (*Layout, error) {
@@ -120,8 +120,9 @@ func (l *Layout) ReadingLen() int { return l.readingLen }
 func (l *Layout) Format() *Format { return l.format }
 
 // Code returns the layout that l's frames are taken for by anyone who does not
-// know their session: Lean's for Spread, and otherwise l. The two agree on
-// sizes, chunks, syndromes, marks, addresses and counters.
+// know their session: Lean's of the same size for Spread and Full, and otherwise l.
+// The two agree on sizes, chunks, marks, addresses and counters. They agree on
+// syndromes too, but for the check bytes of Full.
 func (l *Layout) Code() *Layout { return l.code }
 
 // Spec returns the split of bits. For Plain, only TagBits is set.

@@ -27,15 +27,23 @@ const (
 	ctrlADR, ctrlADRACKReq, ctrlACK, ctrlClassB, ctrlFOptsLen = 0x80, 0x40, 0x20, 0x10, 0x0f
 )
 
-// AppendPHYPayload appends u to dst as a standard LoRaWAN frame.
-func AppendPHYPayload(dst []byte, s *Session, u Uplink) ([]byte, error) {
+// check says why LoRaWAN has no frame for u, if it has none.
+func (u *Uplink) check() error {
 	switch {
 	case len(u.FOpts) > ctrlFOptsLen:
-		return dst, fmt.Errorf("FOpts has %d bytes, and at most %d fit", len(u.FOpts), ctrlFOptsLen)
+		return fmt.Errorf("FOpts has %d bytes, and at most %d fit", len(u.FOpts), ctrlFOptsLen)
 	case u.NoPort && len(u.Payload) > 0:
-		return dst, errors.New("a payload needs a port")
+		return errors.New("a payload needs a port")
 	case plainOverhead+len(u.FOpts)+len(u.Payload) > MaxSize:
-		return dst, fmt.Errorf("a payload of %d bytes does not fit a frame", len(u.Payload))
+		return fmt.Errorf("a payload of %d bytes does not fit a frame", len(u.Payload))
+	}
+	return nil
+}
+
+// AppendPHYPayload appends u to dst as a standard LoRaWAN frame.
+func AppendPHYPayload(dst []byte, s *Session, u Uplink) ([]byte, error) {
+	if err := u.check(); err != nil {
+		return dst, err
 	}
 	start := len(dst)
 	dst = appendMessage(dst, s, u)
@@ -58,15 +66,19 @@ func appendHeader(dst []byte, addr DevAddr, u Uplink) []byte {
 	if u.Header.Confirmed {
 		mhdr = confirmedUp
 	}
-	ctrl := flag(u.Header.ADR, ctrlADR) | flag(u.ADRACKReq, ctrlADRACKReq) |
-		flag(u.Header.ACK, ctrlACK) | flag(u.ClassB, ctrlClassB) | byte(len(u.FOpts))
 	dst = binary.LittleEndian.AppendUint32(append(dst, mhdr), uint32(addr))
-	dst = binary.LittleEndian.AppendUint16(append(dst, ctrl), uint16(u.FCnt))
+	dst = binary.LittleEndian.AppendUint16(append(dst, u.ctrl()), uint16(u.FCnt))
 	dst = append(dst, u.FOpts...)
 	if !u.NoPort {
 		dst = append(dst, u.Header.Port)
 	}
 	return dst
+}
+
+// ctrl returns LoRaWAN's FCtrl.
+func (u *Uplink) ctrl() byte {
+	return flag(u.Header.ADR, ctrlADR) | flag(u.ADRACKReq, ctrlADRACKReq) |
+		flag(u.Header.ACK, ctrlACK) | flag(u.ClassB, ctrlClassB) | byte(len(u.FOpts))
 }
 
 func flag(set bool, bit byte) byte {
@@ -144,10 +156,17 @@ type KeyStream struct {
 	scratch block
 }
 
+// RelayPort is where a LoRaWAN relay (TS011) sends the frames that it forwards.
+const RelayPort = 226
+
+// UsesNwkSKey reports whether a port's payloads are for the network server, and so are
+// encrypted with the network key. They are MAC commands or relayed frames, and never readings.
+func UsesNwkSKey(port uint8) bool { return port == 0 || port == RelayPort }
+
 // KeyStream returns the stream for payloads on port.
 func (s *Session) KeyStream(port uint8) *KeyStream {
 	key := &s.AppSKey
-	if port == 0 {
+	if UsesNwkSKey(port) {
 		key = &s.NwkSKey
 	}
 	return &KeyStream{cipher: key.cipher(), addr: s.Addr}

@@ -20,9 +20,12 @@ const (
 	// Spread is Lean with its tag and checks sent among the reading's bits, which
 	// suits repair from a meter's history. Only its session tells it from Lean.
 	Spread
+	// Full takes the airtime of Lean, and fills the last LoRa block with more checks.
+	// It also carries the uplinks that the others leave to Plain.
+	Full
 )
 
-var profileNames = [...]string{Plain: "plain", Lean: "lean", Strong: "strong", Spread: "spread"}
+var profileNames = [...]string{Plain: "plain", Lean: "lean", Strong: "strong", Spread: "spread", Full: "full"}
 
 // ParseProfile reads a profile's name, in any letter case.
 func ParseProfile(s string) (Profile, error) {
@@ -31,7 +34,7 @@ func ParseProfile(s string) (Profile, error) {
 			return Profile(p), nil
 		}
 	}
-	return 0, errors.New("a profile must be plain, lean, strong or spread")
+	return 0, errors.New("a profile must be plain, full, lean, spread or strong")
 }
 
 // Valid reports whether p is one of the profiles.

@@ -14,10 +14,10 @@ import "math/bits"
 // firstSlotNibble is the first nibble with no bit of the NwkAddr.
 const firstSlotNibble = (nwkAddrBits + 3) / 4
 
-// slot returns the frame bit of slot t of count. One LoRa symbol carries the
+// spreadSlot returns the frame bit of slot t of count. One LoRa symbol carries the
 // same bit of up to 12 neighbouring nibbles, so slots take the four bits in turn.
 // They leave out the last nibble, which the bare bits of the prefix nearly fill.
-func slot(t, count, size int) int {
+func spreadSlot(t, count, size int) int {
 	nibble := firstSlotNibble + (2*t+1)*(2*size-1-firstSlotNibble)/(2*count)
 	return 4*nibble + t%4
 }
@@ -29,11 +29,25 @@ type parityBit struct {
 	of       Syndrome
 }
 
-// newSpread returns the spread layout that shares lean's code. The slots
+// fullSlot is spreadSlot for a full frame, which has some slots side by side at each end.
+func fullSlot(t, count, size int) int {
+	const head, tail = 24, 24
+	first, end := 4*firstSlotNibble, 8*size-4
+	switch {
+	case t < head:
+		return first + t
+	case t >= count-tail:
+		return end - (count - t)
+	}
+	t, count = t-head, count-head-tail
+	return first + head + 4*((2*t+1)*((end-tail-first-head)/4)/(2*count)) + t%4
+}
+
+// newSlotted returns a layout that shares lean's code, and has other slots. They
 // settle every equation at every reading length, which a test checks.
-func newSpread(lean *Layout) *Layout {
+func newSlotted(lean *Layout, p Profile, slot func(t, count, size int) int) *Layout {
 	l := *lean
-	l.profile, l.code, l.steps = Spread, lean, nil
+	l.profile, l.code, l.steps = p, lean, nil
 	l.fields = make([]Field, 8*l.size)
 	for at := nwkAddrBits; at < len(l.fields); at++ {
 		l.fields[at] = FieldReading

@@ -73,11 +73,11 @@ func TestFieldsSayWhereTheCipherTextIs(t *testing.T) {
 		if !bytes.Equal(data, want) {
 			t.Fatalf("PutCipher gave %x, want %x", data, want)
 		}
-		var count [4]int
+		var count [5]int
 		for i := range 8 * l.Size() {
 			count[l.Field(i)]++
 		}
-		if count != [4]int{25, 8 * len(reading), 52, l.Spec().CheckBits() + 15} {
+		if count != [5]int{25, 8 * len(reading), 0, 52, l.Spec().CheckBits() + 15} {
 			t.Fatalf("bits in each field: %v", count)
 		}
 	})

@@ -163,6 +163,11 @@ func (l *Layout) buildCode() {
 		carry(span(8*to-width, width), check)
 	}
 
+	l.tabulate(columns)
+}
+
+// tabulate makes the syndrome table from each frame bit's column.
+func (l *Layout) tabulate(columns []Syndrome) {
 	l.checks = lowBits(l.spec.CheckBits())
 	l.table = make([][2][16]Syndrome, l.size)
 	for i := range 2 * l.size {

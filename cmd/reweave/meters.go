@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
+	"fernmoor.example/reweave/internal/ops/report"
 )
 
 type metersCmd struct {
@@ -31,7 +32,7 @@ type metersCmd struct {
 
 // profileFlags say how meters build their frames.
 type profileFlags struct {
-	Profile   string `enum:"plain,lean,strong,spread," default:"" placeholder:"PROFILE" help:"plain, lean, strong or spread. Without it a known meter keeps its own, and a new one is plain."`
+	Profile   string `enum:"plain,full,lean,spread,strong," default:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong. Without it a known meter keeps its own, and a new one is plain."`
 	Fport     *uint8 `placeholder:"1" help:"The port that frames of a repaired profile stand for."`
 	Confirmed bool   `help:"They stand for confirmed uplinks."`
 	ADR       bool   `help:"They stand for uplinks with the ADR bit."`
@@ -177,14 +178,14 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 			return err
 		}
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSTATE")
+		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSENDS\tSTATE")
 		for _, s := range info.Sessions {
 			state := strings.ToLower(strings.TrimPrefix(s.State.String(), "SESSION_STATE_"))
 			if s.CounterReset {
 				state += ", and its counter was reset: the meter needs new keys"
 			}
-			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%d\t%s\t%s\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt,
-				cmp.Or(s.ReadingBytes, top.ReadingBytes), cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), state)
+			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%d\t%s\t%s\t%s\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt,
+				cmp.Or(s.ReadingBytes, top.ReadingBytes), cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), cmp.Or(report.Sends(s), "-"), state)
 		}
 		return table.Flush()
 	})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -157,6 +158,7 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.ByProfile[api.Profile_PROFILE_LEAN], "lean"},
 		{list.ByProfile[api.Profile_PROFILE_STRONG], "strong"},
 		{list.ByProfile[api.Profile_PROFILE_SPREAD], "spread"},
+		{list.ByProfile[api.Profile_PROFILE_FULL], "full"},
 		{list.Pending, "with a pending session"},
 		{list.Repeats, "left out as repeated"},
 		{list.NoSession, "left out for having no session yet"},
@@ -169,7 +171,7 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 			fmt.Printf("  %d %s\n", part.count, part.what)
 		}
 	}
-	if list.ByProfile[api.Profile_PROFILE_LEAN]+list.ByProfile[api.Profile_PROFILE_STRONG]+list.ByProfile[api.Profile_PROFILE_SPREAD] > 0 {
+	if slices.Max(list.ByProfile[api.Profile_PROFILE_LEAN:]) > 0 {
 		fmt.Printf("Where no row or rule says, their frames stand for fport %d, confirmed %t, adr %t. These must match the meter.\n", d.FPort, d.Confirmed, d.ADR)
 	}
 	if len(list.Lengths) > 0 {

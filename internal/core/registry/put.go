@@ -36,6 +36,9 @@ func (g Registry) check(meters []*api.Meter) error {
 		if err := checkMeter(m); err != nil {
 			return status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
 		}
+		if g.NotFinal && m.Profile == api.Profile_PROFILE_FULL {
+			return status.Errorf(codes.FailedPrecondition, "meter %s: the profile full needs the upgrade to be final: run 'reweave cluster finalize' first", frame.EUI64(m.DevEui))
+		}
 		from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
 		if other, seen := senders[from]; seen && other != m.DevEui {
 			return status.Errorf(codes.InvalidArgument, "meters %s and %s have the same address and network key, so their frames could not be told apart",

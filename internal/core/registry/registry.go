@@ -23,6 +23,8 @@ import (
 // Registry serves the meter calls of the admin API. It keeps no state.
 type Registry struct {
 	Shards control.Shards
+	// NotFinal says that the cluster has an upgrade that is not final yet.
+	NotFinal bool
 	// AddLengths, if set, is told of meters' reading lengths before they are stored.
 	AddLengths func(context.Context, []uint32) error
 }

@@ -18,7 +18,7 @@ func checkMeter(m *api.Meter) error {
 	switch {
 	case len(m.NwkSKey) != len(frame.Key{}) || len(m.AppSKey) != len(frame.Key{}):
 		return errors.New("each key must have 16 bytes")
-	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_SPREAD:
+	case m.Profile < api.Profile_PROFILE_UNSPECIFIED || m.Profile > api.Profile_PROFILE_FULL:
 		return errors.New("unknown profile")
 	case m.Fport > math.MaxUint8:
 		return errors.New("fport is over 255")

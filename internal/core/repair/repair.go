@@ -50,7 +50,7 @@ type Candidate struct {
 // Solver holds the scratch space of searches. Use one for each goroutine.
 type Solver struct {
 	format *frame.Format
-	codes  [frame.Spread + 1]*code // of the format, as far as they have been used
+	codes  [frame.Full + 1]*code // of the format, as far as they have been used
 	search search
 	out    []Candidate
 	frames [MaxCandidates][8 * len(pattern{})]byte
@@ -60,7 +60,7 @@ type Solver struct {
 // a format builds tables that the others share.
 func NewSolver(format *frame.Format) *Solver {
 	return &Solver{format: format, codes: [...]*code{
-		frame.Lean: codeOf(format.Layout(frame.Lean)), frame.Strong: codeOf(format.Layout(frame.Strong)), frame.Spread: nil,
+		frame.Lean: codeOf(format.Layout(frame.Lean)), frame.Strong: codeOf(format.Layout(frame.Strong)), frame.Full: nil,
 	}}
 }
 

@@ -37,7 +37,9 @@ func (p *Pool) claim(c *Copy) bool {
 func (t *task) noteSenders(g *group, pressed bool) {
 	for _, c := range g.copies {
 		for _, s := range c.senders() {
-			if !slices.ContainsFunc(t.senders, func(other infer.Sender) bool { return other.Addr == s.Addr && other.AppKey == s.AppKey }) {
+			if !slices.ContainsFunc(t.senders, func(other infer.Sender) bool {
+				return other.Addr == s.Addr && other.AppKey == s.AppKey && other.Layout == s.Layout
+			}) {
 				t.senders = append(t.senders, s)
 			}
 		}

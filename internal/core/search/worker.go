@@ -135,7 +135,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	}
 	w.request.Expected = nil
 	for _, c := range w.voters {
-		w.reports = c.Report.AppendAs(w.reports, layout)
+		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
 	}
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
 	for i, c := range w.searcher.Candidates(layout, w.copies, w.match, w.hintsWith(w.task.prior), effort) {

@@ -76,7 +76,7 @@ func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
 
 // sort deals with a report, unless that needs the meter table.
 func (l *Leader) sort(index int, r Report) api.RefusalReason {
-	if r.stamp()&stampUnsure != 0 {
+	if l.isUnsure(r) {
 		r = l.reconsider(r)
 	}
 	layout, data := r.Layout(l.state.format), r.Frame()
@@ -118,7 +118,7 @@ func (l *Leader) holdUnexplained() {
 	for _, u := range l.unexplained {
 		reason := api.Reason_REASON_NOISE
 		if l.registered(u.addr) && (u.layout.Profile() == frame.Plain || l.state.totals.sessions < l.SparseBelow || !l.Noise(u.report, u.layout)) {
-			reason = api.Reason_REASON_TOO_DAMAGED
+			reason = l.whyUnrepaired(u)
 		}
 		l.hold(u.report, reason)
 	}
@@ -190,7 +190,7 @@ func (l *Leader) choose(u *unknown, byLength bool) {
 	u.likeliest = nil
 	for r := range l.state.sessions.find(uint64(u.addr)) {
 		m := session(l.state.sessions.at(r))
-		if byLength && !l.state.sendsLength(m, u.layout) {
+		if byLength && !l.state.isExpected(m, u.layout) {
 			continue
 		}
 		found++
@@ -203,17 +203,28 @@ func (l *Leader) choose(u *unknown, byLength bool) {
 	}
 }
 
-func (s *State) sendsLength(m session, layout *frame.Layout) bool {
-	_, ok := s.usualFor(m, layout)
+func (s *State) isExpected(m session, layout *frame.Layout) bool {
+	_, ok := s.likeliestWay(m, layout, verify.Expected)
 	return ok
 }
 
-func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
-	if u.likeliest != nil && !l.state.sendsLength(u.likeliest, u.layout) {
-		l.choose(&u, true)
+// foretaste settles the session that a frame is tried with first, and returns how. It reports false if none expects such a frame.
+func (l *Leader) foretaste(u *unknown) (header usual, ok bool) {
+	if u.likeliest == nil || u.layout.Profile() == frame.Plain {
+		return header, false
 	}
-	if m := u.likeliest; m != nil && m.usable() && u.layout.Profile() != frame.Plain {
-		header, _ := l.state.usualFor(m, u.layout)
+	if header, ok = l.state.likeliestWay(u.likeliest, u.layout, verify.Expected); ok {
+		return header, true
+	}
+	if l.choose(u, true); u.likeliest == nil {
+		return header, false
+	}
+	return l.state.likeliestWay(u.likeliest, u.layout, verify.Expected)
+}
+
+func (l *Leader) verify(now time.Duration, u unknown) api.RefusalReason {
+	if header, ok := l.foretaste(&u); ok && u.likeliest.usable() {
+		m := u.likeliest
 		l.keys = append(l.keys[:0], m.keys(header))
 		if result := l.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &l.keys[0], Next: m.next()}); result.OK {
 			l.entry = append(proof{u.row, result.FCnt, header}.append(l.op(opClean)), u.report...)

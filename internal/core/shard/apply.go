@@ -233,6 +233,9 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 		}
 		s.countGap(p.session, p.fcnt, reports)
 		s.useCounter(p.session, p.fcnt, s.phy, rebuilt)
+		if m = s.sessions.editVolatile(p.session); s.final() && p.fcnt+1 == m.next() { // a backlog says nothing of today's firmware
+			m.noteProfile(layout.SentBy(&keys).Profile())
+		}
 		s.arrivals.add(layout, data)
 		s.appendReading(p.session, layout, data, &keys, p.fcnt, reports, rebuilt)
 	} else {
@@ -262,6 +265,9 @@ const mtypeConfirmedUp = 4 // in the top three bits of a LoRaWAN frame
 
 func (s *State) appendReading(r row, layout *frame.Layout, data []byte, keys *frame.Session, fcnt uint32, reports []byte, rebuilt bool) {
 	m := session(s.sessions.at(r))
+	if !s.final() && frame.PlainHeaderLen(s.phy) <= len(s.phy) && s.phy[frame.PlainHeaderLen(s.phy)-1] == frame.RelayPort {
+		keys.NwkSKey = keys.AppSKey // as the last release decrypts this port
+	}
 	uplink := s.format.Layout(frame.Plain).Decrypt(s.payload[:0], s.phy, keys, fcnt) // whose bits are gathered already
 	s.payload = uplink.Payload
 	s.remember(r, m, &uplink)

@@ -39,6 +39,8 @@ const (
 	// It may have a standard frame: whole, or less the payload that the frame has in one of the repeatProfiles.
 	repeatShift                        = 5
 	noRepeat, wholeRepeat, shortRepeat = 0, 1, 2
+	// fullRepeat is a short one for the full profile. It begins with the payload's length (1).
+	fullRepeat = 5
 
 	// standardHeader and micBytes are what a standard frame has around such a payload.
 	standardHeader, micBytes = 9, 4
@@ -171,6 +173,13 @@ func (k *compactor) putFinding(identity, sent, repeat []byte) (form byte) {
 			return byte(shortRepeat+i) << repeatShift
 		}
 	}
+	if l := frame.FullLayout(len(sent), len(repeat)-standardHeader-micBytes, 0); l != nil {
+		k.scratch = l.AppendCipher(k.scratch[:0], sent)
+		if bytes.HasPrefix(repeat[standardHeader:], k.scratch) {
+			k.frames.put(append(append(append(k.scratch[:0], byte(l.ReadingLen())), repeat[:standardHeader]...), repeat[len(repeat)-micBytes:]...))
+			return fullRepeat << repeatShift
+		}
+	}
 	k.frames.put(repeat)
 	return wholeRepeat << repeatShift
 }
@@ -286,6 +295,9 @@ func (e *expansion) appendFinding(dst, sent []byte, flags byte) []byte {
 		return appendSmall(dst, e.frames.next())
 	}
 	l, ends := frame.LayoutOf(repeatProfiles[min(form-shortRepeat, len(repeatProfiles)-1)], len(sent)), e.frames.next()
+	if form == fullRepeat && len(ends) > 0 {
+		l, ends = frame.FullLayout(len(sent), int(ends[0]), 0), ends[1:]
+	}
 	if l == nil || len(ends) != standardHeader+micBytes {
 		e.short = true
 		return dst

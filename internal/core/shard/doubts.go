@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -23,7 +22,7 @@ func (s session) hear(clock time.Duration) { s[heardAt] = byte(clock / heardUnit
 func (s session) overdue(clock time.Duration) bool {
 	heard, sent := bits.OnesCount64(le.Uint64(s[24:]))+bits.OnesCount64(le.Uint64(s[32:])), int(s[trackedAt])
 	seldom := heard > 0 && sent >= verify.PlainStep && 4*heard <= sent
-	return s.profile() == frame.Plain && (seldom || s.unitsSinceHeard(clock) >= overdueUnits)
+	return s.sendsOnlyPlain() && (seldom || s.unitsSinceHeard(clock) >= overdueUnits)
 }
 
 // A meter that is heard, jumps and falls silent was not overdue when its last frame came, and sends
@@ -47,7 +46,7 @@ func (l *Leader) seekSilent(clock time.Duration) {
 	from, to := place(max(l.keeper.soughtAt, clock-silenceRound)), place(clock)
 	l.keeper.soughtAt = clock
 	for at := from; at < to && s.kept.Waiting > 0; at++ {
-		if m := session(s.sessions.at(row(at % rows))); m.unitsSinceHeard(clock) == silentUnits && m.profile() == frame.Plain && m.live() {
+		if m := session(s.sessions.at(row(at % rows))); m.unitsSinceHeard(clock) == silentUnits && m.sendsOnlyPlain() && m.live() {
 			l.markDue(dueAddr(m.addr()))
 		}
 	}
@@ -59,7 +58,7 @@ func (s *State) withSilences(meters []verify.Meter, offset uint64, clock time.Du
 	shared := true
 	for i := range meters {
 		m := session(s.sessions.at(row(meters[i].ID)))
-		if m.profile() != frame.Plain || m.unitsSinceHeard(clock) < silentUnits {
+		if !m.sendsOnlyPlain() || m.unitsSinceHeard(clock) < silentUnits {
 			continue
 		}
 		if came := s.kept.stretchTimeOf(offset); m.unitsSinceHeard(came) < overdueUnits || m.unitsSinceHeard(came+stretchTime) == 0 {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 
 	"fernmoor.example/reweave/api"
@@ -61,9 +60,9 @@ func (r Report) MarksIn(l *frame.Layout) frame.Marks {
 }
 
 // AppendAs appends a copy of the report whose Layout is l, which has its size.
-func (r Report) AppendAs(dst []byte, l *frame.Layout) []byte {
+func (r Report) AppendAs(dst []byte, f *frame.Format, l *frame.Layout) []byte {
 	dst = append(dst, r...)
-	if r.stamp() != 0 {
+	if r.stamp() != 0 || r.Layout(f) != l {
 		Report(dst[len(dst)-len(r):]).setStamp(stampOf(l))
 	}
 	return dst
@@ -116,50 +115,44 @@ func (k Kind) AppendReport(dst []byte, r *api.Report, station uint64, unixMs int
 	return dst
 }
 
-// reconsider settles an unsure stamp, if the meters at the frame's address send
-// only one of the two layouts. That outweighs all but the clearest marks, since
+// isUnsure reports whether a report may have another layout than intake took it for.
+// An explicit full frame can have any size, even one that no registered length gives, or only strong.
+func (l *Leader) isUnsure(r Report) bool {
+	if r.stamp()&stampUnsure != 0 {
+		return true
+	}
+	layout := r.Layout(l.state.format)
+	return l.state.final() && r.crc() == api.RadioCRC_RADIO_CRC_ABSENT &&
+		(layout == nil || layout.Profile() == frame.Strong && !layout.Intact(r.Frame()))
+}
+
+// reconsider settles an unsure report's layout, if the meters at the frame's address send
+// only one of the two codes. That outweighs all but the clearest marks, since
 // the address is whole nine times in ten.
 func (l *Leader) reconsider(r Report) Report {
 	const surelyStrong = 2 // marks, which one lean frame in 10,000 has
 	data := r.Frame()
-	lean, strong := frame.LayoutOf(frame.Lean, len(data)), frame.LayoutOf(frame.Strong, len(data))
-	if lean == nil || strong == nil || lean.NwkAddr(data) != strong.NwkAddr(data) {
+	lean := frame.LayoutOf(frame.Lean, len(data))
+	if lean == nil {
 		return r
+	}
+	layouts, strong := []*frame.Layout{lean}, frame.LayoutOf(frame.Strong, len(data))
+	if strong != nil && r.Layout(l.state.format) != nil {
+		if strong.Marks(data).Count() <= surelyStrong && r.Layout(l.state.format) == strong || lean.NwkAddr(data) != strong.NwkAddr(data) {
+			return r
+		}
+		layouts = append(layouts, strong)
 	}
 	var sent []*frame.Layout
 	for m := range l.sessionsAt(lean.NwkAddr(data)) {
-		for _, layout := range [...]*frame.Layout{lean, strong} {
+		for _, layout := range layouts {
 			if l.state.sends(m, layout) && !slices.Contains(sent, layout) {
 				sent = append(sent, layout)
 			}
 		}
 	}
-	if len(sent) != 1 || sent[0] == lean && strong.Marks(data).Count() <= surelyStrong {
+	if len(sent) != 1 {
 		return r
 	}
-	return r.AppendAs(nil, sent[0])
-}
-
-// sends reports whether a live session is registered for frames of a layout's code.
-func (s *State) sends(m session, layout *frame.Layout) bool {
-	_, ok := s.usualFor(m, layout)
-	return ok && !m.is(flagEnded) && layout.Format().Layout(m.profile()).Code() == layout
-}
-
-// usualFor returns the header that a session's frames in a layout stand for, or
-// false if it has no readings of that length. Any meter may send plain.
-func (s *State) usualFor(m session, layout *frame.Layout) (usual, bool) {
-	if layout.Profile() == frame.Plain {
-		return m.usual(), true
-	}
-	k := s.kindOf(m)
-	if layout.ReadingLen() == cmp.Or(int(k.readingLen), s.format.ReadingLen()) {
-		return m.usual(), true
-	}
-	for _, f := range k.otherFormats() {
-		if layout.ReadingLen() == int(f.readingLen) {
-			return m.inProfile(f.usual), true
-		}
-	}
-	return usual{}, false
+	return r.AppendAs(nil, l.state.format, sent[0])
 }

@@ -31,10 +31,10 @@ func (s *State) Traces() int { return s.traces.count }
 // traceKind returns the kind of a meter's repairable readings of some length, if it has such.
 // Those on port 0 are left out, since repair would need the network key for them.
 func (s *State) traceKind(m session, readingLen int) (history.Kind, bool) {
-	if m.profile() == frame.Plain || readingLen < 1 || readingLen > frame.MaxReadingLen {
+	if m.sending() == frame.Plain || readingLen < 1 || readingLen > frame.MaxReadingLen {
 		return history.Kind{}, false
 	}
-	header, ok := s.usualFor(m, frame.LayoutOf(frame.Lean, readingLen+frame.LeanSpec().Overhead))
+	header, ok := s.headerFor(m, readingLen)
 	kind := history.Kind{Type: s.kindOf(m).deviceType, Len: readingLen, Port: header[1]}
 	return kind, ok && kind.Port != 0
 }

@@ -150,6 +150,9 @@ func TestKeptFramesAreDeliveredOnceWhatWasMissingArrives(t *testing.T) {
 		for _, p := range allProfiles {
 			t.Run(name+"/"+p.String(), func(t *testing.T) {
 				r, m := newRig(t), newMeter(1, p, 1000)
+				if name == "its profile was wrong" { // at the third level such frames need not wait
+					r = newSecondLevelRig(t)
+				}
 				before(r, m)
 				for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(280) {
 					r.offerFrom(1, r.heard(m, 1000+uint32(i), 0))

@@ -121,8 +121,8 @@ func (l *Leader) op(code byte) []byte {
 // Full returns how many entries are closed, and wait for Flush.
 func (l *Leader) Full() int { return len(l.full) }
 
-// metersAt returns the live sessions at an address that have a layout's length and
-// are wanted, by their row and next counter. They are valid until the next call.
+// metersAt returns the live sessions at an address that are wanted, by their row and next counter:
+// once for each way in which they may have sent a frame of some layout. They are valid until the next call.
 func (l *Leader) metersAt(layout *frame.Layout, addr frame.DevAddr, wanted func(r row, next uint32) bool) []verify.Meter {
 	l.proofs, l.keys, l.meters = l.proofs[:0], l.keys[:0], l.meters[:0]
 	for r := range l.state.sessions.find(uint64(addr)) {
@@ -130,9 +130,12 @@ func (l *Leader) metersAt(layout *frame.Layout, addr frame.DevAddr, wanted func(
 		if !wanted(r, m.next()) || !m.usable() {
 			continue
 		}
-		if header, ok := l.state.usualFor(m, layout); ok {
-			l.proofs, l.keys = append(l.proofs, proof{session: r, usual: header}), append(l.keys, m.keys(header))
-			l.meters = append(l.meters, l.state.meterOf(r))
+		var space [mostWays]way
+		meter := l.state.meterOf(r)
+		for _, w := range l.state.appendWays(space[:0], m, layout) {
+			meter.Odds = w.odds
+			l.proofs, l.keys = append(l.proofs, proof{session: r, usual: w.usual}), append(l.keys, m.keys(w.usual))
+			l.meters = append(l.meters, meter)
 		}
 	}
 	for i := range l.meters {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -21,14 +23,15 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 		if u.layout.Profile() == frame.Plain {
 			return api.Reason_REASON_BAD_TAG
 		}
-		header, hasLength := l.state.usualFor(m, u.layout)
-		if !hasLength && signed(m, m.usual(), u) {
+		header, hasLength := l.state.headerFor(m, u.layout.ReadingLen())
+		switch {
+		case !hasLength && signed(m, m.usual().in(m.sending(), 0), u):
 			return api.Reason_REASON_WRONG_LENGTH
-		}
-		if hasLength && u.layout.Profile() == frame.Lean && signed(m, usual{header[0] ^ usualSpread, header[1]}, u) {
+		case hasLength && signedOtherwise(m, header, u), !l.state.final() && l.signedAsFull(m, u):
 			return api.Reason_REASON_WRONG_PROFILE
 		}
-		live, ofLength, ofProfile = true, ofLength || hasLength, ofProfile || l.state.sends(m, u.layout)
+		sends := l.state.sends(m, u.layout)
+		live, ofLength, ofProfile = true, ofLength || hasLength || sends, ofProfile || sends
 	}
 	switch {
 	case !live:
@@ -39,6 +42,33 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 		return api.Reason_REASON_WRONG_PROFILE
 	}
 	return api.Reason_REASON_BAD_TAG
+}
+
+// signedOtherwise reports whether a frame bears a session's tag as lean or spread, and it does not send that.
+func signedOtherwise(m session, header usual, u unknown) bool {
+	return u.layout.Profile() == frame.Lean && slices.ContainsFunc([]frame.Profile{frame.Lean, frame.Spread}, func(p frame.Profile) bool {
+		return p != m.sending() && signed(m, header.in(p, 0), u)
+	})
+}
+
+// signedAsFull reports whether a frame bears a session's tag as a full frame, which is read only at the third level.
+func (l *Leader) signedAsFull(m session, u unknown) bool {
+	return u.layout.Profile() == frame.Lean && slices.ContainsFunc(l.state.appendWaysIn(nil, m, u.layout, frame.Full, verify.Expected), func(w way) bool {
+		return signed(m, w.usual, u)
+	})
+}
+
+// whyUnrepaired returns the reason for a damaged copy that shows a registered address, if nothing explains it.
+func (l *Leader) whyUnrepaired(u unexplained) api.Reason {
+	if u.report.stamp() == 0 || l.state.totals.sessions >= l.SparseBelow {
+		return api.Reason_REASON_TOO_DAMAGED
+	}
+	for m := range l.sessionsAt(u.addr) {
+		if l.state.mayUse(m, u.layout) {
+			return api.Reason_REASON_TOO_DAMAGED
+		}
+	}
+	return api.Reason_REASON_WRONG_LENGTH
 }
 
 // whyNoLayout returns the reason for a frame that is not intact, and whose size

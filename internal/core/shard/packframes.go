@@ -56,19 +56,31 @@ func (s *standardFrames) of(p frame.Profile, size int, sent, identity []byte) []
 	if !p.Valid() || p == frame.Plain {
 		return sent
 	}
-	format := frame.FormatOf(size - overhead)
-	if format == nil || format.Layout(p).Size() != len(sent) {
+	session, l := frame.Session{Profile: p, Form: frame.Explicit}, frame.LayoutOf(frame.Lean, len(sent))
+	if p != frame.Full {
+		if format := frame.FormatOf(size - overhead); format != nil {
+			l = format.Sized(p, len(sent))
+		} else {
+			l = nil
+		}
+	} else if form, ok := frame.FormOf(len(sent), size-overhead); ok {
+		session.Form = form
+	}
+	if l == nil {
 		return sent
 	}
-	l := format.Layout(p)
-	s.scratch = l.AppendPHYPayload(s.scratch[:0], sent, &frame.Session{Addr: l.Addr(sent), Profile: p}, le.Uint32(identity[16:]))
+	session.Addr = l.Addr(sent)
+	if !l.HasForm(sent, &session) {
+		session.Form = frame.Explicit
+	}
+	s.scratch = l.AppendPHYPayload(s.scratch[:0], sent, &session, le.Uint32(identity[16:]))
 	return s.scratch
 }
 
 // closest returns the profile whose guess has the MIC of phy, and that guess.
 func (s *standardFrames) closest(phy, sent, identity []byte) (frame.Profile, []byte) {
 	mic := phy[max(0, len(phy)-4):]
-	for _, p := range [...]frame.Profile{frame.Lean, frame.Spread, frame.Strong} {
+	for _, p := range [...]frame.Profile{frame.Lean, frame.Spread, frame.Strong, frame.Full} {
 		if guess := s.of(p, len(phy), sent, identity); bytes.HasSuffix(guess, mic) {
 			return p, guess
 		}

@@ -110,11 +110,12 @@ func (s *State) describe(refs []*control.SessionRef) *control.Result {
 func (s *State) info(m session) *api.SessionInfo {
 	header := m.keys(m.usual()).Usual
 	info := &api.SessionInfo{
-		Session: m.id(), DevAddr: uint32(m.addr()), Profile: apiProfile(m.profile()), NextFcnt: m.next(),
+		Session: m.id(), DevAddr: uint32(m.addr()), NextFcnt: m.next(),
 		State: api.SessionState_SESSION_STATE_CURRENT, CounterReset: m.is(flagReset),
 		Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
 	}
 	s.kindOf(m).describe(info)
+	m.describeProfile(info)
 	if m.is(flagEnded) {
 		info.State = api.SessionState_SESSION_STATE_ENDED
 	} else if m.is(flagSuperseded) {

@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"slices"
+
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 )
 
@@ -15,25 +18,15 @@ func (l *Leader) sendersAt(addr frame.NwkAddr, size int) []infer.Sender {
 	}
 	for r := range l.rowsAt(addr) {
 		m := session(s.sessions.at(r))
-		if !m.usable() || m.profile() == frame.Plain {
+		if !m.usable() {
 			continue
 		}
-		layout := frame.LayoutOf(m.profile(), size)
-		if layout == nil {
-			continue
-		}
-		kind, ok := s.traceKind(m, layout.ReadingLen())
-		if !ok || !l.Models.Predicts(kind) {
-			continue
-		}
-		place, found := s.traces.find(r, layout.ReadingLen())
-		if !found {
-			continue
-		}
-		trace, _, _ := s.traces.at(place)
-		if model := l.Models.For(kind, trace); model != nil {
-			senders = append(senders, infer.Sender{Layout: layout, Addr: m.addr(), Next: m.next(), AppKey: m.appKey(), Trace: trace, Model: model})
-			bytes += len(trace)
+		var space [mostWays]*frame.Layout
+		for _, layout := range s.appendLayouts(space[:0], m, size) {
+			if trace, model := l.historyOf(r, m, layout.ReadingLen()); model != nil {
+				senders = append(senders, infer.Sender{Layout: layout, Addr: m.addr(), Next: m.next(), AppKey: m.appKey(), Trace: trace, Model: model})
+				bytes += len(trace)
+			}
 		}
 	}
 	traces := make([]byte, 0, bytes)
@@ -42,6 +35,34 @@ func (l *Leader) sendersAt(addr frame.NwkAddr, size int) []infer.Sender {
 		senders[i].Trace = traces[len(traces)-len(senders[i].Trace):]
 	}
 	return append([]infer.Sender(nil), senders...)
+}
+
+// appendLayouts appends those of a session's readings in frames of some size, for the
+// profile that it sends and the one that it is registered with.
+func (s *State) appendLayouts(layouts []*frame.Layout, m session, size int) []*frame.Layout {
+	var space [1 + MaxOtherFormats]otherFormat
+	for _, p := range slices.Compact([]frame.Profile{m.sending(), m.profile()}) {
+		for _, f := range s.formatsOf(space[:0], m) {
+			if layout := frame.FormatOf(int(f.readingLen)).Sized(p, size); layout != nil {
+				layouts = append(layouts, layout)
+			}
+		}
+	}
+	return layouts
+}
+
+// historyOf returns a session's trace of one length, and its model if it can be predicted.
+func (l *Leader) historyOf(r row, m session, readingLen int) (history.Trace, *history.Model) {
+	kind, ok := l.state.traceKind(m, readingLen)
+	if !ok || !l.Models.Predicts(kind) {
+		return nil, nil
+	}
+	place, found := l.state.traces.find(r, readingLen)
+	if !found {
+		return nil, nil
+	}
+	trace, _, _ := l.state.traces.at(place)
+	return trace, l.Models.For(kind, trace)
 }
 
 // Consider is for a copy that another shard holds, and that may be from a meter

@@ -69,48 +69,6 @@ func (s session) nwkSKey() []byte     { return s[40:56] }
 func (s session) is(flag byte) bool   { return s[flagsAt]&flag != 0 }
 
 func (s session) profile() frame.Profile { return frame.Profile(s[profileAt]) }
-func (s session) usual() usual           { return s.inProfile(usual(s[usualAt:])) }
-
-// inProfile adds the session's profile to a header.
-func (s session) inProfile(u usual) usual {
-	if s.profile() == frame.Spread {
-		u[0] |= usualSpread
-	}
-	return u
-}
-
-// usual is a meter's usual header: flags, then port.
-type usual [2]byte
-
-const usualConfirmed, usualADR = 1, 2
-
-// usualSpread tells spread from lean. It goes with the header into a proof, so
-// that a frame is read as it was verified, even if the profile changes on the way.
-const usualSpread = 0x80
-
-func headerFlags(confirmed, adr bool) (flags byte) {
-	if confirmed {
-		flags |= usualConfirmed
-	}
-	if adr {
-		flags |= usualADR
-	}
-	return flags
-}
-
-// keys returns the session as package frame wants it.
-func (s session) keys(u usual) frame.Session {
-	profile := s.profile()
-	if u[0]&usualSpread != 0 {
-		profile = frame.Spread
-	} else if profile == frame.Spread {
-		profile = frame.Lean
-	}
-	return frame.Session{
-		Addr: s.addr(), NwkSKey: frame.Key(s[40:]), AppSKey: frame.Key(s[56:]), Profile: profile,
-		Usual: frame.Header{Confirmed: u[0]&usualConfirmed != 0, ADR: u[0]&usualADR != 0, Port: u[1]},
-	}
-}
 
 func (s session) init(m *api.Meter, id uint64) {
 	le.PutUint32(s, m.DevAddr)
@@ -121,7 +79,7 @@ func (s session) init(m *api.Meter, id uint64) {
 
 func (s session) configure(m *api.Meter) {
 	s[profileAt] = byte(m.Profile - api.Profile_PROFILE_PLAIN)
-	s[usualAt], s[usualAt+1] = headerFlags(m.Confirmed, m.Adr), byte(m.Fport)
+	s[usualAt], s[usualAt+1] = s[usualAt]&^headerMask|headerFlags(m.Confirmed, m.Adr), byte(m.Fport)
 }
 
 // rekey sets the keys, and the counter, which it can only move forward. The

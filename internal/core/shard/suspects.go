@@ -73,7 +73,7 @@ func (l *Leader) watch(h *Held) {
 }
 
 // countersAt returns the next counters at an address, under every prefix in use,
-// of the meters that have a layout's length.
+// of the meters whose frames may have a layout's size.
 func (l *Leader) countersAt(layout *frame.Layout, addr frame.NwkAddr) repair.Counters {
 	counters := repair.NoMeters()
 	for prefix, sessions := range &l.state.prefixes {
@@ -83,8 +83,7 @@ func (l *Leader) countersAt(layout *frame.Layout, addr frame.NwkAddr) repair.Cou
 		key := uint64(addr.WithPrefix(prefix))
 		l.state.warmed += l.state.sessions.warm([]uint64{key})
 		for r := range l.state.sessions.find(key) {
-			m := session(l.state.sessions.at(r))
-			if _, ok := l.state.usualFor(m, layout); ok && !m.is(flagEnded) {
+			if m := session(l.state.sessions.at(r)); l.state.mayUse(m, layout) {
 				counters.Add(m.next())
 			}
 		}

@@ -20,6 +20,7 @@ const (
 
 // AwaitingFinal lists, for operators, what works only at Level.
 var AwaitingFinal = []string{
+	"The profile full cannot be used, and a meter that sends lean is not read while it is registered as spread, or the other way round.",
 	"Frames that are kept for late keys can still be lost when imports overlap, an EUI is corrected or a meter is removed.",
 }
 

@@ -115,6 +115,9 @@ func lookAround(l *frame.Layout, data []byte, meters []Meter, r *Result) {
 	counter := CounterOf(l, data)
 	for i := range meters {
 		m := &meters[i]
+		if m.Odds == Remote {
+			continue
+		}
 		guesses := m.unusedBehind(l, data)
 		r.Behind = r.Behind || len(guesses) > 0
 		for wrap := int64(-nearWraps); wrap <= nearWraps; wrap++ {

@@ -35,6 +35,9 @@ func (t *trials) far(wrap int64, thorough bool) bool {
 	more := false
 	for i := range t.meters {
 		m := &t.meters[i]
+		if m.Odds == Remote || m.Odds == Possible && !thorough || !t.layout.HasForm(t.data, m.Session) {
+			continue
+		}
 		if wrap > ahead && (!thorough || !m.CounterUnknown || wrap > unknownFactor*ahead) {
 			continue
 		}

@@ -155,8 +155,8 @@ func (s *Settler) untried(i int) []choice {
 	}
 	counter := CounterOf(f.Layout, f.Data)
 	around := func(meter int, next uint32) {
-		if fcnt := counter.guess(next); fcnt <= math.MaxUint32 {
-			choices = append(choices, choice{guess{meter: meter, fcnt: uint32(fcnt)}, counter.Distance(next)})
+		if fcnt := counter.guess(next); fcnt <= math.MaxUint32 && f.Meters[meter].worth(counter, next) {
+			choices = append(choices, choice{guess{meter: meter, fcnt: uint32(fcnt)}, int(f.Meters[meter].Odds)*beyondDistances + counter.Distance(next)})
 		}
 	}
 	for m := range f.Meters {
@@ -165,7 +165,7 @@ func (s *Settler) untried(i int) []choice {
 			around(m, next)
 		}
 		for rank, fcnt := range f.Meters[m].unusedBehind(f.Layout, f.Data) {
-			choices = append(choices, choice{guess{meter: m, fcnt: fcnt}, 4*Behind + rank})
+			choices = append(choices, choice{guess{meter: m, fcnt: fcnt}, int(f.Meters[m].Odds)*beyondDistances + 4*Behind + rank})
 		}
 	}
 	s.choices = choices

@@ -10,10 +10,14 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-// Meter is one of the meters registered at a frame's address.
+// Meter is one of the meters registered at a frame's address. A meter whose
+// frames may be read in several ways is listed once for each, with one ID.
 type Meter struct {
 	Session *frame.Session
 	Next    uint32 // one more than the highest counter delivered or imported
+
+	// Odds are those of its sending such a frame in the Session's profile and form.
+	Odds Odds
 
 	// ID names the meter in a Match.
 	ID uint32
@@ -29,6 +33,21 @@ type Meter struct {
 	// Gaps knows the counters below Next. If it is nil, all are used.
 	Gaps Gaps
 }
+
+// Odds say how many guesses a way of reading a frame is worth. Each gets its trials only after the likelier ones.
+type Odds uint8
+
+const (
+	// Expected gets them all.
+	Expected Odds = iota
+	// Possible gets the Window, and a FarSearch.
+	Possible
+	// Remote gets the Window only if its counter is Near, so seven foreign frames in eight cost it nothing.
+	Remote
+)
+
+// worth reports whether a meter gets a trial in the Window around next.
+func (m *Meter) worth(c Counter, next uint32) bool { return m.Odds < Remote || c.IsNear(next) }
 
 // Gaps says which counters a meter may still deliver, of those that it has passed.
 type Gaps interface {
@@ -65,6 +84,8 @@ const (
 	Behind = 128
 
 	nearAhead, nearBehind = 28, 4
+	// beyondDistances is more than any Distance of a frame with a tag.
+	beyondDistances = 8 * Behind
 )
 
 // Result is the outcome of trying a frame.
@@ -150,14 +171,16 @@ func (c Counter) Distance(next uint32) int {
 func (t *trials) window(reach Reach) {
 	type choice struct{ distance, meter int }
 	choices := make([]choice, 0, 16)
-	for i, m := range t.meters {
-		if reach != Near || t.IsNear(m.Next) && m.Session.Profile == t.layout.SentBy(m.Session).Profile() {
-			choices = append(choices, choice{t.Distance(m.Next), i})
+	for i := range t.meters {
+		m := &t.meters[i]
+		near := m.Odds == Expected && t.IsNear(m.Next) && m.Session.Profile == t.layout.SentBy(m.Session).Profile()
+		if near || reach != Near && m.worth(t.Counter, m.Next) {
+			choices = append(choices, choice{int(m.Odds)*beyondDistances + t.Distance(m.Next), i})
 		}
 	}
 	slices.SortStableFunc(choices, func(a, b choice) int { return a.distance - b.distance })
 	for _, c := range choices {
-		if t.try(c.meter, t.guess(t.meters[c.meter].Next)) {
+		if m := &t.meters[c.meter]; t.layout.HasForm(t.data, m.Session) && t.try(c.meter, t.guess(m.Next)) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 // No error here quotes its cell, since any cell may hold a misplaced key.
@@ -117,15 +118,9 @@ func parseYesNo(text string) (bool, error) {
 
 // ParseProfile reads a profile's name, in any letter case.
 func ParseProfile(text string) (api.Profile, error) {
-	switch strings.ToLower(text) {
-	case "plain":
-		return api.Profile_PROFILE_PLAIN, nil
-	case "lean":
-		return api.Profile_PROFILE_LEAN, nil
-	case "strong":
-		return api.Profile_PROFILE_STRONG, nil
-	case "spread":
-		return api.Profile_PROFILE_SPREAD, nil
+	p, err := frame.ParseProfile(text)
+	if err != nil {
+		return 0, errors.New("is not plain, full, lean, spread or strong")
 	}
-	return 0, errors.New("is not plain, lean, strong or spread")
+	return api.Profile_PROFILE_PLAIN + api.Profile(p), nil
 }

@@ -41,7 +41,7 @@ type List struct {
 	// Pending counts those with a pending session, and NoCounter those whose counter is unknown.
 	Pending, NoCounter int
 	// ByProfile counts them by api.Profile.
-	ByProfile [api.Profile_PROFILE_SPREAD + 1]int
+	ByProfile [api.Profile_PROFILE_FULL + 1]int
 	// Lengths are the reading lengths that the rows name, in order.
 	Lengths []uint32
 	// Repeats are rows that say the same as an earlier one.

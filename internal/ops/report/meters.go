@@ -60,6 +60,14 @@ func countSilent(ctx context.Context, from Registry, now time.Time) (meters uint
 	return meters, err
 }
 
+// Sends names the profile of a session's latest readings, or is empty if none is known.
+func Sends(info *api.SessionInfo) string {
+	if info.Sends == api.Profile_PROFILE_UNSPECIFIED {
+		return ""
+	}
+	return explain.ProfileName(info.Sends)
+}
+
 // Export writes a CSV row for each live session that a request asks for, in no order, and returns how many.
 func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, w io.Writer) (sessions int, err error) {
 	top, err := from.Topology(ctx)
@@ -69,7 +77,7 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 	out := csv.NewWriter(w)
 	_ = out.Write([]string{ // Error gives any
 		"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
-		"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading",
+		"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading", "sends",
 	})
 	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
 		for _, listed := range page.Sessions {
@@ -80,7 +88,7 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 			_ = out.Write([]string{
 				frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, fmt.Sprint(info.State == api.SessionState_SESSION_STATE_SUPERSEDED),
 				inert(s.Type), s.Profile, fmt.Sprint(info.Fport), fmt.Sprint(info.Confirmed), fmt.Sprint(info.Adr),
-				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset), lastDay,
+				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset), lastDay, Sends(info),
 			})
 		}
 		sessions += len(page.Sessions)

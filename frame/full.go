@@ -1,0 +1,221 @@
+package frame
+
+// A full frame is a word of lean's code too, so a station marks it, and a node
+// reads its address and counter, as for a lean frame of the same size. Where
+// that has its reading, a full frame has its cargo, in one of two forms:
+//
+//	usual     encrypted reading | 0 to 4 check bytes
+//	explicit  encrypted payload | port | FOpts | control | 0 to 4 check bytes
+//
+// LoRa pads a frame to a whole block of 3.5 to 5 bytes. The check bytes take the
+// place of that padding, so they cost no airtime.
+//
+// One CRC runs over the NwkAddr, the tag and the cargo. A byte's residue is the
+// byte XOR the register's low byte, and is zero for a check byte. So each check
+// byte is eight more equations, which hold whatever the form and however many
+// other check bytes come before it. The control byte is sent as a residue, and
+// is never zero, which is how an explicit frame shows where its checks begin.
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"sync"
+)
+
+// Form says how the cargo of a full frame is to be read. Forms 0 to MaxFill
+// are a reading with a usual header, and then that many check bytes.
+type Form uint8
+
+const (
+	// MaxFill is the most check bytes that a block has room for.
+	MaxFill = 4
+	// Explicit is the Form that spells out the uplink's header.
+	Explicit Form = MaxFill + 1
+	// MaxTrailer is the most bytes that follow the payload in a full frame's cargo.
+	MaxTrailer = 2 + ctrlFOptsLen + MaxFill
+)
+
+const (
+	// The control byte is LoRaWAN's FCtrl, with the message type in place of the class B bit.
+	controlConfirmed = ctrlClassB
+	// Its residue is XORed with the one value that cannot be sent: 15 bytes of FOpts
+	// with ACK, and with ADRACKReq although ADR is off, which no stack does.
+	controlMask = ctrlADRACKReq | ctrlACK | ctrlFOptsLen
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// cargoCRC is the register of the CRC that runs through a full frame's cargo.
+type cargoCRC uint32
+
+func newCargoCRC(addr NwkAddr, tag uint64) cargoCRC {
+	var start [12]byte
+	binary.LittleEndian.PutUint32(start[:], uint32(addr))
+	binary.LittleEndian.PutUint64(start[4:], tag)
+	return cargoCRC(1).after(start[:11]...)
+}
+
+func (c cargoCRC) after(data ...byte) cargoCRC {
+	table := castagnoli
+	for _, b := range data {
+		c = cargoCRC(table[byte(c)^b]) ^ c>>8
+	}
+	return c
+}
+
+// FormOf returns the form in which a full frame of some size has a usual reading, if it can.
+func FormOf(size, readingLen int) (_ Form, ok bool) {
+	fill := size - leanOverhead - readingLen
+	return Form(fill), fill >= 0 && fill <= MaxFill
+}
+
+// fullLayouts is the full layouts whose cargo has a format's reading length. They
+// are built on demand, since most formats never need one.
+type fullLayouts struct {
+	// whole takes all of the cargo for the reading.
+	whole func() *Layout
+	parts sync.Map // by cargoSplit
+}
+
+type cargoSplit struct{ readingLen, checkBytes int }
+
+// FullLayout returns the layout of full frames of some size that begin with a
+// reading of some length, and end with at least so many check bytes. It takes
+// nothing for granted of the bytes between. It returns nil if there are no such frames.
+func FullLayout(size, readingLen, checkBytes int) *Layout {
+	f := FormatOf(size - leanOverhead)
+	if f == nil || readingLen < 1 || checkBytes < 0 || checkBytes > MaxFill || readingLen+checkBytes > f.readingLen {
+		return nil
+	}
+	split := cargoSplit{readingLen, checkBytes}
+	l, ok := f.full.parts.Load(split)
+	if !ok {
+		l, _ = f.full.parts.LoadOrStore(split, f.full.whole().split(split))
+	}
+	return l.(*Layout)
+}
+
+// split returns the layout that tells the parts of the cargo apart.
+func (l *Layout) split(s cargoSplit) *Layout {
+	part := *l
+	part.readingLen, part.format, part.fields = s.readingLen, FormatOf(s.readingLen), slices.Clone(l.fields)
+	for i, at := range l.readingBits[8*s.readingLen:] {
+		part.fields[at] = FieldParity
+		if s.readingLen+i/8 < l.readingLen-s.checkBytes {
+			part.fields[at] = FieldHeader
+		}
+	}
+	part.indexFields()
+	if s.checkBytes == 0 {
+		return &part
+	}
+	// The check bytes' residues lengthen the checksum. They are linear in the frame's bits.
+	part.spec.Overhead += s.checkBytes
+	frame := make([]byte, l.size)
+	residues := func() Syndrome {
+		return SyndromeField(l.residues(frame)&(1<<(8*s.checkBytes)-1), l.spec.CheckBits())
+	}
+	ofZeros, columns := residues(), make([]Syndrome, 8*l.size)
+	for i := range columns {
+		frame[i/8] = 1 << (i % 8)
+		columns[i] = l.Column(i).Xor(residues()).Xor(ofZeros)
+		frame[i/8] = 0
+	}
+	part.zeroFrame = l.zeroFrame.Xor(ofZeros)
+	part.tabulate(columns)
+	return &part
+}
+
+// whole returns the full layout of l's size that takes all of the cargo for the reading.
+func (l *Layout) whole() *Layout { return l.code.format.full.whole() }
+
+// residues returns those of the cargo's last bytes, with the very last in the low byte. l must be whole.
+func (l *Layout) residues(frame []byte) (residues uint64) {
+	var padded, cargo bitString
+	copy(padded[:], frame)
+	l.reading.gather(&cargo, &padded)
+	from := max(0, l.readingLen-MaxFill-1)
+	crc := newCargoCRC(l.NwkAddr(frame), l.tagBits.number(&padded)).after(cargo[:from]...)
+	for _, b := range cargo[from:l.readingLen] {
+		residues, crc = residues<<8|uint64(b^byte(crc)), crc.after(b)
+	}
+	return residues
+}
+
+// trailer is what follows the payload in a full frame's cargo.
+type trailer struct {
+	control    byte // of an explicit frame
+	payloadLen int  // -1 if there is no port
+}
+
+// trailer reads a frame in some form, and reports whether it has that form. l must be whole.
+func (l *Layout) trailer(frame []byte, form Form) (t trailer, ok bool) {
+	if form == 0 {
+		return trailer{payloadLen: l.readingLen}, true
+	}
+	residues := l.residues(frame)
+	if form != Explicit {
+		t.payloadLen = l.readingLen - int(form)
+		return t, form <= MaxFill && t.payloadLen > 0 && residues&(1<<(8*form)-1) == 0
+	}
+	if residues == 0 {
+		return t, false
+	}
+	controlAt := l.readingLen - 1
+	for ; byte(residues) == 0; residues >>= 8 {
+		controlAt--
+	}
+	t.control = byte(residues) ^ controlMask
+	t.payloadLen = controlAt - int(t.control&ctrlFOptsLen) - 1
+	return t, t.payloadLen >= -1
+}
+
+// appendFullMessage is appendMessage for a whole layout. It reports false if the frame does not have the session's form.
+func (l *Layout) appendFullMessage(dst, frame []byte, s *Session, fcnt uint32) (_ []byte, ok bool) {
+	t, ok := l.trailer(frame, s.Form)
+	if !ok {
+		return dst, false
+	}
+	var space [MaxReadingLen]byte
+	cargo, u := l.AppendCipher(space[:0], frame), Uplink{FCnt: fcnt, Header: s.Usual}
+	if s.Form == Explicit {
+		u.Header = Header{Confirmed: t.control&controlConfirmed != 0, ADR: t.control&ctrlADR != 0, ACK: t.control&ctrlACK != 0}
+		u.ADRACKReq, u.NoPort = t.control&ctrlADRACKReq != 0, t.payloadLen < 0
+		u.FOpts = cargo[t.payloadLen+1:][:t.control&ctrlFOptsLen]
+		if !u.NoPort {
+			u.Header.Port = cargo[t.payloadLen]
+		}
+	}
+	return append(appendHeader(dst, s.Addr, u), cargo[:max(0, t.payloadLen)]...), true
+}
+
+// appendFull appends u's full frame, or reports false if it has none that is short enough.
+func appendFull(dst []byte, s *Session, u Uplink, usual bool) (_ []byte, ok bool) {
+	var buf [MaxSize]byte
+	var cargo bitString
+	control := (u.ctrl() | flag(u.Header.Confirmed, controlConfirmed)) ^ controlMask
+	used := len(u.Payload)
+	if !usual {
+		used += int(flag(!u.NoPort, 1)) + len(u.FOpts) + 1
+	}
+	most := min(u.maxOnAir(), leanOverhead+MaxReadingLen)
+	if u.ClassB || control == 0 || leanOverhead+used > most {
+		return dst, false
+	}
+	l := FormatOf(min(BlockEnd(leanOverhead+used, u.SF), most) - leanOverhead).full.whole()
+	msg := appendMessage(buf[:0], s, u)
+	tag := l.tag(messageMAC(s, u.FCnt, msg))
+
+	filled := append(cargo[:0], msg[len(msg)-len(u.Payload):]...)
+	if !usual && !u.NoPort {
+		filled = append(filled, u.Header.Port)
+	}
+	filled = append(filled, u.FOpts...)
+	crc, residue := newCargoCRC(s.Addr.NwkAddr(), tag).after(filled...), flag(!usual, control)
+	for i := len(filled); i < l.readingLen; i++ {
+		cargo[i] = byte(crc) ^ residue
+		crc, residue = crc.after(cargo[i]), 0
+	}
+	return l.assemble(dst, s.Addr, u.FCnt, &cargo, tag), true
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+var everyProfile = []frame.Profile{frame.Plain, frame.Lean, frame.Spread, frame.Strong, frame.Full}
+
+// heardSending returns a clean report of any uplink, and its standard frame.
+func (r *rig) heardSending(m meter, u frame.Uplink) (*api.Report, []byte) {
+	data, profile, err := frame.Default().Encode(nil, &m.session, u)
+	r.must(err)
+	standard, err := frame.AppendPHYPayload(nil, &m.session, u)
+	r.must(err)
+	report := &api.Report{Frame: data, DataRate: uint32(u.SF)}
+	if profile == frame.Plain {
+		report.Crc = api.RadioCRC_RADIO_CRC_GOOD
+	}
+	return report, standard
+}
+
+func usualUplink(m meter, fcnt uint32, sf int) frame.Uplink {
+	return frame.Uplink{FCnt: fcnt, Header: m.session.Usual, Payload: payload(fcnt, 9), SF: sf}
+}
+
+// repair offers a damaged copy of a report, and then its frame as a candidate.
+func (r *rig) repair(clean *api.Report, likely bool) {
+	before := len(r.suspects)
+	r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, damaged(&api.Report{Frame: clean.Frame, DataRate: clean.DataRate}))
+	if len(r.suspects) == before {
+		r.t.Fatalf("a damaged frame of %d bytes is not searched", len(clean.Frame))
+	}
+	r.leader.Try(r.now, Nobody, &control.Candidates{Reports: r.suspects[before].Report, Candidates: []*control.Candidate{{Frame: clean.Frame, Likely: likely}}})
+	r.commit()
+}
+
+func (r *rig) sends() api.Profile { return r.state.info(r.state.sessions.at(0)).Sends }
+
+func TestAMeterMayChangeItsProfileAndGoBack(t *testing.T) {
+	for _, from := range everyProfile {
+		for _, to := range everyProfile {
+			for _, registered := range []frame.Profile{from, to} {
+				r, fcnt := newRig(t), uint32(0)
+				r.put(newMeter(1, registered, 0))
+				for _, p := range []frame.Profile{from, to, from} {
+					m := newMeter(1, p, 0)
+					for i := range plainRun {
+						report, standard := r.heardSending(m, usualUplink(m, fcnt, 7+int(fcnt)%6))
+						if p != frame.Plain && i%2 == 0 {
+							r.repair(report, i == 0)
+						} else {
+							r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, report)
+						}
+						got := r.delivered()
+						if len(got) != int(fcnt)+1 || !bytes.Equal(got[fcnt].Payload, payload(fcnt, 9)) || !bytes.Equal(got[fcnt].PhyPayload, standard) || got[fcnt].Profile != m.Profile {
+							t.Fatalf("from %v to %v, registered as %v: reading %d in %v is not delivered right", from, to, registered, fcnt, p)
+						}
+						fcnt++
+					}
+					r.elect()
+					if r.sends() != m.Profile {
+						t.Fatalf("from %v to %v, registered as %v: it is said to send %v, and sends %v", from, to, registered, r.sends(), p)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAChangeOfProfileCostsTrialsOnlyOnce(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.put(newMeter(1, frame.Spread, 0))
+	for fcnt := range uint32(20) {
+		r.offer(r.heard(m, fcnt, 9))
+	}
+	// Before lean, the first frame is tried as spread, and in full's two forms.
+	if failed := r.leader.Budget.Totals().FailedTrials; len(r.readings) != 20 || failed == 0 || failed > 3 {
+		t.Errorf("%d readings cost %d failed trials", len(r.readings), failed)
+	}
+}
+
+func TestAnImportKeepsWhatAMeterWasHeardToSend(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Spread, 0)
+	r.put(m)
+	if r.sends() != api.Profile_PROFILE_UNSPECIFIED {
+		t.Errorf("a meter that was never heard sends %v", r.sends())
+	}
+	r.offer(r.heard(m, 5, 9))
+	r.offer(r.heard(newMeter(1, frame.Lean, 0), 4, 9))  // from a backlog
+	r.offer(r.heard(newMeter(1, frame.Plain, 0), 6, 9)) // as for an uplink with FOpts
+	r.put(newMeter(1, frame.Full, 0))
+	if info := r.state.info(r.state.sessions.at(0)); len(r.readings) != 3 || info.Sends != m.Profile || info.Profile != api.Profile_PROFILE_FULL || info.Fport != 7 || info.Adr {
+		t.Errorf("after %d readings: %v", len(r.readings), info)
+	}
+}
+
+func TestFullCarriesUnusualUplinks(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Full, 0)
+	r.put(m)
+	changes := []func(*frame.Uplink){
+		func(u *frame.Uplink) { u.FOpts = []byte{3, 7} },
+		func(u *frame.Uplink) { u.FOpts = []byte{3, 7, 6, 200, 9, 2, 13} }, // as long as a strong frame at SF9
+		func(u *frame.Uplink) { u.ADRACKReq, u.Header.ADR = true, true },
+		func(u *frame.Uplink) { u.Header = frame.Header{Confirmed: true, ACK: true, Port: 99} },
+		func(u *frame.Uplink) { u.Payload = u.Payload[:38] },
+		func(u *frame.Uplink) { u.Payload = slices.Repeat(u.Payload, 3) },
+		func(u *frame.Uplink) { u.Payload, u.Header.Confirmed = u.Payload[:9], true },
+	}
+	for i := range 2 * 6 * len(changes) {
+		u := usualUplink(m, uint32(i), 7+i/2%6)
+		changes[i/12](&u)
+		report, standard := r.heardSending(m, u)
+		if i%2 == 0 {
+			r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, report)
+		} else {
+			r.repair(report, true)
+		}
+		r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, &api.Report{Frame: report.Frame})
+		got := r.delivered()
+		if len(got) != i+1 || got[i].Recovered != (i%2 == 1) || !bytes.Equal(got[i].Payload, u.Payload) || !bytes.Equal(got[i].PhyPayload, standard) || got[i].Profile != m.Profile {
+			t.Fatalf("%+v is not delivered right", u)
+		}
+		if _, f, _ := ParseVerdict(r.verdicts[len(r.verdicts)-1]); u.Header.Confirmed && !bytes.Equal(f.Repeat, standard) {
+			t.Fatalf("a further copy of %+v stands for %x", u, f.Repeat)
+		}
+	}
+}
+
+func TestOtherProfilesWaitForTheFinalUpgrade(t *testing.T) {
+	r := newSecondLevelRig(t)
+	r.put(newMeter(1, frame.Spread, 0))
+	for fcnt, p := range []frame.Profile{frame.Lean, frame.Full} {
+		m := newMeter(1, p, 0)
+		report, _ := r.heardSending(m, usualUplink(m, uint32(fcnt), 7))
+		r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, report)
+		r.wait(2 * HoldFor)
+		if v := r.verdictOf(report); len(r.readings) > 0 || v.GetReason() != api.Reason_REASON_WRONG_PROFILE {
+			t.Errorf("%v: %d readings, and the verdict %v", p, len(r.readings), v)
+		}
+	}
+	r.offer(r.heard(newMeter(1, frame.Spread, 0), 2, 9))
+	if row := r.state.sessions.at(0); len(r.readings) != 1 || row[usualAt] != 0 {
+		t.Errorf("the last release would read the header's flags as %#x", row[usualAt])
+	}
+}
