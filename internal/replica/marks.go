@@ -53,8 +53,12 @@ func (g *Group) mark() *consensus.Mark {
 }
 
 func (w world) Keep(m *consensus.Mark) {
-	if marks := w.host.cfg.Marks; marks != nil {
-		w.scratch = m.AppendTo(w.scratch[:0])
-		marks.Store(uint32(w.id), w.scratch)
+	marks := w.host.cfg.Marks
+	if marks == nil {
+		return
 	}
+	if w.scratch = w.scratch[:0]; m != nil {
+		w.scratch = m.AppendTo(w.scratch)
+	}
+	marks.Store(uint32(w.id), w.scratch)
 }

@@ -129,10 +129,13 @@ func (r *rig) cutPower(nodes ...*node) {
 }
 
 // loseMemory takes from a node that is down what a restart of its machine would.
-func (n *node) loseMemory() {
+func (n *node) loseMemory() { n.rig.must(os.Remove(n.marks())) }
+
+// marks is the file that a node keeps in its machine's memory.
+func (n *node) marks() string {
 	credential, err := pki.LoadCredential(n.rig.dir.NodeCredential(n.id))
 	n.rig.must(err)
-	n.rig.must(os.Remove(fmt.Sprintf("/dev/shm/reweave-%x-%d.marks", credential.ClusterID(), n.id)))
+	return fmt.Sprintf("/dev/shm/reweave-%x-%d.marks", credential.ClusterID(), n.id)
 }
 
 var powerLost = outage{"power-lost", func(n *node) { n.rig.cutPower(n) }, (*node).start}

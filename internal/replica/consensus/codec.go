@@ -24,6 +24,13 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 	return b
 }
 
+func bit(on bool) uint64 {
+	if on {
+		return 1
+	}
+	return 0
+}
+
 // appendEntries leaves out the indexes, which follow from the entry before.
 func appendEntries(b []byte, entries []*pb.Entry) []byte {
 	b = appendNumbers(b, uint64(len(entries)))

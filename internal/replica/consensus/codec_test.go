@@ -11,7 +11,7 @@ import (
 
 var (
 	someEntries = []*pb.Entry{newEntry(EntryID{3, 8}, pb.EntryNormal, []byte("abc")), newEntry(EntryID{4, 9}, pb.EntryConfChangeV2, nil)}
-	someMessage = Message{Append, flagShedding, Trusted, 0x11, 0x22, 4, EntryID{2, 7}, 6, 5, EntryID{1, 1}, someEntries}
+	someMessage = Message{Append, flagShedding, Trusted, 0x11, 0x22, 4, EntryID{2, 7}, 6, 5, EntryID{1, 1}, someEntries, nil}
 	someRecord  = Record{Promises{4, 2, EntryID{1, 5}}, 6, false, EntryID{2, 7}, someEntries}
 	somePoint   = Point{EntryID{4, 9}, newMembership(EntryID{1, 1}, &pb.ConfState{Voters: []uint64{1, 2}, Learners: []uint64{3}})}
 )

@@ -18,7 +18,8 @@
 //     it has stored an entry or a Floor. So an election counts one blank vote at
 //     most. Two are from former members, which would have known better.
 //  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
-//     nothing: by its Mark, or by the operator's Vouch.
+//     nothing: by the operator's Vouch, or by its Mark and the roster of another
+//     voter of that half, who would know if it had lived elsewhere since.
 package consensus
 
 import (
@@ -86,7 +87,7 @@ type Env interface {
 	Read(at Position) (Record, error)
 	// SendSnapshot starts a stream that opens with offer and ends in Core.SnapshotSent.
 	SendSnapshot(to NodeID, offer Message)
-	// Keep replaces the replica's Mark with a copy of m before it returns, or else destroys it.
+	// Keep replaces the replica's Mark with a copy of m before it returns. If it cannot, or m is nil, it destroys it.
 	Keep(m *Mark)
 	// Grew says that the log took a proposal or a snapshot. That may be long
 	// before the proposal is applied, when an election lies between.
@@ -250,6 +251,9 @@ func (c *Core) admit(from NodeID, m *Message) bool {
 		c.hello(from, flagAnswer)
 		return false
 	}
+	if m.Kind.testifies() {
+		c.witness(from, m)
+	}
 	return true
 }
 
@@ -261,13 +265,12 @@ func (c *Core) step(from NodeID, m *Message) {
 func (c *Core) send(to NodeID, m Message) {
 	c.stamp(&m)
 	if m.Kind.testifies() {
-		m.Hint, m.Commit = c.peer(to).earlier, 0
-		if m.Kind != VoteReply && m.Kind != PreVoteReply { // those name the boot that asked
-			m.Echo = c.peer(to).boot
+		p := c.peer(to)
+		if m.Kind != VoteReply && m.Kind != PreVoteReply { // those were made for the request that they answer
+			m.Echo, m.Commit = p.boot, bit(c.intactBeside(p))
 		}
-		if c.intact {
-			m.Commit = 1
-		}
+		m.Hint, m.Commit = p.earlier, m.Commit&bit(c.intact)
+		m.testimony = &testimony{c.testimony(), c.inherited}
 	}
 	c.env.Send(to, m)
 }

@@ -17,13 +17,20 @@ type election struct {
 	quietUntil  ticks  // no Hello before this, while a chosen successor is elected
 	failures    int    // campaigns since there was a leader
 	// grants holds the votes of the present round, which Raft sees only once they suffice.
-	grants map[NodeID]Trust
+	grants map[NodeID]grant
 	// blanks lists the blank voters of that round. Only the first is among the grants.
 	blanks []NodeID
 	// rival was last granted a pre-vote, for rivalTerm. gaveWay is the last term that was left to it.
 	rival              NodeID
 	rivalTerm, gaveWay uint64
 	rivalAhead         bool // its log is
+}
+
+// grant is a vote for this replica.
+type grant struct {
+	weight Trust
+	// from is that of the voter's roster.
+	from uint64
 }
 
 func (c *Core) tickElection() {
@@ -43,7 +50,7 @@ func (c *Core) tickElection() {
 	c.maybeCampaign()
 }
 
-// greetFollowers lets them know this boot, to which they may have to be witnesses. Their answers show who is in touch.
+// greetFollowers asks for the answers that show who is in touch.
 func (c *Core) greetFollowers() {
 	for _, id := range c.members.all {
 		if id != c.opts.ID && id != c.leader {
@@ -74,7 +81,7 @@ func (c *Core) maybeCampaign() {
 	if c.deferring { // Raft reads all that is not applied, to look for changes of membership
 		c.campaignAt += ticks(min(c.commit-c.applied.Index, 20_000) / 1000)
 	}
-	c.grants, c.blanks = map[NodeID]Trust{}, nil
+	c.grants, c.blanks = map[NodeID]grant{}, nil
 	_ = c.stir().Campaign() // cannot fail
 }
 
@@ -108,10 +115,8 @@ func (c *Core) stranded() bool {
 
 // openBallot begins a real election. The boots known now predate every vote in it.
 func (c *Core) openBallot() {
-	c.grants, c.blanks = map[NodeID]Trust{}, nil
-	for _, p := range c.peers {
-		p.fence = p.boot
-	}
+	c.grants, c.blanks = map[NodeID]grant{}, nil
+	c.admitLives()
 	c.campaignAt = c.now + c.jitter(electionAfter)<<min(c.failures, 2)
 	c.failures++
 }
@@ -167,16 +172,43 @@ func (c *Core) onVoteReply(from NodeID, m *Message) {
 			return
 		}
 	}
-	c.grants[from] = weight(m.Trust, m.Commit == 1)
-	granted := func(id NodeID) (Trust, bool) {
-		s, ok := c.grants[id]
-		return weight(s, id == c.opts.ID && c.intact), ok
+	c.grants[from] = c.grantOf(from, m)
+	if _, own := c.grants[c.opts.ID]; !own || !c.members.elects(c.granted) || c.givesWay(m) {
+		return
 	}
-	if _, own := granted(c.opts.ID); own && c.members.elects(granted) && !c.givesWay(m) {
-		for _, id := range slices.Sorted(maps.Keys(c.grants)) {
-			c.step(id, m)
+	voters := slices.Sorted(maps.Keys(c.grants))
+	if m.Kind == VoteReply { // between them, they know of every election that has mattered
+		r := &c.mark.roster
+		r.from, r.told = c.testimony().from, c.Term
+		for _, id := range voters {
+			r.from = max(r.from, c.grants[id].from)
 		}
 	}
+	for _, id := range voters {
+		c.step(id, m)
+	}
+}
+
+func (c *Core) grantOf(from NodeID, m *Message) grant {
+	if from == c.opts.ID {
+		return grant{weight: m.Trust}
+	}
+	// The voter judged its mark by this replica's roster, which speaks only for this replica's halves.
+	unwitnessed := m.testimony != nil && m.testimony.byMark && !c.members.accompanies(c.opts.ID, from)
+	return grant{weight(m.Trust, m.Commit == 1 && !unwitnessed), c.rosterOf(from, m).from}
+}
+
+// granted is invariant 6 for the votes of the present round.
+func (c *Core) granted(id NodeID) (Trust, bool) {
+	g, ok := c.grants[id]
+	if id != c.opts.ID {
+		return g.weight, ok
+	}
+	intact := c.intact
+	for _, other := range c.grants {
+		intact = intact && (!c.inherited || other.from <= c.mark.proven)
+	}
+	return weight(g.weight, intact), ok
 }
 
 // givesWay keeps two replicas that have granted each other a pre-vote from splitting

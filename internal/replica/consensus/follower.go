@@ -1,6 +1,11 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
 
 // peer is what this replica last heard of another.
 type peer struct {
@@ -21,10 +26,10 @@ type peer struct {
 	led     bool
 	// echoed is when it last answered one.
 	echoed ticks
-	// aware says that it has heard of this replica's boot.
-	aware bool
+	// doubts says that its last roster does not reach back to this replica's mark.
+	doubts bool
 
-	// fence is its boot as known when this replica last became a candidate.
+	// fence is its boot, if this replica admitted that when it last became a candidate.
 	fence uint64
 	// answered is when it last replied to this replica as its leader, and
 	// worked when it last did so with a disk that takes writes.
@@ -40,21 +45,21 @@ func (c *Core) peer(id NodeID) *peer {
 	return p
 }
 
+// known lists the peers that this replica has a record of.
+func (c *Core) known() []NodeID { return slices.Sorted(maps.Keys(c.peers)) }
+
 func (c *Core) hear(from NodeID, m *Message) {
 	p := c.peer(from)
 	p.flags, p.heard, p.gone = m.Flags, c.now, false
 	if p.boot != m.Boot {
 		p.earlier, p.boot, p.trust, p.intact, p.answered, p.lagged = p.boot, m.Boot, Suspect, false, 0, 0
-		c.meet()
 	}
 	p.trust = max(p.trust, m.Trust)
-	p.aware = p.aware || m.Echo == c.boot || m.Kind == Append || m.Kind == AppendReply || m.Kind == HeartbeatReply
 	if m.has(flagLagging) {
 		p.lagged = c.now
 	}
 	if m.Kind.testifies() {
 		p.intact = m.Commit == 1
-		c.witness(m)
 	}
 }
 
@@ -76,6 +81,7 @@ func (c *Core) follows(from NodeID, m *Message) bool {
 		}
 		return false
 	}
+	c.assert(m.Term > c.Term || c.leader == 0 || c.leader == from, "two leaders: both claim one term")
 	c.fence(m.Term)
 	c.leaderHeard, c.campaignAt, c.outsider = c.now, c.now+electionAfter, false
 	return true
@@ -91,6 +97,9 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	switch m.Kind {
 	case Heartbeat:
 		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
+		if c.mark.roster.told < m.Term && c.leader == from {
+			c.hello(from, 0) // the answer has its roster
+		}
 		if c.receiving {
 			m.Commit = 0
 		}
@@ -182,6 +191,7 @@ func (c *Core) Installed(p Point) {
 		return
 	}
 	c.drain()
+	c.assert(c.receiving && c.Wants(p), "a snapshot takes the machine back")
 	leader := c.leader
 	c.receiving, c.applied, c.members, c.narrow = false, p.Applied, p.members, nil
 	c.env.Grew()

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"maps"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -41,7 +40,7 @@ func (c *Core) tickForce() {
 		return
 	}
 	// The best log may be on a node that this one knows only from its Hello.
-	callers := slices.DeleteFunc(slices.Sorted(maps.Keys(c.peers)), func(id NodeID) bool {
+	callers := slices.DeleteFunc(c.known(), func(id NodeID) bool {
 		return c.now-c.peers[id].greeted >= forceDelay
 	})
 	survivors := union(c.acquaintances(), callers)
@@ -68,6 +67,7 @@ func (c *Core) tickForce() {
 	}
 	id := EntryID{firstTerm(Lineage(c.Term)>>lineageSalt+1, c.rand.Uint64N(1<<lineageSalt)), last.Index + 1}
 	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
+	c.mark.roster = roster{from: id.Term, told: id.Term}
 	c.write(last, []*pb.Entry{decree(id, []NodeID{c.opts.ID}, others)})
 	c.restartRaft()
 }

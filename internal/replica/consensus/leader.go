@@ -86,6 +86,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 func (c *Core) maybeLead() {
 	alone := len(c.members.voters) == 1 && len(c.placement()) > 1
 	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.votes(c.opts.ID) && !alone && c.narrow == nil && !c.leading {
+		c.assert(c.fencedAt != 0 && c.mark.roster.told >= c.Term, "a leader is not fenced, or has no roster")
 		c.leading, c.review = true, true
 		c.env.Lead()
 	}

@@ -1,55 +1,68 @@
 package consensus
 
 import (
-	"maps"
 	"math"
 	"slices"
 )
 
 // A Suspect replica's vote counts only in a unanimous election, since its disk may
 // be old. A Mark can show that it is not. The replica is then intact: it is fenced
-// like any other, but its vote counts as a Trusted one's meanwhile.
-//
-// A mark could be as old as the disk, if the node has run on another machine since,
-// or memory was restored too. So every vote and Hello names the receiver's previous
-// boot as the sender knew it, and a boot that the mark lacks disproves the mark.
+// like any other, but its vote counts as a Trusted one's meanwhile, beside a voter
+// whose roster shows that the replica has had no other life since.
 
-// markedBoots is how many boots a mark lists, of this replica and of its peers.
-const markedBoots = 4
+const (
+	markVersion = 2
+	// markedLives is how many of the replica's lives a mark lists.
+	markedLives = 6
+)
 
 // Mark is the last that a replica has promised. It must be kept where it outlives
 // the process, and is never restored with the disk. The zero value says that the
-// disk has lost something. Its stored form is the format version and the fields, as varints.
+// disk has lost something. Its stored form is markVersion and the fields, as varints.
 type Mark struct {
 	Promises
 	// Last is the end of the durable log, and At the record that says so.
 	Last EntryID
 	At   Position
-	// boots are the replica's latest, between which it forgot nothing, newest first.
-	boots [markedBoots]uint64
-	met   [markedBoots]metPeer
+	// proven is the term of the last entry that was stored while more than a mark showed the
+	// disk to be whole. Any later life of the replica was admitted in a later term.
+	proven uint64
+	// lives are the latest that have kept this mark, newest first.
+	lives  [markedLives]life
+	roster roster
 }
 
-type metPeer struct {
-	id   NodeID
-	boot uint64
-}
-
-// AppendTo appends the stored form of m, of under 200 bytes, to b.
+// AppendTo appends the stored form of m, of under 256 bytes, to b.
 func (m *Mark) AppendTo(b []byte) []byte {
-	b = appendNumbers(b, formatVersion, m.Term, uint64(m.Vote), m.Floor.Term, m.Floor.Index, m.Last.Term, m.Last.Index, uint64(m.At))
-	for i := range markedBoots {
-		b = appendNumbers(b, m.boots[i], uint64(m.met[i].id), m.met[i].boot)
+	b = appendNumbers(b, markVersion, m.Term, uint64(m.Vote), m.Floor.Term, m.Floor.Index, m.Last.Term, m.Last.Index, uint64(m.At), m.proven)
+	for _, l := range m.lives {
+		b = appendNumbers(b, uint64(l))
 	}
-	return b
+	return m.roster.appendTo(b)
 }
 
-// ParseMark reads what Mark.AppendTo wrote.
+// ParseMark reads what Mark.AppendTo wrote, in this version or the one before.
 func ParseMark(b []byte) (Mark, error) {
-	d := newDecoder(b)
+	d := decoder{rest: b}
+	version := d.number()
 	m := Mark{Promises: Promises{Term: d.number(), Vote: NodeID(d.atMost(math.MaxUint32)), Floor: d.id()}, Last: d.id(), At: Position(d.number())}
-	for i := range markedBoots {
-		m.boots[i], m.met[i] = d.number(), metPeer{NodeID(d.atMost(math.MaxUint32)), d.number()}
+	switch version {
+	case 1: // four times: one of its boots, and a peer with that one's
+		m.proven, m.roster = m.Last.Term, unwitting(m.Term)
+		for i := range 4 {
+			if boot := d.number(); boot != 0 {
+				m.lives[i] = lifeOf(boot)
+			}
+			d.id()
+		}
+	case markVersion:
+		m.proven = d.number()
+		for i := range m.lives {
+			m.lives[i] = life(d.atMost(math.MaxUint32))
+		}
+		m.roster = d.roster()
+	default:
+		return Mark{}, errVersion
 	}
 	return m, d.finish()
 }
@@ -60,12 +73,13 @@ func (s *Stored) keeps(m *Mark) bool {
 	last := s.log.last()
 	compacted := s.log.base.Index >= m.Last.Index
 	overruled := last.Term > m.Last.Term && last.Term >= m.Term // by a leader that it had not yet answered
-	return m.boots[0] != 0 && Lineage(s.Term) == Lineage(m.Term) && voted && !s.Floor.Before(m.Floor) &&
+	return m.lives[0] != 0 && Lineage(s.Term) == Lineage(m.Term) && voted && !s.Floor.Before(m.Floor) &&
 		(s.log.holds(m.Last) || compacted || overruled)
 }
 
 // memory is what a replica knows of its own disk.
 type memory struct {
+	// mark is given to Env.Keep only while the replica is intact.
 	mark Mark
 	// intact says that it has forgotten nothing, and lost that it has. Often it knows neither.
 	intact, lost bool
@@ -75,85 +89,91 @@ type memory struct {
 
 // recall compares the disk with the mark that an earlier process left, if any.
 func (c *Core) recall(m *Mark) {
-	if m == nil {
-		c.mark = Mark{Promises: c.Promises, Last: c.log.last(), At: c.Newest}
-		return
-	}
-	for _, p := range m.met {
-		if p.id != 0 {
-			c.peer(p.id).boot = p.boot
+	c.mark = Mark{Promises: c.Promises, Last: c.log.last(), At: c.Newest, roster: unwitting(c.Term)}
+	switch {
+	case m == nil:
+	case !c.keeps(m):
+		c.disown(true)
+	default:
+		c.intact, c.inherited = true, true
+		c.mark.proven, c.mark.lives = m.proven, m.lives
+		// A disk that has gone further may have done so on another machine, and heard of other lives there.
+		if c.Term == m.Term && c.Vote == m.Vote && c.log.last().Term == m.Last.Term {
+			c.mark.roster = m.roster
 		}
+		c.ownLife() // before anyone can name it
+		c.renewMark()
 	}
-	if c.keeps(m) {
-		c.memory = memory{mark: *m, intact: true, inherited: true}
-	} else {
-		c.disown()
+}
+
+// judgeMark gives the mark up if a roster names a life that came after it, elsewhere.
+func (c *Core) judgeMark(r *roster) {
+	for _, a := range r.admissions() {
+		if a.node == c.opts.ID && a.term > c.mark.proven && !slices.Contains(c.mark.lives[:], a.life) {
+			c.disown(c.mark.Last.Term < a.term) // or else the disk may have come back from there too
+			return
+		}
 	}
 }
 
 // disown must come before any promise: a newer copy of the disk would match the mark, and lack that promise.
-func (c *Core) disown() {
-	c.memory = memory{lost: true}
-	c.env.Keep(&c.mark)
+func (c *Core) disown(lost bool) {
+	c.intact, c.inherited, c.lost = false, false, lost
+	c.mark.proven, c.mark.lives = 0, [markedLives]life{}
+	if lost {
+		c.env.Keep(new(Mark))
+	} else {
+		c.env.Keep(nil)
+	}
 }
 
 // markIntact notes that the replica has forgotten nothing, on better grounds than a mark.
 func (c *Core) markIntact() {
 	c.intact, c.lost, c.inherited = true, false, false
-	c.ownBoot()
+	c.ownLife()
 }
 
-func (c *Core) ownBoot() {
-	if boots := &c.mark.boots; boots[0] != c.boot {
-		copy(boots[1:], boots[:])
-		boots[0] = c.boot
-	}
-}
-
-// unwitnessed says whether a follower may still know only an earlier boot, which would disprove
-// a new mark if this process were stopped now. Followers greet one another every second.
-func (c *Core) unwitnessed() bool {
-	fresh := c.mark.boots[1] == 0 && c.now-c.startedAt < 2*second
-	return fresh && slices.ContainsFunc(c.members.all, func(id NodeID) bool {
-		p := c.peers[id]
-		return id != c.opts.ID && (p == nil || !p.aware)
-	})
-}
-
-// witness hears which boot a peer knew before this one, if any.
-func (c *Core) witness(m *Message) {
-	earlier := m.Hint
-	if m.Echo != c.boot { // it has not heard of this one yet
-		earlier = m.Echo
-	}
-	switch {
-	case !c.inherited:
-	case earlier == 0 || earlier == c.boot || slices.Contains(c.mark.boots[:], earlier):
-		c.ownBoot()
-		c.env.Keep(&c.mark)
-	default:
-		c.disown()
+func (c *Core) ownLife() {
+	if lives := &c.mark.lives; lives[0] != lifeOf(c.boot) {
+		copy(lives[1:], lives[:])
+		lives[0] = lifeOf(c.boot)
 	}
 }
 
 // keep renews the mark for a record that is durable, before any reply that rests on it.
 func (c *Core) keep(w *unsyncedWrite) {
 	c.mark.Promises, c.mark.Last, c.mark.At = w.promises, w.last, w.at
+	if c.intact && !c.inherited {
+		c.mark.proven = max(c.mark.proven, w.last.Term)
+	}
+	c.renewMark()
+}
+
+func (c *Core) renewMark() {
+	c.assert(c.intact || c.trust != Trusted, "a Trusted replica keeps no mark")
 	if c.intact {
+		c.assert(!c.lost && c.mark.lives[0] == lifeOf(c.boot), "a mark is kept for a disk or a life that it does not describe")
 		c.env.Keep(&c.mark)
 	}
 }
 
-// meet notes the boots of the peers last heard, so that this replica can witness after its own restart.
-func (c *Core) meet() {
-	ids := slices.Sorted(maps.Keys(c.peers))
-	slices.SortStableFunc(ids, func(a, b NodeID) int { return int(c.peers[b].heard - c.peers[a].heard) })
-	for i, id := range ids[:min(len(ids), markedBoots)] {
-		c.mark.met[i] = metPeer{id, c.peers[id].boot}
+// intactBeside says whether this replica's vote counts as a Trusted one's, beside that of a peer.
+func (c *Core) intactBeside(witness *peer) bool {
+	return c.intact && (!c.inherited || !witness.doubts)
+}
+
+// intactBesideVoters is intactBeside for each voter that can be reached.
+func (c *Core) intactBesideVoters() bool {
+	if !c.inherited {
+		return c.intact
 	}
-	if c.intact {
-		c.env.Keep(&c.mark)
-	}
+	return !slices.ContainsFunc(c.members.all, func(id NodeID) bool {
+		if id == c.opts.ID || !c.members.votes(id) {
+			return false
+		}
+		_, here := c.reachable(id)
+		return here && c.peer(id).doubts
+	})
 }
 
 // weight is the trust that a vote counts with.

@@ -1,13 +1,87 @@
 package consensus
 
-import "testing"
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
 
 func FuzzMark(f *testing.F) {
 	f.Add((&Mark{Promises: Promises{Term: 7, Vote: 2}, At: 9}).AppendTo(nil))
+	f.Add(largestMark().AppendTo(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		m, err := ParseMark(b)
 		if again, againErr := ParseMark(m.AppendTo(nil)); err == nil && (againErr != nil || again != m) {
 			t.Fatalf("%+v became %+v, %v", m, again, againErr)
 		}
 	})
+}
+
+func largestMark() *Mark {
+	const most, first = math.MaxUint64, math.MaxUint64 >> lineageShift << lineageShift
+	m := &Mark{Promises: Promises{most, math.MaxUint32, EntryID{most, most}}, Last: EntryID{most, most}, At: most, proven: most, roster: unwitting(first)}
+	for i := range m.lives {
+		m.lives[i] = math.MaxUint32
+	}
+	m.roster.told = most
+	for i := range NodeID(rosterLength) {
+		m.roster.add(admission{math.MaxUint32 - i, math.MaxUint32, most})
+	}
+	return m
+}
+
+func TestEveryMarkFitsItsSlot(t *testing.T) {
+	if n := len(largestMark().AppendTo(nil)); n > 255 {
+		t.Errorf("a mark takes %d bytes", n)
+	}
+}
+
+func TestMarkOfVersion1IsRead(t *testing.T) {
+	m, err := ParseMark([]byte{1, 7, 2, 0, 0, 6, 40, 9, 0x11, 3, 0x33, 0x21, 0, 0, 0, 0, 0, 0, 0, 0})
+	want := Mark{Promises: Promises{Term: 7, Vote: 2}, Last: EntryID{6, 40}, At: 9, proven: 6, lives: [markedLives]life{0x11, 0x21}, roster: unwitting(7)}
+	if err != nil || m != want {
+		t.Errorf("read %+v, %v", m, err)
+	}
+}
+
+// However rosters overflow and are joined, one lists every admission that it has met after its from.
+func TestRosterKnowsWhatItHasForgotten(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var (
+			rosters [3]roster
+			met     [3][]admission
+		)
+		for term := range uint64(40) {
+			i, j := random.IntN(3), random.IntN(3)
+			if a := (admission{NodeID(1 + random.IntN(3)), lifeOf(random.Uint64N(12)), term + 1}); i == j {
+				rosters[i].add(a)
+				met[i] = append(met[i], a)
+			} else {
+				rosters[i].join(&rosters[j])
+				met[i] = append(met[i], rosters[j].admissions()...)
+			}
+			for _, a := range met[i] {
+				listed := slices.ContainsFunc(rosters[i].admissions(), func(b admission) bool { return b.node == a.node && b.life == a.life && b.term >= a.term })
+				if !listed && a.term > rosters[i].from {
+					t.Fatalf("seed %d: %+v lacks %+v", seed, rosters[i], a)
+				}
+			}
+		}
+	}
+}
+
+// The release before rosters parses a testimony as an entry, which it ignores in messages of these kinds.
+func TestTestimonyIsAnEntryOfVersion1(t *testing.T) {
+	sent := Message{Kind: Vote, Boot: 1, Term: 9, Log: EntryID{8, 70}, testimony: &testimony{roster{from: 3, told: 8}, true}}
+	sent.testimony.add(admission{2, 0x55, 9})
+	wire := sent.AppendTo(nil)
+	if got, err := ParseMessage(wire); err != nil || len(got.Entries) > 0 || *got.testimony != *sent.testimony {
+		t.Errorf("read %+v, %v", got, err)
+	}
+	wire[1] = byte(Append) // whose entries this release reads as that one does
+	if got, err := ParseMessage(wire); err != nil || len(got.Entries) != 1 {
+		t.Errorf("read as entries: %+v, %v", got, err)
+	}
 }

@@ -54,6 +54,12 @@ func (m *membership) votes(id NodeID) bool {
 	return slices.Contains(m.voters, id) || slices.Contains(m.outgoing, id)
 }
 
+// accompanies says whether a votes in each half that b votes in.
+func (m *membership) accompanies(a, b NodeID) bool {
+	in := func(half []NodeID) bool { return slices.Contains(half, a) || !slices.Contains(half, b) }
+	return in(m.voters) && in(m.outgoing)
+}
+
 // electorate lists the voters of both halves.
 func (m *membership) electorate() []NodeID {
 	return slices.Sorted(slices.Values(union(m.voters, m.outgoing)))
@@ -120,6 +126,7 @@ func (c *Core) applyDecree(e *pb.Entry) {
 func (c *Core) applyChange(e *pb.Entry) {
 	heir := first(c.members.voters, func(id NodeID) bool { return c.role == raft.StateLeader && c.usable(id) })
 	c.members = newMembership(idOf(e), c.stir().ApplyConfChange(mustUnmarshal(e, new(pb.ConfChangeV2))))
+	c.assert(len(c.members.voters) > 0 && max(len(c.members.voters), len(c.members.outgoing)) <= MaxVoters, "a group has no voters, or too many")
 	// Who must be heard after a restart depends on knowing that this committed.
 	c.write(c.log.last(), nil)
 	if c.role == raft.StateLeader {

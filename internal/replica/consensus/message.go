@@ -70,7 +70,8 @@ const (
 )
 
 // Message passes between two replicas of a group. On the wire it is the format
-// version and then the fields in this order, as varints.
+// version and then the fields in this order, as varints. A testimony travels as the
+// data of the only entry, where the release before it finds nothing amiss.
 type Message struct {
 	Kind  Kind
 	Flags Flags
@@ -86,17 +87,31 @@ type Message struct {
 	// Commit is Raft's; in a Hello and in elections, 1 if the sender is intact.
 	Commit uint64
 	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index; in a
-	// Hello and in elections, the boot that the sender knew of the receiver before the last.
+	// Hello and in elections, the boot that the sender knew of the receiver before the last,
+	// by which a release without rosters judges its mark.
 	Hint uint64
 	// Config is, in a Hello or a Heartbeat, the last membership change that the sender applied.
 	Config  EntryID
 	Entries []*pb.Entry
+	// testimony is in a Hello and in elections, unless the sender's release has none.
+	testimony *testimony
+}
+
+// testimony is what a replica says of marks. Its encoded form is the format version and the fields.
+type testimony struct {
+	roster
+	// byMark says that only its mark shows the sender to be intact.
+	byMark bool
 }
 
 // AppendTo appends the wire form of m to b.
 func (m *Message) AppendTo(b []byte) []byte {
 	b = appendNumbers(b, formatVersion, uint64(m.Kind), uint64(m.Flags), uint64(m.Trust), m.Boot, m.Echo,
 		m.Term, m.Log.Term, m.Log.Index, m.Commit, m.Hint, m.Config.Term, m.Config.Index)
+	if t := m.testimony; t != nil {
+		data := appendNumbers(t.appendTo([]byte{formatVersion}), bit(t.byMark))
+		return appendEntries(b, []*pb.Entry{{Data: data}})
+	}
 	return appendEntries(b, m.Entries)
 }
 
@@ -109,6 +124,12 @@ func ParseMessage(b []byte) (Message, error) {
 		Term: d.number(), Log: d.id(), Commit: d.number(), Hint: d.number(), Config: d.id(),
 	}
 	m.Entries = d.entries(m.Log.Index)
+	if m.Kind.testifies() && len(m.Entries) == 1 {
+		inner := newDecoder(m.Entries[0].Data)
+		if t := (testimony{inner.roster(), inner.atMost(1) == 1}); inner.finish() == nil { // or else the sender is no witness
+			m.Entries, m.testimony = nil, &t
+		}
+	}
 	return m, d.finish()
 }
 

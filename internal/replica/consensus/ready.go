@@ -16,6 +16,7 @@ type writes struct {
 	durable            Position // every record before it is on disk
 	changeAt           uint64   // the index of the last membership change written since the start, if it stands
 	syncedAt, laggedAt ticks
+	committed          uint64 // the commit index before what Raft is reporting
 	// promised is what the last record promises, and promisedAt the first record that does.
 	promised   Promises
 	promisedAt Position
@@ -49,10 +50,12 @@ func (c *Core) drain() {
 		c.stirred = false
 		rd := c.raft.Ready()
 		before := c.Promises
+		c.committed = c.commit
 		if rd.HardState != nil {
 			if rd.GetTerm() > c.Term {
 				c.noteSuccession()
 			}
+			c.assert(rd.GetCommit() >= c.commit, "the commit index fell")
 			c.Term, c.Vote, c.commit = rd.GetTerm(), NodeID(rd.GetVote()), rd.GetCommit()
 		}
 		if rd.SoftState != nil {
@@ -85,8 +88,10 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	switch {
 	case role == raft.StateLeader && was != role:
 		c.reign = reign{ledSince: c.now, quickAt: c.now, review: true}
+		c.assert(c.Vote == c.opts.ID && c.members.elects(c.granted), "a leader was not elected")
 		c.outsider = false
 		c.fence(c.Term)
+		c.announceRoster()
 	case role != raft.StateLeader && was == raft.StateLeader:
 		c.successor = 0
 		c.campaignAt = c.now + electionAfter
@@ -152,6 +157,7 @@ func isProposal(e *pb.Entry) bool { return e.GetType() != pb.EntryConfChangeV2 &
 // write queues a record that makes the log end with prev and then entries.
 func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
 	r := &Record{Promises: c.Promises, Commit: c.commit, Prev: prev, Entries: entries}
+	c.assertWritable(r)
 	c.Newest = c.env.Write(r)
 	c.log.append(r, c.Newest)
 	if c.promised != c.Promises {
@@ -183,6 +189,9 @@ func (c *Core) hold(to NodeID, m Message) {
 	}
 	if to != c.opts.ID {
 		m.Echo = c.peer(to).boot
+		if m.Kind.testifies() {
+			m.Commit = bit(c.intactBeside(c.peer(to)))
+		}
 	}
 	termOnly := m.Kind == PreVoteReply || m.Kind == AppendReply && m.has(flagReject)
 	if len(c.unsynced) == 0 || termOnly && !c.promising() {
@@ -193,6 +202,7 @@ func (c *Core) hold(to NodeID, m Message) {
 }
 
 func (c *Core) release(r *reply) {
+	c.assertDurable(r)
 	switch {
 	case r.to != c.opts.ID:
 		if r.Kind == VoteReply && !r.has(flagReject) {
@@ -242,6 +252,8 @@ func (c *Core) apply(m *pb.Message) {
 			c.unwiden()
 			return // Raft starts again from before it, on the membership that it changes
 		}
+		c.assert(e.GetIndex() == c.applied.Index+1 && e.GetTerm() >= c.applied.Term, "entries are applied out of order")
+		c.assert(e.GetIndex() <= c.commit, "an entry is applied before it is committed")
 		c.applied = idOf(e)
 		switch {
 		case e.GetType() == decreeType:

@@ -53,12 +53,8 @@ func (r *Record) OpensTerm() bool {
 
 // AppendTo appends the stored form of r to b.
 func (r *Record) AppendTo(b []byte) []byte {
-	var dropped uint64
-	if r.Dropped {
-		dropped = 1
-	}
 	b = appendNumbers(b, formatVersion, r.Term, uint64(r.Vote), r.Floor.Term, r.Floor.Index,
-		r.Commit, dropped, r.Prev.Term, r.Prev.Index)
+		r.Commit, bit(r.Dropped), r.Prev.Term, r.Prev.Index)
 	return appendEntries(b, r.Entries)
 }
 

@@ -30,7 +30,7 @@ func (c *Core) stalled() bool {
 // reachable gives the trust of each replica that could vote if its disk let it.
 func (c *Core) reachable(id NodeID) (Trust, bool) {
 	if id == c.opts.ID {
-		return weight(c.trust, c.intact), true
+		return weight(c.trust, c.intactBesideVoters()), true
 	}
 	p := c.peer(id)
 	return weight(p.trust, p.intact), !p.gone && c.now-p.heard < electionAfter

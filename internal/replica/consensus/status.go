@@ -115,8 +115,6 @@ func (c *Core) waitingForVote() string {
 	case m.joint() || c.changeAt > c.applied.Index:
 		// It may be this replica's demotion, proposed just before it came back.
 		return fmt.Sprintf("waiting for node %d to finish a change of membership", c.leader)
-	case c.unwitnessed():
-		return "waiting for the other replicas to hear that this one has started"
 	}
 	return ""
 }

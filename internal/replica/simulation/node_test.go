@@ -38,6 +38,10 @@ type node struct {
 	bad bool
 	// mark is in the machine's memory.
 	mark []byte
+	// abodes are its other machines.
+	abodes [2]abode
+	// earlierRelease strips the rosters from all that it sends. It still judges its own mark by those that it hears.
+	earlierRelease bool
 	// highestTerm is the highest that it ever wrote, whatever it remembers.
 	highestTerm uint64
 
@@ -245,7 +249,9 @@ func (l *life) Silent(node id) bool { return l.contacts[node].Silent() }
 func (l *life) Backlogged() bool { return l.backlogged }
 
 func (l *life) Keep(m *consensus.Mark) {
-	if l.bug != markNeverRenewed || l.mark == nil {
+	if m == nil {
+		l.mark = nil
+	} else if l.bug != markNeverRenewed || l.mark == nil {
 		l.mark = m.AppendTo(nil)
 	}
 }

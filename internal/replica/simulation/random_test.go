@@ -133,6 +133,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"acknowledgement before fsync":  {randomRun, newToy, ackBeforeFsync, "lost:"},
 		"vote before catching up":       {randomRun, newToy, voteBeforeCatchingUp, "lost:"},
 		"a mark that is never renewed":  {markedRun, newToy, markNeverRenewed, "lost:"},
+		"rosters that name nobody":      {movedRun, newToy, rostersNameNobody, "lost:"},
 		"a Vouch for a bad disk":        {vouchedRun, newToy, vouchForBadDisk, "lost:"},
 		"dedup outside the log":         {randomRun, forgetful, noBug, "delivered twice:"},
 		"dedup outside the log, forced": {forcedRun, forgetful, noBug, "delivered twice:"},

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -36,6 +38,7 @@ const (
 	forceDropsTail
 	markNeverRenewed
 	vouchForBadDisk
+	rostersNameNobody
 )
 
 type event struct {
@@ -101,7 +104,7 @@ type appliedEntry struct {
 
 // counts shows that runs reach the states they are meant to.
 type counts struct {
-	acks, terms, crashes, badDisks, snapshots, drops, changes, forces, decrees int
+	acks, terms, crashes, badDisks, snapshots, drops, changes, forces, decrees, moves int
 	// Of the acknowledgements from before a Force, those that it had to keep, and the others.
 	inherited, forfeited int
 }
@@ -109,7 +112,7 @@ type counts struct {
 func (c *counts) add(o counts) {
 	*c = counts{
 		c.acks + o.acks, c.terms + o.terms, c.crashes + o.crashes, c.badDisks + o.badDisks,
-		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces, c.decrees + o.decrees,
+		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces, c.decrees + o.decrees, c.moves + o.moves,
 		c.inherited + o.inherited, c.forfeited + o.forfeited,
 	}
 }
@@ -221,6 +224,12 @@ func (w *world) send(from, to id, m consensus.Message) {
 	if w.intercept != nil && w.intercept(from, to, m) {
 		return
 	}
+	if w.node(from).earlierRelease {
+		m = withoutRoster(&m)
+	} else if w.bug == rostersNameNobody && (m.Kind == consensus.Hello || consensus.PreVote <= m.Kind && m.Kind <= consensus.VoteReply) {
+		m = withoutRoster(&m)
+		m.Entries = []*pb.Entry{{Data: []byte{1, 0, 0, 0, 0}}} // one that is empty, and claims to be complete
+	}
 	wire := m.AppendTo(nil)
 	w.digest = crc32.Update(w.digest, crc32.IEEETable, wire)
 	for again := !w.cut[from][to] && !w.chance(w.weather.lost); again; again = w.chance(w.weather.repeated) {
@@ -234,6 +243,13 @@ func (w *world) send(from, to id, m consensus.Message) {
 				l.core.Step(from, new(must(consensus.ParseMessage(wire))))
 			})
 		})
+	}
+}
+
+func withoutRoster(m *consensus.Message) consensus.Message {
+	return consensus.Message{
+		Kind: m.Kind, Flags: m.Flags, Trust: m.Trust, Boot: m.Boot, Echo: m.Echo, Term: m.Term,
+		Log: m.Log, Commit: m.Commit, Hint: m.Hint, Config: m.Config, Entries: m.Entries,
 	}
 }
 
