@@ -134,14 +134,18 @@ func (l *Layout) Decrypt(dst, frame []byte, s *Session, fcnt uint32) Uplink {
 	if !l.fits(frame) || l.profile == Plain && !isDataUplink(frame) {
 		return u
 	}
-	msg, ok := frame[:len(frame)-micLen], true
-	if l.profile != Plain {
-		msg, ok = l.SentBy(s).appendMessage(nil, frame, s, fcnt)
+	switch l = l.SentBy(s); l.profile {
+	case Plain:
+		u = parseMessage(frame[:len(frame)-micLen], fcnt)
+	case Full:
+		msg, ok := l.appendMessage(nil, frame, s, fcnt) // on the heap, since the FOpts point into it
+		if !ok {
+			return u
+		}
+		u = parseMessage(msg, fcnt)
+	default:
+		dst = l.AppendCipher(dst, frame)
 	}
-	if !ok {
-		return u
-	}
-	u = parseMessage(msg, fcnt)
 	dst = append(dst, u.Payload...)
 	u.Payload = dst[start:]
 	s.KeyStream(u.Header.Port).XOR(u.Payload, fcnt)

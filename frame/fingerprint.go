@@ -16,12 +16,17 @@ func (f Fingerprint) String() string { return hex.EncodeToString(f[:]) }
 var fingerprintBlock = block(bytes.Repeat([]byte{1}, len(block{})))
 
 // Fingerprint returns the key's fingerprint.
-func (k *Key) Fingerprint() Fingerprint { return (&KeyStream{cipher: k.cipher()}).Fingerprint() }
+func (k *Key) Fingerprint() Fingerprint {
+	var stream KeyStream
+	stream.cipher.SetKey((*block)(k))
+	return stream.Fingerprint()
+}
 
 // Fingerprint returns that of the stream's key, for the price of one more block.
 func (k *KeyStream) Fingerprint() Fingerprint {
-	k.cipher.Encrypt(k.scratch[:], fingerprintBlock[:])
-	return Fingerprint(k.scratch[:])
+	b := fingerprintBlock
+	k.cipher.Encrypt(&b)
+	return Fingerprint(b[:])
 }
 
 // SplitPHYPayload returns the uplink in a standard frame whose whole counter is fcnt. It checks

@@ -5,12 +5,12 @@ package frame
 //	MHDR 1 | DevAddr 4 | FCtrl 1 | FCnt 2 | FOpts 0-15 | FPort 0-1 | FRMPayload | MIC 4
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"fernmoor.example/reweave/internal/aes128"
 )
 
 const (
@@ -129,7 +129,7 @@ func parseMessage(msg []byte, fcnt uint32) Uplink {
 	return u
 }
 
-type block = [aes.BlockSize]byte
+type block = aes128.Block
 
 // uplinkBlock returns the block that LoRaWAN derives both its key stream
 // (kind 0x01) and the start of its MIC input (kind 0x49) from.
@@ -140,20 +140,10 @@ func uplinkBlock(kind byte, addr DevAddr, fcnt uint32, last byte) (b block) {
 	return b
 }
 
-func (k *Key) cipher() cipher.Block {
-	c, err := aes.NewCipher(k[:])
-	if err != nil {
-		panic(err) // only a wrong key length fails, and the type fixes it
-	}
-	return c
-}
-
-// KeyStream encrypts and decrypts one session's payloads on one port. Making one
-// costs more than using it. It is not safe for concurrent use.
+// KeyStream encrypts and decrypts one session's payloads on one port. It is not safe for concurrent use.
 type KeyStream struct {
-	cipher  cipher.Block
-	addr    DevAddr
-	scratch block
+	cipher aes128.Cipher
+	addr   DevAddr
 }
 
 // RelayPort is where a LoRaWAN relay (TS011) sends the frames that it forwards.
@@ -165,19 +155,34 @@ func UsesNwkSKey(port uint8) bool { return port == 0 || port == RelayPort }
 
 // KeyStream returns the stream for payloads on port.
 func (s *Session) KeyStream(port uint8) *KeyStream {
+	k := &KeyStream{addr: s.Addr} // this function is inlined, so it may stay on the caller's stack
+	k.setKey(s, port)
+	return k
+}
+
+func (k *KeyStream) setKey(s *Session, port uint8) {
 	key := &s.AppSKey
 	if UsesNwkSKey(port) {
 		key = &s.NwkSKey
 	}
-	return &KeyStream{cipher: key.cipher(), addr: s.Addr}
+	k.cipher.SetKey((*block)(key))
 }
 
 // XOR encrypts or decrypts, in place, the payload of the uplink with counter fcnt.
 func (k *KeyStream) XOR(payload []byte, fcnt uint32) {
-	for i := byte(1); len(payload) > 0; i++ {
-		k.scratch = uplinkBlock(0x01, k.addr, fcnt, i)
-		k.cipher.Encrypt(k.scratch[:], k.scratch[:])
-		payload = payload[subtle.XORBytes(payload, payload, k.scratch[:]):]
+	// The blocks are all written before any is read, and all encrypted before any is used, so that the steps overlap.
+	var streams [4]block
+	for done := 0; len(payload) > 0; done += len(streams) {
+		some := streams[:min(len(streams), (len(payload)+15)/16)]
+		for i := range some {
+			some[i] = uplinkBlock(0x01, k.addr, fcnt, byte(done+i+1))
+		}
+		for i := range some {
+			k.cipher.Encrypt(&some[i])
+		}
+		for i := range some {
+			payload = payload[subtle.XORBytes(payload, payload, some[i][:]):]
+		}
 	}
 }
 
@@ -185,24 +190,22 @@ func (k *KeyStream) XOR(payload []byte, fcnt uint32) {
 // of msg. It is written out because the input always has a whole first block
 // and a non-empty rest, and a hash.Hash per meter would cost more than the MAC.
 func messageMAC(s *Session, fcnt uint32, msg []byte) block {
-	c := s.NwkSKey.cipher()
-	scratch := &[2]block{uplinkBlock(0x49, s.Addr, fcnt, byte(len(msg)))}
-	state, subkey := &scratch[0], &scratch[1]
-	c.Encrypt(subkey[:], subkey[:])
-	double(subkey)
-	var n int
-	for len(msg) > 0 {
-		c.Encrypt(state[:], state[:])
-		n = subtle.XORBytes(state[:], state[:], msg)
-		msg = msg[n:]
+	var c aes128.Cipher
+	var subkey, last block
+	state, whole := uplinkBlock(0x49, s.Addr, fcnt, byte(len(msg))), (len(msg)-1)&^15
+	n := copy(last[:], msg[whole:])
+	c.SetKey((*block)(&s.NwkSKey))
+	c.Encrypt(&subkey)
+	c.Encrypt(&state)
+	c.Chain(&state, msg[:whole])
+	double(&subkey)
+	if n < len(last) {
+		last[n] = 0x80
+		double(&subkey)
 	}
-	if n < len(state) {
-		state[n] ^= 0x80
-		double(subkey)
-	}
-	subtle.XORBytes(state[:], state[:], subkey[:])
-	c.Encrypt(state[:], state[:])
-	return *state
+	subtle.XORBytes(last[:], last[:], subkey[:])
+	c.Chain(&state, last[:])
+	return state
 }
 
 // double multiplies b by x in CMAC's field, in constant time.

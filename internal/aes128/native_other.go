@@ -1,0 +1,8 @@
+//go:build !amd64 || purego
+
+package aes128
+
+const native = false
+
+func expand(*roundKeys, *Block)        { panic("aes128: no native code") }
+func chain(*roundKeys, *Block, []byte) { panic("aes128: no native code") }
