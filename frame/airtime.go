@@ -27,20 +27,26 @@ func BitsPerSymbol(sf int) int {
 // spreading factor sf (7 to 12), with LoRaWAN's usual settings: 125 kHz, coding
 // rate 4/5, an explicit header and a preamble of 8 symbols.
 func Airtime(onAirSize, sf int) time.Duration {
-	perBlock := 4 * BitsPerSymbol(sf)
-	blocks := max(0, (8*onAirSize-4*sf+28+perBlock-1)/perBlock)
-	quarterSymbols := 49 + 4*(8+5*blocks) // the preamble and sync word take 12.25
+	quarterSymbols := 49 + 4*(8+5*blocks(onAirSize, sf)) // the preamble and sync word take 12.25
 	return time.Duration(quarterSymbols) * 2 * time.Microsecond << sf
 }
 
 // BlockEnd returns the longest frame that takes no more airtime than one of onAirSize
 // bytes at spreading factor sf. If sf is not 7 to 12, as for FSK, that is onAirSize.
 func BlockEnd(onAirSize, sf int) int {
-	end := onAirSize
-	for sf >= MinSF && sf <= MaxSF && Airtime(end+1, sf) == Airtime(onAirSize, sf) {
-		end++
+	if sf < MinSF || sf > MaxSF {
+		return onAirSize
 	}
-	return end
+	return (blocks(onAirSize, sf)*4*BitsPerSymbol(sf) + firstBlockBits(sf)) / 8
+}
+
+// firstBlockBits is how many of a frame's bits share a block with the radio's header.
+func firstBlockBits(sf int) int { return 4*sf - 28 }
+
+// blocks counts those that follow.
+func blocks(onAirSize, sf int) int {
+	perBlock := 4 * BitsPerSymbol(sf)
+	return max(0, (8*onAirSize-firstBlockBits(sf)+perBlock-1)/perBlock)
 }
 
 // Airtime returns how long one reading takes in this layout.

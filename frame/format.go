@@ -177,16 +177,30 @@ func (f *Format) Encode(dst []byte, s *Session, u Uplink) ([]byte, Profile, erro
 	if err := u.check(); err != nil {
 		return dst, Plain, err
 	}
-	usual := u.Header == s.Usual && len(u.Payload) == f.readingLen &&
-		len(u.FOpts) == 0 && !u.ADRACKReq && !u.ClassB && !u.NoPort
-	switch {
+	switch p, size := f.OnAir(s, u); p {
+	case Plain:
+		dst, err := AppendPHYPayload(dst, s, u)
+		return dst, Plain, err
+	case Full:
+		return appendFull(dst, s, u, size, f.isUsual(s, u)), Full, nil
+	default:
+		return f.layouts[p].encode(dst, s, u), p, nil
+	}
+}
+
+// OnAir returns the profile of the frame that Encode gives for a valid uplink, and its size with any radio CRC.
+func (f *Format) OnAir(s *Session, u Uplink) (_ Profile, size int) {
+	switch usual := f.isUsual(s, u); {
 	case s.Profile == Full:
-		if dst, ok := appendFull(dst, s, u, usual); ok {
-			return dst, Full, nil
+		if size, ok := u.fullSize(usual); ok {
+			return Full, size
 		}
 	case s.Profile != Plain && usual && f.layouts[s.Profile].size <= u.maxOnAir():
-		return f.layouts[s.Profile].encode(dst, s, u), s.Profile, nil
+		return s.Profile, f.layouts[s.Profile].size
 	}
-	dst, err := AppendPHYPayload(dst, s, u)
-	return dst, Plain, err
+	return Plain, minPlainSize + len(u.FOpts) + int(flag(!u.NoPort, 1)) + len(u.Payload) + radioCRCLen
+}
+
+func (f *Format) isUsual(s *Session, u Uplink) bool {
+	return u.Header == s.Usual && len(u.Payload) == f.readingLen && len(u.FOpts) == 0 && !u.ADRACKReq && !u.ClassB && !u.NoPort
 }

@@ -71,10 +71,26 @@ func (ls Lengths) Layouts(size int) (lean, strong *Layout) {
 	return lean, strong
 }
 
+// Filled returns the layout with all the equations that hold for the fleet's usual frames of lean's
+// code, of some size and spreading factor. It is nil if no usual frame has that size.
+func (ls Lengths) Filled(size, sf int) *Layout {
+	for checkBytes := range MaxFill + 1 {
+		n := size - leanOverhead - checkBytes
+		switch {
+		case !slices.Contains(ls, n):
+		case checkBytes == 0:
+			return LayoutOf(Lean, size)
+		case size <= BlockEnd(n+leanOverhead, sf):
+			return FullLayout(size, n, checkBytes)
+		}
+	}
+	return nil
+}
+
 // Carries reports whether a full frame of some size may have a payload of some length, in any form.
 func Carries(size, payloadLen int) bool {
 	trailer := size - leanOverhead - payloadLen
-	return trailer >= 0 && trailer <= MaxTrailer
+	return trailer >= 0 && trailer <= MaxTrailer && size <= leanOverhead+MaxReadingLen
 }
 
 // burstMarks is how many of strong's eight chunks its usual damage marks at

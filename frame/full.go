@@ -96,6 +96,18 @@ func FullLayout(size, readingLen, checkBytes int) *Layout {
 	return l.(*Layout)
 }
 
+// CheckBytes returns how many of those a full layout takes its frames to end with. Other layouts have none.
+func (l *Layout) CheckBytes() int { return l.spec.Overhead - l.code.spec.Overhead }
+
+// At returns l, unless it is a full layout whose size no usual frame has at a spreading factor.
+// The frame is then explicit, and the result takes no check byte for granted.
+func (l *Layout) At(sf int) *Layout {
+	if l.CheckBytes() > 0 && l.size > BlockEnd(l.readingLen+leanOverhead, sf) {
+		return FullLayout(l.size, l.readingLen, 0)
+	}
+	return l
+}
+
 // split returns the layout that tells the parts of the cargo apart.
 func (l *Layout) split(s cargoSplit) *Layout {
 	part := *l
@@ -190,20 +202,26 @@ func (l *Layout) appendFullMessage(dst, frame []byte, s *Session, fcnt uint32) (
 	return append(appendHeader(dst, s.Addr, u), cargo[:max(0, t.payloadLen)]...), true
 }
 
-// appendFull appends u's full frame, or reports false if it has none that is short enough.
-func appendFull(dst []byte, s *Session, u Uplink, usual bool) (_ []byte, ok bool) {
-	var buf [MaxSize]byte
-	var cargo bitString
-	control := (u.ctrl() | flag(u.Header.Confirmed, controlConfirmed)) ^ controlMask
-	used := len(u.Payload)
+// control returns the residue of an explicit frame's control byte.
+func (u *Uplink) control() byte {
+	return (u.ctrl() | flag(u.Header.Confirmed, controlConfirmed)) ^ controlMask
+}
+
+// fullSize returns the size of u's full frame, or false if it has none that is short enough.
+func (u *Uplink) fullSize(usual bool) (size int, ok bool) {
+	size = leanOverhead + len(u.Payload)
 	if !usual {
-		used += int(flag(!u.NoPort, 1)) + len(u.FOpts) + 1
+		size += int(flag(!u.NoPort, 1)) + len(u.FOpts) + 1
 	}
 	most := min(u.maxOnAir(), leanOverhead+MaxReadingLen)
-	if u.ClassB || control == 0 || leanOverhead+used > most {
-		return dst, false
-	}
-	l := FormatOf(min(BlockEnd(leanOverhead+used, u.SF), most) - leanOverhead).full.whole()
+	return min(BlockEnd(size, u.SF), most), !u.ClassB && u.control() != 0 && size <= most
+}
+
+// appendFull appends u's full frame, of the size that fullSize gave.
+func appendFull(dst []byte, s *Session, u Uplink, size int, usual bool) []byte {
+	var buf [MaxSize]byte
+	var cargo bitString
+	l := FormatOf(size - leanOverhead).full.whole()
 	msg := appendMessage(buf[:0], s, u)
 	tag := l.tag(messageMAC(s, u.FCnt, msg))
 
@@ -212,10 +230,10 @@ func appendFull(dst []byte, s *Session, u Uplink, usual bool) (_ []byte, ok bool
 		filled = append(filled, u.Header.Port)
 	}
 	filled = append(filled, u.FOpts...)
-	crc, residue := newCargoCRC(s.Addr.NwkAddr(), tag).after(filled...), flag(!usual, control)
+	crc, residue := newCargoCRC(s.Addr.NwkAddr(), tag).after(filled...), flag(!usual, u.control())
 	for i := len(filled); i < l.readingLen; i++ {
 		cargo[i] = byte(crc) ^ residue
 		crc, residue = crc.after(cargo[i]), 0
 	}
-	return l.assemble(dst, s.Addr, u.FCnt, &cargo, tag), true
+	return l.assemble(dst, s.Addr, u.FCnt, &cargo, tag)
 }

@@ -20,7 +20,7 @@ type simCmd struct {
 
 // fleetFlags say which meters send a log's transmissions.
 type fleetFlags struct {
-	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, lean, spread or strong."`
+	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong."`
 	ReadingBytes int           `default:"40" help:"Length of a reading that no payload describes."`
 	Seed         uint64        `default:"1" help:"Seed of everything random."`
 }
@@ -32,7 +32,7 @@ func (f fleetFlags) fleet() (sim.Fleet, error) {
 
 // scenarioFlags change a named scenario. What is not given stays as the scenario has it.
 type scenarioFlags struct {
-	Model         *string        `placeholder:"NAME" help:"Damage model: bytes (default), symbols, symbols-aligned, long-bursts, scattered, lost-tail, agreeing, neighbour-bins, collision, pulses, fading or mixed."`
+	Model         *string        `placeholder:"NAME" help:"Damage model: bytes (default), symbols, symbols-aligned, long-bursts, scattered, lost-tail, agreeing, neighbour-bins, collision, pulses, fading, mixed, or weak-bursts or weak-fades, which follow the signal."`
 	Rate          *float64       `placeholder:"10000" help:"Readings a second."`
 	Duration      *time.Duration `placeholder:"10s" help:"Length of the log."`
 	Stations      *int           `placeholder:"1800" help:"Number of stations."`
@@ -41,6 +41,7 @@ type scenarioFlags struct {
 	Noise         *float64       `placeholder:"0" help:"Share of receptions that are foreign frames."`
 	Retransmit    *float64       `placeholder:"0" help:"Chance that a meter sends a frame again 6 s later."`
 	Collide       *float64       `placeholder:"SHARE" help:"Share of readings sent at the same instant and channel as another: 0, or 0.02 in morning-peak."`
+	FOpts         *float64       `name:"fopts" placeholder:"0" help:"Share of readings that are sent with 1 to 5 bytes of FOpts."`
 	Exploding     *float64       `placeholder:"RATE" help:"Exploding packets a second: 0, or 2000 in candidate-explosion."`
 	MaxLag        *time.Duration `placeholder:"3s" help:"Longest lag of a station's uplink."`
 
@@ -71,7 +72,7 @@ func (f scenarioFlags) scenario(name string, fleet sim.Fleet) (sim.Scenario, err
 	if err != nil {
 		return s, err
 	}
-	s.Seed, s.ReadingBytes = fleet.Seed, fleet.Format.ReadingLen()
+	s.Seed, s.ReadingBytes, s.Profile = fleet.Seed, fleet.Format.ReadingLen(), fleet.Profile
 	s.Surprise, s.SurpriseOnlyLost = f.Surprise, f.SurpriseOnlyLost
 	override(&s.Model, f.Model)
 	override(&s.Rate, f.Rate)
@@ -82,6 +83,7 @@ func (f scenarioFlags) scenario(name string, fleet sim.Fleet) (sim.Scenario, err
 	override(&s.Noise, f.Noise)
 	override(&s.Retransmit, f.Retransmit)
 	override(&s.Collide, f.Collide)
+	override(&s.FOpts, f.FOpts)
 	override(&s.Exploding, f.Exploding)
 	override(&s.MaxLag, f.MaxLag)
 	s.Population, err = f.population(s.ReadingBytes)

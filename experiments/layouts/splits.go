@@ -71,7 +71,7 @@ func (s study) dismissed(f *frame.Format, p frame.Profile) float64 {
 	r, solver, l, n := rand.New(rand.NewPCG(s.Seed, 3)), repair.NewSolver(f), f.Layout(p), 0
 	for range s.Lost {
 		data := randomBytes(r, l.Size())
-		if solver.Noise(p, repair.Copy{Frame: data, Marks: l.Marks(data), SF: uint8(7 + r.IntN(6))}, fleet) {
+		if solver.Noise(l, repair.Copy{Frame: data, Marks: l.Marks(data), SF: uint8(7 + r.IntN(6))}, fleet) {
 			n++
 		}
 	}

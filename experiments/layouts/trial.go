@@ -73,7 +73,7 @@ func (t trial) run() (o outcome) {
 		missed := true
 		for _, effort := range []repair.Effort{repair.Quick, repair.Full} {
 			start := time.Now()
-			candidates := solver.Candidates(t.profile, copies, t.hints, effort)
+			candidates := solver.Candidates(l, copies, t.hints, effort)
 			spent += time.Since(start)
 			if got, bySender := known.judge(l, candidates, &o); bySender && bytes.Equal(got, sent) {
 				o.recovered, missed = o.recovered+1, false
@@ -89,7 +89,7 @@ func (t trial) run() (o outcome) {
 		if missed {
 			o.missed[shapeOf(sent, copies)]++
 		}
-		solver.Learn(&t.hints.DamagePrior, t.profile, copies[0], sent) // as a node does where a clean copy follows
+		solver.Learn(&t.hints.DamagePrior, l, copies[0], sent) // as a node does where a clean copy follows
 	}
 	slices.Sort(o.times)
 	return o

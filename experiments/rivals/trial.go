@@ -73,7 +73,7 @@ func (s study) generate(fleet sim.Fleet, name string, adjust func(*sim.Scenario)
 	if err != nil {
 		return nil, err
 	}
-	scenario.Seed, scenario.Rate, scenario.Duration = fleet.Seed, 30_000, time.Hour
+	scenario.Seed, scenario.Profile, scenario.Rate, scenario.Duration = fleet.Seed, fleet.Profile, 30_000, time.Hour
 	adjust(&scenario)
 	g, err := sim.NewGenerator(scenario)
 	if err != nil {

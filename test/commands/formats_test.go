@@ -160,8 +160,8 @@ func TestAFrameThatDoesNotFitItsMeterIsToldWhy(t *testing.T) {
 		{"lean,,,", firmware{frame.Strong, 200, 9}, "wrong_length"},
 		{"strong,,,", firmware{frame.Lean, 49, 1}, "wrong_length"},
 		{"lean,20,,", firmware{frame.Lean, 40, 1}, "wrong_length"},
-		{"lean,,,", firmware{frame.Spread, 40, 1}, "wrong_profile"},
-		{"spread,20,,", firmware{frame.Lean, 20, 1}, "wrong_profile"},
+		{"lean,,,", firmware{frame.Spread, 40, 1}, ""}, // a meter may change its profile
+		{"spread,20,,", firmware{frame.Lean, 20, 1}, ""},
 		{"plain,,,", firmware{frame.Lean, 40, 2}, "wrong_profile"},
 		{"spread,,,", firmware{frame.Spread, 40, 2}, "bad_tag"},
 		{"", firmware{frame.Lean, 24, 1}, "unknown_meter"},

@@ -37,13 +37,13 @@ type code struct {
 var codes sync.Map
 
 type codeKey struct {
-	profile frame.Profile
-	size    int
-	spec    frame.Spec
+	profile          frame.Profile
+	size, readingLen int
+	spec             frame.Spec
 }
 
 func codeFor(l *frame.Layout) *code {
-	key := codeKey{l.Profile(), l.Size(), l.Spec()}
+	key := codeKey{l.Profile(), l.Size(), l.ReadingLen(), l.Spec()}
 	c, ok := codes.Load(key)
 	if !ok {
 		c, _ = codes.LoadOrStore(key, newCode(l))

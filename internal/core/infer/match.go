@@ -7,9 +7,9 @@ import (
 )
 
 // Sender is a meter that may have sent a frame, in one of its formats. A meter
-// that sends on port 0 encrypts with its network key, and cannot be one.
+// that sends on port 0 or 226 encrypts with its network key, and cannot be one.
 type Sender struct {
-	Layout *frame.Layout // lean, spread or strong
+	Layout *frame.Layout // of any profile but plain
 	Addr   frame.DevAddr
 	Next   uint32 // one more than the highest counter delivered or imported
 	AppKey frame.Key
@@ -88,6 +88,7 @@ func (p *Picker) pick(best Match, copies []repair.Copy, senders []Sender, ranges
 			fcnt, likeness := s.Model.Match(s.Trace, p.streams[i], s.Next+uint32(counters.from), counters.to-counters.from, ciphers)
 			if likeness > best.Likeness && (likeness >= history.Plausible || fcnt == s.Next && likeness >= plausibleNext) {
 				best = Match{Sender: *s, FCnt: fcnt, Likeness: likeness, stream: make([]byte, s.Layout.ReadingLen())}
+				best.Layout = s.Layout.At(int(copies[0].SF))
 				p.streams[i].XOR(best.stream, fcnt)
 			}
 		}

@@ -37,7 +37,7 @@ func NewSearcher(blind *repair.Solver) *Searcher { return &Searcher{blind: blind
 // valid until the next call.
 func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, hints repair.Hints, effort repair.Effort) []repair.Candidate {
 	if !m.Found() {
-		return s.blind.For(l).Candidates(l.Profile(), copies, hints, effort)
+		return s.blind.Candidates(l, copies, hints, effort)
 	}
 	plain := s.glance(copies, m, hints)
 	if len(plain) > 0 && effort == repair.Quick {
@@ -52,7 +52,7 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 		l, copies = m.Layout, s.withSender(copies, m)
 	}
 	found := len(s.out)
-	for _, c := range s.blind.For(l).Candidates(l.Profile(), copies, hints, effort) {
+	for _, c := range s.blind.Candidates(l, copies, hints, effort) {
 		unrelated := m.Certain() && !m.fits(c.Frame)
 		if !unrelated && !slices.ContainsFunc(s.out[:found], func(o repair.Candidate) bool { return bytes.Equal(o.Frame, c.Frame) }) {
 			s.out = append(s.out, c)
@@ -68,7 +68,7 @@ func (s *Searcher) glance(copies []repair.Copy, m *Match, hints repair.Hints) []
 	if len(copies) < 2 || !m.Certain() {
 		return nil
 	}
-	found := s.blind.For(m.Layout).Glance(m.Layout.Profile(), s.withSender(copies, m), hints)
+	found := s.blind.Glance(m.Layout, s.withSender(copies, m), hints)
 	if len(found) == 0 || !m.fits(found[0].Frame) {
 		return nil
 	}

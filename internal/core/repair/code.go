@@ -132,7 +132,8 @@ func log2(x float64) float32 { return float32(math.Log2(x)) }
 // solveWork is the work of one anchor.solve.
 func (c *code) solveWork() int { return 8 + c.equations/3 }
 
-// codeKey tells codes apart, those of custom formats too.
+// codeKey tells codes apart, those of custom formats too. Layouts that share one differ only in
+// which bits are the reading, and a code does not look at that.
 type codeKey struct {
 	size int
 	spec frame.Spec
@@ -158,9 +159,15 @@ func lazyCodeOf(l *frame.Layout) *lazyCode {
 
 func codeOf(l *frame.Layout) *code {
 	lazy := lazyCodeOf(l)
-	lazy.once.Do(func() { lazy.code.Store(newCode(l.Code())) })
+	lazy.once.Do(func() { lazy.code.Store(newCode(l)) })
 	return lazy.code.Load()
 }
 
 // Ready reports whether a search in l would start at once, with no tables to build.
 func Ready(l *frame.Layout) bool { return lazyCodeOf(l).code.Load() != nil }
+
+// TableBytes returns about how much memory the tables of a layout of lean's code take.
+func TableBytes(l *frame.Layout) int { return 1100*l.Size()*l.Size() + 30_000*l.Size() }
+
+// Forget frees a layout's tables, once no search uses them.
+func Forget(l *frame.Layout) { codes.Delete(codeKey{l.Size(), l.Spec()}) }

@@ -67,8 +67,8 @@ func (h *DamagePrior) share(k kind) float32 {
 // Learn adds to h a damaged copy whose transmission has been verified. A clean
 // sibling shows the damage exactly, however bad it is, so what is learnt does
 // not depend on what repair can already do.
-func (s *Solver) Learn(h *DamagePrior, p frame.Profile, c Copy, sent []byte) {
-	if len(sent) == len(c.Frame) && s.begin(p, []Copy{c}, Hints{DamagePrior: *h}) {
+func (s *Solver) Learn(h *DamagePrior, l *frame.Layout, c Copy, sent []byte) {
+	if len(sent) == len(c.Frame) && s.begin(l, []Copy{c}, Hints{DamagePrior: *h}) {
 		s.search.learn(h, sent)
 	}
 }

@@ -20,7 +20,7 @@ func (b *bench) expecting(sent []byte, c repair.Copy, gap uint32) repair.Copy {
 func (b *bench) learn(model string, copies int) {
 	for range copies {
 		sent := b.send()
-		b.Learn(&b.hints.DamagePrior, b.profile, b.expecting(sent, b.hearModel(sent, model, 1)[0], 0), sent)
+		b.Learn(&b.hints.DamagePrior, b.layout, b.expecting(sent, b.hearModel(sent, model, 1)[0], 0), sent)
 	}
 }
 

@@ -49,46 +49,40 @@ type Candidate struct {
 
 // Solver holds the scratch space of searches. Use one for each goroutine.
 type Solver struct {
-	format *frame.Format
-	codes  [frame.Full + 1]*code // of the format, as far as they have been used
+	layout *frame.Layout // of the last search
+	code   *code
 	search search
 	out    []Candidate
 	frames [MaxCandidates][8 * len(pattern{})]byte
 }
 
-// NewSolver returns a solver for frames of the given format. The first one for
-// a format builds tables that the others share.
+// NewSolver returns a solver for frames of any layout. It builds the tables of a
+// format's usual frames at once, and others when they are first needed. All solvers share them.
 func NewSolver(format *frame.Format) *Solver {
-	return &Solver{format: format, codes: [...]*code{
-		frame.Lean: codeOf(format.Layout(frame.Lean)), frame.Strong: codeOf(format.Layout(frame.Strong)), frame.Full: nil,
-	}}
-}
-
-// For turns s to the reading length of l, and returns it.
-func (s *Solver) For(l *frame.Layout) *Solver {
-	if s.format != l.Format() {
-		s.format = l.Format()
-		clear(s.codes[:])
+	codeOf(format.Layout(frame.Lean))
+	codeOf(format.Layout(frame.Strong))
+	for sf := frame.MinSF; sf <= frame.MaxSF; sf++ {
+		codeOf(format.Filled(sf))
 	}
-	return s
+	return &Solver{}
 }
 
 // begin starts a search, and reports whether there is anything to search.
-func (s *Solver) begin(p frame.Profile, copies []Copy, hints Hints) bool {
-	if !p.Valid() || p == frame.Plain {
+func (s *Solver) begin(l *frame.Layout, copies []Copy, hints Hints) bool {
+	if l.Profile() == frame.Plain {
 		return false
 	}
-	if s.codes[p] == nil {
-		s.codes[p] = codeOf(s.format.Layout(p))
+	if s.layout != l {
+		s.layout, s.code = l, codeOf(l)
 	}
-	return s.search.start(s.codes[p], copies, hints)
+	return s.search.start(s.code, copies, hints)
 }
 
 // Candidates returns what the copies may have been, likeliest first. The result
 // is valid until the next call. Plain frames have no candidates, and copies of
 // the wrong length are ignored.
-func (s *Solver) Candidates(p frame.Profile, copies []Copy, hints Hints, effort Effort) []Candidate {
-	if !s.begin(p, copies, hints) {
+func (s *Solver) Candidates(l *frame.Layout, copies []Copy, hints Hints, effort Effort) []Candidate {
+	if !s.begin(l, copies, hints) {
 		return nil
 	}
 	// Full repeats Quick, which is cheap, to learn what to leave out.
@@ -106,8 +100,8 @@ func (s *Solver) Candidates(p frame.Profile, copies []Copy, hints Hints, effort 
 
 // Glance returns one candidate if the copies' own bits make a frame that is all but
 // sure, and otherwise none. It takes a few microseconds. The result is valid until the next call.
-func (s *Solver) Glance(p frame.Profile, copies []Copy, hints Hints) []Candidate {
-	if !s.begin(p, copies, hints) {
+func (s *Solver) Glance(l *frame.Layout, copies []Copy, hints Hints) []Candidate {
+	if !s.begin(l, copies, hints) {
 		return nil
 	}
 	s.search.glance()

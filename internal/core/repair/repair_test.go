@@ -86,14 +86,14 @@ func (b *bench) burst(runs ...int) []byte {
 }
 
 func (b *bench) candidates(copies []repair.Copy, effort repair.Effort) (all []repair.Candidate) {
-	for _, c := range b.Candidates(b.profile, copies, b.hints, effort) {
+	for _, c := range b.Candidates(b.layout, copies, b.hints, effort) {
 		all = append(all, repair.Candidate{Frame: slices.Clone(c.Frame), Likely: c.Likely})
 	}
 	return all
 }
 
 func (b *bench) finds(sent []byte, copies []repair.Copy, effort repair.Effort) bool {
-	return slices.ContainsFunc(b.Candidates(b.profile, copies, b.hints, effort),
+	return slices.ContainsFunc(b.Candidates(b.layout, copies, b.hints, effort),
 		func(c repair.Candidate) bool { return bytes.Equal(c.Frame, sent) })
 }
 
@@ -162,7 +162,7 @@ func FuzzCandidates(f *testing.F) {
 			c := b.hear(sent, mask, int(sf))
 			c.Marks ^= frame.Marks(marks) // a station may lie
 			copies = append(copies, c)
-			b.Noise(b.profile, c, b.hints)
+			b.Noise(b.layout, c, b.hints)
 		}
 		checkCandidates(t, b, copies)
 	})
@@ -262,8 +262,8 @@ func TestOtherReadingLengthsAndNoHints(t *testing.T) {
 func TestPlainAndMisfitCopiesHaveNoCandidates(t *testing.T) {
 	b := newBench(frame.Default(), frame.Lean, 4)
 	sent := b.send()
-	for p, data := range map[frame.Profile][]byte{frame.Plain: sent, frame.Strong: sent, frame.Lean: sent[1:], 9: sent} {
-		if got := b.Candidates(p, []repair.Copy{{Frame: data}}, fleet, repair.Full); len(got) > 0 {
+	for p, data := range map[frame.Profile][]byte{frame.Plain: sent, frame.Strong: sent, frame.Lean: sent[1:], frame.Full: sent} {
+		if got := b.Candidates(frame.Default().Layout(p), []repair.Copy{{Frame: data}}, fleet, repair.Full); len(got) > 0 {
 			t.Errorf("%v: %d candidates", p, len(got))
 		}
 	}
@@ -278,8 +278,8 @@ func TestNoAllocationOnceWarm(t *testing.T) {
 		}
 		allocations := testing.AllocsPerRun(2, func() {
 			for _, copies := range groups {
-				b.Noise(p, copies[0], fleet)
-				b.Candidates(p, copies, fleet, repair.Full)
+				b.Noise(frame.Default().Layout(p), copies[0], fleet)
+				b.Candidates(frame.Default().Layout(p), copies, fleet, repair.Full)
 			}
 		})
 		if allocations > 0 {
@@ -302,7 +302,7 @@ func BenchmarkCandidates(b *testing.B) {
 						groups[i] = s.copies(air, air.send())
 					}
 					for i := 0; b.Loop(); i++ {
-						air.Candidates(p, groups[i%len(groups)], fleet, repair.Effort(effort))
+						air.Candidates(air.layout, groups[i%len(groups)], fleet, repair.Effort(effort))
 					}
 				})
 			}

@@ -8,9 +8,9 @@ import "fernmoor.example/reweave/frame"
 //
 // The test is the prefix bits at the frame's end, so the few real copies that
 // fail it nearly all have a sound NwkAddr. Let them join a group there.
-func (s *Solver) Noise(p frame.Profile, c Copy, hints Hints) bool {
+func (s *Solver) Noise(l *frame.Layout, c Copy, hints Hints) bool {
 	c.Counters = (Counters{})
-	if !s.begin(p, []Copy{c}, hints) {
+	if !s.begin(l, []Copy{c}, hints) {
 		return true
 	}
 	return s.search.noise()

@@ -13,7 +13,7 @@ func TestNoiseIsDismissedAndRecoverableCopiesAreNot(t *testing.T) {
 	for _, p := range profiles {
 		b, dismissed := newBench(frame.Default(), p, 1), 0
 		for range trials {
-			if b.Noise(p, b.hear(b.random(b.layout.Size()), nil, 7+b.IntN(6)), fleet) {
+			if b.Noise(frame.Default().Layout(p), b.hear(b.random(b.layout.Size()), nil, 7+b.IntN(6)), fleet) {
 				dismissed++
 			}
 		}
@@ -25,7 +25,7 @@ func TestNoiseIsDismissedAndRecoverableCopiesAreNot(t *testing.T) {
 			lost, doubted := 0, 0
 			for range trials {
 				sent := b.send()
-				if copies := b.hearModel(sent, name, 1); b.Noise(p, copies[0], fleet) {
+				if copies := b.hearModel(sent, name, 1); b.Noise(frame.Default().Layout(p), copies[0], fleet) {
 					doubted++
 					if b.recovers(sent, copies...) {
 						lost++
@@ -112,7 +112,7 @@ func BenchmarkNoise(b *testing.B) {
 				copies[i] = air.hear(air.random(air.layout.Size()), nil, 7+i%6)
 			}
 			for i := 0; b.Loop(); i++ {
-				air.Noise(p, copies[i%len(copies)], fleet)
+				air.Noise(air.layout, copies[i%len(copies)], fleet)
 			}
 		})
 	}

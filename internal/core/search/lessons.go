@@ -41,10 +41,11 @@ func (p *Pool) learn(solver *repair.Solver, now time.Duration) {
 	for c := range p.lessons.due(now, &p.index) {
 		if known := c.group.known(); known != nil {
 			if f, err := shard.ParseFinding(known); err == nil {
-				prior := *p.prior.Load()
-				l := c.Report.Layout(p.cfg.Format)
-				solver.For(l).Learn(&prior, l.Profile(), c.forRepair(l), f.Frame)
-				p.prior.Store(&prior)
+				prior, l := *p.prior.Load(), c.Report.Layout(p.cfg.Format)
+				if equations, usual := p.equations(l, c.Report.SF()); usual {
+					solver.Learn(&prior, equations, c.forRepair(l), f.Frame)
+					p.prior.Store(&prior)
+				}
 			}
 		}
 	}

@@ -59,7 +59,9 @@ type Copy struct {
 
 // Config connects a Pool to its node. No function may block.
 type Config struct {
-	Format  *frame.Format
+	Format *frame.Format
+	// Lengths returns the reading lengths in use. If it is nil, there is only that of Format.
+	Lengths func() frame.Lengths
 	Shards  int
 	Node    uint32
 	Workers int
@@ -103,6 +105,7 @@ type Pool struct {
 	copies, each atomic.Int64
 	fixedBytes   int
 	load         load
+	unusual      unusualTables
 
 	// Shards hand over copies and findings under a lock of their own, so that
 	// they never wait for grouping.
@@ -126,7 +129,10 @@ type finding struct {
 
 // New returns an empty pool. Its owner runs its workers.
 func New(cfg Config) *Pool {
-	p := &Pool{cfg: cfg}
+	if own := (frame.Lengths{cfg.Format.ReadingLen()}); cfg.Lengths == nil {
+		cfg.Lengths = func() frame.Lengths { return own }
+	}
+	p := &Pool{cfg: cfg, unusual: unusualTables{usedAt: map[*frame.Layout]time.Duration{}}}
 	p.index = newIndex(cfg.MaxBytes/copyBytes(cfg.Format), cfg.Dropped)
 	places := len(p.index.ring) / 4
 	p.schedule.init(cfg, &p.index, &p.load, places)
@@ -173,7 +179,8 @@ func (p *Pool) NoiseTest() func(shard.Report, *frame.Layout) bool {
 	solver := repair.NewSolver(p.cfg.Format)
 	return func(r shard.Report, l *frame.Layout) bool {
 		// The caller cannot wait for a new length's tables. A worker will build them.
-		return repair.Ready(l) && solver.For(l).Noise(l.Profile(), repairCopy(r, l), p.hintsWith(p.prior.Load()))
+		equations, usual := p.equations(l, r.SF())
+		return usual && repair.Ready(equations) && solver.Noise(equations, repairCopy(r, l), p.hintsWith(p.prior.Load()))
 	}
 }
 
@@ -189,7 +196,7 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 	return one
 }
 
-// Add takes a copy of a lean or strong frame. Work on it starts at the next
+// Add takes a copy of a frame that is not plain. Work on it starts at the next
 // Pulse, or at once if it is a stray, which has waited for one already.
 func (p *Pool) Add(c *Copy) {
 	if c.Suspect != nil && p.claim(c) {

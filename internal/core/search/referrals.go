@@ -115,9 +115,14 @@ func Addresses(index *history.Index, lengths frame.Lengths, data []byte) (addrs 
 		addrs = slices.DeleteFunc(addrs, func(addr frame.NwkAddr) bool { return addr == l.NwkAddr(data) })
 	}
 	lean, strong := lengths.Layouts(len(data))
-	if lean != nil {
+	if lean != nil && slices.Contains(lengths, lean.ReadingLen()) {
 		lookUp(lean)
 		lookUp(lean.Format().Layout(frame.Spread))
+	}
+	for _, n := range lengths {
+		if frame.Carries(len(data), n) {
+			lookUp(frame.FullLayout(len(data), n, 0))
+		}
 	}
 	if strong != nil {
 		lookUp(strong)

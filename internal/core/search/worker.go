@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -133,12 +134,16 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	if w.match.Certain() {
 		layout = w.match.Layout.Code()
 	}
+	equations, usual := w.equations(layout, w.copies[0].SF)
+	if !usual && !w.unusual.admit(equations, w.match.Found() || slices.ContainsFunc(w.voters, (*Copy).showsMeter), w.now()) {
+		return false
+	}
 	w.request.Expected = nil
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
 	}
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range w.searcher.Candidates(layout, w.copies, w.match, w.hintsWith(w.task.prior), effort) {
+	for i, c := range w.searcher.Candidates(equations, w.copies, w.match, w.hintsWith(w.task.prior), effort) {
 		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))

@@ -151,8 +151,8 @@ func (w *worker) encode(t *sim.Transmission) {
 	if !t.Noise {
 		s := w.fleet.Session(t.Meter)
 		w.payload = w.fleet.AppendPayload(w.payload[:0], t)
-		// Every usual header with a reading makes a valid uplink.
-		w.phy, _ = frame.AppendPHYPayload(w.phy[:0], &s, frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: w.payload})
+		// A log has only valid uplinks.
+		w.phy, _ = frame.AppendPHYPayload(w.phy[:0], &s, t.Uplink(&s, w.payload))
 		origin = w.sink.Sent(audit.Transmission{
 			DevEUI: uint64(w.fleet.EUI(t.Meter)), FCnt: t.FCnt, Payload: w.payload, Frame: w.sent, PHYPayload: w.phy,
 		})
@@ -164,7 +164,7 @@ func (w *worker) encode(t *sim.Transmission) {
 		b.frames = append(b.frames, w.heard...)
 		b.copies = append(b.copies, waiting{
 			due: due, station: c.Station, origin: origin, repeat: int32(c.Repeat), size: uint8(len(w.heard)),
-			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(w.fleet.RadioCRC(c.Clean())), marks: layout.Marks(w.heard),
+			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(sim.RadioCRC(layout.Profile(), c.Clean())), marks: layout.Marks(w.heard),
 			rssi: int16(math.Round(float64(c.RSSI))), snrQuarter: int16(math.Round(4 * float64(c.SNR))),
 			// Each concentrator's counter began at a time of its own.
 			tmst: uint32((t.At + c.ClockErr).Microseconds()) + c.Station*0x9e3779b1,

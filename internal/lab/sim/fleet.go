@@ -20,7 +20,7 @@ type Fleet struct {
 // euiBase is locally administered, so no real device has one of the fleet's EUIs.
 const euiBase = 0x02fe_0000_0000_0000
 
-// Layout is the layout of the fleet's frames. Its OnAirSize is the frame length of its logs.
+// Layout is the layout of the fleet's usual frames, or for full of the longest.
 func (f Fleet) Layout() *frame.Layout { return f.Format.Layout(f.Profile) }
 
 // FormatFor is the format of readings of a valid length. For 0 it is the fleet's own.
@@ -34,8 +34,32 @@ func (f Fleet) FormatFor(readingBytes int) *frame.Format {
 // FormatOf is the format of a log line's frame.
 func (f Fleet) FormatOf(t *Transmission) *frame.Format { return f.FormatFor(t.readingBytes()) }
 
-// LayoutOf is the layout of a log line's frame.
-func (f Fleet) LayoutOf(t *Transmission) *frame.Layout { return f.FormatOf(t).Layout(f.Profile) }
+// LayoutOf is the layout that a station takes a log line's frame to have.
+func (f Fleet) LayoutOf(t *Transmission) *frame.Layout {
+	p, size := f.onAir(t)
+	if p == frame.Full {
+		return frame.LayoutOf(frame.Lean, size)
+	}
+	return f.FormatOf(t).Layout(p)
+}
+
+// OnAirSize is the length of a log line's frame, with any radio CRC.
+func (f Fleet) OnAirSize(t *Transmission) int {
+	_, size := f.onAir(t)
+	return size
+}
+
+func (f Fleet) onAir(t *Transmission) (frame.Profile, int) {
+	format, s := f.FormatOf(t), frame.Session{Profile: f.Profile}
+	return format.OnAir(&s, t.Uplink(&s, anyReading[:format.ReadingLen()]))
+}
+
+var anyReading [frame.MaxReadingLen]byte
+
+// Uplink is what a session sends for a log line that has some payload.
+func (t *Transmission) Uplink(s *frame.Session, payload []byte) frame.Uplink {
+	return frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: payload, FOpts: t.FOpts, ADRACKReq: t.ADRACKReq, SF: t.SF}
+}
 
 // EUI identifies a meter.
 func (Fleet) EUI(meter uint32) frame.EUI64 { return euiBase + frame.EUI64(meter) }
@@ -82,10 +106,13 @@ func (f Fleet) Register(row *api.Meter, meter uint32, sender Sender, next uint32
 	return row
 }
 
+// RadioCRC is what a radio says of a copy of a usual frame.
+func (f Fleet) RadioCRC(clean bool) api.RadioCRC { return RadioCRC(f.Profile, clean) }
+
 // RadioCRC is what a radio says of a copy. Only plain frames are sent with its CRC on.
-func (f Fleet) RadioCRC(clean bool) api.RadioCRC {
+func RadioCRC(p frame.Profile, clean bool) api.RadioCRC {
 	switch {
-	case f.Profile != frame.Plain:
+	case p != frame.Plain:
 		return api.RadioCRC_RADIO_CRC_ABSENT
 	case clean:
 		return api.RadioCRC_RADIO_CRC_GOOD
@@ -124,7 +151,7 @@ func (f Fleet) AppendPayload(dst []byte, t *Transmission) []byte {
 }
 
 // AppendFrame appends the frame of a log line, as an unharmed station would
-// report it: LayoutOf(t).Size() bytes, without any radio CRC.
+// report it, without any radio CRC.
 func (f Fleet) AppendFrame(dst []byte, t *Transmission) []byte {
 	if t.Noise {
 		line := mix(uint64(t.At)) ^ uint64(t.FreqHz)<<8 ^ uint64(t.SF)
@@ -135,9 +162,9 @@ func (f Fleet) AppendFrame(dst []byte, t *Transmission) []byte {
 	}
 	var reading [frame.MaxReadingLen]byte
 	s := f.Session(t.Meter)
-	dst, _, err := f.FormatOf(t).Encode(dst, &s, frame.Uplink{FCnt: t.FCnt, Header: s.Usual, Payload: f.AppendPayload(reading[:0], t)})
+	dst, _, err := f.FormatOf(t).Encode(dst, &s, t.Uplink(&s, f.AppendPayload(reading[:0], t)))
 	if err != nil {
-		panic(err) // every valid profile carries a usual header and a reading
+		panic(err) // a log has only uplinks that fit a frame
 	}
 	return dst
 }

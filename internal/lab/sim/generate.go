@@ -11,11 +11,12 @@ import (
 
 // Generator makes the log of a Scenario. But for Resume, it is safe for concurrent use.
 type Generator struct {
-	scenario Scenario
-	model    damage.Model
-	region   region
-	stations []station
-	order    shuffle // the order in which meters take turns
+	scenario      Scenario
+	model         damage.Model
+	followsSignal bool
+	region        region
+	stations      []station
+	order         shuffle // the order in which meters take turns
 
 	// fleetSeed gives the meters their order, types, counters and readings.
 	fleetSeed uint64
@@ -34,9 +35,10 @@ func NewGenerator(s Scenario) (*Generator, error) {
 	}
 	r := regionRand(s.Seed)
 	g := &Generator{
-		scenario: s,
-		model:    model,
-		region:   newRegion(r, s.Stations),
+		scenario:      s,
+		model:         model,
+		followsSignal: damage.FollowsSignal(s.Model),
+		region:        newRegion(r, s.Stations),
 	}
 	g.setFleet(s.Seed)
 	g.stations = newStations(r, s, g.region)
@@ -196,6 +198,9 @@ func (g *Generator) withReading(e emission) emission {
 	p, seed := g.scenario.Population, g.fleetSeed
 	sent := p.Reading(seed, e.Meter, uint32(p.Earlier)+e.round)
 	e.FCnt, e.Payload, e.Type = sent.FCnt, sent.Payload, p.Sender(seed, e.Meter).Type
+	if dice := mix(e.seed); float64(dice>>11)/(1<<53) < g.scenario.FOpts {
+		e.FOpts = streamReading.append(nil, 1+int(dice%5), dice, 0)
+	}
 	if e.round == 0 && !g.resumed {
 		e.Earlier = p.Readings(seed, e.Meter, 0, p.Earlier)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/bits"
 	"reflect"
 	"slices"
 	"strings"
@@ -242,5 +243,32 @@ func BenchmarkGenerate(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestDamageCanFollowTheSignal(t *testing.T) {
+	for _, model := range []string{"weak-bursts", "weak-fades"} {
+		var copies, flips, count [2]float64 // count and flips are of damaged copies, by whether they are 3 dB short
+		for _, sent := range generate(t, "normal", func(s *Scenario) { s.Model, s.Damaged = model, 0.3 }) {
+			for _, c := range sent.Copies {
+				shortfall, weak := leastSNR(sent.SF)-float64(c.SNR), 0
+				if c.Clean() && shortfall > 0 || !c.Clean() && shortfall < 0 {
+					t.Fatalf("%s: a copy that is %v dB short has the mask %x", model, shortfall, c.Flip)
+				}
+				if shortfall > 3 {
+					weak = 1
+				}
+				copies[0]++
+				for _, b := range c.Flip {
+					flips[weak] += float64(bits.OnesCount8(b))
+				}
+				if !c.Clean() {
+					copies[1], count[weak] = copies[1]+1, count[weak]+1
+				}
+			}
+		}
+		if share := copies[1] / copies[0]; share < 0.27 || share > 0.33 || flips[1]/count[1] < 2*flips[0]/count[0] {
+			t.Errorf("%s: %.2f of the copies are damaged, the weak ones in %.0f bits and the others in %.0f", model, share, flips[1]/count[1], flips[0]/count[0])
+		}
 	}
 }

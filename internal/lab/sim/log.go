@@ -1,6 +1,6 @@
 // Package sim makes and reads reception logs, and derives the fleet of meters
 // that sends them. A log says what was sent and how each station heard it. It
-// knows nothing of the frame format but its length.
+// knows nothing of the frame format but its frames' lengths.
 package sim
 
 import (
@@ -32,6 +32,9 @@ type Transmission struct {
 	// RandomBytes says, or if that is 0 as many as its Format has.
 	Payload     []byte
 	RandomBytes int
+	// FOpts and ADRACKReq are as in LoRaWAN. With either, only the profile full does not send plain.
+	FOpts     []byte
+	ADRACKReq bool
 	// Type is the meter's device type, if one is given.
 	Type string
 	// Earlier, on a meter's first line, is what arrived clean before the log began, oldest first.
@@ -137,6 +140,10 @@ func (t Transmission) appendLine(b []byte) []byte {
 
 func (t Transmission) appendContent(b []byte) []byte {
 	b = appendHex(b, `,"payload":"`, t.Payload)
+	b = appendHex(b, `,"fopts":"`, t.FOpts)
+	if t.ADRACKReq {
+		b = append(b, `,"adr_ack_req":true`...)
+	}
 	if t.Type != "" {
 		b, _ = jsontext.AppendQuote(append(b, `,"type":`...), t.Type) // it mends bad UTF-8, and says so
 	}

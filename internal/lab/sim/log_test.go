@@ -8,10 +8,19 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/frame"
 )
 
-func readAll(text string, frameBytes int) (log []Transmission, err error) {
-	for t, err := range ReadLog(strings.NewReader(text), frameBytes, min(frameBytes-1, 40)) {
+// around is the part of a mask that covers all of a lean frame but two bytes, if its reading has one.
+const around = "0000000000000000000000000000"
+
+func readAll(text string, frameBytes int) ([]Transmission, error) {
+	return readFor(text, Fleet{Format: frame.FormatOf(frameBytes - 15), Profile: frame.Lean})
+}
+
+func readFor(text string, fleet Fleet) (log []Transmission, err error) {
+	for t, err := range ReadLog(strings.NewReader(text), fleet) {
 		if err != nil {
 			return log, err
 		}
@@ -21,13 +30,13 @@ func readAll(text string, frameBytes int) (log []Transmission, err error) {
 }
 
 const sampleLine = `{"t_us":2324,"meter":8352313,"fcnt":371735,"freq_hz":867700000,"sf":8,"copies":[` +
-	`{"station":229,"lag_ms":340,"clock_err_us":2,"rssi":-110,"snr":-3.5,"flip":"00af","repeat":1},` +
+	`{"station":229,"lag_ms":340,"clock_err_us":2,"rssi":-110,"snr":-3.5,"flip":"00af` + around + `","repeat":1},` +
 	`{"station":7,"lag_ms":0,"clock_err_us":0,"rssi":0,"snr":0}]}` + "\n"
 
 var sample = Transmission{
 	At: 2324 * time.Microsecond, Meter: 8352313, FCnt: 371735, FreqHz: 867_700_000, SF: 8,
 	Copies: []Copy{
-		{Station: 229, Lag: 340 * time.Millisecond, ClockErr: 2 * time.Microsecond, RSSI: -110, SNR: -3.5, Flip: []byte{0, 0xaf}, Repeat: 1},
+		{Station: 229, Lag: 340 * time.Millisecond, ClockErr: 2 * time.Microsecond, RSSI: -110, SNR: -3.5, Flip: append([]byte{0, 0xaf}, make([]byte, 14)...), Repeat: 1},
 		{Station: 7},
 	},
 }
@@ -56,7 +65,7 @@ func TestReadLogAcceptsOtherWritersStyles(t *testing.T) {
 		"empty mask":       with(`"snr":0`, `"snr":0,"flip":""`),
 		"zero mask":        with(`"snr":0`, `"snr":0,"flip":"0000"`),
 	} {
-		if log, err := readAll(text, 2); err != nil || !reflect.DeepEqual(log, []Transmission{sample}) {
+		if log, err := readAll(text, 16); err != nil || !reflect.DeepEqual(log, []Transmission{sample}) {
 			t.Errorf("%s: got %+v, %v", name, log, err)
 		}
 	}
@@ -75,19 +84,43 @@ func TestReadLogNamesTheLineAndTheCause(t *testing.T) {
 		{`"station":7,`, ``, "copy 2: station is missing"},
 		{`00af`, `00af00`, "another profile"},
 		{`00af`, `00ag`, "not hex"},
+		{`"sf"`, `"fopts":"` + strings.Repeat("03", 16) + `","sf"`, "fopts has 16 bytes"},
+		{`"sf"`, `"fopts":"03","sf"`, "the frame has 17"},
 		{`"copies"`, `"heard"`, "copies is missing"},
 		{`]}`, ``, "one JSON object a line"},
 	} {
-		log, err := readAll(sampleLine+"\n"+strings.Replace(sampleLine, c.old, c.new, 1), 2)
+		log, err := readAll(sampleLine+"\n"+strings.Replace(sampleLine, c.old, c.new, 1), 16)
 		if len(log) != 1 || err == nil || !strings.HasPrefix(err.Error(), "line 3: ") || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s as %s: got %v, want line 3 and %q", c.old, c.new, err, c.want)
 		}
 	}
 }
 
+func TestAMaskIsFittedToTheFullFrameThatIsSent(t *testing.T) {
+	fleet := Fleet{Format: frame.Default(), Profile: frame.Full}
+	for _, c := range []struct {
+		sf, maskBytes, hit int
+		more               string
+		want               int // 0 for a clean copy
+	}{
+		{12, 57, 56, "", 57}, {7, 57, 3, "", 56}, {9, 57, 3, "", 55}, {9, 57, 55, "", 0}, {12, 55, 3, "", 57},
+		{9, 57, 3, `"fopts":"0307",`, 59}, {12, 57, 3, `"adr_ack_req":true,`, 57},
+	} {
+		mask := make([]byte, c.maskBytes)
+		mask[c.hit] = 1
+		log, err := readFor(fmt.Sprintf(`{"t_us":1,"meter":5,"fcnt":9,%s"freq_hz":868100000,"sf":%d,"copies":[{"station":1,"flip":"%x"}]}`, c.more, c.sf, mask), fleet)
+		if err != nil || len(log[0].Copies[0].Flip) != c.want || c.want > 0 && len(fleet.AppendFrame(nil, &log[0])) != c.want {
+			t.Errorf("%+v: got %+v, %v", c, log, err)
+		}
+	}
+	if _, err := readFor(sampleLine, fleet); err == nil {
+		t.Error("a mask that is shorter than any frame is taken")
+	}
+}
+
 func TestReadLogCountsLinesAcrossBatches(t *testing.T) {
 	n := 3 * batchBytes / len(sampleLine)
-	log, err := readAll(strings.Repeat(sampleLine, n)+strings.Repeat("x", maxLineBytes+1), 2)
+	log, err := readAll(strings.Repeat(sampleLine, n)+strings.Repeat("x", maxLineBytes+1), 16)
 	if len(log) != n || !reflect.DeepEqual(log[n-1], sample) || err == nil || !strings.HasPrefix(err.Error(), fmt.Sprintf("line %d: ", n+1)) {
 		t.Fatalf("read %d of %d lines: %v", len(log), n, err)
 	}
@@ -105,11 +138,11 @@ func TestIdealSplice(t *testing.T) {
 
 const historyLines = `{"t_us":1,"meter":5,"fcnt":9,"payload":"0a0b","type":"gas","earlier":[{"fcnt":6,"payload":"0102"},{"fcnt":8}],"freq_hz":868100000,"sf":7,"copies":[]}
 {"t_us":2,"meter":5,"fcnt":9,"freq_hz":868100000,"sf":7,"copies":[]}
-{"t_us":3,"meter":5,"fcnt":10,"freq_hz":868100000,"sf":7,"copies":[{"station":1,"flip":"000001"}]}
+{"t_us":3,"meter":5,"fcnt":10,"freq_hz":868100000,"sf":7,"copies":[{"station":1,"flip":"000001` + around + `"}]}
 `
 
 func TestLaterLinesInheritWhatAMeterHasShown(t *testing.T) {
-	log, err := readAll(historyLines, 2)
+	log, err := readAll(historyLines, 16)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,9 +162,9 @@ func TestLaterLinesInheritWhatAMeterHasShown(t *testing.T) {
 		{`"fcnt":8`, ``, "line 1: earlier fcnt is missing"},
 		{`"fcnt":10`, `"fcnt":10,"type":"water"`, `line 3: type is "water"`},
 		{`"fcnt":10`, `"fcnt":10,"earlier":[{"fcnt":1}]`, "line 3: earlier belongs on a meter's first line"},
-		{`000001`, `0001`, "line 3: copy 1: flip covers 2 bytes"},
+		{`000001`, `0001`, "line 3: copy 1: flip covers 16 bytes"},
 	} {
-		if _, err := readAll(strings.Replace(historyLines, c.old, c.new, 1), 2); err == nil || !strings.Contains(err.Error(), c.want) {
+		if _, err := readAll(strings.Replace(historyLines, c.old, c.new, 1), 16); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s as %s: got %v, want %q", c.old, c.new, err, c.want)
 		}
 	}
@@ -143,12 +176,12 @@ func FuzzReadLog(f *testing.F) {
 	f.Add(historyLines)
 	f.Add(`{"t_us":1,"noise":true,"freq_hz":868100000,"sf":5,"copies":[]}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		log, _ := readAll(text, 2)
+		log, _ := readAll(text, 16)
 		var out bytes.Buffer
 		if err := WriteLog(&out, slices.Values(log)); err != nil {
 			t.Fatal(err)
 		}
-		if again, err := readAll(out.String(), 2); err != nil || len(again) != len(log) || !reflect.DeepEqual(Senders(again), Senders(log)) {
+		if again, err := readAll(out.String(), 16); err != nil || len(again) != len(log) || !reflect.DeepEqual(Senders(again), Senders(log)) {
 			t.Fatalf("read %d of %d lines back: %v", len(again), len(log), err)
 		}
 	})

@@ -32,17 +32,16 @@ const (
 	maxMicros = 2e15
 )
 
-// ReadLog streams a reception log. A meter that shows no payload sends readingBytes
-// in frames of frameBytes, and other frames differ as their readings do. It stops
+// ReadLog streams a reception log. Each mask is fitted to the frame that the fleet sends. It stops
 // after the first error, which names the line. The caller may keep what it is given.
 //
 // Logs come from other programs too, so blank lines, CRLF, a byte order mark,
 // unknown keys, either letter case and numbers such as 12.0 or 1e6 are all
 // accepted, and a mask that is empty, null or all zeros means a clean copy.
-func ReadLog(r io.Reader, frameBytes, readingBytes int) iter.Seq2[Transmission, error] {
+func ReadLog(r io.Reader, fleet Fleet) iter.Seq2[Transmission, error] {
 	return func(yield func(Transmission, error) bool) {
 		lines := scanLines(r)
-		seen := census{usual: readingBytes, overhead: frameBytes - readingBytes, meters: map[uint32]counted{}, payloads: map[ReadingID][]byte{}}
+		seen := census{fleet: fleet, meters: map[uint32]counted{}, payloads: map[ReadingID][]byte{}}
 		var last time.Duration
 		for b := (batch{}); b.fill(lines); {
 			b.parse()
@@ -133,7 +132,7 @@ func LoadLog(path string, fleet Fleet) ([]Transmission, error) {
 		in = f
 	}
 	var log []Transmission
-	for t, err := range ReadLog(in, fleet.Layout().OnAirSize(), fleet.Format.ReadingLen()) {
+	for t, err := range ReadLog(in, fleet) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", in.Name(), err)
 		}
@@ -155,9 +154,11 @@ type rawLine struct {
 	SF     *float64   `json:"sf"`
 	Copies *[]rawCopy `json:"copies"`
 
-	Payload string       `json:"payload"`
-	Type    string       `json:"type"`
-	Earlier []rawEarlier `json:"earlier"`
+	Payload   string       `json:"payload"`
+	FOpts     string       `json:"fopts"`
+	ADRACKReq bool         `json:"adr_ack_req"`
+	Type      string       `json:"type"`
+	Earlier   []rawEarlier `json:"earlier"`
 }
 
 type rawEarlier struct {
@@ -193,6 +194,7 @@ func parseLine(text []byte) (Transmission, error) {
 		t.Meter = f.whole("meter", raw.Meter, 0, MaxMeters-1)
 		t.FCnt = f.whole("fcnt", raw.FCnt, 0, math.MaxUint32)
 		t.Payload, t.Type, t.Earlier = f.payload("payload", raw.Payload), raw.Type, f.earlier(raw.Earlier, t.FCnt)
+		t.FOpts, t.ADRACKReq = f.fopts(raw.FOpts), raw.ADRACKReq
 	}
 	if f.err != nil {
 		return t, f.err
@@ -274,6 +276,18 @@ func (f *fields) payload(key, text string) []byte {
 		f.fail("%s has %d bytes; want 1 to %d", key, len(payload), frame.MaxReadingLen)
 	}
 	return payload
+}
+
+func (f *fields) fopts(text string) []byte {
+	const most = 15
+	if text == "" {
+		return nil
+	}
+	fopts := f.hex("fopts", text)
+	if len(fopts) > most {
+		f.fail("fopts has %d bytes; want at most %d", len(fopts), most)
+	}
+	return fopts
 }
 
 func (f *fields) earlier(raw []rawEarlier, fcnt uint32) (earlier []Sent) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 )
 
@@ -61,6 +62,9 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 	if t.Payload != nil {
 		frameBytes += len(t.Payload) - s.ReadingBytes
 	}
+	if s.Profile == frame.Full || t.FOpts != nil {
+		frameBytes = Fleet{Format: frame.FormatOf(s.ReadingBytes), Profile: s.Profile}.OnAirSize(&t)
+	}
 	n := heardBy[r.IntN(len(heardBy))]
 	var explosion [][]byte
 	if !t.Noise && r.Float64()*s.Rate < s.Exploding {
@@ -86,6 +90,12 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 		}
 		if explosion != nil {
 			c.Flip = explosion[len(t.Copies)]
+		} else if g.followsSignal {
+			if air.Shortfall = -g.margin(r, e.neighbour, damaged); air.Shortfall > 0 {
+				c.Flip = g.model.Mask(r, air, frameBytes)
+			}
+			c.SNR = float32(math.Round(4*(leastSNR(t.SF)-air.Shortfall)) / 4)
+			c.RSSI = noiseFloor + float32(math.Round(float64(c.SNR)))
 		} else if r.Float64() < damaged {
 			c.Flip = g.model.Mask(r, air, frameBytes)
 		}
@@ -94,18 +104,31 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 	return t
 }
 
+// noiseFloor is in dBm, in 125 kHz.
+const noiseFloor = -117
+
+// leastSNR is what a spreading factor needs, in dB.
+func leastSNR(sf int) float64 { return -7.5 - 2.5*float64(sf-7) }
+
+// margin draws how far a copy is above leastSNR. Most of that is its meter's own, so a
+// weak meter is weak at every station. The given share of all copies fall below.
+func (g *Generator) margin(r *rand.Rand, meter uint32, damaged float64) float64 {
+	const amongMeters, amongCopies = 4, 2 // standard deviations, in dB
+	normal := func(share float64) float64 { return math.Sqrt2 * math.Erfinv(2*min(max(share, 1e-9), 1-1e-9)-1) }
+	own := normal(float64(streamRadio.draw(g.scenario.Seed, 1<<32|uint64(meter))>>11) / (1 << 53))
+	return amongMeters*own + amongCopies*r.NormFloat64() - math.Hypot(amongMeters, amongCopies)*normal(damaged)
+}
+
 // report draws all of a copy but its damage. Signal quality falls with the
 // station's rank by distance, down to what the spreading factor can still
-// demodulate. It is drawn apart from the damage, so it cannot give the mask away.
+// demodulate. It is drawn apart from the damage, unless the model follows the signal.
 func (g *Generator) report(r *rand.Rand, id uint32, rank, sf int) Copy {
-	const noiseFloor = -117 // dBm in 125 kHz
 	st := &g.stations[id]
 	lag := scale(st.lag, 1+0.25*r.ExpFloat64())
 	if r.IntN(50) == 0 {
 		lag = scale(g.scenario.MaxLag, r.Float64())
 	}
-	limit := -7.5 - 2.5*float64(sf-7)
-	snr := limit + math.Abs(10/float64(1+rank)+4*r.NormFloat64())
+	snr := leastSNR(sf) + math.Abs(10/float64(1+rank)+4*r.NormFloat64())
 	c := Copy{
 		Station:  id,
 		Lag:      min(lag, g.scenario.MaxLag).Truncate(time.Millisecond),

@@ -18,9 +18,11 @@ type Scenario struct {
 	// FrameBytes is the length on air of a reading of ReadingBytes. A Source's
 	// frames differ from it as its readings do.
 	FrameBytes, ReadingBytes int
-	Meters                   int
-	Stations                 int
-	Duration                 time.Duration
+	// Profile sizes the frames that FrameBytes cannot: those of full, and those with FOpts.
+	Profile  frame.Profile
+	Meters   int
+	Stations int
+	Duration time.Duration
 
 	// Rate is new readings a second, outside bursts. Noise and retransmissions come on top.
 	Rate float64
@@ -33,6 +35,8 @@ type Scenario struct {
 	// Collide is the share of readings sent at the same instant, channel and
 	// spreading factor as the one before, and heard by stations of the same area.
 	Collide float64
+	// FOpts is the share of readings that are sent with 1 to 5 bytes of MAC commands.
+	FOpts float64
 	// Exploding is how many of each second's readings get damage.Explosion.
 	Exploding float64
 
@@ -129,6 +133,7 @@ func (s Scenario) validate() error {
 		within("burst", s.Burst, 1, 100),
 		within("noise share", s.Noise, 0, 0.99),
 		within("retransmission chance", s.Retransmit, 0, 1),
+		within("share with FOpts", s.FOpts, 0, 1),
 		within("colliding share", s.Collide, 0, 0.5),
 		within("exploding rate", s.Exploding, 0, maxRate),
 		within("damaged share", s.Damaged, 0, 1),

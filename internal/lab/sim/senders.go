@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/sim/damage"
 )
 
 // Sender is what a log says of one meter.
@@ -47,9 +50,9 @@ func Senders(log []Transmission) map[uint32]Sender {
 // A census checks each line of a log against the lines before it, and fills in what
 // a line need not say again.
 type census struct {
-	usual, overhead int // bytes of a reading that no payload describes, and of the frame around any
-	meters          map[uint32]counted
-	payloads        map[ReadingID][]byte
+	fleet    Fleet
+	meters   map[uint32]counted
+	payloads map[ReadingID][]byte
 }
 
 type counted struct {
@@ -79,7 +82,7 @@ func (c *census) enter(t *Transmission) error {
 	for _, e := range t.Earlier {
 		lengths = append(lengths, len(e.Payload))
 	}
-	m.readingBytes = cmp.Or(m.readingBytes, cmp.Or(lengths...), c.usual)
+	m.readingBytes = cmp.Or(m.readingBytes, cmp.Or(lengths...), c.fleet.Format.ReadingLen())
 	for _, n := range lengths {
 		if n != 0 && n != m.readingBytes {
 			return fmt.Errorf("a payload has %d bytes, but meter %d sends %d", n, t.Meter, m.readingBytes)
@@ -91,22 +94,46 @@ func (c *census) enter(t *Transmission) error {
 
 // enterNoise lets a foreign frame be as long as any meter's.
 func (c *census) enterNoise(t *Transmission) error {
+	usual := c.fleet.Format.ReadingLen()
 	for _, heard := range t.Copies {
-		if n := len(heard.Flip) - c.overhead; validReadingBytes(n) {
+		n := len(heard.Flip) - c.fleet.OnAirSize(t) + usual
+		if validReadingBytes(n) && !c.fits(t, heard) {
 			return c.fit(t, n)
 		}
 	}
-	return c.fit(t, c.usual)
+	return c.fit(t, usual)
 }
 
-// fit checks the masks against the length of the line's reading.
+// fits reports whether a copy's mask can be meant for a line's frame. A full frame's length depends on the
+// spreading factor, so a log for that profile may have masks of any length from the shortest frame's on.
+func (c *census) fits(t *Transmission, heard Copy) bool {
+	if c.fleet.Profile != frame.Full || heard.Clean() {
+		return heard.Clean() || len(heard.Flip) == c.fleet.OnAirSize(t)
+	}
+	if t.Noise && len(heard.Flip) > c.fleet.FormatOf(t).Layout(frame.Full).Size() {
+		return false
+	}
+	return len(heard.Flip) >= c.fleet.FormatOf(t).Layout(frame.Lean).Size()
+}
+
+// fit checks the masks against the length of the line's reading, and gives them that of its frame.
 func (c *census) fit(t *Transmission, readingBytes int) error {
-	if t.Payload == nil && readingBytes != c.usual {
+	if t.Payload == nil && readingBytes != c.fleet.Format.ReadingLen() {
 		t.RandomBytes = readingBytes
 	}
-	for i, heard := range t.Copies {
-		if want := readingBytes + c.overhead; !heard.Clean() && len(heard.Flip) != want {
-			return fmt.Errorf("copy %d: flip covers %d bytes, but the frame has %d; was the log made for another profile or reading length?", i+1, len(heard.Flip), want)
+	size := c.fleet.OnAirSize(t)
+	if size > maxFrameBytes {
+		return fmt.Errorf("the payload and fopts make a frame of %d bytes; want at most %d", size, maxFrameBytes)
+	}
+	for i := range t.Copies {
+		heard := &t.Copies[i]
+		if !c.fits(t, *heard) {
+			return fmt.Errorf("copy %d: flip covers %d bytes, but the frame has %d; was the log made for another profile or reading length?", i+1, len(heard.Flip), size)
+		}
+		if !heard.Clean() && len(heard.Flip) != size {
+			if heard.Flip = append(heard.Flip, make([]byte, size)...)[:size]; !damage.Flips(heard.Flip) {
+				heard.Flip = nil
+			}
 		}
 	}
 	return nil

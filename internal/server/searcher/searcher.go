@@ -50,7 +50,7 @@ func New(node Node, cfg search.Config) *Searcher {
 	cfg.Now, cfg.Wake, cfg.Busy = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Busy
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
 	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, shard.NewArrivals()
-	cfg.Predicts = s.node.Historian.Predicts
+	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
 	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)
 	return s

@@ -20,6 +20,9 @@ type Air struct {
 	// Seed drives damage that strikes several stations alike, such as another
 	// transmitter. Copies of one transmission must get the same value.
 	Seed uint64
+	// Shortfall is how far one copy's SNR is below the least that SF needs, in dB. It differs
+	// between copies, and only the models that follow the signal read it.
+	Shortfall float64
 }
 
 func (a Air) shared() *rand.Rand { return rand.New(rand.NewPCG(a.Seed, 0)) }
@@ -54,6 +57,8 @@ var models = map[string]Model{
 	"collision":       collision,
 	"pulses":          pulses,
 	"fading":          fading,
+	"weak-bursts":     weakBursts,
+	"weak-fades":      weakFades,
 	"mixed":           anyOf(bursts(4), symbolBursts(explicitHeader), symbolBursts(aligned), scattered, lostTail),
 }
 

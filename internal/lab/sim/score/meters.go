@@ -50,6 +50,9 @@ func (ms *meters) layoutOf(data []byte) *frame.Layout {
 	if l := ms.lengths.Guess(data); l != nil && ms.fleet.Profile != frame.Plain {
 		return l
 	}
+	if l := frame.LayoutOf(frame.Lean, len(data)); l != nil && ms.fleet.Profile != frame.Plain {
+		return l
+	}
 	return ms.fleet.Layout()
 }
 

@@ -54,7 +54,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 	const shards, poolEach, recentEach = topology.DefaultShards, 1000, 100 // bytes for each report
 	n, arrivals := &node{observer: o, meters: ms, history: newHistory(ms)}, shard.NewArrivals()
 	n.pool = search.New(search.Config{
-		Format: ms.fleet.Format, Shards: shards, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
+		Format: ms.fleet.Format, Lengths: func() frame.Lengths { return ms.lengths }, Shards: shards, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
 		Try: n.sendCandidates, Resolve: n.sendResolution, Seek: n.seek, Refer: n.sendReferral,
 		Now:      func() time.Duration { return n.now },
 		Searched: func(effort string, _ time.Duration) { n.late = effort != "quick" },
@@ -65,9 +65,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 	n.pool.SetHints(repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix})
 	n.worker = n.pool.NewWorker()
 	for _, length := range ms.lengths { // until their tables are built, nothing counts as noise
-		for _, profile := range []frame.Profile{frame.Lean, frame.Strong} {
-			repair.NewSolver(ms.fleet.Format).For(frame.FormatOf(length).Layout(profile))
-		}
+		repair.NewSolver(frame.FormatOf(length))
 	}
 	noise := n.pool.NoiseTest()
 	for number := range shards {
@@ -163,7 +161,11 @@ func (n *node) admit(r *api.Report, station uint64) {
 
 // offer takes one report of the log.
 func (n *node) offer(r *api.Report, station uint64) {
-	n.visit(n.meters.layoutOf(r.Frame).NwkAddr(r.Frame))
+	layout := n.meters.layoutOf(r.Frame)
+	if r.Crc != api.RadioCRC_RADIO_CRC_ABSENT {
+		layout = n.meters.fleet.Format.Layout(frame.Plain)
+	}
+	n.visit(layout.NwkAddr(r.Frame))
 	n.late = false
 	n.admit(r, station)
 	n.work()

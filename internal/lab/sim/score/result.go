@@ -117,8 +117,8 @@ func (t *tally) count(fleet sim.Fleet, r *subject) {
 	}
 	t.readings++
 	for _, sent := range r.Sent {
-		t.airtime += fleet.LayoutOf(sent).Airtime(sent.SF).Seconds()
-		t.plainAirtime += fleet.FormatOf(sent).Layout(frame.Plain).Airtime(sent.SF).Seconds()
+		t.airtime += frame.Airtime(fleet.OnAirSize(sent), sent.SF).Seconds()
+		t.plainAirtime += frame.Airtime(sim.Fleet{Format: fleet.Format}.OnAirSize(sent), sent.SF).Seconds()
 	}
 	if r.HasCleanCopy() {
 		if !r.delivered {
@@ -141,7 +141,7 @@ func (t *tally) count(fleet sim.Fleet, r *subject) {
 func (t *tally) countMarks(l *frame.Layout, marks frame.Marks, flip []byte) {
 	t.markedChunks += marks.Count()
 	for k := range l.Chunks() {
-		if from, to := l.Chunk(k); damage.Flips(flip[from:to]) {
+		if from, to := l.Chunk(k); damage.Flips(flip[min(from, len(flip)):min(to, len(flip))]) {
 			t.damagedChunks++
 			if marks.Has(k) {
 				t.markedDamaged++

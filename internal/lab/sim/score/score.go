@@ -126,8 +126,12 @@ func play(fleet sim.Fleet, log []sim.Transmission, rival Rival) *run {
 func (r *run) report(id uint64) *api.Report {
 	t, c := r.offers[id].line, r.offers[id].copy
 	heard := c.AppendHeard(nil, r.fleet.AppendFrame(nil, t))
+	layout := r.fleet.LayoutOf(t)
+	if layout.Profile() != frame.Plain {
+		layout = r.node.meters.layoutOf(heard)
+	}
 	return &api.Report{
-		Id: id, Frame: heard, Marks: uint32(r.node.meters.layoutOf(heard).Marks(heard)), Crc: r.fleet.RadioCRC(c.Clean()), FrequencyHz: t.FreqHz, DataRate: uint32(t.SF),
+		Id: id, Frame: heard, Marks: uint32(layout.Marks(heard)), Crc: sim.RadioCRC(layout.Profile(), c.Clean()), FrequencyHz: t.FreqHz, DataRate: uint32(t.SF),
 		RssiDbm: int32(math.Round(float64(c.RSSI))), SnrQuarterDb: int32(math.Round(4 * float64(c.SNR))),
 	}
 }
