@@ -581,7 +581,8 @@ type Reading struct {
 	Fport     *uint32 `protobuf:"varint,6,opt,name=fport,proto3,oneof" json:"fport,omitempty"`
 	Confirmed bool    `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Adr       bool    `protobuf:"varint,8,opt,name=adr,proto3" json:"adr,omitempty"`
-	// Decrypted.
+	// Decrypted. Its ciphertext is in phy_payload, between the port and the MIC.
+	// Empty if `relayed` is set.
 	Payload   []byte  `protobuf:"bytes,9,opt,name=payload,proto3" json:"payload,omitempty"`
 	Recovered bool    `protobuf:"varint,10,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	Profile   Profile `protobuf:"varint,11,opt,name=profile,proto3,enum=reweave.v1.Profile" json:"profile,omitempty"`
@@ -598,8 +599,21 @@ type Reading struct {
 	// For a reading that was rebuilt with the meter's history: the payload that
 	// history expected. It only helped to build candidates, and proves nothing.
 	ExpectedPayload []byte `protobuf:"bytes,16,opt,name=expected_payload,json=expectedPayload,proto3" json:"expected_payload,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Three bytes that name the AppSKey which decrypted the payload; see docs/meters.md.
+	// Empty on ports 0 and 226, which use the network key, and in readings that were
+	// stored before the cluster reached format level 3.
+	AppSKeyFingerprint []byte `protobuf:"bytes,20,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
+	// The frame is on port 226: a LoRaWAN relay passes on another device's uplink in
+	// it, for the network server. It is no reading of the relay's own.
+	Relayed bool `protobuf:"varint,21,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// What the relay passed on, decrypted with its network key. Empty if it was
+	// stored before the cluster reached format level 3.
+	RelayedPayload []byte `protobuf:"bytes,22,opt,name=relayed_payload,json=relayedPayload,proto3" json:"relayed_payload,omitempty"`
+	// Set only by Admin.CorrectReadings, and never in a feed: this replaces the
+	// payload of the reading with the same session and counter.
+	Correction    bool `protobuf:"varint,23,opt,name=correction,proto3" json:"correction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reading) Reset() {
@@ -742,6 +756,34 @@ func (x *Reading) GetExpectedPayload() []byte {
 		return x.ExpectedPayload
 	}
 	return nil
+}
+
+func (x *Reading) GetAppSKeyFingerprint() []byte {
+	if x != nil {
+		return x.AppSKeyFingerprint
+	}
+	return nil
+}
+
+func (x *Reading) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
+}
+
+func (x *Reading) GetRelayedPayload() []byte {
+	if x != nil {
+		return x.RelayedPayload
+	}
+	return nil
+}
+
+func (x *Reading) GetCorrection() bool {
+	if x != nil {
+		return x.Correction
+	}
+	return false
 }
 
 type Reception struct {
@@ -1554,7 +1596,7 @@ const file_feed_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06replay\x18\x05 \x01(\bR\x06replay\x12+\n" +
 	"\bin_doubt\x18\x06 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\x12\x14\n" +
-	"\x05types\x18\a \x03(\tR\x05types\"\x89\x04\n" +
+	"\x05types\x18\a \x03(\tR\x05types\"\x9f\x05\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -1576,7 +1618,13 @@ const file_feed_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x0e \x01(\x03R\n" +
 	"timeUnixMs\x12#\n" +
 	"\rrebuilt_frame\x18\x0f \x01(\fR\frebuiltFrame\x12)\n" +
-	"\x10expected_payload\x18\x10 \x01(\fR\x0fexpectedPayloadB\b\n" +
+	"\x10expected_payload\x18\x10 \x01(\fR\x0fexpectedPayload\x121\n" +
+	"\x15app_s_key_fingerprint\x18\x14 \x01(\fR\x12appSKeyFingerprint\x12\x18\n" +
+	"\arelayed\x18\x15 \x01(\bR\arelayed\x12'\n" +
+	"\x0frelayed_payload\x18\x16 \x01(\fR\x0erelayedPayload\x12\x1e\n" +
+	"\n" +
+	"correction\x18\x17 \x01(\bR\n" +
+	"correctionB\b\n" +
 	"\x06_fport\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +

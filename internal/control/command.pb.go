@@ -809,6 +809,75 @@ func (x *Put) GetReplaces() []bool {
 	return nil
 }
 
+// AppKeyChange says that a live session was given another AppSKey.
+type AppKeyChange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Ref            *SessionRef            `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	Session        uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	OldFingerprint []byte                 `protobuf:"bytes,3,opt,name=old_fingerprint,json=oldFingerprint,proto3" json:"old_fingerprint,omitempty"`
+	NewFingerprint []byte                 `protobuf:"bytes,4,opt,name=new_fingerprint,json=newFingerprint,proto3" json:"new_fingerprint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AppKeyChange) Reset() {
+	*x = AppKeyChange{}
+	mi := &file_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppKeyChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppKeyChange) ProtoMessage() {}
+
+func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
+func (*AppKeyChange) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AppKeyChange) GetRef() *SessionRef {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+func (x *AppKeyChange) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *AppKeyChange) GetOldFingerprint() []byte {
+	if x != nil {
+		return x.OldFingerprint
+	}
+	return nil
+}
+
+func (x *AppKeyChange) GetNewFingerprint() []byte {
+	if x != nil {
+		return x.NewFingerprint
+	}
+	return nil
+}
+
 type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []uint32               `protobuf:"varint,1,rep,packed,name=rows,proto3" json:"rows,omitempty"`
@@ -826,7 +895,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +907,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +920,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -901,7 +970,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +982,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +995,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -952,7 +1021,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1033,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1046,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -997,7 +1066,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1078,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1091,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Position) GetName() string {
@@ -1053,7 +1122,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1134,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1147,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Claim) GetName() string {
@@ -1120,7 +1189,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1201,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1214,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Release) GetName() string {
@@ -1183,7 +1252,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1264,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1277,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Advance) GetName() string {
@@ -1256,7 +1325,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1337,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1350,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Settle) GetName() string {
@@ -1327,14 +1396,16 @@ type Result struct {
 	// put: the sessions that were left out because they ended long ago, and would replace a later one.
 	Outdated []*SessionRef `protobuf:"bytes,31,rep,name=outdated,proto3" json:"outdated,omitempty"`
 	// enrol: the current sessions of those that are pending, and the other way round.
-	Beside        []*SessionRef `protobuf:"bytes,32,rep,name=beside,proto3" json:"beside,omitempty"`
+	Beside []*SessionRef `protobuf:"bytes,32,rep,name=beside,proto3" json:"beside,omitempty"`
+	// put: the live sessions that it gave another AppSKey.
+	AppKeyChanges []*AppKeyChange `protobuf:"bytes,70,rep,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1417,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1430,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1481,6 +1552,13 @@ func (x *Result) GetBeside() []*SessionRef {
 	return nil
 }
 
+func (x *Result) GetAppKeyChanges() []*AppKeyChange {
+	if x != nil {
+		return x.AppKeyChanges
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
@@ -1539,7 +1617,12 @@ const file_command_proto_rawDesc = "" +
 	"\tkeep_type\x18\x03 \x03(\bR\bkeepType\x12\x1f\n" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
-	"\breplaces\x18\x05 \x03(\bR\breplaces\"y\n" +
+	"\breplaces\x18\x05 \x03(\bR\breplaces\"\xac\x01\n" +
+	"\fAppKeyChange\x120\n" +
+	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
+	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"y\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04rows\x18\x01 \x03(\rR\x04rows\x12\x14\n" +
 	"\x05early\x18\x02 \x01(\x03R\x05early\x12\x19\n" +
@@ -1575,7 +1658,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x8a\x05\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xd4\x05\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -1594,7 +1677,8 @@ const file_command_proto_rawDesc = "" +
 	"\x03gap\x18\x0e \x01(\x04R\x03gap\x125\n" +
 	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
-	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside*w\n" +
+	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside\x12H\n" +
+	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges*w\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_ADDED\x10\x00\x12\x14\n" +
 	"\x10STANDING_REKEYED\x10\x01\x12\x12\n" +
@@ -1615,7 +1699,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -1624,62 +1708,65 @@ var file_command_proto_goTypes = []any{
 	(*SessionRef)(nil),         // 4: reweave.control.v1.SessionRef
 	(*SessionRefs)(nil),        // 5: reweave.control.v1.SessionRefs
 	(*Put)(nil),                // 6: reweave.control.v1.Put
-	(*Rows)(nil),               // 7: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 8: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 9: reweave.control.v1.Meters
-	(*Position)(nil),           // 10: reweave.control.v1.Position
-	(*Claim)(nil),              // 11: reweave.control.v1.Claim
-	(*Release)(nil),            // 12: reweave.control.v1.Release
-	(*Advance)(nil),            // 13: reweave.control.v1.Advance
-	(*Settle)(nil),             // 14: reweave.control.v1.Settle
-	(*Result)(nil),             // 15: reweave.control.v1.Result
-	nil,                        // 16: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 17: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 18: reweave.v1.Node
-	(*api.Meter)(nil),          // 19: reweave.v1.Meter
-	(*api.Span)(nil),           // 20: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 21: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 22: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 23: reweave.v1.KeyConflict
+	(*AppKeyChange)(nil),       // 7: reweave.control.v1.AppKeyChange
+	(*Rows)(nil),               // 8: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 9: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 10: reweave.control.v1.Meters
+	(*Position)(nil),           // 11: reweave.control.v1.Position
+	(*Claim)(nil),              // 12: reweave.control.v1.Claim
+	(*Release)(nil),            // 13: reweave.control.v1.Release
+	(*Advance)(nil),            // 14: reweave.control.v1.Advance
+	(*Settle)(nil),             // 15: reweave.control.v1.Settle
+	(*Result)(nil),             // 16: reweave.control.v1.Result
+	nil,                        // 17: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 18: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 19: reweave.v1.Node
+	(*api.Meter)(nil),          // 20: reweave.v1.Meter
+	(*api.Span)(nil),           // 21: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 22: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 23: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 24: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	5,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	9,  // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	9,  // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	10, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	10, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	5,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	5,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	6,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
 	5,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
 	5,  // 7: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	5,  // 8: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	7,  // 9: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	10, // 10: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	11, // 11: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	13, // 12: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	14, // 13: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	12, // 14: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	17, // 15: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	18, // 16: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	8,  // 9: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	11, // 10: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	12, // 11: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	14, // 12: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	15, // 13: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	13, // 14: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	18, // 15: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	19, // 16: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
 	2,  // 17: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
 	3,  // 18: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	8,  // 19: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	16, // 20: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	9,  // 19: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	17, // 20: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
 	4,  // 21: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	19, // 22: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	20, // 23: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 24: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 25: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	21, // 26: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	20, // 27: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	22, // 28: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	23, // 29: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 30: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	4,  // 31: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	20, // 22: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	4,  // 23: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	21, // 24: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 25: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 26: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	22, // 27: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	21, // 28: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	23, // 29: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	24, // 30: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 31: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	4,  // 32: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	7,  // 33: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1712,14 +1799,14 @@ func file_command_proto_init() {
 		(*Command_Raise)(nil),
 		(*Command_AddLengths)(nil),
 	}
-	file_command_proto_msgTypes[10].OneofWrappers = []any{}
+	file_command_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -265,11 +265,8 @@ const mtypeConfirmedUp = 4 // in the top three bits of a LoRaWAN frame
 
 func (s *State) appendReading(r row, layout *frame.Layout, data []byte, keys *frame.Session, fcnt uint32, reports []byte, rebuilt bool) {
 	m := session(s.sessions.at(r))
-	if !s.final() && frame.PlainHeaderLen(s.phy) <= len(s.phy) && s.phy[frame.PlainHeaderLen(s.phy)-1] == frame.RelayPort {
-		keys.NwkSKey = keys.AppSKey // as the last release decrypts this port
-	}
-	uplink := s.format.Layout(frame.Plain).Decrypt(s.payload[:0], s.phy, keys, fcnt) // whose bits are gathered already
-	s.payload = uplink.Payload
+	uplink, fingerprint := s.decrypt(keys, fcnt)
+	s.watchPayload(m, &uplink)
 	s.remember(r, m, &uplink)
 	s.countReading(r, fcnt, reports, s.airtimeOf(layout, reports), rebuilt)
 	if rebuilt {
@@ -278,7 +275,7 @@ func (s *State) appendReading(r row, layout *frame.Layout, data []byte, keys *fr
 		s.totals.clean++
 		data = nil
 	}
-	s.record = appendReading(s.record[:0], m, layout.SentBy(keys).Profile(), &uplink, s.phy, data, s.expected, reports)
+	s.record = appendReading(s.record[:0], m, layout.SentBy(keys).Profile(), &uplink, s.phy, data, s.expected, fingerprint, reports)
 	s.readings.Append(s.record)
 }
 

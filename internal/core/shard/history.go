@@ -29,14 +29,14 @@ func (s *State) SetLearner(l Learner) { s.learner = l }
 func (s *State) Traces() int { return s.traces.count }
 
 // traceKind returns the kind of a meter's repairable readings of some length, if it has such.
-// Those on port 0 are left out, since repair would need the network key for them.
+// Those on ports 0 and 226 are left out, since repair would need the network key for them.
 func (s *State) traceKind(m session, readingLen int) (history.Kind, bool) {
 	if m.sending() == frame.Plain || readingLen < 1 || readingLen > frame.MaxReadingLen {
 		return history.Kind{}, false
 	}
 	header, ok := s.headerFor(m, readingLen)
 	kind := history.Kind{Type: s.kindOf(m).deviceType, Len: readingLen, Port: header[1]}
-	return kind, ok && kind.Port != 0
+	return kind, ok && !frame.UsesNwkSKey(kind.Port)
 }
 
 // remember adds a delivered reading to its meter's history.

@@ -49,6 +49,9 @@ func (s *State) totalFields() []*uint64 {
 	for i := range reasons {
 		fields = append(fields, &t.unrecoverable[i])
 	}
+	if s.final() {
+		fields = append(fields, &t.appKeyChanges)
+	}
 	return fields
 }
 

@@ -102,9 +102,16 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 	c := cursor{data: record}
 	eui, id, fcnt, addr, profile, flags, port := c.u64(), c.u64(), c.u32(), c.u32(), c.u8(), c.u8(), c.u8()
 	payload, phy, rebuilt := c.small(), c.small(), c.small()
-	var expected []byte
-	if flags&readingExpected != 0 {
-		expected = c.small()
+	expected, fingerprint := c.flaggedFields(flags)
+	relayed, relayedPayload := port == frame.RelayPort, []byte(nil)
+	if relayed {
+		if fingerprint != nil { // or else it was decrypted with the wrong key
+			relayedPayload = payload
+		}
+		payload, expected = nil, nil
+	}
+	if frame.UsesNwkSKey(port) {
+		fingerprint = nil
 	}
 
 	m, start := message(batch).open(recordsField)
@@ -121,7 +128,8 @@ func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 		reception, start := m.open(13)
 		m, unixMs = reception.fixed64(1, r.Station()).report(2, r).close(start), r.unixMs()
 	}
-	return m.varint(14, uint64(unixMs)).bytes(15, rebuilt).bytes(16, expected).close(start), c.err()
+	m = m.varint(14, uint64(unixMs)).bytes(15, rebuilt).bytes(16, expected)
+	return m.bytes(20, fingerprint).varint(21, protowire.EncodeBool(relayed)).bytes(22, relayedPayload).close(start), c.err()
 }
 
 // Decoder collects records as clients see them.

@@ -61,7 +61,7 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 		r := &api.Reading{
 			Offset: rapid.Uint64().Draw(t, "offset"), DevEui: rapid.Uint64().Draw(t, "eui"), DevAddr: rapid.Uint32().Draw(t, "address"),
 			Session: rapid.Uint64().Draw(t, "session"), Fcnt: rapid.Uint32().Draw(t, "counter"), Profile: apiProfile(profile),
-			Fport: rapid.Ptr(rapid.Uint32Range(0, math.MaxUint8), true).Draw(t, "port"), TimeUnixMs: rapid.Int64().Draw(t, "time"),
+			Fport: rapid.Ptr(rapid.OneOf(rapid.Uint32Range(0, math.MaxUint8), rapid.Just[uint32](frame.RelayPort)), true).Draw(t, "port"), TimeUnixMs: rapid.Int64().Draw(t, "time"),
 			Confirmed: rapid.Bool().Draw(t, "confirmed"), Adr: rapid.Bool().Draw(t, "adr"), Recovered: rapid.Bool().Draw(t, "recovered"),
 			Payload: drawBytes(t, 0), PhyPayload: drawBytes(t, 1), Receptions: []*api.Reception{drawReception(t)},
 		}
@@ -82,7 +82,16 @@ func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
 			FCnt: r.Fcnt, Payload: r.Payload, NoPort: r.Fport == nil,
 			Header: frame.Header{Confirmed: r.Confirmed, ADR: r.Adr, Port: uint8(r.GetFport())},
 		}
-		got, err := AppendReading(nil, r.Offset, appendReading(nil, m, profile, &uplink, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, reports))
+		fingerprint := rapid.SampledFrom([][]byte{nil, {0, 0, 0}, {1, 2, 3}}).Draw(t, "fingerprint")
+		got, err := AppendReading(nil, r.Offset, appendReading(nil, m, profile, &uplink, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports))
+		switch {
+		case r.GetFport() == frame.RelayPort && fingerprint != nil:
+			r.Relayed, r.RelayedPayload, r.Payload, r.ExpectedPayload = true, r.Payload, nil, nil
+		case r.GetFport() == frame.RelayPort:
+			r.Relayed, r.Payload, r.ExpectedPayload = true, nil, nil
+		case r.GetFport() != 0:
+			r.AppSKeyFingerprint = fingerprint
+		}
 		if err != nil {
 			t.Fatal(err)
 		}

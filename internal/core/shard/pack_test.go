@@ -73,7 +73,7 @@ func usualFeeds(t rapid.TB, transmissions int) map[string][][]byte {
 		}
 		row := make(session, sessionBytes)
 		row.init(m.Meter, SessionID(m.Meter))
-		feeds["readings"] = append(feeds["readings"], appendReading(nil, row, profile, &uplink, phy, rebuilt, expected, reports))
+		feeds["readings"] = append(feeds["readings"], appendReading(nil, row, profile, &uplink, phy, rebuilt, expected, nil, reports))
 	}
 	return feeds
 }
@@ -129,8 +129,9 @@ func TestAnyRecordsComeBackFromAPack(t *testing.T) {
 			if f.Frame != nil {
 				reports = append(reports, report()...)
 			}
+			fingerprint := rapid.SampledFrom([][]byte{nil, {0, 0, 0}, {1, 2, 3}}).Draw(t, "fingerprint")
 			profile := frame.Profile(rapid.IntRange(0, 4).Draw(t, "profile"))
-			readings = append(readings, appendReading(nil, make(session, sessionBytes), profile, &uplink, phy[:min(len(phy), 255)], f.Frame, some("expected"), reports))
+			readings = append(readings, appendReading(nil, make(session, sessionBytes), profile, &uplink, phy[:min(len(phy), 255)], f.Frame, some("expected"), fingerprint, reports))
 		}
 		packedSize(t, ReadingPacking, readings)
 		packedSize(t, VerdictPacking, verdicts)

@@ -38,10 +38,7 @@ func (p *readingColumns) add(record []byte) bool {
 	c := cursor{data: record}
 	identity, addr, profile, flags, port := c.take(identityBytes), c.u32(), c.u8(), c.u8(), c.u8()
 	payload, phy, rebuilt := c.small(), c.small(), c.small()
-	var expected []byte
-	if flags&readingExpected != 0 {
-		expected = c.small()
-	}
+	expected, fingerprint := c.flaggedFields(flags)
 	if len(phy) <= phyStart {
 		return false
 	}
@@ -57,6 +54,7 @@ func (p *readingColumns) add(record []byte) bool {
 		p.frames.raw.Add(phy[phyStart+1:])
 	}
 	p.frames.add(expected, payload)
+	p.frames.raw.Add(fingerprint)
 	var count uint64
 	for ; len(c.data) > 0; count++ {
 		p.reports.add(c.report(), rebuilt, true)
@@ -86,6 +84,9 @@ func (p *readingColumns) appendNext(dst []byte) []byte {
 		dst = append(dst, expectedLen)
 	}
 	dst = p.frames.appendNext(dst, int(expectedLen), payload)
+	if flags&readingFingerprint != 0 {
+		dst = append(dst, p.frames.raw.Next(fingerprintBytes)...)
+	}
 	for range min(p.counts.Next(), maxReports) {
 		dst = p.reports.appendNext(dst, rebuilt, true)
 	}

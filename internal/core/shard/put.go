@@ -69,6 +69,9 @@ func (s *State) put(put *control.Put) *control.Result {
 			s.closeAs(r, recent.asSession())
 			s.tombstones.remove(grave)
 		}
+		if live {
+			result.AppKeyChanges = s.appendAppKeyChange(result.AppKeyChanges, r, m)
+		}
 		s.start(r, m, number, keep.header)
 		if !stored && !inherits {
 			s.owe(r)

@@ -79,13 +79,28 @@ func VerdictStation(record []byte) uint64 {
 // A record of the reading feed:
 //
 //	| EUI (8) | session (8) | counter (4) | address (4) | profile (1) | flags (1) | port (1) |
-//	| payload | standard frame | rebuilt frame | expected payload, if flagged | reports, to the end |
+//	| payload | standard frame | rebuilt frame | expected payload, if flagged |
+//	| the AppSKey's fingerprint (3), if flagged | reports, to the end |
 //
 // The fields of bytes each follow their length (1). A clean reading has
 // no rebuilt frame, and one report, whose own frame is left out.
-const readingNoPort, readingExpected = 4, 8 // flags, beside those of a usual header
+// Every record of the third level has a fingerprint, which is zero if the network key was used.
+const readingNoPort, readingExpected, readingFingerprint = 4, 8, 16 // flags, beside those of a usual header
 
-func appendReading(dst []byte, m session, p frame.Profile, u *frame.Uplink, phy, rebuilt, expected, reports []byte) []byte {
+const fingerprintBytes = len(frame.Fingerprint{})
+
+// flaggedFields reads those fields of a reading that only some have.
+func (c *cursor) flaggedFields(flags byte) (expected, fingerprint []byte) {
+	if flags&readingExpected != 0 {
+		expected = c.small()
+	}
+	if flags&readingFingerprint != 0 {
+		fingerprint = c.take(fingerprintBytes)
+	}
+	return expected, fingerprint
+}
+
+func appendReading(dst []byte, m session, p frame.Profile, u *frame.Uplink, phy, rebuilt, expected, fingerprint, reports []byte) []byte {
 	dst = le.AppendUint64(le.AppendUint64(dst, m.eui()), m.id())
 	dst = le.AppendUint32(le.AppendUint32(dst, u.FCnt), uint32(m.addr()))
 	flags := headerFlags(u.Header.Confirmed, u.Header.ADR)
@@ -95,11 +110,15 @@ func appendReading(dst []byte, m session, p frame.Profile, u *frame.Uplink, phy,
 	if len(expected) > 0 {
 		flags |= readingExpected
 	}
+	if len(fingerprint) > 0 {
+		flags |= readingFingerprint
+	}
 	dst = append(dst, byte(p), flags, u.Header.Port)
 	dst = appendSmall(appendSmall(appendSmall(dst, u.Payload), phy), rebuilt)
 	if len(expected) > 0 {
 		dst = appendSmall(dst, expected)
 	}
+	dst = append(dst, fingerprint...)
 	if rebuilt == nil {
 		return Report(reports).appendWithoutFrame(dst)
 	}
@@ -121,9 +140,7 @@ func ReadingReports(record []byte) []byte {
 	c.small()
 	c.small()
 	c.small()
-	if flags&readingExpected != 0 {
-		c.small()
-	}
+	c.flaggedFields(flags)
 	return c.data
 }
 

@@ -78,6 +78,7 @@ func (s *State) endSession(r row) {
 	}
 	s.leaveTwins(r, twins)
 	s.traces.forget(r)
+	s.garbled.Forget(m.id())
 	s.prefixes[m.addr().Prefix()]--
 	s.totals.sessions--
 }

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/garble"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
@@ -60,6 +61,9 @@ type State struct {
 	lesson   Lesson  // scratch
 	expected []byte  // the reading that history expected, during an opInferred
 
+	garbled     garble.Watch      // not replicated
+	fingerprint frame.Fingerprint // scratch
+
 	readingForks, verdictForks numbering.Forks
 
 	events Events // of the last entry
@@ -87,6 +91,7 @@ const (
 type totals struct {
 	sessions, held, clean, recovered, verdicts uint64
 	airtime, airtimeRecovered, airtimePlain    uint64 // microseconds
+	appKeyChanges                              uint64
 	unrecoverable                              [reasonCount]uint64
 }
 

@@ -1,0 +1,206 @@
+// Package garble finds the meters whose decrypted payloads look random, which is the
+// only sign that a wrong AppSKey gives: a frame's tag depends on the network key alone.
+//
+// Real payloads show order in one of two ways. Most have several zero bytes, and the rest
+// repeat some bytes of the meter's last payload. The first test needs no memory, so only
+// the meters that fail it are watched, a bounded number at a time. The journal's
+// wrong-app-keys.md has the options and their costs.
+package garble
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+const (
+	// A meter is judged once so many bytes, of so many payloads, have been compared with the payload
+	// before. Random bytes repeat once in 256, so they pass for orderly less than once in 10,000 times.
+	leastBytes, leastPairs = 96, 3
+	orderlyShare           = 24 // more than one byte in this many repeats
+	// shortest is the least length that can be judged. In a shorter payload, every byte may be a measurement's noisy end.
+	shortest = 4
+
+	// mostWatched meters take about 0.5 MB. At most half of them are kept for looking random, so the rest can take turns.
+	mostWatched = 4096
+	// A meter that has been silent for this long gives up its place.
+	patience = 50 * time.Hour
+	// A watch goes over to a meter's other port or length, once that has come so often in a row.
+	mostOthers = 4
+	// A type's counts are halved when they add up to this.
+	memory = 1 << 14
+	// mostTypes bounds the memory if types are misused as names.
+	mostTypes = 4096
+	// Of a type that looks random as a whole, no meter would be named, so only one in this many is watched.
+	thinning = 64
+
+	// Named is how many meters of a type a Watch names.
+	Named = 8
+)
+
+// Reading is a payload that was decrypted with its session's AppSKey.
+type Reading struct {
+	Type         string
+	EUI, Session uint64
+	Port         uint8
+	Payload      []byte
+}
+
+// Watch follows the readings of one shard. It is soft state, which a few readings of each
+// meter rebuild. The zero value is ready. It is not safe for concurrent use.
+type Watch struct {
+	types   map[string]*deviceType
+	latest  *deviceType       // spares a look-up while readings are of one type
+	watched map[uint64]*meter // by session
+	random  int               // how many of those look random
+	sweptAt time.Duration
+}
+
+type deviceType struct {
+	name            string
+	orderly, random uint32            // readings
+	meters          map[uint64]uint64 // the EUIs of the sessions that look random
+	named           []uint64          // the lowest of those, or nil if they have changed
+}
+
+type meter struct {
+	of      *deviceType
+	heardAt time.Duration
+	last    []byte
+	port    uint8
+	others  uint8
+	// Since it was last judged:
+	pairs, compared, repeated uint16
+}
+
+// Observe takes a delivered reading, and copies what it needs.
+func (w *Watch) Observe(now time.Duration, r *Reading) {
+	if len(r.Payload) < shortest {
+		return
+	}
+	t := w.typeNamed(r.Type)
+	if t == nil {
+		return
+	}
+	thinned := t.random >= memory/4 && !Orderly(t.orderly, t.random)
+	if thinned && r.Session%thinning != 0 && len(t.meters) == 0 {
+		return
+	}
+	switch m := w.watched[r.Session]; {
+	case m != nil && m.of == t:
+		w.compare(now, m, r, thinned)
+	case m != nil:
+		w.Forget(r.Session)
+	case thinned && r.Session%thinning != 0:
+	case hasManyZeros(r.Payload):
+		t.count(&t.orderly, 1)
+	case w.hasRoom(now):
+		w.watched[r.Session] = &meter{of: t, heardAt: now, last: slices.Clone(r.Payload), port: r.Port}
+	}
+}
+
+// Orderly reports whether a type with these counts of readings can be expected to show order, so that
+// a meter which shows none stands out. A third is enough, since one bad list can give many meters wrong keys.
+func Orderly[N uint32 | uint64](orderly, random N) bool { return orderly > 0 && 2*orderly >= random }
+
+// hasManyZeros holds for at most one random payload in 1,000.
+func hasManyZeros(payload []byte) bool {
+	return bytes.Count(payload, []byte{0}) >= 2+(len(payload)+20)/32
+}
+
+func (w *Watch) typeNamed(name string) *deviceType {
+	if w.latest != nil && w.latest.name == name {
+		return w.latest
+	}
+	if w.types == nil {
+		w.types, w.watched = map[string]*deviceType{}, map[uint64]*meter{}
+	}
+	w.latest = w.types[name]
+	if w.latest == nil && len(w.types) < mostTypes {
+		w.latest = &deviceType{name: name, meters: map[uint64]uint64{}}
+		w.types[name] = w.latest
+	}
+	return w.latest
+}
+
+func (t *deviceType) count(readings *uint32, more uint16) {
+	*readings += uint32(more)
+	if t.orderly+t.random >= memory {
+		t.orderly, t.random = t.orderly/2, t.random/2
+	}
+}
+
+func (w *Watch) compare(now time.Duration, m *meter, r *Reading, thinned bool) {
+	if r.Port != m.port || len(r.Payload) != len(m.last) {
+		m.others++
+		if m.others == mostOthers {
+			*m = meter{of: m.of, heardAt: now, last: slices.Clone(r.Payload), port: r.Port}
+		}
+		return
+	}
+	for i, b := range r.Payload {
+		if b == m.last[i] {
+			m.repeated++
+		}
+	}
+	m.heardAt, m.others, m.pairs, m.compared = now, 0, m.pairs+1, m.compared+uint16(copy(m.last, r.Payload))
+	t := m.of
+	switch {
+	case int(m.repeated)*orderlyShare > max(int(m.compared), leastBytes, leastPairs*len(m.last)):
+		t.count(&t.orderly, m.pairs+1)
+		w.Forget(r.Session)
+	case m.pairs >= leastPairs && m.compared >= leastBytes:
+		t.count(&t.random, m.pairs)
+		m.pairs, m.compared, m.repeated = 0, 0, 0
+		if _, known := t.meters[r.Session]; thinned || !known && w.random >= mostWatched/2 {
+			w.Forget(r.Session)
+		} else if !known {
+			t.meters[r.Session], t.named = r.EUI, nil
+			w.random++
+		}
+	}
+}
+
+func (w *Watch) hasRoom(now time.Duration) bool {
+	if now-w.sweptAt >= time.Hour {
+		w.sweptAt = now
+		for session, m := range w.watched {
+			if now-m.heardAt >= patience {
+				w.Forget(session)
+			}
+		}
+	}
+	return len(w.watched) < mostWatched
+}
+
+// Forget drops what is known of a session, which has ended or has another AppSKey.
+func (w *Watch) Forget(session uint64) {
+	m := w.watched[session]
+	if m == nil {
+		return
+	}
+	delete(w.watched, session)
+	if _, random := m.of.meters[session]; random {
+		delete(m.of.meters, session)
+		m.of.named = nil
+		w.random--
+	}
+}
+
+// Looks returns how each type's payloads have looked, in the order of the types' names.
+func (w *Watch) Looks() []*api.PayloadLooks {
+	var all []*api.PayloadLooks
+	for _, t := range w.types {
+		if t.named == nil {
+			t.named = slices.Sorted(maps.Values(t.meters))
+			t.named = slices.Clone(t.named[:min(len(t.named), Named)])
+		}
+		all = append(all, &api.PayloadLooks{Type: t.name, Orderly: t.orderly, Random: t.random, RandomMeters: uint32(len(t.meters)), RandomDevEuis: t.named})
+	}
+	slices.SortFunc(all, func(a, b *api.PayloadLooks) int { return cmp.Compare(a.Type, b.Type) })
+	return all
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"bytes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/garble"
+)
+
+// No frame can prove an AppSKey right, since tags depend on the network key alone. So a shard makes
+// a wrong one visible and repairable: each reading names the key that decrypted it and keeps its
+// ciphertext, a change of key is reported, and payloads that look random are noticed.
+
+// decrypt returns the uplink in s.phy, with its payload in s.payload. From the third
+// level on, it also returns the fingerprint that the reading's record must have.
+func (s *State) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fingerprint []byte) {
+	u, _ = frame.SplitPHYPayload(s.phy, fcnt) // it has been verified
+	// Before the third level a relay's frame takes the AppSKey, which is wrong. But that is
+	// what the last release stores, and replicas must store the same bytes. They are never served.
+	port := u.Header.Port
+	if port == frame.RelayPort && !s.final() {
+		port = 1
+	}
+	stream := keys.KeyStream(port)
+	s.payload = append(s.payload[:0], u.Payload...)
+	stream.XOR(s.payload, fcnt)
+	u.Payload = s.payload
+	if !s.final() {
+		return u, nil
+	}
+	s.fingerprint = frame.Fingerprint{}
+	if !frame.UsesNwkSKey(port) {
+		s.fingerprint = stream.Fingerprint()
+	}
+	return u, s.fingerprint[:]
+}
+
+func (s *State) watchPayload(m session, u *frame.Uplink) {
+	if !frame.UsesNwkSKey(u.Header.Port) {
+		s.garbled.Observe(s.clock, &garble.Reading{Type: s.kindOf(m).deviceType, EUI: m.eui(), Session: m.id(), Port: u.Header.Port, Payload: u.Payload})
+	}
+}
+
+// PayloadLooks says how the payloads that this replica has lately applied look. Replicas may differ.
+func (s *State) PayloadLooks() []*api.PayloadLooks { return s.garbled.Looks() }
+
+// appendAppKeyChange takes note if a put is about to give a live session another AppSKey.
+func (s *State) appendAppKeyChange(changes []*control.AppKeyChange, r row, put *api.Meter) []*control.AppKeyChange {
+	m := session(s.sessions.at(r))
+	old := m.appKey()
+	key := old
+	copy(key[:], put.AppSKey)
+	if key == old {
+		return changes
+	}
+	s.garbled.Forget(m.id())
+	if s.final() {
+		s.totals.appKeyChanges++
+		s.traces.forget(r) // or repair would expect more of the same garbage
+	}
+	was, is := old.Fingerprint(), key.Fingerprint()
+	return append(changes, &control.AppKeyChange{Ref: RefOf(put), Session: m.id(), OldFingerprint: was[:], NewFingerprint: is[:]})
+}
+
+// AppKeyChanges returns how often a live session has been given another AppSKey, since the third level began.
+func (s *State) AppKeyChanges() uint64 { return s.totals.appKeyChanges }
+
+// AppKeys are the present AppSKeys of some live sessions, by their ids.
+type AppKeys map[uint64]frame.Key
+
+// AppKeysFor returns the keys that would decrypt some readings now.
+func (s *State) AppKeysFor(readings []*api.Reading) AppKeys {
+	keys := AppKeys{}
+	for _, reading := range readings {
+		r, stored := s.rowOf(&api.Meter{DevEui: reading.GetDevEui(), DevAddr: reading.GetDevAddr()}, reading.GetSession())
+		if stored && session(s.sessions.at(r)).live() {
+			keys[reading.Session] = session(s.sessions.at(r)).appKey()
+		}
+	}
+	return keys
+}
+
+// Correct decrypts readings again, and returns those whose payloads come out otherwise, changed in place.
+func (keys AppKeys) Correct(readings []*api.Reading) *api.Corrections {
+	found := &api.Corrections{}
+	for _, r := range readings {
+		if frame.UsesNwkSKey(uint8(r.GetFport())) {
+			continue
+		}
+		key, live := keys[r.Session]
+		if !live {
+			found.Keyless++
+			continue
+		}
+		stream, payload := (&frame.Session{Addr: frame.DevAddr(r.DevAddr), AppSKey: key}).KeyStream(uint8(r.GetFport())), bytes.Clone(r.Ciphertext())
+		stream.XOR(payload, r.Fcnt)
+		if fingerprint := stream.Fingerprint(); !bytes.Equal(payload, r.Payload) {
+			r.Payload, r.AppSKeyFingerprint, r.ExpectedPayload, r.Correction = payload, fingerprint[:], nil, true
+			found.Readings = append(found.Readings, r)
+		}
+	}
+	return found
+}
