@@ -161,13 +161,14 @@ type localFlags struct {
 	CoresPerNode int    `placeholder:"N" help:"Confine each node to this many cores of its own. A player keeps off them, if as many are left."`
 	Shards       int    `placeholder:"N" help:"Number of shards (default: six a node, and at least 48)."`
 	ServeFlags   string `placeholder:"FLAGS" help:"More flags for each node, such as --serve-flags='--pulse 5ms'."`
+	Program      string `type:"existingfile" placeholder:"FILE" help:"Run the nodes with this reweave program, to measure another release under the same load."`
 	Pprof        bool   `help:"Have each node serve profiles, and say where."`
 }
 
 // start starts a cluster in dir, or with none in a temporary directory. Remove
 // kills the nodes, and deletes a temporary directory.
 func (f localFlags) start(ctx context.Context, dir string, readingBytes int) (c *localcluster.Cluster, remove func(), err error) {
-	config := localcluster.Config{Dir: dir, Nodes: f.Nodes, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
+	config := localcluster.Config{Dir: dir, Binary: f.Program, Nodes: f.Nodes, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
 	temporary := ""
 	if dir == "" {
 		temporary, err = os.MkdirTemp("", "reweave-")

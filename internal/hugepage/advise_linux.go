@@ -1,6 +1,7 @@
 package hugepage
 
 import (
+	"runtime"
 	"sync"
 	"unsafe"
 
@@ -27,5 +28,14 @@ func advise(memory []byte) {
 			// A collapse would wait for every processor of the machine, which a first touch does not.
 			whileAdvised(page, func() { memory[page-start] = 0 })
 		}
+	}
+}
+
+// Prefer has about so many bytes of the heap's future growth come in huge pages, gaps and all.
+// It is for a program that cares more for its speed than for its size.
+func Prefer(bytes int) {
+	if bytes >= pageBytes {
+		_ = unix.Madvise(make([]byte, bytes), unix.MADV_HUGEPAGE) // the advice outlasts the array
+		runtime.GC()
 	}
 }

@@ -3,3 +3,6 @@
 package hugepage
 
 func advise([]byte) {}
+
+// Prefer does nothing on this system.
+func Prefer(int) {}

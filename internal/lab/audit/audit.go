@@ -69,10 +69,10 @@ type Auditor struct {
 	archive  *archive
 	sources  sources
 
-	reports, acked, refused, refusals atomic.Int64
-	unresolved, owed                  atomic.Int64
-	delivered, deliveredRecovered     atomic.Int64
-	verdictCount                      atomic.Int64
+	reports, acked, refused, refusals count
+	unresolved, owed                  count
+	delivered, deliveredRecovered     count
+	verdictCount                      count
 	lossAccepted                      atomic.Bool
 
 	finishing sync.Once

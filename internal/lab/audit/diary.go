@@ -46,22 +46,20 @@ var eventShapes = [...]struct{ numbers, bytes int }{
 // mostBytes of a field are kept, which is four times the longest frame.
 const mostBytes = 1024
 
-// diary is one stripe of the events. Those of one transmission are all in the same stripe, in order.
+// diary is one stripe of the events.
 type diary struct {
 	mu      sync.Mutex
 	tape    tape
 	scratch []byte
+	_       apart
 }
 
 // The tapes keep 256 MB of events in memory, and 128 MB of frames, which is 7 s of
 // them at a million reports a second. So a copy seldom finds its frame on the disk.
 const eventChunks, frameChunks = 64, 32
 
-// note enters an event. spread picks the stripe for one that has no origin.
+// note enters an event. spread picks the stripe, and should be the same for events that one core notes in a row.
 func (a *Auditor) note(e *event, spread uint64) {
-	if e.origin != Noise {
-		spread = uint64(e.origin)
-	}
 	d, shape := &a.diaries[spread%stripes], eventShapes[e.kind]
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -110,7 +110,7 @@ func (a *Auditor) gather(findings []finding) ([][]event, error) {
 		}
 	}))
 	for _, some := range events {
-		slices.SortStableFunc(some, func(x, y event) int { return cmp.Compare(x.at, y.at) })
+		slices.SortStableFunc(some, func(x, y event) int { return cmp.Or(cmp.Compare(x.at, y.at), cmp.Compare(x.kind, y.kind)) })
 	}
 	return events, err
 }

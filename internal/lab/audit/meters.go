@@ -95,6 +95,7 @@ type meterStripe struct {
 	// index maps a hash of device and counter to a position in chunks. An entry
 	// whose key is taken uses the next free one, which keeps keys at 4 bytes.
 	index map[uint32]uint32
+	_     apart
 }
 
 func (s *meterStripe) at(i uint32) *truth { return &s.chunks[i/truthsPerChunk][i%truthsPerChunk] }
@@ -136,7 +137,7 @@ func (a *Auditor) Sent(tx Transmission) Origin {
 	s := &a.meters[stripe]
 	origin, isNew := a.enter(s, stripe, key, fresh, &tx)
 	if isNew {
-		a.note(&event{kind: eventSent, origin: origin, bytes: [2][]byte{tx.Payload, tx.PHYPayload}}, 0)
+		a.note(&event{kind: eventSent, origin: origin, bytes: [2][]byte{tx.Payload, tx.PHYPayload}}, uint64(origin))
 	}
 	return origin
 }
@@ -228,8 +229,8 @@ func (a *Auditor) withTruth(o Origin, change func(*truth)) {
 	change(t)
 	switch after := t.owed(); {
 	case after && !before:
-		a.owed.Add(1)
+		a.owed.add(uint64(o), 1)
 	case before && !after:
-		a.owed.Add(-1)
+		a.owed.add(uint64(o), -1)
 	}
 }

@@ -99,10 +99,10 @@ func (a *Auditor) judgeReading(now instant, shard uint32, r *api.Reading) Origin
 		flag(Duplicate, "it stands at another offset too")
 		return origin
 	}
-	a.delivered.Add(1)
+	a.delivered.add(uint64(shard), 1)
 	switch {
 	case r.Recovered:
-		a.deliveredRecovered.Add(1)
+		a.deliveredRecovered.add(uint64(shard), 1)
 		if !a.wasSentAs(origin, r.RebuiltFrame) {
 			flag(FrameChanged, "the rebuilt frame is not the one that was sent")
 		}

@@ -182,7 +182,7 @@ func (a *Auditor) Offered(at time.Time, eui uint64, r *api.Report, origin Origin
 		return
 	}
 	p.reports[i], p.timings[i] = fresh, timing{offered: now}
-	a.reports.Add(1)
+	a.reports.add(eui, 1)
 }
 
 // Acked records an acknowledgement. Only a report's first one counts.
@@ -201,7 +201,7 @@ func (a *Auditor) Acked(at time.Time, eui, id uint64) {
 	if was.is(reportResolved) {
 		a.recordWait(eui, stageResolve, now, now)
 	} else {
-		a.unresolved.Add(1)
+		a.unresolved.add(eui, 1)
 	}
 	if was.clean() {
 		a.withTruth(was.origin, func(t *truth) {
@@ -210,7 +210,7 @@ func (a *Auditor) Acked(at time.Time, eui, id uint64) {
 			}
 		})
 	}
-	a.acked.Add(1) // last, so that Pending is never empty too soon
+	a.acked.add(eui, 1) // last, so that Pending is never empty too soon
 }
 
 // Refused records a refusal. The report may be offered again.
@@ -220,10 +220,10 @@ func (a *Auditor) Refused(eui, id uint64) {
 		a.findings.add(AnswerUnoffered, nil, "station %016x got a refusal of report %d", eui, id)
 		return
 	}
-	a.refusals.Add(1)
+	a.refusals.add(eui, 1)
 	if !was.is(reportRefused) {
 		a.noteAnswer(eventRefused, times.offered, was.origin, eui, id)
-		a.refused.Add(1)
+		a.refused.add(eui, 1)
 	}
 }
 

@@ -56,11 +56,11 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		}
 		return Noise
 	}
-	a.verdictCount.Add(1)
+	a.verdictCount.add(uint64(shard), 1)
 	if was.is(reportAcked) && !was.is(reportResolved) {
-		a.recordWait(v.Station, stageResolve, times.answered, now)
+		a.recordWait(uint64(shard), stageResolve, times.answered, now)
 		a.checkDeadline(overdue{period{times.answered, now}, ResolvedLate, v.Station, v.Report.GetId()})
-		defer a.unresolved.Add(-1) // last, so that Pending is never empty too soon
+		defer a.unresolved.add(uint64(shard), -1) // last, so that Pending is never empty too soon
 	}
 	if uint16(frame) != was.frame {
 		flag(FrameChanged, "the stored frame is not the one that was offered")

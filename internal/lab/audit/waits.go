@@ -25,6 +25,7 @@ type waits struct {
 	earlier  [stages]spread
 	recent   [stages]spread            // since the last call of Interval
 	worstAck map[instant]time.Duration // by the slot of the offer
+	_        apart
 }
 
 // spread is a distribution of waits. The zero value is empty.
@@ -53,8 +54,8 @@ func (s *spread) ms(percentile float64) float64 {
 	return float64(wait) / float64(time.Millisecond)
 }
 
-func (a *Auditor) recordWait(station uint64, s stage, from, to instant) {
-	w, wait := &a.waits[mix(station)%stripes], to.since(from)
+func (a *Auditor) recordWait(spread uint64, s stage, from, to instant) {
+	w, wait := &a.waits[spread%stripes], to.since(from)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.worstAck == nil {

@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -34,7 +35,9 @@ func (r *run) play(ctx context.Context) error {
 	// running many times a second while the heap is small.
 	ballast := make([]byte, r.Traffic.garbage)
 	defer runtime.KeepAlive(ballast)
+	hugepage.Prefer(6 * r.Traffic.garbage)
 	stations := &stations{Auditor: r.Auditor, traffic: r.Traffic}
+	stations.period, r.Station.Linger = r.Traffic.lingering(r.Station.Linger)
 	tally := newTally(r.Traffic.fleet, r.Traffic.repeatsWithin)
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -204,14 +207,14 @@ const noticeablyLateMs = 25
 func (r *run) offer(ctx context.Context, start time.Time, stations *stations, tally *tally) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		late := Schedule(ctx, func(yield func(sim.Transmission) bool) {
+		late := scheduleInTurns(ctx, func(yield func(sim.Transmission) bool) {
 			for t := range r.Traffic.Log {
 				tally.add(t)
 				if !yield(t) {
 					return
 				}
 			}
-		}, r.cast.speaking, start, stations)
+		}, r.cast.speaking, start, stations, stations.period)
 		r.result.PlayerLateP99Ms, r.result.PlayerLateMaxMs = float64(late.ValueAtQuantile(99))/1000, float64(late.Max())/1000
 		if ms := r.result.PlayerLateP99Ms; ms > noticeablyLateMs && ctx.Err() == nil {
 			r.Logf("This machine was short of CPU: the player itself was %.0f ms late at p99, which is part of every wait.", ms)

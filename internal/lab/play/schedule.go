@@ -5,7 +5,9 @@ import (
 	"iter"
 	"math"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
@@ -24,7 +26,7 @@ const (
 	lead = 100 * time.Millisecond
 	// chunkSize keeps the encoding of one chunk well under a tick.
 	chunkSize   = 64
-	chunksAhead = 1024
+	chunksAhead = 4096
 )
 
 // Sink takes the reports of a Schedule, from several goroutines at once.
@@ -39,13 +41,24 @@ type Sink interface {
 // Schedule plays a log in real time, in an open loop: nothing that the sink does
 // moves a later report's time. It returns how late it was itself, in microseconds.
 func Schedule(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, start time.Time, sink Sink) *hdr.Histogram {
+	return scheduleInTurns(ctx, log, fleet, start, sink, tick)
+}
+
+// scheduleInTurns offers each station its reports together, once in every period. The stations'
+// turns are spread evenly over it. The wait for a turn is not the schedule's own lateness.
+func scheduleInTurns(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fleet, start time.Time, sink Sink, period time.Duration) *hdr.Histogram {
 	chunks := make(chan []sim.Transmission, chunksAhead)
 	var running sync.WaitGroup
 	// Half of the cores, since the sockets and the feeds cost more than this.
-	workers := make([]*worker, min(1+runtime.GOMAXPROCS(0)/2, 8))
+	workers, encoding := make([]*worker, min(1+runtime.GOMAXPROCS(0)/2, 12)), new(atomic.Int32)
 	for i := range workers {
-		w := &worker{fleet: fleet, start: start, sink: sink, wheel: map[int64]*bucket{}, late: newLateness()}
-		workers[i] = w
+		workers[i] = &worker{
+			fleet: fleet, start: start, sink: sink, period: int64(period / tick), late: newLateness(),
+			all: workers, encoding: encoding, outboxes: make([]bucket, len(workers)), wheel: map[int64]*bucket{},
+		}
+	}
+	encoding.Store(int32(len(workers)))
+	for _, w := range workers {
 		running.Go(func() { w.run(ctx, chunks) })
 	}
 	send := func(chunk []sim.Transmission) bool {
@@ -80,34 +93,53 @@ func Schedule(ctx context.Context, log iter.Seq[sim.Transmission], fleet sim.Fle
 
 func newLateness() *hdr.Histogram { return hdr.New(1, time.Hour.Microseconds(), 2) }
 
-// A worker encodes whole chunks of the log, and offers their copies itself, so
-// workers share nothing but the sink.
+// A worker encodes whole chunks of the log, and passes each copy to the worker
+// that has its station. So what a sink knows of a station stays in one core's cache.
 type worker struct {
-	fleet sim.Fleet
-	start time.Time
-	sink  Sink
-	late  *hdr.Histogram
+	fleet  sim.Fleet
+	start  time.Time
+	sink   Sink
+	period int64 // in ticks
+	late   *hdr.Histogram
 
+	all      []*worker
+	encoding *atomic.Int32 // the workers that may still pass copies on
+	outboxes []bucket      // by worker
+
+	mu    sync.Mutex
+	inbox bucket
+
+	taken  bucket
 	wheel  map[int64]*bucket // by tick; none is before cursor
 	cursor int64
 	spare  []*bucket
+	order  []uint64 // scratch: | station (32 bits) | place in a bucket (32) |
 
 	sent, payload, phy, heard []byte
 	report                    api.Report
 }
 
-// A bucket holds the copies that are due at one tick. They hold no pointers, so
+// A bucket holds some copies. They hold no pointers, so
 // the seconds' worth that wait cost the garbage collector nothing.
 type bucket struct {
 	copies []waiting
 	frames []byte // one after another
 }
 
+func (b *bucket) add(c waiting, frame []byte) {
+	c.frameAt, c.size = uint32(len(b.frames)), uint8(len(frame))
+	b.copies, b.frames = append(b.copies, c), append(b.frames, frame...)
+}
+
+func (b *bucket) frame(c *waiting) []byte { return b.frames[c.frameAt:][:c.size] }
+
+func (b *bucket) empty() { b.copies, b.frames = b.copies[:0], b.frames[:0] }
+
 type waiting struct {
 	due                        time.Duration
 	station                    uint32
 	origin                     audit.Origin
-	frequency, tmst            uint32
+	frequency, tmst, frameAt   uint32
 	repeat                     int32
 	rssi, snrQuarter           int16
 	marks                      frame.Marks
@@ -117,13 +149,19 @@ type waiting struct {
 func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
 	var next []sim.Transmission
 	for open := true; ctx.Err() == nil; {
-		now := time.Since(w.start)
+		now, last := time.Since(w.start), w.encoding.Load() == 0
+		if time.Duration(w.cursor)*tick <= now || last {
+			w.collect()
+		}
 		for ; time.Duration(w.cursor)*tick <= now; w.cursor++ {
 			w.offer(w.cursor)
 		}
 		if next == nil && open {
 			select {
 			case next, open = <-chunks:
+				if !open {
+					w.encoding.Add(-1)
+				}
 			default:
 			}
 		}
@@ -132,13 +170,44 @@ func (w *worker) run(ctx context.Context, chunks <-chan []sim.Transmission) {
 			for i := range next {
 				w.encode(&next[i])
 			}
+			w.passOn()
 			next = nil
-		case !open && len(w.wheel) == 0:
+		case last && len(w.wheel) == 0:
 			return
 		default:
 			time.Sleep(min(time.Duration(w.cursor)*tick-time.Since(w.start), lead/4))
 		}
 	}
+}
+
+func (w *worker) passOn() {
+	for i, to := range w.all {
+		out := &w.outboxes[i]
+		to.mu.Lock()
+		for j := range out.copies {
+			to.inbox.add(out.copies[j], out.frame(&out.copies[j]))
+		}
+		to.mu.Unlock()
+		out.empty()
+	}
+}
+
+// collect puts the copies that have been passed here on the wheel.
+func (w *worker) collect() {
+	w.mu.Lock()
+	w.taken, w.inbox = w.inbox, w.taken
+	w.mu.Unlock()
+	for i := range w.taken.copies {
+		c := &w.taken.copies[i]
+		w.bucket(w.turn(c, w.cursor)).add(*c, w.taken.frame(c))
+	}
+	w.taken.empty()
+}
+
+// turn returns the first tick, from one on, at which a copy is due and its station has its turn.
+func (w *worker) turn(c *waiting, from int64) int64 {
+	at, phase := max(int64((c.due+tick-1)/tick), from), int64(c.station)/int64(len(w.all))
+	return at + (w.period-(at+phase)%w.period)%w.period
 }
 
 func (w *worker) encode(t *sim.Transmission) {
@@ -159,16 +228,13 @@ func (w *worker) encode(t *sim.Transmission) {
 	}
 	for _, c := range t.Copies {
 		w.heard = c.AppendHeard(w.heard[:0], w.sent)
-		due := t.At + c.Lag
-		b := w.bucket(max(int64((due+tick-1)/tick), w.cursor))
-		b.frames = append(b.frames, w.heard...)
-		b.copies = append(b.copies, waiting{
-			due: due, station: c.Station, origin: origin, repeat: int32(c.Repeat), size: uint8(len(w.heard)),
+		w.outboxes[c.Station%uint32(len(w.all))].add(waiting{
+			due: t.At + c.Lag, station: c.Station, origin: origin, repeat: int32(c.Repeat),
 			frequency: t.FreqHz, spreadingFactor: uint8(t.SF), crc: uint8(sim.RadioCRC(layout.Profile(), c.Clean())), marks: layout.Marks(w.heard),
 			rssi: int16(math.Round(float64(c.RSSI))), snrQuarter: int16(math.Round(4 * float64(c.SNR))),
 			// Each concentrator's counter began at a time of its own.
 			tmst: uint32((t.At + c.ClockErr).Microseconds()) + c.Station*0x9e3779b1,
-		})
+		}, w.heard)
 	}
 }
 
@@ -191,9 +257,14 @@ func (w *worker) offer(at int64) {
 	if b == nil {
 		return
 	}
-	frames, r := b.frames, &w.report
-	for _, c := range b.copies {
-		r.Frame, frames = frames[:c.size], frames[c.size:]
+	w.order = w.order[:0]
+	for i := range b.copies {
+		w.order = append(w.order, uint64(b.copies[i].station)<<32|uint64(i))
+	}
+	slices.Sort(w.order)
+	for _, place := range w.order {
+		c, r := &b.copies[uint32(place)], &w.report
+		r.Frame = b.frame(c)
 		r.Marks, r.Crc = uint32(c.marks), api.RadioCRC(c.crc)
 		r.FrequencyHz, r.DataRate, r.Tmst = c.frequency, uint32(c.spreadingFactor), c.tmst
 		r.RssiDbm, r.SnrQuarterDb = int32(c.rssi), int32(c.snrQuarter)
@@ -202,10 +273,11 @@ func (w *worker) offer(at int64) {
 		}
 	}
 	done := time.Since(w.start)
-	for _, c := range b.copies {
-		_ = w.late.RecordValue(min(done-c.due, time.Hour).Microseconds()) // it is in range
+	for i := range b.copies {
+		planned := time.Duration(w.turn(&b.copies[i], 0)) * tick
+		_ = w.late.RecordValue(min(done-planned, time.Hour).Microseconds()) // it is in range
 	}
 	delete(w.wheel, at)
-	b.copies, b.frames = b.copies[:0], b.frames[:0]
+	b.empty()
 	w.spare = append(w.spare, b)
 }

@@ -20,6 +20,7 @@ import (
 type stations struct {
 	*audit.Auditor
 	traffic Traffic
+	period  time.Duration // between a station's turns
 	byIndex map[uint32]*station
 
 	// abandoned counts the reports that will not be offered again.

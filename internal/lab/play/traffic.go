@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"iter"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -43,6 +45,8 @@ type Traffic struct {
 	turns uint64 // the most readings that the scenario may send
 	// garbage is about the bytes that two seconds of a scenario allocate.
 	garbage int
+	// stationRate is about the reports that one of a scenario's stations offers in a second.
+	stationRate float64
 }
 
 // FromLog plays a log. Its own meters are registered, and then silent ones until
@@ -92,10 +96,22 @@ func FromScenario(fleet sim.Fleet, s sim.Scenario) (Traffic, error) {
 		population: s.Population, hasEarlier: s.Population.Earlier > 0, digest: s.Population.Digest(),
 	}
 	t.garbage = int(min(1e4*s.Rate/float64(max(s.Share.Of, 1)), 2e9))
+	t.stationRate = 3 * s.Rate / float64(s.Stations)
 	if s.Retransmit > 0 {
 		t.repeatsWithin = 20 * time.Second
 	}
 	return t, nil
+}
+
+// lingering divides a station's linger between the schedule and its client. A station with several reports in each linger
+// sends a message once a linger, so it may as well be given them all then: that takes a fraction of the cache misses.
+func (t Traffic) lingering(linger time.Duration) (period, inClient time.Duration) {
+	const several = 2
+	period = cmp.Or(linger, client.DefaultLinger).Truncate(tick)
+	if period <= tick || t.stationRate*period.Seconds() < several {
+		return tick, linger
+	}
+	return period, tick / 2 // long enough to take them all
 }
 
 // stale reports whether a log's counter lies below those that its meter is
