@@ -1418,7 +1418,9 @@ func (x *ListedSession) GetLastDay() uint32 {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also list stations, worst-served meters and recent recoveries.
-	Detail        bool `protobuf:"varint,1,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail bool `protobuf:"varint,1,opt,name=detail,proto3" json:"detail,omitempty"`
+	// `credential rotate` tells the nodes here which step it has taken. They remember the highest.
+	AuthorityStep uint32 `protobuf:"varint,30,opt,name=authority_step,json=authorityStep,proto3" json:"authority_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1458,6 +1460,13 @@ func (x *StatusRequest) GetDetail() bool {
 		return x.Detail
 	}
 	return false
+}
+
+func (x *StatusRequest) GetAuthorityStep() uint32 {
+	if x != nil {
+		return x.AuthorityStep
+	}
+	return 0
 }
 
 type ClusterStatus struct {
@@ -1550,8 +1559,13 @@ type NodeStatus struct {
 	Stations         []*StationStatus `protobuf:"bytes,18,rep,name=stations,proto3" json:"stations,omitempty"`
 	WorstMeters      []*MeterTrouble  `protobuf:"bytes,19,rep,name=worst_meters,json=worstMeters,proto3" json:"worst_meters,omitempty"`
 	RecentRecoveries []*Reading       `protobuf:"bytes,20,rep,name=recent_recoveries,json=recentRecoveries,proto3" json:"recent_recoveries,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Credentials      *Credentials     `protobuf:"bytes,30,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// The reports that it took before this process started, and in how long, leaving
+	// out a silence at the end. Both are scaled down to a day at most.
+	EarlierReports uint64  `protobuf:"varint,31,opt,name=earlier_reports,json=earlierReports,proto3" json:"earlier_reports,omitempty"`
+	EarlierS       float64 `protobuf:"fixed64,32,opt,name=earlier_s,json=earlierS,proto3" json:"earlier_s,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1752,6 +1766,172 @@ func (x *NodeStatus) GetRecentRecoveries() []*Reading {
 	return nil
 }
 
+func (x *NodeStatus) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetEarlierReports() uint64 {
+	if x != nil {
+		return x.EarlierReports
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetEarlierS() float64 {
+	if x != nil {
+		return x.EarlierS
+	}
+	return 0
+}
+
+// Credentials says who has followed the rotations of the authority. Steps count from
+// the cluster's beginning, and three make a rotation.
+type Credentials struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The step at which the node's own credential was issued.
+	OwnStep uint32 `protobuf:"varint,1,opt,name=own_step,json=ownStep,proto3" json:"own_step,omitempty"`
+	// The highest that it has heard of.
+	NewestStep uint32 `protobuf:"varint,2,opt,name=newest_step,json=newestStep,proto3" json:"newest_step,omitempty"`
+	// The stations, consumers and admins of the last 30 days, except those that are
+	// connected only to other nodes. It is empty until the first rotation.
+	Holders       []*Holder `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credentials) Reset() {
+	*x = Credentials{}
+	mi := &file_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credentials) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credentials) ProtoMessage() {}
+
+func (x *Credentials) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
+func (*Credentials) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Credentials) GetOwnStep() uint32 {
+	if x != nil {
+		return x.OwnStep
+	}
+	return 0
+}
+
+func (x *Credentials) GetNewestStep() uint32 {
+	if x != nil {
+		return x.NewestStep
+	}
+	return 0
+}
+
+func (x *Credentials) GetHolders() []*Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+// Holder is an identity that has connected with a credential of some step.
+type Holder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// role:name.
+	Identity string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Step     uint32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// Of its latest credential.
+	Serial         string `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	Connected      bool   `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
+	LastSeenUnixMs int64  `protobuf:"varint,5,opt,name=last_seen_unix_ms,json=lastSeenUnixMs,proto3" json:"last_seen_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Holder) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *Holder) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Holder) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *Holder) GetConnected() bool {
+	if x != nil {
+		return x.Connected
+	}
+	return false
+}
+
+func (x *Holder) GetLastSeenUnixMs() int64 {
+	if x != nil {
+		return x.LastSeenUnixMs
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1783,7 +1963,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1975,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1988,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -1934,7 +2114,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2126,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2139,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Trend) GetSeconds() float64 {
@@ -2050,7 +2230,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2242,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2255,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -2251,7 +2431,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2443,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2456,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -2300,7 +2480,8 @@ func (x *ConsumerLag) GetConfirmed() uint64 {
 	return 0
 }
 
-// StationStatus counts what one node has taken from a station since it started.
+// StationStatus counts what one node has taken from a station since it started. The
+// time and position outlast a restart, and may have come by way of another node.
 type StationStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Station   uint64                 `protobuf:"fixed64,1,opt,name=station,proto3" json:"station,omitempty"`
@@ -2310,7 +2491,7 @@ type StationStatus struct {
 	// With a suspect mark or a bad radio CRC.
 	Damaged uint64 `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	Refused uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
-	// When it last offered a report here; 0 if never.
+	// When it last offered a report; 0 if never.
 	LastReportUnixMs int64 `protobuf:"varint,20,opt,name=last_report_unix_ms,json=lastReportUnixMs,proto3" json:"last_report_unix_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2318,7 +2499,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2511,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2524,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -2410,7 +2591,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2603,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2616,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -2490,7 +2671,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2683,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2696,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -2633,7 +2814,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2826,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2839,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -2684,7 +2865,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2877,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2890,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -2727,7 +2908,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2920,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2933,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type AcceptLossRequest struct {
@@ -2764,7 +2945,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2957,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2970,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -2809,7 +2990,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +3002,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3015,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -2952,12 +3133,13 @@ const file_admin_proto_rawDesc = "" +
 	"\rListedSession\x12+\n" +
 	"\x04info\x18\x01 \x01(\v2\x17.reweave.v1.SessionInfoR\x04info\x122\n" +
 	"\atrouble\x18\x02 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x12\x19\n" +
-	"\blast_day\x18\x03 \x01(\rR\alastDay\"'\n" +
+	"\blast_day\x18\x03 \x01(\rR\alastDay\"N\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06detail\x18\x01 \x01(\bR\x06detail\"o\n" +
+	"\x06detail\x18\x01 \x01(\bR\x06detail\x12%\n" +
+	"\x0eauthority_step\x18\x1e \x01(\rR\rauthorityStep\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\x9f\a\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xa0\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2984,7 +3166,21 @@ const file_admin_proto_rawDesc = "" +
 	"\rcluster_level\x18) \x01(\rR\fclusterLevel\x125\n" +
 	"\bstations\x18\x12 \x03(\v2\x19.reweave.v1.StationStatusR\bstations\x12;\n" +
 	"\fworst_meters\x18\x13 \x03(\v2\x18.reweave.v1.MeterTroubleR\vworstMeters\x12@\n" +
-	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\"\xd4\x03\n" +
+	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\x129\n" +
+	"\vcredentials\x18\x1e \x01(\v2\x17.reweave.v1.CredentialsR\vcredentials\x12'\n" +
+	"\x0fearlier_reports\x18\x1f \x01(\x04R\x0eearlierReports\x12\x1b\n" +
+	"\tearlier_s\x18  \x01(\x01R\bearlierS\"w\n" +
+	"\vCredentials\x12\x19\n" +
+	"\bown_step\x18\x01 \x01(\rR\aownStep\x12\x1f\n" +
+	"\vnewest_step\x18\x02 \x01(\rR\n" +
+	"newestStep\x12,\n" +
+	"\aholders\x18\x03 \x03(\v2\x12.reweave.v1.HolderR\aholders\"\x99\x01\n" +
+	"\x06Holder\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
+	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
+	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\"\xd4\x03\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -3109,7 +3305,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
@@ -3134,95 +3330,99 @@ var file_admin_proto_goTypes = []any{
 	(*StatusRequest)(nil),        // 20: reweave.v1.StatusRequest
 	(*ClusterStatus)(nil),        // 21: reweave.v1.ClusterStatus
 	(*NodeStatus)(nil),           // 22: reweave.v1.NodeStatus
-	(*ReplicaStatus)(nil),        // 23: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                // 24: reweave.v1.Trend
-	(*ShardTotals)(nil),          // 25: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 26: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 27: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 28: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 29: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 30: reweave.v1.Replacement
-	(*VouchRequest)(nil),         // 31: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),        // 32: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),    // 33: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 34: reweave.v1.AcceptLossResponse
-	nil,                          // 35: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                 // 36: reweave.v1.Profile
-	(*Reading)(nil),              // 37: reweave.v1.Reading
-	(*Verdict)(nil),              // 38: reweave.v1.Verdict
-	(*Topology)(nil),             // 39: reweave.v1.Topology
-	(*Position)(nil),             // 40: reweave.v1.Position
-	(*Node)(nil),                 // 41: reweave.v1.Node
-	(*Revocation)(nil),           // 42: reweave.v1.Revocation
-	(*AccountsRequest)(nil),      // 43: reweave.v1.AccountsRequest
-	(*Accounts)(nil),             // 44: reweave.v1.Accounts
+	(*Credentials)(nil),          // 23: reweave.v1.Credentials
+	(*Holder)(nil),               // 24: reweave.v1.Holder
+	(*ReplicaStatus)(nil),        // 25: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                // 26: reweave.v1.Trend
+	(*ShardTotals)(nil),          // 27: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),          // 28: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),        // 29: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),         // 30: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),       // 31: reweave.v1.TopologyChange
+	(*Replacement)(nil),          // 32: reweave.v1.Replacement
+	(*VouchRequest)(nil),         // 33: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),        // 34: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),    // 35: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 36: reweave.v1.AcceptLossResponse
+	nil,                          // 37: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                 // 38: reweave.v1.Profile
+	(*Reading)(nil),              // 39: reweave.v1.Reading
+	(*Verdict)(nil),              // 40: reweave.v1.Verdict
+	(*Topology)(nil),             // 41: reweave.v1.Topology
+	(*Position)(nil),             // 42: reweave.v1.Position
+	(*Node)(nil),                 // 43: reweave.v1.Node
+	(*Revocation)(nil),           // 44: reweave.v1.Revocation
+	(*AccountsRequest)(nil),      // 45: reweave.v1.AccountsRequest
+	(*Accounts)(nil),             // 46: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	36, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	38, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	7,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	12, // 4: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	36, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	38, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 6: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 7: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	36, // 8: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	38, // 8: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	11, // 9: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	37, // 10: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	38, // 11: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	39, // 10: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	40, // 11: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
 	11, // 12: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	37, // 13: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	38, // 14: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	28, // 15: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	39, // 13: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	40, // 14: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	30, // 15: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	19, // 16: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	12, // 17: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	28, // 18: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	39, // 19: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	30, // 18: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	41, // 19: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	22, // 20: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	23, // 21: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	27, // 22: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	28, // 23: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	37, // 24: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	25, // 25: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	26, // 26: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	24, // 27: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	35, // 28: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	7,  // 29: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	40, // 30: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	36, // 31: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	41, // 32: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	30, // 33: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	42, // 34: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	41, // 35: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 36: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 37: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	8,  // 38: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	10, // 39: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	13, // 40: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	15, // 41: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	17, // 42: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	43, // 43: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	20, // 44: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	29, // 45: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	33, // 46: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	31, // 47: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 48: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 49: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	9,  // 50: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	11, // 51: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	14, // 52: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	16, // 53: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	18, // 54: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	44, // 55: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	21, // 56: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	39, // 57: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	34, // 58: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	32, // 59: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	48, // [48:60] is the sub-list for method output_type
-	36, // [36:48] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	25, // 21: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	29, // 22: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	30, // 23: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	39, // 24: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	23, // 25: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	24, // 26: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	27, // 27: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	28, // 28: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	26, // 29: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	37, // 30: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	7,  // 31: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	42, // 32: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	38, // 33: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	43, // 34: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	32, // 35: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	44, // 36: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	43, // 37: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 38: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 39: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	8,  // 40: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	10, // 41: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	13, // 42: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	15, // 43: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	17, // 44: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	45, // 45: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	20, // 46: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	31, // 47: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	35, // 48: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	33, // 49: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 50: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 51: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	9,  // 52: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	11, // 53: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	14, // 54: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	16, // 55: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	18, // 56: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	46, // 57: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	21, // 58: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	41, // 59: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	36, // 60: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	34, // 61: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	50, // [50:62] is the sub-list for method output_type
+	38, // [38:50] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3235,7 +3435,7 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[28].OneofWrappers = []any{
+	file_admin_proto_msgTypes[30].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -3249,7 +3449,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

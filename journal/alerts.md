@@ -13,5 +13,29 @@ alert fired. Every check was about the nodes.
 
 The shares, a tenth and a fifth, are judgement: a normal day loses 4% of `plain` readings. They are not settings.
 
-Nodes remember stations only in memory, so after all have restarted, `status` knows of none that is gone. The
-Prometheus rule does, for a day.
+## One list of problems
+
+The rules above repeated the thresholds of `status` in PromQL, and the two lists had drifted: with every agent connected and silent, `status` was degraded after 30 s and no rule fired for an hour.
+Each new problem had to be written twice, and nothing checked that it was.
+
+| option | why not, or why |
+|---|---|
+| Add the missing rules, and a test that compares the lists | Still two lists, and PromQL cannot see which station is revoked or behind |
+| An exporter beside Prometheus that runs `status` | One more process, with an admin credential, whose own death needs a rule |
+| Only one node judges | Needs an election just when the cluster has no leader |
+| Every node runs `health.Assess` every 10 s, and exports the result | Chosen. Two rules replace eleven, and the hourly reminders in two packages became one log line |
+
+A node that is cut off calls the cluster unavailable. That raises a critical alert for what `status` calls degraded, as the old rule on leaderless replicas did.
+
+## Remembering stations
+
+Nodes knew stations only in memory, so a rolling restart made a dead network healthy.
+
+| option | why not, or why |
+|---|---|
+| The shards' accounts, which have each station's last reading | They lack a station that only ever brings second copies, and every look would scan all shards |
+| A list in the metadata group | A write for each station every few seconds, in a format that the last release would have to apply |
+| A file on each node, `roster`, merged with the others' by the latest time | Chosen. The last release ignores the file, and a wiped node has it back after one look |
+
+With every node listing every station, a status of 12 nodes and 18,000 stations would have 216,000 rows. So a node leaves out those that another node has a connection to.
+The same file keeps who has connected with which step of a rotation; see [credentials.md](credentials.md#who-is-behind-in-a-rotation).

@@ -42,3 +42,15 @@ At first only revocation did, so an expired credential kept a connection for as 
 open. Checking the date on each call would have given a fatal error to a consumer whose file had
 been renewed, but whose connection was old, and would trust a stepped clock. A monotonic timer
 closes the connection instead, and the holder reconnects with whatever its file then holds.
+
+## Who is behind in a rotation
+
+`rotate` checked only the admin's own file, so a forgotten station was cut off by the next step, and forgotten nodes locked the admin out.
+
+A node sees only a holder's own certificate, and not the roots that it trusts. Before and after the first step the signer is the same, so the signer does not tell.
+The time of issue would, but it has whole seconds and comes from the operator's clock. So each certificate now bears the number of the step at which it was issued.
+A holder takes up new roots only when it restarts, and keeps its old certificate until then, so the number is also what it trusts.
+
+Entries are by identity and step, since two forwarders may share a name and be renewed apart. One that has left counts as renewed once its name is seen later with the new step.
+
+A rotation under way does not make `status` degraded: with 1,800 stations it takes weeks, and an alert that stands for weeks hides the next one. A holder that has missed two steps does.

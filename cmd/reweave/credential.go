@@ -143,34 +143,6 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 	return problems
 }
 
-type credentialRotateCmd struct {
-	connection
-	authorityFlag
-}
-
-func (c *credentialRotateCmd) Run() error {
-	authority, _, err := c.loadAuthority(&c.connection)
-	if err != nil {
-		return err
-	}
-	admin, err := c.credential()
-	if err != nil {
-		return err
-	}
-	if !authority.Current(admin) {
-		return fmt.Errorf("%s has not been renewed since the last step: renew every credential, and restart its holder, before the next", c.Credential)
-	}
-	next, step, err := authority.Rotate()
-	if err == nil {
-		err = next.Save(c.authorityPath(&c.connection))
-	}
-	if err == nil {
-		fmt.Printf("Step %d of %d is taken. Back up %s. Then renew every credential, copy each to its holder, and restart that holder.\n",
-			step, pki.RotationSteps, c.authorityPath(&c.connection))
-	}
-	return err
-}
-
 type credentialRevokeCmd struct {
 	connection
 	Role   pki.Role `arg:"" optional:"" help:"station, consumer or admin."`

@@ -2,12 +2,22 @@
 groups:
   - name: reweave
     rules:
-      - alert: ReweaveNoLeader
-        expr: reweave_replicas{role="leaderless"} > 0
-        for: 30s
+      # The nodes judge the cluster as `reweave status` does, so these two cover whatever that finds.
+      - alert: ReweaveDegraded
+        expr: max(reweave_alerts) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has {{ $value }} problems. reweave status lists them, and says what to do."
+      - alert: ReweaveDataAtRisk
+        # An upgrade that is not final raises ReweaveDegraded, and need wake nobody.
+        expr: max by (kind) (reweave_problems{risk=~"at_risk|losing", kind!="upgrade_not_final"}) > 0
+        for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} knows no leader for {{ $value }} groups. reweave status says for what they wait."
+          summary: "Readings are at risk, or being lost: {{ $labels.kind }}. reweave status says what to do."
+
+      # The rest look at trends, and at what the nodes cannot see.
       - alert: ReweaveNoReadings
         expr: sum(rate(reweave_readings_total[30m])) == 0
         for: 30m
@@ -42,18 +52,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer. A second failure would stop shards."
-      - alert: ReweaveNodeNotReady
-        expr: reweave_ready == 0
-        for: 15m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} has not caught up."
-      - alert: ReweaveNodeAlert
-        expr: reweave_alerts > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} raises an alert, which reweave status prints."
       - alert: ReweaveRefusing
         expr: >
           sum by (reason) (rate(reweave_reports_refused_total[5m]))
@@ -98,36 +96,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Intact frames are not delivered: {{ $labels.reason }}. Check that rejoins reach Reweave."
-      - alert: ReweaveUnknownMeters
-        expr: >
-          sum(rate(reweave_reports_unrecoverable_total{reason="unknown_meter"}[10m]))
-          / sum(rate(reweave_verdicts_total[10m])) >= 0.1
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value | humanizePercentage }} of reports are of no known meter. Check that joins reach Reweave."
-      - alert: ReweaveReadingsLost
-        # A late reading takes its loss back. One lost for nine delivered is a tenth of all.
-        expr: >
-          9 * (sum(rate(reweave_readings_lost_total[30m])) - sum(rate(reweave_readings_taken_back_total{was="lost"}[30m])))
-          > sum(rate(reweave_readings_total[30m]))
-        for: 10m
-        labels: {severity: critical}
-        annotations:
-          summary: Over a tenth of readings are lost. reweave report says where.
-      - alert: ReweaveStationsGone
-        # A quantile, since a station that is moving has two connections for a moment.
-        expr: sum(reweave_station_connections) < 0.8 * quantile_over_time(0.99, sum(reweave_station_connections)[1d:1m])
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: "Only {{ $value }} stations are connected, a fifth fewer than in the last day. reweave stations list names the others."
-      - alert: ReweaveConsumerStalled
-        expr: max by (consumer) (reweave_consumer_stalled_seconds) > 60
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.consumer }} has left readings waiting for {{ $value | humanizeDuration }}. Its forwarder or target is down."
       - alert: ReweaveProcessDown
         expr: up{job=~"reweave-(forward|sync)"} == 0
         for: 2m
@@ -145,25 +113,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The spool at {{ $labels.instance }} is full or failing, and reports are lost."
-      - alert: ReweaveKeptFramesCrowded
-        expr: max(reweave_kept_room_used_ratio) > 0.5
-        labels: {severity: warning}
-        annotations:
-          summary: "Frames that wait for their meters' keys have used {{ $value | humanizePercentage }} of a station's room. Import the meters, or raise --kept-bytes."
-      - alert: ReweaveKeptFramesAgeing
-        # Another network's meters lose about as many every day, which is no news.
-        expr: >
-          sum(reweave_kept_expiring_frames)
-          > 1.125 * sum(increase(reweave_kept_frames_ended_total{outcome="expired"}[1d]))
-          + 4 * sqrt(sum(increase(reweave_kept_frames_ended_total{outcome="expired"}[1d])))
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} frames that wait for their meters' keys are dropped within a day, which is more than usual."
-      - alert: ReweaveKeptFramesDropped
-        expr: sum(increase(reweave_kept_frames_ended_total{outcome="dropped"}[1h])) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: Frames with no keys are dropped for want of room.
       - alert: ReweavePlainContested
         # Twice what plain's buckets earn in a day at 30,000 packets a second.
         expr: sum(increase(reweave_expected_wrong_deliveries_total{check="mic"}[1d])) > 1e-6
@@ -176,8 +125,3 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: An upgrade was begun over a day ago, and is not final. reweave status names the nodes that are left, and the fixes that wait.
-      - alert: ReweaveCertificateExpiring
-        expr: reweave_certificate_expiry_timestamp_seconds - time() < 30 * 86400
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }}'s certificate expires in {{ $value | humanizeDuration }}."

@@ -5,9 +5,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="reweave"}', values: 1x130}
-      - {series: 'reweave_ready', values: 1x130}
       - {series: 'reweave_alerts', values: 0x130}
-      - {series: 'reweave_replicas{role="leaderless"}', values: 0x130}
       - {series: 'reweave_replicas{role="leader"}', values: 8x130}
       - {series: 'reweave_elections_won_total', values: 8x120 24x9}
       - {series: 'reweave_readings_total{outcome="clean"}', values: 0+60000x130}
@@ -24,19 +22,9 @@ tests:
       - {series: 'reweave_searches_dropped_total', values: 0+1x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="tag"}', values: 0+0.000000001x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000000003x130}
-      - {series: 'reweave_kept_room_used_ratio', values: 0.1x130}
-      - {series: 'reweave_kept_expiring_frames', values: 1300x130}
-      - {series: 'reweave_kept_frames_ended_total{outcome="expired"}', values: 0+10x130}
-      - {series: 'reweave_kept_frames_ended_total{outcome="dropped"}', values: 0x130}
       - {series: 'reweave_disk_free_bytes', values: 50x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}
       - {series: 'reweave_consumer_lag_readings', values: 5000x130}
-      - {series: 'reweave_certificate_expiry_timestamp_seconds', values: 31536000x130}
-      - {series: 'reweave_reports_unrecoverable_total{reason="unknown_meter"}', values: 0+9000x130}
-      - {series: 'reweave_readings_lost_total', values: 0+12000x130}
-      - {series: 'reweave_readings_taken_back_total{was="lost"}', values: 0+9000x130}
-      - {series: 'reweave_station_connections', values: 1800x60 2400 1600x68}
-      - {series: 'reweave_consumer_stalled_seconds{consumer="billing"}', values: 2x130}
       - {series: 'up{job="reweave-forward"}', values: 1x130}
       - {series: 'up{job="reweave-station"}', values: 0x130}
       - {series: 'reweave_sync_up{part="events"}', values: 1x130}
@@ -48,9 +36,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="reweave"}', values: 0x130}
-      - {series: 'reweave_ready', values: 0x130}
       - {series: 'reweave_alerts', values: 1x130}
-      - {series: 'reweave_replicas{role="leaderless"}', values: 3x130}
+      - {series: 'reweave_problems{kind="no_leader",risk="at_risk"}', values: 1x130}
       - {series: 'reweave_replicas{role="leader"}', values: 8x130}
       - {series: 'reweave_elections_won_total', values: 0+8x130}
       - {series: 'reweave_readings_total{outcome="clean"}', values: 5x130}
@@ -66,19 +53,9 @@ tests:
       - {series: 'reweave_searches_dropped_total', values: 0+50x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="tag"}', values: 0+0.000000003x130}
       - {series: 'reweave_expected_wrong_deliveries_total{check="mic"}', values: 0+0.0000001x130}
-      - {series: 'reweave_kept_room_used_ratio', values: 0.6x130}
-      - {series: 'reweave_kept_expiring_frames', values: 1x130}
-      - {series: 'reweave_kept_frames_ended_total{outcome="expired"}', values: 0x130}
-      - {series: 'reweave_kept_frames_ended_total{outcome="dropped"}', values: 0+1x130}
       - {series: 'reweave_disk_free_bytes', values: 10x130}
       - {series: 'reweave_disk_size_bytes', values: 100x130}
       - {series: 'reweave_consumer_lag_readings', values: 5000x130}
-      - {series: 'reweave_certificate_expiry_timestamp_seconds', values: 864000x130}
-      - {series: 'reweave_reports_unrecoverable_total{reason="unknown_meter"}', values: 0+36000x130}
-      - {series: 'reweave_readings_lost_total', values: 0+100x130}
-      - {series: 'reweave_readings_taken_back_total{was="lost"}', values: 0x130}
-      - {series: 'reweave_station_connections', values: 1800x60 900x69}
-      - {series: 'reweave_consumer_stalled_seconds{consumer="billing"}', values: 0+60x130}
       - {series: 'up{job="reweave-forward"}', values: 0x130}
       - {series: 'reweave_sync_up{part="events"}', values: 0x130}
       - {series: 'reweave_agent_reports_total{to="cluster",outcome="turned_away"}', values: 0+1x130}
@@ -86,29 +63,32 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 130m
         exp_samples:
-          - {labels: '{alertname="ReweaveNoLeader"}', value: 1}
+          - {labels: '{alertname="ReweaveDegraded"}', value: 1}
+          - {labels: '{alertname="ReweaveDataAtRisk"}', value: 1}
           - {labels: '{alertname="ReweaveNoReadings"}', value: 1}
           - {labels: '{alertname="ReweaveDeadlineMissed"}', value: 1}
           - {labels: '{alertname="ReweaveRiskOverBudget"}', value: 1}
           - {labels: '{alertname="ReweaveDiskLow"}', value: 1}
           - {labels: '{alertname="ReweaveNodeDown"}', value: 1}
-          - {labels: '{alertname="ReweaveNodeNotReady"}', value: 1}
-          - {labels: '{alertname="ReweaveNodeAlert"}', value: 1}
           - {labels: '{alertname="ReweaveRefusing"}', value: 1}
           - {labels: '{alertname="ReweaveSlowAcknowledgements"}', value: 1}
           - {labels: '{alertname="ReweaveSearchesDropped"}', value: 1}
           - {labels: '{alertname="ReweaveLeadersChanging"}', value: 1}
           - {labels: '{alertname="ReweaveConsumerBehind"}', value: 1}
           - {labels: '{alertname="ReweaveMetersMisregistered"}', value: 1}
-          - {labels: '{alertname="ReweaveKeptFramesCrowded"}', value: 1}
-          - {labels: '{alertname="ReweaveKeptFramesAgeing"}', value: 1}
-          - {labels: '{alertname="ReweaveKeptFramesDropped"}', value: 1}
           - {labels: '{alertname="ReweavePlainContested"}', value: 1}
-          - {labels: '{alertname="ReweaveCertificateExpiring"}', value: 1}
-          - {labels: '{alertname="ReweaveUnknownMeters"}', value: 1}
-          - {labels: '{alertname="ReweaveReadingsLost"}', value: 1}
-          - {labels: '{alertname="ReweaveStationsGone"}', value: 1}
-          - {labels: '{alertname="ReweaveConsumerStalled"}', value: 1}
           - {labels: '{alertname="ReweaveProcessDown"}', value: 1}
           - {labels: '{alertname="ReweaveSyncFailing"}', value: 1}
           - {labels: '{alertname="ReweaveAgentLosingReports"}', value: 1}
+
+  - name: a problem raises an alert within five minutes, though each node restarts meanwhile
+    interval: 1m
+    input_series:
+      - {series: 'reweave_alerts{instance="1"}', values: 0 1 0 1 1 1}
+      - {series: 'reweave_alerts{instance="2"}', values: 0 1 1 0 1 1}
+      - {series: 'reweave_alerts{instance="3"}', values: 0 1 1 1 0 1}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="ReweaveDegraded"}', value: 1}

@@ -71,7 +71,8 @@ const RotationSteps = 3
 func (a *Authority) Rotate() (next *Authority, step int, err error) {
 	switch {
 	case a.other == nil:
-		root, err := newRoot(pkix.Name{CommonName: a.pair.Leaf.Subject.CommonName, SerialNumber: hex.EncodeToString(clusterID(a.pair.Leaf))})
+		name := pkix.Name{CommonName: a.pair.Leaf.Subject.CommonName, SerialNumber: hex.EncodeToString(clusterID(a.pair.Leaf))}
+		root, err := newRoot(withStep(name, a.Step()+RotationSteps))
 		return &Authority{a.pair, &root}, 1, err
 	case a.other.PrivateKey != nil:
 		return &Authority{*a.other, &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}}, 2, nil
@@ -160,7 +161,7 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 	if end := a.pair.Leaf.NotAfter; template.NotAfter.After(end) {
 		template.NotAfter = end
 	}
-	template.Subject = pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}}
+	template.Subject = withStep(pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}}, a.Step())
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if id.Role == Node {
@@ -211,9 +212,9 @@ func newTemplate(now time.Time, validFor time.Duration) *x509.Certificate {
 }
 
 // IssuedAt returns when a certificate was made, to the second.
-func IssuedAt(cert *x509.Certificate) time.Time {
-	return time.Unix(new(big.Int).Rsh(cert.SerialNumber, 64).Int64(), 0)
-}
+func IssuedAt(cert *x509.Certificate) time.Time { return time.Unix(issuedUnix(cert.SerialNumber), 0) }
+
+func issuedUnix(serial *big.Int) int64 { return new(big.Int).Rsh(serial, 64).Int64() }
 
 // Serial returns a certificate's serial number as a revocation spells it.
 func Serial(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/x509"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -33,6 +34,12 @@ func Revoked(revocations []*api.Revocation, cert *x509.Certificate) bool {
 	}
 	h, err := holderOf(cert)
 	return err != nil || h.barredBy(revocations)
+}
+
+// HolderRevoked is Revoked for a credential that a node has told of.
+func HolderRevoked(revocations []*api.Revocation, h *api.Holder) bool {
+	serial, ok := new(big.Int).SetString(h.Serial, 16)
+	return ok && holder{h.Identity, h.Serial, issuedUnix(serial)}.barredBy(revocations)
 }
 
 // MayBarNode is false for a revocation that is certainly of another role.

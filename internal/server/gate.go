@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/intake"
+	"fernmoor.example/reweave/internal/server/roster"
 )
 
 // roles says who may use each service.
@@ -34,6 +35,7 @@ var roles = map[string][]pki.Role{
 // or runs out.
 type gate struct {
 	topology func() *api.Topology
+	roster   *roster.Roster
 	mu       sync.Mutex
 	open     map[net.Conn]pass
 }
@@ -42,10 +44,11 @@ type gate struct {
 type pass struct {
 	cert   *x509.Certificate
 	expiry *time.Timer
+	leave  func(time.Time) // tells the roster
 }
 
-func newGate(topology func() *api.Topology) *gate {
-	return &gate{topology: topology, open: map[net.Conn]pass{}}
+func newGate(topology func() *api.Topology, seen *roster.Roster) *gate {
+	return &gate{topology: topology, roster: seen, open: map[net.Conn]pass{}}
 }
 
 // admissible says why a topology bars a certificate, if it does.
@@ -102,6 +105,7 @@ func (w watched) Close() error {
 	w.gate.mu.Lock()
 	if p, ok := w.gate.open[w.Socket]; ok {
 		p.expiry.Stop()
+		p.leave(time.Now())
 		delete(w.gate.open, w.Socket)
 	}
 	w.gate.mu.Unlock()
@@ -113,8 +117,13 @@ func (w watched) Close() error {
 func (g *gate) watch(w watched, cert *x509.Certificate) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	leave := func(time.Time) {}
+	// Nodes tell of their own credentials.
+	if id, _ := pki.IdentityOf(cert); id.Role != pki.Node {
+		leave = g.roster.Connect(&api.Holder{Identity: id.String(), Serial: pki.Serial(cert), Step: pki.StepOf(cert), LastSeenUnixMs: time.Now().UnixMilli()})
+	}
 	// A timer is deaf to a stepped wall clock. A holder with a renewal just reconnects.
-	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() })}
+	g.open[w.Socket] = pass{cert, time.AfterFunc(time.Until(cert.NotAfter), func() { _ = w.Close() }), leave}
 }
 
 // hangUp cuts off a consumer for whom too much waits.

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -9,14 +8,19 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 )
 
 // Describe implements node.Network.
-func (s *server) Describe(status *api.NodeStatus) {
-	status.CertificateExpiresUnix = s.Credential.Certificate().NotAfter.Unix()
+func (s *server) Describe(request *api.StatusRequest, status *api.NodeStatus) {
+	own := s.Credential.Certificate()
+	status.CertificateExpiresUnix = own.NotAfter.Unix()
 	status.Alerts = slices.Concat(status.Alerts, s.renewalAlerts(), s.tooOld.alerts())
+	s.roster.NoteStep(request.AuthorityStep)
+	if request.Detail {
+		status.Credentials = &api.Credentials{OwnStep: pki.StepOf(own)}
+		s.roster.Describe(status, time.Now())
+	}
 }
 
 func (s *server) renewalAlerts() []string {
@@ -28,18 +32,6 @@ func (s *server) renewalAlerts() []string {
 	id, _ := pki.IdentityOf(first) // it was let in
 	return []string{fmt.Sprintf("Credentials end within 30 days on %d of its connections, first that of %s on %s. "+
 		"Run `reweave credential renew` on them, and restart their holders.", len(ending), id, first.NotAfter.Format(time.DateOnly))}
-}
-
-// remindOfRenewal logs the alerts, for an operator who runs neither status nor Prometheus.
-func (s *server) remindOfRenewal(ctx context.Context) {
-	loop.Every(ctx, loop.System, time.Hour, func() {
-		for _, alert := range s.renewalAlerts() {
-			s.Logger.Warn(alert)
-		}
-		if end := s.Credential.Certificate().NotAfter; time.Until(end) < pki.RenewBefore {
-			s.Logger.Warn("nobody can connect to this node after its credential's last day: run `reweave credential renew`", "last_day", end.Format(time.DateOnly))
-		}
-	})
 }
 
 // ending returns the certificates of open connections that are due for renewal.

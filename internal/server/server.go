@@ -5,6 +5,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -16,7 +17,9 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/server/roster"
 	"fernmoor.example/reweave/internal/store/marks"
+	"fernmoor.example/reweave/internal/store/sealed"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -35,6 +38,7 @@ type server struct {
 	Config
 	*peers
 	gate   *gate
+	roster *roster.Roster
 	tooOld refusals
 	// node is nil until it is open.
 	node atomic.Pointer[node.Node]
@@ -68,7 +72,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer listener.Close()
-	s.gate, s.peers = newGate(n.Topology), newPeers(cfg.Credential, n.Topology, listener.Addr())
+	s.roster, err = roster.Open(vfs.System, cfg.Dir)
+	if errors.Is(err, sealed.ErrCorrupt) {
+		s.Logger.Warn("the other nodes will supply the roster again", "error", err)
+	} else if err != nil {
+		return err
+	}
+	s.gate, s.peers = newGate(n.Topology, s.roster), newPeers(cfg.Credential, n.Topology, listener.Addr())
 	n.HangUp = s.hangUp
 	if kept, err := marks.Open(marks.Path(marks.Dir, n.Cluster, id)); err != nil {
 		s.Logger.Warn("cannot keep marks in memory: after a restart this node will count as on an old disk", "error", err)
@@ -81,7 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	s.node.Store(n)
 	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(n.Topology().Shards))
-	return n.Run(ctx, s.paceCollector, s.collapseHeap, s.remindOfRenewal, func(life context.Context) { s.accept(life, listener) })
+	return n.Run(ctx, s.paceCollector, s.collapseHeap, s.watchCluster, s.keepRoster, func(life context.Context) { s.accept(life, listener) })
 }
 
 // TopologyChanged implements node.Network.

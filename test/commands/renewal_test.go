@@ -2,6 +2,7 @@ package commands_test
 
 import (
 	"crypto/tls"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,27 +14,83 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
+// renew gives the admin and the nodes new credentials, and restarts the nodes.
+func (s *site) renew(nodes ...*localcluster.Node) {
+	s.run("credential renew " + s.Dir.Admin())
+	for _, n := range nodes {
+		s.run("credential renew " + s.Dir.NodeCredential(n.ID))
+		s.check(n.Restart(s.ctx))
+	}
+}
+
+// connectStation sends a reading with the credential in a station's file.
+func (s *site) connectStation(eui string, fcnt uint32, m meter) *client.Station {
+	station := s.station(must(client.LoadCredential(filepath.Join(s.work, "station-"+eui+".pem"))), client.StationOptions{})
+	s.transmit(station, fcnt, m)
+	return station
+}
+
 func TestTheAuthorityIsRotatedWithTheDataKept(t *testing.T) {
 	s := newSite(t)
 	fleet := s.register(10)
-	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, fleet...)
+	s.run("credential issue station " + gateway)
+	station := s.connectStation(gateway, 0, fleet[0])
 	s.run("credential issue admin thief")
 	for step := range pki.RotationSteps {
 		s.run("credential rotate", "is taken")
 		if step < pki.RotationSteps-1 {
 			s.refused("credential rotate", "has not been renewed")
 		}
-		files := s.Dir.Admin()
-		for _, n := range s.Nodes() {
-			files += " " + s.Dir.NodeCredential(n.ID)
-		}
-		s.run("credential renew " + files)
-		for _, n := range s.Nodes() {
-			s.check(n.Restart(s.ctx))
-		}
-		s.delivered(10)
+		s.admin.Close()
+		s.renew(s.Nodes()...)
+		station.Close()
+		s.run("credential renew station-" + gateway + ".pem")
+		station = s.connectStation(gateway, 0, fleet[step+1])
+		s.delivered(step + 2)
 	}
 	s.refused("status --credential admin-thief.pem", "certificate")
+	await.Until(s, "status to call the rotation over", func() bool { return !strings.Contains(s.status(), "rotation") })
+}
+
+func TestARotationWaitsForWhoeverIsBehind(t *testing.T) {
+	s := newSite(t)
+	const other = "00800000a0005678"
+	fleet := s.register(1)
+	s.run("credential issue station " + gateway + " " + other)
+	s.run("credential issue consumer billing retired")
+	s.connectStation(gateway, 0, fleet[0])
+	s.connectStation(other, 1, fleet[0]).Close()
+	for _, name := range []string{"billing", "retired"} {
+		s.run("tail --no-follow --credential consumer-" + name + ".pem")
+	}
+	s.run("credential rotate", "Step 1")
+	s.run("status", "rotation of the authority is under way: step 1 of 3", "node:1", "node:3")
+
+	s.renew()
+	s.refused("credential rotate", "node:2")
+	for _, n := range s.Nodes() {
+		s.check(n.Stop(s.ctx))
+		if n.ID == 1 {
+			s.refused("credential rotate", "node:1 (it does not answer)")
+		}
+		s.renew(n)
+	}
+	s.run("credential renew consumer-billing.pem station-" + other + ".pem")
+	said := s.refused("credential rotate", "--force")
+	for _, behind := range []string{"station:" + gateway, "station:" + other + " (last connected", "consumer:billing", "consumer:retired"} {
+		if !strings.Contains(said, behind) || !strings.Contains(s.status(), behind) || strings.Contains(said, "node:") {
+			t.Fatalf("want %s, and no node, in\n%s\nand in\n%s", behind, said, s.status())
+		}
+	}
+
+	s.run("tail --no-follow --credential consumer-billing.pem")
+	s.run("credential revoke consumer retired")
+	s.connectStation(other, 2, fleet[0])
+	if said := s.refused("credential rotate", "station:"+gateway); strings.Contains(said, other) || strings.Contains(said, "consumer:") {
+		t.Errorf("those that are renewed or revoked are still in\n%s", said)
+	}
+	s.run("credential rotate --force", "Step 2")
+	s.refused("status", "missed two steps")
 }
 
 func TestACredentialThatIsEndingRaisesAnAlert(t *testing.T) {

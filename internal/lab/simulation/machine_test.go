@@ -236,7 +236,7 @@ func (l *life) AskTopology(ctx context.Context) *api.Topology {
 }
 
 func (*life) TopologyChanged()         {}
-func (*life) Describe(*api.NodeStatus) {}
+func (*life) Describe(*api.StatusRequest, *api.NodeStatus) {}
 
 func (l *life) Load(group uint32) []byte { return l.c.machine(l.id).marks[group] }
 

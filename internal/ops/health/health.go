@@ -35,6 +35,8 @@ type Report struct {
 	Totals    Totals     `json:"totals"`
 	// Level is that of the formats which the cluster has taken up.
 	Level uint32 `json:"level"`
+	// Rotation is nil unless one is under way.
+	Rotation *Rotation `json:"rotation,omitempty"`
 	// ReadingBytes are the lengths that meters' readings may have.
 	ReadingBytes []uint32 `json:"reading_bytes"`
 	// WrongPerYear is the expected number of wrong lean or strong deliveries in
@@ -70,7 +72,7 @@ type Consumer struct {
 
 const secondsAYear = 365.25 * 24 * 3600
 
-// Assess judges the cluster. Stations that are gone show only in a status with detail.
+// Assess judges the cluster. Stations that are gone, and a rotation, show only in a status with detail.
 func Assess(status *api.ClusterStatus, now time.Time) Report {
 	r := Report{Version: 1, State: Healthy, Nodes: []Node{}, Groups: groupsOf(status), Consumers: []Consumer{}}
 	r.Level, r.ReadingBytes = topology.LevelOf(status.Topology), topology.ReadingBytes(status.Topology)
@@ -94,8 +96,9 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	}
 	slices.SortFunc(r.Consumers, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
 
+	r.Rotation = rotationOf(status)
 	traffic, overdue := trafficProblems(status, r.Totals, now)
-	r.Problems, r.Totals.Overdue = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), traffic), overdue
+	r.Problems, r.Totals.Overdue = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), r.Rotation.problems(), traffic), overdue
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
 	}

@@ -13,6 +13,8 @@ import (
 
 // Problem is one thing that is wrong, and what to do about it.
 type Problem struct {
+	// Kind is one of a few fixed names, such as node_down. It labels the problem's metric and alert.
+	Kind  string `json:"kind"`
 	State State  `json:"state"`
 	What  string `json:"what"`
 	Risk  Risk   `json:"risk"`
@@ -69,7 +71,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		problems = append(problems, noLeader(leaderless, down))
 	}
 	if len(full) > 0 {
-		problems = append(problems, Problem{State: Unavailable, Risk: AtRisk, Data: spooled,
+		problems = append(problems, Problem{Kind: "disk_full", State: Unavailable, Risk: AtRisk, Data: spooled,
 			What: "Disks are full, so reports for " + nameGroups(full) + " are refused.",
 			Do:   "Let the consumers in `reweave consumers list` catch up, or free some space. Service then resumes by itself."})
 	}
@@ -77,7 +79,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		if n.Error == "" {
 			continue
 		}
-		p := Problem{State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error},
+		p := Problem{Kind: "node_down", State: Degraded, What: fmt.Sprintf("Node %d (%s) does not answer.", n.ID, n.Address), Details: []string{n.Error},
 			Risk: AtRisk, Data: "Its disk may hold data that the others need."}
 		if len(leaderless) == 0 { // otherwise its disk may be needed
 			p.Risk, p.Data = Safe, "No data is lost: the other nodes hold it. Another failure may stop service."
@@ -86,25 +88,25 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 		problems = append(problems, p)
 	}
 	if len(behind) > 0 {
-		problems = append(problems, Problem{State: Degraded, Details: waits(behind), Risk: Safe, Data: allStored,
+		problems = append(problems, Problem{Kind: "catching_up", State: Degraded, Details: waits(behind), Risk: Safe, Data: allStored,
 			What: "A replica is still catching up in " + nameGroups(behind) + ".",
 			Do:   "Wait, and stop no other node until it has."})
 	}
 	for _, n := range r.Nodes {
 		if n.State == "not ready" && len(leaderless)+len(behind) == 0 {
-			problems = append(problems, Problem{State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID), Risk: Safe, Data: allStored,
+			problems = append(problems, Problem{Kind: "node_not_ready", State: Degraded, What: fmt.Sprintf("Node %d is not ready.", n.ID), Risk: Safe, Data: allStored,
 				Do: "It is starting, stopping or out of touch with a leader. If this lasts, read its log."})
 		}
 	}
 	for _, s := range status.Nodes {
 		for _, alert := range s.Alerts {
-			problems = append(problems, Problem{State: Degraded, What: fmt.Sprintf("Node %d: %s", s.Id, alert),
+			problems = append(problems, Problem{Kind: "node_alert", State: Degraded, What: fmt.Sprintf("Node %d: %s", s.Id, alert),
 				Risk: AtRisk, Data: "Data may be at risk until this is dealt with."})
 		}
 	}
 	for _, n := range r.Nodes {
 		if !n.CertificateExpires.IsZero() && n.CertificateExpires.Sub(now) < pki.RenewBefore {
-			problems = append(problems, Problem{State: Degraded, Risk: Safe, Data: "No data is lost, but the node cannot serve after that day.",
+			problems = append(problems, Problem{Kind: "certificate_expiring", State: Degraded, Risk: Safe, Data: "No data is lost, but the node cannot serve after that day.",
 				What: fmt.Sprintf("Node %d's certificate is valid until %s.", n.ID, n.CertificateExpires.Format(time.DateOnly)),
 				Do:   "Run `reweave credential renew` on its credential, and copy the file to the node."})
 		}
@@ -113,7 +115,7 @@ func problemsOf(r Report, status *api.ClusterStatus, now time.Time) []Problem {
 }
 
 func noLeader(groups []Group, down []uint32) Problem {
-	p := Problem{State: Unavailable, Details: waits(groups), Risk: AtRisk, Data: spooled,
+	p := Problem{Kind: "no_leader", State: Unavailable, Details: waits(groups), Risk: AtRisk, Data: spooled,
 		What: "No leader in " + nameGroups(groups) + ". Reports for a shard without one are refused."}
 	needed := slices.DeleteFunc(slices.Clone(down), func(node uint32) bool {
 		return !slices.ContainsFunc(groups, func(g Group) bool { return slices.Contains(g.Placed, node) })
@@ -149,12 +151,9 @@ func waits(groups []Group) []string {
 	}
 	var lines []string
 	for _, key := range slices.Sorted(maps.Keys(by)) {
-		if len(lines) == maxDetails {
-			return append(lines, fmt.Sprintf("and %d more, which `reweave status --json` lists", len(by)-maxDetails))
-		}
 		lines = append(lines, key+" ("+nameGroups(by[key])+")")
 	}
-	return lines
+	return firstFew(lines)
 }
 
 func nameGroups(groups []Group) string {

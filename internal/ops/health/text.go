@@ -40,6 +40,9 @@ func (r Report) String() string {
 			fmt.Fprintf(&b, "  To do: %s\n", p.Do)
 		}
 	}
+	if r.Rotation != nil {
+		fmt.Fprintf(&b, "\n%s", r.Rotation)
+	}
 
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "\nNODE\tADDRESS\tZONE\tSTATE\tLEADS\tSTATIONS\tMEMORY\tDISK FREE\tUP\tVERSION\tLEVEL")

@@ -14,7 +14,6 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 )
 
-// deploy/prometheus/alerts.yml has the same shares.
 const (
 	// One in troubleShare of the recent reports or readings is a problem, if there are leastCount.
 	troubleShare, leastCount = 10, 20
@@ -81,14 +80,14 @@ func readingsMissed(trends map[uint32]*api.Trend) (problems []Problem, misregist
 		return fmt.Sprintf("In the last %v, %s%% of %s (%s) %s.", inSeconds(seconds), share, things, count(part), fate)
 	}
 	if large(lost, lost+delivered) {
-		problems = append(problems, Problem{What: tell(lost, lost+delivered, "readings", "were lost"),
+		problems = append(problems, Problem{Kind: "readings_lost", What: tell(lost, lost+delivered, "readings", "were lost"),
 			Risk: Losing, Data: "Readings are being lost, but for any that a station's spool still holds.",
 			Do: "`reweave report` shows which types and stations lose them."})
 	}
 	for _, reason := range slices.Sorted(maps.Keys(remedies)) {
 		reports := unrecoverable[reason]
 		if large(reports, verdicts) || reason != api.Reason_REASON_UNKNOWN_METER && reports >= manyCount {
-			p := Problem{What: tell(reports, verdicts, "reports", "gave no reading: "+ReasonName(reason)),
+			p := Problem{Kind: ReasonName(reason), What: tell(reports, verdicts, "reports", "gave no reading: "+ReasonName(reason)),
 				Risk: AtRisk, Data: "Readings are at risk: none of these is delivered. An intact frame waits for the right registration for up to 72 hours, and is then lost.",
 				Do: remedies[reason] + " `reweave tail --audit` shows the reports."}
 			if reason == api.Reason_REASON_COUNTER_RESET {
@@ -111,7 +110,7 @@ func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(stalled)) {
 		if wait := inSeconds(stalled[name]); wait >= stalledAfter {
-			problems = append(problems, Problem{
+			problems = append(problems, Problem{Kind: "consumer_stalled",
 				What: fmt.Sprintf("Consumer %s has left readings waiting for %v.", name, wait),
 				Risk: Safe, Data: "No data is lost: they are kept for it, and fill the disks.",
 				Do: "Start its forwarder, or mend the forwarder's target. If it is retired, run `reweave consumers remove`."})
@@ -125,21 +124,25 @@ func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
 func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
 	const leastDue = 100
 	var lastMs int64
-	var reports uint64
-	var uptime float64
 	for _, n := range status.Nodes {
-		uptime = max(uptime, n.UptimeS)
 		for _, s := range n.Stations {
-			lastMs, reports = max(lastMs, s.LastReportUnixMs), reports+s.Reports
+			lastMs = max(lastMs, s.LastReportUnixMs)
 		}
 	}
 	silence := now.Sub(time.UnixMilli(lastMs)).Truncate(time.Second)
-	due := float64(reports) / max(uptime-silence.Seconds(), 1) * silence.Seconds()
+	var due float64
+	for _, n := range status.Nodes {
+		reports := n.EarlierReports
+		for _, s := range n.Stations {
+			reports += s.Reports
+		}
+		due += float64(reports) / max(n.EarlierS+max(n.UptimeS-silence.Seconds(), 0), 1) * silence.Seconds()
+	}
 	if lastMs == 0 || silence < goneAfter || due < leastDue {
 		return nil, 0
 	}
 	readings = uint64(due * float64(totals.Delivered) / float64(max(totals.verdicts, 1)))
-	return []Problem{{
+	return []Problem{{Kind: "silence",
 		What: fmt.Sprintf("No station has reported for %v. About %s reports are missing, at the earlier rate.", silence, count(uint64(due))),
 		Risk: Losing, Data: "Readings are being lost, unless the stations still listen and keep their reports.",
 		Do: "Check the stations' agents, packet forwarders and backhaul."}}, readings
@@ -169,7 +172,7 @@ func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
 	if len(gone) == 0 || len(gone)*goneShare < present+len(gone) {
 		return nil
 	}
-	return []Problem{{
+	return []Problem{{Kind: "stations_gone",
 		What: fmt.Sprintf("%d of the last day's %d stations are not connected.", len(gone), present+len(gone)),
 		Risk: AtRisk, Data: "Readings are at risk: a station that still runs keeps its reports, but what only a stopped one would hear is lost.",
 		Details: []string{"such as " + strings.Join(gone[:min(len(gone), 4)], ", ")},

@@ -38,8 +38,8 @@ type Node struct {
 	Assessment func() *fitness.Assessment
 	// PlacementAlerts says why silent nodes keep their replicas.
 	PlacementAlerts func() []string
-	// Describe adds what there is to say of credentials to the node's status.
-	Describe func(*api.NodeStatus)
+	// Describe adds what there is to say of credentials, and of the node's earlier runs, to its status.
+	Describe func(*api.StatusRequest, *api.NodeStatus)
 }
 
 // Service answers operators, for the whole cluster.

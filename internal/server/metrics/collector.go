@@ -1,9 +1,12 @@
 package metrics
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/ops/health"
 )
 
 const (
@@ -22,6 +25,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	s, led := c.node.led.update(c.node.status)
 	out := emitter(ch)
 	out.node(s)
+	out.problems(*c.node.problems.Load())
 	out.risk(s, c.node.plainTrials.Load())
 	out.groups(s)
 	out.kept(s, led)
@@ -40,12 +44,22 @@ func (e emitter) node(s *api.NodeStatus) {
 	e.gauge("reweave_format_level", levels, float64(s.Level), "of", "node")
 	e.gauge("reweave_format_level", levels, float64(s.ClusterLevel), "of", "cluster")
 	e.gauge("reweave_ready", "1 if every replica on this node is a trusted, caught-up voter.", ready)
-	e.gauge("reweave_alerts", "Alerts that the node raises; reweave status prints them.", float64(len(s.Alerts)))
 	e.gauge("reweave_disk_free_bytes", "Free space on the data directory's disk.", float64(s.DiskFreeBytes))
 	e.gauge("reweave_disk_size_bytes", "Size of the data directory's disk.", float64(s.DiskTotalBytes))
 	e.gauge("reweave_station_connections", "Stations' open connections.", float64(s.StationConnections))
 	e.gauge("reweave_certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(s.CertificateExpiresUnix))
 	e.counter("reweave_reports_acked_total", "Reports acknowledged to stations.", float64(s.ReportsAcked))
+}
+
+func (e emitter) problems(all []health.Problem) {
+	e.gauge("reweave_alerts", "Problems that reweave status lists for the whole cluster, as this node last saw it.", float64(len(all)))
+	counts := map[[2]string]float64{}
+	for _, p := range all {
+		counts[[2]string{cmp.Or(p.Kind, "other"), string(p.Risk)}]++
+	}
+	for labels, count := range counts {
+		e.gauge("reweave_problems", "The same by kind, and by whether data is safe, at risk or being lost.", count, "kind", "risk", labels[0], labels[1])
+	}
 }
 
 func (e emitter) risk(s *api.NodeStatus, plainTrials uint64) {
@@ -144,7 +158,7 @@ func (e emitter) counter(name, help string, value float64, label ...string) {
 	e.emit(prometheus.CounterValue, name, help, value, label)
 }
 
-// emit sends one sample. Label is empty, or a name and a value.
+// emit sends one sample. Label has the names, and then as many values.
 func (e emitter) emit(kind prometheus.ValueType, name, help string, value float64, label []string) {
 	half := len(label) / 2
 	e <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), kind, value, label[half:]...)

@@ -1,7 +1,7 @@
 // Package metrics exports one node's state to Prometheus.
 //
 // Every series may be summed over nodes. What a shard's replicas share is
-// exported by its leader alone.
+// exported by its leader alone. The exception is the cluster's problems, which every node exports.
 package metrics
 
 import (
@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/ops/health"
 )
 
 // waitBuckets have edges at the 50 ms and 100 ms targets, the 3 s lag and the
@@ -25,6 +26,7 @@ type Node struct {
 	registry *prometheus.Registry
 	status   func() *api.NodeStatus
 	led      accruer
+	problems atomic.Pointer[[]health.Problem]
 
 	refused       map[api.RefusalReason]prometheus.Counter
 	ack, resolve  prometheus.Histogram
@@ -39,6 +41,7 @@ type Node struct {
 // call status; Look and each scrape do.
 func New(status func() *api.NodeStatus) *Node {
 	n := &Node{registry: prometheus.NewRegistry(), status: status}
+	n.SetProblems(nil)
 	n.registry.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{n})
 	with := promauto.With(n.registry)
@@ -67,6 +70,9 @@ func New(status func() *api.NodeStatus) *Node {
 // Look counts what the node's shards have done, and should be called every second. Without it
 // they are looked at only when scraped, and a change of leader leaves a longer stretch uncounted.
 func (n *Node) Look() { n.led.update(n.status) }
+
+// SetProblems records what is wrong with the cluster.
+func (n *Node) SetProblems(problems []health.Problem) { n.problems.Store(&problems) }
 
 // Registry returns all the metrics.
 func (n *Node) Registry() prometheus.Gatherer { return n.registry }

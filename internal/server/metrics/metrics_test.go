@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/ops/health"
 )
 
 func scrape(n *Node) string {
@@ -41,6 +42,7 @@ func busyNode() *Node {
 	n.Resolved(11 * time.Second)
 	n.Searched("quick", time.Millisecond)
 	n.SearchDropped()
+	n.SetProblems([]health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}})
 	n.WatchWaiting(func() int { return 12e6 })
 	n.PlainTrialsFailed(1 << 30)
 	n.SetFsync(time.Millisecond)
@@ -54,6 +56,9 @@ func TestScrape(t *testing.T) {
 		`reweave_readings_total{outcome="clean"}`:                   10,
 		`reweave_reports_unrecoverable_total{reason="too_damaged"}`: 3,
 		`reweave_sessions`: 7,
+		`reweave_alerts`:   3,
+		`reweave_problems{kind="silence",risk="losing"}`:          1,
+		`reweave_problems{kind="other",risk="at_risk"}`:           1,
 		`reweave_consumer_lag_readings{consumer="bill\"ing\n"}`:   20,
 		`reweave_replicas{role="leaderless"}`:                     1,
 		`reweave_replicas_waiting`:                                1,

@@ -66,6 +66,6 @@ type Network interface {
 	AskTopology(ctx context.Context) *api.Topology
 	// TopologyChanged says that other credentials may be barred now.
 	TopologyChanged()
-	// Describe adds what there is to say of credentials to the node's status.
-	Describe(*api.NodeStatus)
+	// Describe adds what there is to say of credentials, and of the node's earlier runs, to its status.
+	Describe(*api.StatusRequest, *api.NodeStatus)
 }

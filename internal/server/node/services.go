@@ -45,6 +45,12 @@ func (n *Node) Mustered() <-chan struct{} { return n.watcher.Mustered() }
 // Metrics returns the node's instruments.
 func (n *Node) Metrics() *metrics.Node { return n.metrics }
 
+// ClusterStatus asks every node for its status, with detail.
+func (n *Node) ClusterStatus(ctx context.Context) *api.ClusterStatus {
+	status, _ := admin.Service{Node: n.admin}.GetStatus(ctx, &api.StatusRequest{Detail: true}) // it cannot fail
+	return status
+}
+
 // Ready reports whether another node may be stopped.
 func (n *Node) Ready() bool { return n.watcher.Assessment().Ready }
 

@@ -1,0 +1,71 @@
+package roster
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/store/sealed"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+const (
+	version = 1
+	// saveEvery is how far the stored times may lag. A crash then makes a silence look that much longer.
+	saveEvery = 10 * time.Second
+	// meanOver is how much the traffic of earlier runs weighs, at most.
+	meanOver = 24 * time.Hour
+)
+
+// file is sealed, and holds an api.NodeStatus with the fields that Describe sets.
+type file struct {
+	fs      vfs.FS
+	path    string
+	savedAt time.Time
+}
+
+// Open reads the roster in a data directory. If the error is sealed.ErrCorrupt, the
+// roster is empty and can be used: the other nodes fill it again.
+func Open(files vfs.FS, dir string) (*Roster, error) {
+	r := &Roster{stations: map[uint64]*station{}, holders: map[holding]*holder{}, file: file{fs: files, path: filepath.Join(dir, "roster")}}
+	var stored api.NodeStatus
+	if err := sealed.Read(files, r.file.path, version, &stored); errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
+		return r, err
+	}
+	r.merge(&stored)
+	weight := meanOver.Seconds() / max(stored.EarlierS, meanOver.Seconds())
+	r.earlier = traffic{uint64(float64(stored.EarlierReports) * weight), stored.EarlierS * weight}
+	r.all, r.news = r.earlier, false
+	return r, nil
+}
+
+// SaveIfDue stores the roster at once if it has someone new, and otherwise from time to time.
+// Only one goroutine may save.
+func (r *Roster) SaveIfDue(now time.Time) error {
+	r.mu.Lock()
+	due := r.news || now.Sub(r.file.savedAt) >= saveEvery
+	r.mu.Unlock()
+	if !due {
+		return nil
+	}
+	return r.Save(now)
+}
+
+// Save stores the roster.
+func (r *Roster) Save(now time.Time) error {
+	r.mu.Lock()
+	stored := &api.NodeStatus{
+		EarlierReports: r.all.reports, EarlierS: r.all.seconds, Stations: r.listStations(func(uint64, *station) bool { return true }),
+		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.listHolders(now, func(*holder) bool { return true })},
+	}
+	r.news, r.file.savedAt = false, now
+	r.mu.Unlock()
+	for _, h := range stored.Credentials.Holders {
+		h.Connected = false
+	}
+	return sealed.Write(r.file.fs, r.file.path, version, stored)
+}

@@ -1,0 +1,210 @@
+// Package roster remembers the stations and the holders of credentials that a cluster
+// has heard from, so that neither a restart nor a new disk makes it forget who is missing.
+//
+// Each node keeps its own roster, and takes in what the others say in their status. Entries
+// merge by their time, so the order of hearing does not matter. A roster is advice for the
+// operator, and no reading depends on it.
+package roster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+// Memory is how long a station or a holder stays on the roster after it was last heard.
+const Memory = 30 * 24 * time.Hour
+
+// Roster is safe for concurrent use. Its zero value is not: use Open.
+type Roster struct {
+	mu       sync.Mutex
+	stations map[uint64]*station
+	holders  map[holding]*holder
+	// newestStep is the latest step of the authority's rotations that anyone has told of.
+	newestStep uint32
+	// earlier is the traffic of this node's earlier runs, and all has this run's too.
+	earlier, all traffic
+	// news says that there is something to store other than later times.
+	news bool
+
+	file file
+}
+
+type traffic struct {
+	reports uint64
+	seconds float64
+}
+
+type station struct {
+	position *api.Position
+	lastMs   int64
+	// elsewhere means that another node has a connection to it, and so speaks for it.
+	elsewhere bool
+}
+
+// holding is an identity at one step. Two processes may share an identity, and be renewed apart.
+type holding struct {
+	identity string
+	step     uint32
+}
+
+type holder struct {
+	serial      string
+	lastMs      int64
+	connections int
+	elsewhere   bool
+}
+
+// Connect notes a connection, until the caller calls the result.
+func (r *Roster) Connect(who *api.Holder) (disconnect func(now time.Time)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := r.mergeHolder(who)
+	h.connections++
+	return func(now time.Time) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		h.connections, h.lastMs = h.connections-1, max(h.lastMs, now.UnixMilli())
+	}
+}
+
+// NoteStep takes word of a step of a rotation.
+func (r *Roster) NoteStep(step uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mergeStep(step)
+}
+
+func (r *Roster) mergeStep(step uint32) {
+	if step > r.newestStep {
+		r.newestStep, r.news = step, true
+	}
+}
+
+func (r *Roster) mergeHolder(told *api.Holder) *holder {
+	key := holding{told.Identity, told.Step}
+	h := r.holders[key]
+	if h == nil {
+		h, r.news = new(holder), true
+		r.holders[key] = h
+	}
+	if told.LastSeenUnixMs >= h.lastMs {
+		h.serial, h.lastMs = told.Serial, told.LastSeenUnixMs
+	}
+	r.mergeStep(told.Step)
+	return h
+}
+
+// mergeStation returns nil for a station that has never reported.
+func (r *Roster) mergeStation(told *api.StationStatus) *station {
+	s := r.stations[told.Station]
+	if s == nil && told.LastReportUnixMs > 0 {
+		s, r.news = new(station), true
+		r.stations[told.Station] = s
+	}
+	if s != nil && told.LastReportUnixMs >= s.lastMs {
+		s.lastMs, s.position = told.LastReportUnixMs, cmp.Or(told.Position, s.position)
+	}
+	return s
+}
+
+// Observe takes the stations that this node has heard since it started.
+func (r *Roster) Observe(heard []*api.StationStatus, started time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.all = r.earlier
+	for _, told := range heard {
+		r.mergeStation(told)
+		r.all.reports += told.Reports
+	}
+	// A silence does not count towards the mean rate, which says how much is missed during it.
+	lastMs := started.UnixMilli()
+	for _, s := range r.stations {
+		lastMs = max(lastMs, s.lastMs)
+	}
+	r.all.seconds += time.UnixMilli(lastMs).Sub(started.Truncate(time.Millisecond)).Seconds()
+}
+
+// Learn takes what the other nodes know, from a status with detail, and forgets what is too old.
+func (r *Roster) Learn(self uint32, cluster *api.ClusterStatus, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.stations {
+		s.elsewhere = false
+	}
+	for _, h := range r.holders {
+		h.elsewhere = false
+	}
+	for _, node := range cluster.Nodes {
+		if node.Id != self {
+			r.merge(node)
+		}
+	}
+	oldest := now.Add(-Memory).UnixMilli()
+	maps.DeleteFunc(r.stations, func(_ uint64, s *station) bool { return s.lastMs < oldest })
+	maps.DeleteFunc(r.holders, func(_ holding, h *holder) bool { return h.lastMs < oldest && h.connections == 0 })
+}
+
+func (r *Roster) merge(node *api.NodeStatus) {
+	for _, told := range node.Stations {
+		if s := r.mergeStation(told); s != nil && told.Connected {
+			s.elsewhere = true
+		}
+	}
+	for _, told := range node.Credentials.GetHolders() {
+		if h := r.mergeHolder(told); told.Connected {
+			h.elsewhere = true
+		}
+	}
+	r.mergeStep(node.Credentials.GetNewestStep())
+}
+
+// Describe adds what is remembered to a status with detail, whose Credentials must be set. It leaves
+// out those that another node speaks for, so that the cluster's status does not list everyone once for each node.
+func (r *Roster) Describe(status *api.NodeStatus, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	status.EarlierReports, status.EarlierS = r.earlier.reports, r.earlier.seconds
+	listed := make(map[uint64]bool, len(status.Stations))
+	for _, live := range status.Stations {
+		listed[live.Station] = true
+		if s := r.stations[live.Station]; s != nil {
+			live.LastReportUnixMs, live.Position = max(live.LastReportUnixMs, s.lastMs), cmp.Or(live.Position, s.position)
+		}
+	}
+	status.Stations = append(status.Stations, r.listStations(func(eui uint64, s *station) bool { return !listed[eui] && !s.elsewhere })...)
+
+	r.mergeStep(status.Credentials.OwnStep)
+	status.Credentials.NewestStep = r.newestStep
+	// Before the first rotation nobody can be behind.
+	status.Credentials.Holders = r.listHolders(now, func(h *holder) bool { return r.newestStep > 0 && (h.connections > 0 || !h.elsewhere) })
+}
+
+func (r *Roster) listStations(wanted func(uint64, *station) bool) (list []*api.StationStatus) {
+	for eui, s := range r.stations {
+		if wanted(eui, s) {
+			list = append(list, &api.StationStatus{Station: eui, Position: s.position, LastReportUnixMs: s.lastMs})
+		}
+	}
+	slices.SortFunc(list, func(a, b *api.StationStatus) int { return cmp.Compare(a.Station, b.Station) })
+	return list
+}
+
+func (r *Roster) listHolders(now time.Time, wanted func(*holder) bool) (list []*api.Holder) {
+	for key, h := range r.holders {
+		if h.connections > 0 {
+			h.lastMs = max(h.lastMs, now.UnixMilli())
+		}
+		if wanted(h) {
+			list = append(list, &api.Holder{Identity: key.identity, Step: key.step, Serial: h.serial, Connected: h.connections > 0, LastSeenUnixMs: h.lastMs})
+		}
+	}
+	slices.SortFunc(list, func(a, b *api.Holder) int {
+		return cmp.Or(cmp.Compare(a.Identity, b.Identity), cmp.Compare(a.Step, b.Step))
+	})
+	return list
+}

@@ -1,0 +1,86 @@
+package roster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/store/sealed"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func open(t *testing.T, dir string) *Roster {
+	t.Helper()
+	r, err := Open(vfs.System, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func described(r *Roster) *api.NodeStatus {
+	s := &api.NodeStatus{Credentials: new(api.Credentials)}
+	r.Describe(s, now)
+	return s
+}
+
+func TestARestartKeepsWhoWasHeardAndHowOften(t *testing.T) {
+	dir := t.TempDir()
+	r, last := open(t, dir), now.Add(-time.Hour)
+	r.Observe([]*api.StationStatus{{Station: 7, Connected: true, Reports: 6000, LastReportUnixMs: last.UnixMilli(), Position: &api.Position{Latitude: 52}}}, last.Add(-time.Minute))
+	r.Connect(&api.Holder{Identity: "consumer:billing", Step: 1, Serial: "ab", LastSeenUnixMs: last.UnixMilli()})
+	for range 2 { // a run with no traffic changes nothing
+		if err := r.SaveIfDue(now); err != nil {
+			t.Fatal(err)
+		}
+		r = open(t, dir)
+		r.Observe(nil, now)
+		s := described(r)
+		if len(s.Stations) != 1 || s.Stations[0].Connected || s.Stations[0].Position.GetLatitude() != 52 || s.EarlierReports != 6000 || s.EarlierS != 60 {
+			t.Fatalf("the status is %v", s)
+		}
+		if h := s.Credentials.Holders; len(h) != 1 || h[0].Connected || h[0].LastSeenUnixMs != now.UnixMilli() || s.Credentials.NewestStep != 1 {
+			t.Fatalf("the credentials are %v", s.Credentials)
+		}
+	}
+}
+
+func TestANodeSpeaksOnlyForThoseThatNoOtherHas(t *testing.T) {
+	r := open(t, t.TempDir())
+	other := &api.NodeStatus{Id: 2, Stations: []*api.StationStatus{{Station: 7, Connected: true, LastReportUnixMs: now.UnixMilli()}},
+		Credentials: &api.Credentials{Holders: []*api.Holder{{Identity: "station:7", Step: 1, Connected: true, LastSeenUnixMs: now.UnixMilli()}}}}
+	wiped := &api.NodeStatus{Id: 2}
+	for i, c := range []struct {
+		told  *api.NodeStatus
+		after time.Duration
+		want  int
+	}{{other, 0, 0}, {wiped, time.Minute, 1}, {wiped, Memory + time.Minute, 0}} {
+		r.Learn(1, &api.ClusterStatus{Nodes: []*api.NodeStatus{c.told}}, now.Add(c.after))
+		if s := described(r); len(s.Stations) != c.want || len(s.Credentials.Holders) != c.want {
+			t.Errorf("step %d: want %d of each in %v", i, c.want, s)
+		}
+	}
+}
+
+func TestACorruptRosterIsBegunAgainAndALaterOneIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "roster")
+	if err := sealed.Write(vfs.System, path, version+1, new(api.NodeStatus)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(vfs.System, dir); err == nil || errors.Is(err, sealed.ErrCorrupt) {
+		t.Errorf("a later version gave %v", err)
+	}
+	if err := os.WriteFile(path, []byte("garbage"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Open(vfs.System, dir); !errors.Is(err, sealed.ErrCorrupt) || r.Save(now) != nil {
+		t.Errorf("garbage gave %v", err)
+	}
+	open(t, dir)
+}

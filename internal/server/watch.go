@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/ops/health"
+)
+
+const (
+	// judgeEvery leaves nearly all of the five minutes within which a problem must raise an alert to Prometheus.
+	judgeEvery = 10 * time.Second
+	// remindEvery is how often a problem that lasts is logged again.
+	remindEvery = time.Hour
+)
+
+// watchCluster does on every node what `reweave status` does, and hands the problems to the metrics and the
+// log. So there is one list of what can be wrong, in package health, and whatever it finds raises an alert.
+func (s *server) watchCluster(ctx context.Context) {
+	n, logAt := s.node.Load(), map[string]time.Time{}
+	for loop.Sleep(ctx, loop.System, judgeEvery) {
+		cluster, now := n.ClusterStatus(ctx), time.Now()
+		if ctx.Err() != nil {
+			return
+		}
+		s.roster.Learn(n.ID, cluster, now)
+		problems := health.Assess(cluster, now).Problems
+		n.Metrics().SetProblems(problems)
+
+		// A problem is logged from its second sighting on, which leaves out an election.
+		next := map[string]time.Time{}
+		for _, p := range problems {
+			due, seen := logAt[p.Kind]
+			if seen && !now.Before(due) {
+				due = now.Add(remindEvery)
+				s.Logger.Warn("the cluster has a problem", "kind", p.Kind, "what", p.What, "do", p.Do)
+			}
+			next[p.Kind] = due
+		}
+		logAt = next
+	}
+}
+
+// keepRoster stores whom the node has heard from, for its next run.
+func (s *server) keepRoster(ctx context.Context) {
+	complaint := rate.Sometimes{Interval: remindEvery}
+	keep := func(save func(time.Time) error) {
+		s.roster.Observe(s.node.Load().Intake().Stations(), time.Now().Add(-loop.System.Now()))
+		if err := save(time.Now()); err != nil {
+			complaint.Do(func() { s.Logger.Warn("cannot store the roster; peers will supply it after a restart", "error", err) })
+		}
+	}
+	loop.Every(ctx, loop.System, time.Second, func() { keep(s.roster.SaveIfDue) })
+	keep(s.roster.Save)
+}
