@@ -45,7 +45,6 @@ func (c *pilotCmd) run(ctx context.Context, log *os.File) error {
 				return err
 			}
 		}
-		logf("replaying")
 		report, err := sample.Report(ctx)
 		if err != nil {
 			return err

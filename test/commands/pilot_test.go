@@ -31,4 +31,18 @@ func TestPilot(t *testing.T) {
 		t.Errorf("got %+v", report)
 	}
 	s.run("sim score --profile spread "+filepath.Join(s.work, "damage.jsonl"), "recovered")
+
+	// A restore makes the offsets jump, and the pilot must count only the reports that are there.
+	s.run("backup site.backup" + withPassphrase)
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.run("restore site.backup new --accept-repeats" + withPassphrase)
+	s.serveRestored("new")
+	s.write("later.jsonl", s.run("sim generate --seed 2 --scenario storm --profile plain --payloads water --rate 1000 --duration 1s --stations 12 --max-lag 100ms"))
+	s.run("sim run --seed 2 --profile plain --credential " + s.Dir.Admin() + " later.jsonl")
+	await.Until(t, "a pilot of the restored cluster", func() bool {
+		out, err := s.command("pilot --json").Output()
+		return err == nil && json.Unmarshal(out, &report) == nil && report.Basis.Whole
+	})
 }

@@ -36,8 +36,8 @@ func (s *Sample) biases(parts []*part) []Bias {
 	}
 	percent := func(part, whole float64) float64 { return 100 * part / max(whole, 1) }
 	biases := []Bias{
-		{"survivorship", "overstates", "Lost readings borrow the damage of copies that lay beside a clean one. " +
-			"Theirs may be worse, and a copy too damaged to be matched lends nothing."},
+		{"survivorship", "overstates", "Lost readings borrow the damage of copies that lay beside a clean one, and were as weak if that matters. " +
+			"Theirs may still be worse, and a copy too damaged to be matched lends nothing."},
 		{"unheard", "either", "No profile saves a transmission that nobody heard. Those are in the missing share only, as is one whose length the radio misread."},
 		{"attribution", "either", fmt.Sprintf("%.0f%% of the lost readings are inferred, since a copy with a damaged address looks foreign. "+
 			"Frames of unregistered meters under the fleet's prefix may be counted as lost.", percent(lost-seen, lost))},

@@ -10,13 +10,15 @@ import (
 type scar struct {
 	flip []byte
 	sf   uint8
-	ours bool // as in heard
+	// These are as in heard.
+	ours   bool
+	margin float64
 }
 
 func scarOf(h heard, sent []byte) scar {
 	flip := make([]byte, len(sent))
 	subtle.XORBytes(flip, h.damaged, sent)
-	return scar{flip, h.sf, h.ours}
+	return scar{flip, h.sf, h.ours, h.margin()}
 }
 
 // A donor is the damaged copies of one transmission whose true bytes are known.
@@ -37,10 +39,12 @@ const leastDonors = 20
 type library struct {
 	shelves map[shelf][]donor
 	copies  int
+	signal  gradient
 }
 
 func newLibrary(readings []*reading) *library {
 	l := &library{shelves: map[shelf][]donor{}}
+	var all []scar
 	for _, r := range readings {
 		if !r.delivered() {
 			continue
@@ -54,7 +58,7 @@ func newLibrary(readings []*reading) *library {
 					l.shelves[own] = append(l.shelves[own], d[len(d)-1:len(d):len(d)])
 				}
 			}
-			l.copies += len(d)
+			all = append(all, d...)
 			for copies := 1; copies <= len(d); copies++ {
 				for _, s := range []shelf{{copies, len(r.sent), t[0].sf, 0}, {copies, 0, t[0].sf, 0}, {copies, 0, 0, 0}} {
 					l.shelves[s] = append(l.shelves[s], d)
@@ -62,10 +66,20 @@ func newLibrary(readings []*reading) *library {
 			}
 		}
 	}
+	l.copies, l.signal = len(all), newGradient(all)
 	return l
 }
 
-// draw lends damage to a transmission's copies. It takes as many as it can from one
+// lend gives damage to each of a transmission's copies.
+func (l *library) lend(dice *rand.Rand, t []heard, size int) []scar {
+	scars := slices.Clone(l.draw(dice, t, size))
+	for i, h := range t {
+		scars[i] = l.signal.suit(dice, scars[i], h)
+	}
+	return scars
+}
+
+// draw chooses damage for a transmission's copies, whatever their signal. It takes as many as it can from one
 // donor, since one interferer may strike several copies alike. A lone copy gets
 // damage that its own station saw.
 func (l *library) draw(dice *rand.Rand, t []heard, size int) (scars []scar) {

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// margin is read on each side of a window, for late copies and a first retransmission.
-	margin = 8 * time.Second
-	// A window lasts at least this long, without its margins.
-	shortestWindow = margin
+	// fringe is read on each side of a window, for late copies and a first retransmission.
+	fringe = 8 * time.Second
+	// A window lasts at least this long, without its fringes.
+	shortestWindow = fringe
 	mostWindows    = 24
 	mostAtOnce     = 3_000_000 // reports in a window
 	mostReadings   = 400_000
@@ -35,9 +35,9 @@ type reception struct {
 // listen reads every shard, since a copy whose address was hit lies in another shard than
 // its siblings. If that is too much, it reads windows of time, evenly spaced by traffic.
 func listen(ctx context.Context, f feed[*api.Verdict], o Options) (*reception, error) {
-	spans := make([]span, f.shards)
+	spans := make([]span, len(f.forks))
 	err := f.eachShard(ctx, func(ctx context.Context, shard uint32) (err error) {
-		spans[shard], err = f.held(ctx, shard, o.From.Add(-margin), o.To.Add(margin))
+		spans[shard], err = f.held(ctx, shard, o.From.Add(-fringe), o.To.Add(fringe))
 		return err
 	})
 	if err != nil {
@@ -55,7 +55,7 @@ func listen(ctx context.Context, f feed[*api.Verdict], o Options) (*reception, e
 		err := f.eachShard(ctx, func(ctx context.Context, shard uint32) (err error) {
 			s := spans[shard]
 			if !whole {
-				s, err = f.during(ctx, shard, s, w.from.Add(-margin), w.to.Add(margin))
+				s, err = f.during(ctx, shard, s, w.from.Add(-fringe), w.to.Add(fringe))
 				s.to = min(s.to, s.from+2*mostAtOnce+1) // if times are in disorder
 			}
 			if err != nil {
@@ -117,7 +117,7 @@ func plan(ctx context.Context, f feed[*api.Verdict], spans []span, o Options) (w
 	timeAt := func(share float64) time.Time {
 		var at time.Time
 		if err == nil {
-			at, _, err = f.look(ctx, shard, s.from+uint64(share*float64(s.len()-1)))
+			at, err = f.look(ctx, shard, s.from+uint64(share*float64(s.len()-1)))
 		}
 		if at.Before(o.From) {
 			return o.From
@@ -127,12 +127,12 @@ func plan(ctx context.Context, f feed[*api.Verdict], spans []span, o Options) (w
 	first, last := timeAt(0), timeAt(1)
 	taken := min(float64(o.Reports)/float64(total), 1)
 	seconds := taken * last.Sub(first).Seconds()
-	if least := (shortestWindow + 2*margin).Seconds(); err == nil && taken < 1 && seconds < least {
+	if least := (shortestWindow + 2*fringe).Seconds(); err == nil && taken < 1 && seconds < least {
 		return nil, false, fmt.Errorf("%w: %d reports span only %.0f s, which is too short to find each reading's copies. Allow %.0f with --reports",
 			ErrTooLittle, o.Reports, seconds, min(1.05*float64(o.Reports)*least/max(seconds, 1e-3), float64(total)))
 	}
-	n := min(max(int(seconds/(shortestWindow+2*margin).Seconds()), int(math.Ceil(taken*float64(total)/mostAtOnce))), mostWindows)
-	inner := max(1-float64(n)*2*margin.Seconds()/seconds, 0.25) // the share that is not margins
+	n := min(max(int(seconds/(shortestWindow+2*fringe).Seconds()), int(math.Ceil(taken*float64(total)/mostAtOnce))), mostWindows)
+	inner := max(1-float64(n)*2*fringe.Seconds()/seconds, 0.25) // the share that is not fringes
 	for i := range n {
 		middle, half := (float64(i)+0.5)/float64(n), inner*taken/float64(n)/2
 		windows = append(windows, window{timeAt(middle - half), timeAt(middle + half)})

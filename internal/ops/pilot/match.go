@@ -38,6 +38,11 @@ type heard struct {
 func (h heard) time() time.Time { return time.UnixMilli(h.unixMs) }
 func (h heard) clean() bool     { return h.damaged == nil }
 
+// onAirWith reports whether two copies may be of one transmission, by their time and channel.
+func (h heard) onAirWith(other heard) bool {
+	return h.freqHz == other.freqHz && h.sf == other.sf && h.time().Sub(other.time()).Abs() < mostLag
+}
+
 // A reading is all the copies of one frame, retransmissions included.
 type reading struct {
 	sent   []byte  // nil if no copy was clean
@@ -63,9 +68,7 @@ func compareReadings(a, b *reading) int {
 // transmissions divides the copies by time and channel, and leaves out reports that were resent.
 func (r *reading) transmissions() (all [][]heard) {
 	for _, h := range r.copies {
-		i := slices.IndexFunc(all, func(t []heard) bool {
-			return t[0].freqHz == h.freqHz && t[0].sf == h.sf && h.time().Sub(t[0].time()) < mostLag
-		})
+		i := slices.IndexFunc(all, func(t []heard) bool { return t[0].onAirWith(h) })
 		if i < 0 {
 			all = append(all, []heard{h})
 		} else if !slices.ContainsFunc(all[i], func(other heard) bool { return other.station == h.station }) {
@@ -126,7 +129,7 @@ func (m *matcher) finish(inUse *prefixes) (all []*reading) {
 	index := wordIndex{}
 	var lost []*reading
 	for _, h := range m.loose {
-		r := index.find(h.damaged)
+		r := index.find(h.damaged, h)
 		if r == nil {
 			r = new(reading)
 			lost = append(lost, r)
@@ -138,7 +141,7 @@ func (m *matcher) finish(inUse *prefixes) (all []*reading) {
 	}
 	for _, r := range m.verified {
 		inUse[plain.Addr(r.sent).Prefix()] = true
-		for sibling := index.find(r.sent); sibling != nil; sibling = index.find(r.sent) {
+		for sibling := index.find(r.sent, r.copies[0]); sibling != nil; sibling = index.find(r.sent, r.copies[0]) {
 			r.copies, sibling.copies = append(r.copies, sibling.copies...), nil
 		}
 		all = append(all, r)

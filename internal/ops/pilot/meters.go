@@ -55,7 +55,7 @@ func sampleMeters(ctx context.Context, f feed[*api.Reading], o Options) (*meters
 	o.Logf("reading payloads")
 	m := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: o.From}
 	left := uint64(o.Reports)
-	for i, shard := range streamReservoir.rand(o.Seed).Perm(f.shards) {
+	for i, shard := range streamReservoir.rand(o.Seed).Perm(len(f.forks)) {
 		s, err := f.held(ctx, uint32(shard), time.Time{}, o.To) // history may be older than the pilot
 		if err != nil {
 			return nil, err

@@ -2,7 +2,7 @@
 //
 // It only reads a cluster's feeds. A damaged plain copy beside a clean one shows its
 // damage bit for bit. A reading with no clean copy shows how many stations heard it,
-// and borrows its damage from those. The whole sample then goes through package
+// and borrows its damage from those of a like signal. The whole sample then goes through package
 // score, once for each profile, with the fleet's own readings as payloads.
 package pilot
 
@@ -46,6 +46,7 @@ var ErrTooLittle = errors.New("too little data for an estimate")
 // Sample is what a pilot has taken from a cluster.
 type Sample struct {
 	seed      uint64
+	logf      func(format string, args ...any)
 	reception *reception
 	meters    *meters
 	library   *library
@@ -61,7 +62,7 @@ func Take(ctx context.Context, cluster *client.Client, o Options) (*Sample, erro
 	if err != nil {
 		return nil, err
 	}
-	s := &Sample{seed: o.Seed}
+	s := &Sample{seed: o.Seed, logf: o.Logf}
 	s.reception, err = listen(ctx, verdictFeed(cluster, len(t.Shards)), o)
 	if err != nil {
 		return nil, fmt.Errorf("audit feed: %w", err)

@@ -15,7 +15,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -196,7 +198,7 @@ func aWeek(shards int, reportsASecond float64) (feed[*api.Verdict], Options) {
 		v.Offset = offset
 		return v
 	}
-	return feed[*api.Verdict]{shards, func(_ context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
+	return feed[*api.Verdict]{make([]numbering.Forks, shards), func(_ context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
 		for next := max(o.Cursors[uint32(o.Share.Index)], oldest); ; {
 			var batch []*api.Verdict
 			for ; len(batch) < 32 && next < end; next++ {
@@ -254,5 +256,62 @@ func TestTextKeepsATypesNameOnItsLine(t *testing.T) {
 	var text strings.Builder
 	if err := r.WriteText(&text); err != nil || !strings.Contains(text.String(), `a\tb\n\x1b[2J`) {
 		t.Errorf("%v:\n%s", err, &text)
+	}
+}
+
+func TestOffsetsThatWereJumpedOverAreNotReports(t *testing.T) {
+	const oldest = 40
+	for _, c := range []struct {
+		forks numbering.Forks
+		end   uint64
+	}{
+		{numbering.Forks{{At: 3000, Base: numbering.Base(1, 77)}}, 3000},
+		{numbering.Forks{{At: 3000, Base: numbering.Base(1, 77)}}, 3500},
+		{numbering.Forks{{At: 7, Base: numbering.Base(1, 77)}}, 3500},
+		{numbering.Forks{{At: 41, Base: numbering.Base(1, 5)}, {At: 900, Base: numbering.Base(2, 9)}, {At: 900, Base: numbering.Base(3, 1)}}, 2000},
+	} {
+		f := feed[*api.Verdict]{make([]numbering.Forks, 1), func(_ context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
+			at, known := c.forks.Position(o.Cursors[0])
+			if !known {
+				return errors.New("the cursor is of another history")
+			}
+			for at = max(at, oldest); ; at++ {
+				var batch []*api.Verdict
+				if at < c.end {
+					batch = append(batch, copyOf(at, 1, time.Duration(at)*time.Second))
+					batch[0].Offset = c.forks.Offset(at)
+				}
+				if err := handle(batch, c.forks.Offset(min(at+1, c.end)), c.forks.Offset(c.end)); err != nil {
+					return err
+				}
+			}
+		}}
+		rec, err := listen(t.Context(), f, Options{To: epoch.Add(time.Hour), Reports: DefaultReports, Logf: t.Logf})
+		if err != nil || !rec.whole || rec.reports != int(c.end-oldest) {
+			t.Errorf("%v: got %+v, %v", c, rec, err)
+		}
+	}
+}
+
+func TestLostCopiesWeakerThanAnyKnownDamageWidenTheRange(t *testing.T) {
+	for snr, wantWide := range map[int32]bool{0: false, -60: true} {
+		var verdicts []*api.Verdict
+		for n := range uint64(300) {
+			lost := copyOf(1000+n, 2, 0, 20)
+			lost.Report.SnrQuarterDb = snr
+			verdicts = append(verdicts, copyOf(n, 1, 0), copyOf(n, 2, 0, 20), lost)
+		}
+		readings := match(verdicts...)
+		sender := &meter{delivered: 1, recent: []uplink{{sim.Sent{Payload: make([]byte, 40)}, 2}}}
+		s := &Sample{logf: t.Logf, reception: &reception{readings: readings}, library: newLibrary(readings), meters: &meters{list: []*meter{sender}}}
+		r, err := s.Report(t.Context())
+		var text strings.Builder
+		if err != nil || r.WriteText(&text) != nil {
+			t.Fatal(err)
+		}
+		got := r.Fleet.Savings[0].Recovered
+		if got.High-got.Low > 0.9 != wantWide || strings.Contains(text.String(), "No copy with known damage is as weak") != wantWide {
+			t.Errorf("at an SNR of %d dB, the report is\n%s", snr/4, &text)
+		}
 	}
 }

@@ -2,9 +2,11 @@ package pilot
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -28,6 +30,8 @@ type part struct {
 	scars [][]scar
 	// weight is how many readings it stands for. Some lost ones cannot be told from foreign frames.
 	weight float64
+	// unknown says that it is lost, and weaker than any known damage.
+	unknown bool
 	// run is what it carries, after what came before. It is nil if nothing hangs on it.
 	run []sim.Sent
 
@@ -52,12 +56,17 @@ func (s *Sample) cast() []*part {
 		for _, t := range p.sent {
 			p.scars, copies = append(p.scars, s.scars(dice, r, t)), copies+len(t)
 		}
-		if !r.delivered() {
+		switch signal := s.library.signal; {
+		case r.delivered():
+		case signal.perDB > 0:
+			p.weight = 1 / signal.counted(slices.Concat(p.sent...))
+		default:
 			if weights[copies] == 0 {
 				weights[copies] = 1 / s.library.counted(copies)
 			}
 			p.weight = weights[copies]
 		}
+		p.unknown = !r.delivered() && s.library.signal.unknown(r.copies)
 		if p.atRisk() {
 			atRisk++
 		}
@@ -78,7 +87,7 @@ func (s *Sample) cast() []*part {
 
 func (s *Sample) scars(dice *rand.Rand, r *reading, t []heard) []scar {
 	if !r.delivered() {
-		return s.library.draw(dice, t, len(r.shown()))
+		return s.library.lend(dice, t, len(r.shown()))
 	}
 	scars := make([]scar, len(t))
 	for i, h := range t {
@@ -123,8 +132,8 @@ func (s *Sample) since(h heard) time.Duration {
 	return h.time().Sub(s.reception.readings[0].copies[0].time())
 }
 
-// replay returns when each meter's reading would have been delivered in a profile.
-func (s *Sample) replay(parts []*part, profile frame.Profile) map[uint32]time.Duration {
+// replay returns when each meter's reading would have been delivered in a profile. It leaves the parts as they are.
+func (s *Sample) replay(parts []*part, profile frame.Profile, proceed func(done float64) bool) map[uint32]time.Duration {
 	log, byMeter := s.log(parts, profile, func(p *part) bool { return p.replayed }), map[uint32]*part{}
 	for _, p := range parts {
 		if p.run != nil {
@@ -144,10 +153,38 @@ func (s *Sample) replay(parts []*part, profile frame.Profile) map[uint32]time.Du
 		}
 	}
 	delivered := map[uint32]time.Duration{}
-	for id, at := range score.Deliveries(sim.Fleet{Seed: s.seed, Format: frame.Default(), Profile: profile}, log) {
+	for id, at := range score.Deliveries(sim.Fleet{Seed: s.seed, Format: frame.Default(), Profile: profile}, log, proceed) {
 		delivered[id.Meter] = at
 	}
 	return delivered
+}
+
+// replayAll replays in every profile at once, and tells how far it is if that takes a while.
+func (s *Sample) replayAll(ctx context.Context, parts []*part) ([]map[uint32]time.Duration, error) {
+	const tellEvery = 3 * time.Second
+	var (
+		replays sync.WaitGroup
+		mu      sync.Mutex
+		told    = time.Now()
+	)
+	s.logf("replaying")
+	deliveries, shares := make([]map[uint32]time.Duration, len(Profiles)), make([]float64, len(Profiles))
+	for i, profile := range Profiles {
+		replays.Go(func() {
+			deliveries[i] = s.replay(parts, profile, func(done float64) bool {
+				mu.Lock()
+				defer mu.Unlock()
+				shares[i] = done
+				if time.Since(told) >= tellEvery {
+					s.logf("replaying: %.0f%% done", 100*slices.Min(shares))
+					told = time.Now()
+				}
+				return ctx.Err() == nil
+			})
+		})
+	}
+	replays.Wait()
+	return deliveries, ctx.Err()
 }
 
 // WriteLog writes the sample as a reception log, with masks of a profile's length.

@@ -34,9 +34,13 @@ type Basis struct {
 	Whole         bool `json:"whole"` // every report of the time was read
 	DamagedCopies int  `json:"damaged_copies"`
 	Meters        int  `json:"meters"`
+	// FollowsSignal says that weaker copies have worse damage, so that lost ones borrowed from others as weak.
+	FollowsSignal bool `json:"damage_follows_signal"`
+	// TooWeakShare is the lost readings that are weaker than any known damage.
+	TooWeakShare float64 `json:"too_weak_share"`
 }
 
-// Estimate is a value with its 95% interval, which covers chance and none of the biases.
+// Estimate is a value with its 95% interval, which covers chance, and readings weaker than any known damage.
 type Estimate struct {
 	Value float64 `json:"value"`
 	Low   float64 `json:"low"`
@@ -82,12 +86,9 @@ type StationFigures struct {
 // Report replays the sample in each profile.
 func (s *Sample) Report(ctx context.Context) (*Report, error) {
 	parts := s.cast()
-	var deliveries []map[uint32]time.Duration
-	for _, profile := range Profiles {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		deliveries = append(deliveries, s.replay(parts, profile))
+	deliveries, err := s.replayAll(ctx, parts)
+	if err != nil {
+		return nil, err
 	}
 	fleet, types, stations := newTally(), map[string]*tally{}, map[uint64]*tally{}
 	for _, p := range parts {
@@ -112,7 +113,8 @@ func (s *Sample) Report(ctx context.Context) (*Report, error) {
 	rec, donors := s.reception, float64(s.library.copies)
 	r := &Report{
 		Version: 1, From: parts[0].copies[0].time().UTC(), To: parts[len(parts)-1].copies[0].time().UTC(),
-		Basis: Basis{Reports: rec.reports, Windows: rec.windows, Whole: rec.whole, DamagedCopies: s.library.copies, Meters: len(s.meters.list)},
+		Basis: Basis{Reports: rec.reports, Windows: rec.windows, Whole: rec.whole, DamagedCopies: s.library.copies, Meters: len(s.meters.list),
+			FollowsSignal: s.library.signal.perDB > 0, TooWeakShare: fleet.unknown / max(fleet.triedLost, 1)},
 		Fleet: fleet.figures(donors), Biases: s.biases(parts),
 	}
 	for _, name := range byLoss(types) {

@@ -14,13 +14,14 @@ type tally struct {
 
 	// The rest is of replayed readings only.
 	trials, triedLost float64
+	unknown           float64 // of triedLost
 	airtime           float64 // seconds, today
 	profiles          []profileTally
 
 	gaps gaps
 }
 
-type profileTally struct{ recovered, airtime float64 }
+type profileTally struct{ recovered, recoveredUnknown, airtime float64 }
 
 func newTally() *tally { return &tally{profiles: make([]profileTally, len(Profiles))} }
 
@@ -30,9 +31,11 @@ func (t *tally) add(u *tally) {
 	t.seenLost += u.seenLost
 	t.trials += u.trials
 	t.triedLost += u.triedLost
+	t.unknown += u.unknown
 	t.airtime += u.airtime
 	for i, p := range u.profiles {
 		t.profiles[i].recovered += p.recovered
+		t.profiles[i].recoveredUnknown += p.recoveredUnknown
 		t.profiles[i].airtime += p.airtime
 	}
 }
@@ -50,6 +53,9 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 		return t
 	}
 	t.trials, t.triedLost = t.seenLost, t.lost
+	if p.unknown {
+		t.unknown = t.lost
+	}
 	const radioCRC = 2
 	cleanYet := false
 	for _, copies := range p.sent {
@@ -65,7 +71,7 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 				t.profiles[i].airtime += p.weight * frame.FormatOf(p.readingBytes()).Layout(profile).Airtime(sf).Seconds()
 			}
 			if delivered {
-				t.profiles[i].recovered = t.lost
+				t.profiles[i].recovered, t.profiles[i].recoveredUnknown = t.lost, t.unknown
 			}
 		}
 		for _, h := range copies {
@@ -86,7 +92,12 @@ func (t *tally) figures(donors float64) Figures {
 		f.LostShare = proportion(0, heard, heard)
 	}
 	for i, p := range t.profiles {
-		recovered := proportion(p.recovered, t.triedLost, t.trials*donors/(t.trials+donors))
+		// Of the readings whose damage is unknown, none may be recovered, or all.
+		share := func(recovered float64) Estimate {
+			return proportion(recovered, t.triedLost, t.trials*donors/(t.trials+donors))
+		}
+		recovered, certain := share(p.recovered), p.recovered-p.recoveredUnknown
+		recovered.Low, recovered.High = share(certain).Low, share(certain+t.unknown).High
 		airtime := func(lost, recovered float64) float64 {
 			if t.airtime == 0 || lost == 1 && recovered == 0 {
 				return 1

@@ -26,6 +26,12 @@ func (r *Report) WriteText(out io.Writer) error {
 	for _, s := range f.Savings {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%s of today's\n", s.Profile, s.Recovered.percent(), s.Readings, s.Airtime.percent())
 	}
+	if r.Basis.FollowsSignal {
+		fmt.Fprint(w, "\nWeaker copies have worse damage here, so each lost copy has borrowed from one of a like signal.\n")
+	}
+	if share := r.Basis.TooWeakShare; share >= 0.005 {
+		fmt.Fprintf(w, "\nNo copy with known damage is as weak as %.1f%% of the lost readings, so the ranges are wider: they allow for none of those being recovered, or all.\n", 100*share)
+	}
 	writeTable(w, "TYPE", r.Types, func(t TypeFigures) (string, Figures) {
 		if t.Type == "" {
 			return "(none)", t.Figures
@@ -34,7 +40,7 @@ func (r *Report) WriteText(out io.Writer) error {
 		return quoted[1 : len(quoted)-1], t.Figures
 	})
 	writeTable(w, "STATION", r.Stations, func(s StationFigures) (string, Figures) { return s.Station.String(), s.Figures })
-	fmt.Fprint(w, "\nIntervals are 95%, and cover chance alone. They leave out these biases:\n")
+	fmt.Fprint(w, "\nIntervals are 95%. They leave out these biases:\n")
 	for _, b := range r.Biases {
 		fmt.Fprintf(w, "- %s (%s): %s\n", strings.ReplaceAll(b.Name, "_", " "), effects[b.Effect], b.Text)
 	}

@@ -17,6 +17,9 @@ type meters struct {
 	listed  []meter // the log's, in order
 	byIndex map[uint32]*meter
 	visited map[frame.NwkAddr]bool
+	// fitOnce has the models fitted after all earlier readings, and not also along the way as a node
+	// would. That saves a fifth of the time, and moves a score by a few tenths of a point.
+	fitOnce bool
 }
 
 type meter struct {

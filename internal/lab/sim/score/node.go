@@ -154,7 +154,7 @@ func (n *node) admit(r *api.Report, station uint64) {
 	stored, s := n.stored(r, station)
 	s.leader.Admit(n.now, shard.Nobody, stored)
 	n.commit(s)
-	if n.history.due() {
+	if n.history.due() && (!n.earlier || !n.meters.fitOnce) {
 		n.history.fit(n.shards)
 	}
 }

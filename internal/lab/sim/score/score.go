@@ -39,10 +39,11 @@ func Timed(fleet sim.Fleet, log []sim.Transmission) Result {
 }
 
 // Deliveries runs a log as Log does. For each reading that was delivered right, it
-// gives the time in the log at which the last copy before that was offered.
-func Deliveries(fleet sim.Fleet, log []sim.Transmission) map[sim.ReadingID]time.Duration {
+// gives the time in the log at which the last copy before that was offered. It calls proceed
+// now and then with the share of the log that is done, and stops if that returns false.
+func Deliveries(fleet sim.Fleet, log []sim.Transmission, proceed func(done float64) bool) map[sim.ReadingID]time.Duration {
 	all := map[sim.ReadingID]time.Duration{}
-	for id, s := range play(fleet, log, nil).byID {
+	for id, s := range playWhile(fleet, log, nil, proceed).byID {
 		if s.delivered {
 			all[id] = s.offered
 		}
@@ -90,6 +91,12 @@ type run struct {
 }
 
 func play(fleet sim.Fleet, log []sim.Transmission, rival Rival) *run {
+	return playWhile(fleet, log, rival, nil)
+}
+
+// playWhile takes a proceed only if a person is waiting.
+func playWhile(fleet sim.Fleet, log []sim.Transmission, rival Rival, proceed func(done float64) bool) *run {
+	const offersAtOnce = 1024
 	r := &run{fleet: fleet, subjects: subjectsOf(log), byID: map[sim.ReadingID]*subject{}}
 	for i := range r.subjects {
 		if s := &r.subjects[i]; !s.Sent[0].Noise {
@@ -98,9 +105,14 @@ func play(fleet sim.Fleet, log []sim.Transmission, rival Rival) *run {
 	}
 	var pace float64
 	r.offers, pace = schedule(r.subjects, len(r.byID))
-	r.node = newNode(newMeters(fleet, log), pace, len(r.offers), r)
+	ms := newMeters(fleet, log)
+	ms.fitOnce = proceed != nil
+	r.node = newNode(ms, pace, len(r.offers), r)
 	r.node.searches = rival == nil
 	for id := range r.offers {
+		if proceed != nil && id%offersAtOnce == 0 && !proceed(float64(id)/float64(len(r.offers))) {
+			break
+		}
 		o := &r.offers[id]
 		if o.of.delivered && o.copy.Clean() { // it would only get its verdict
 			continue
