@@ -35,6 +35,9 @@ type moving struct {
 func (m *moving) operate(ctx context.Context, o provision.Operator, change func(provision.Operator) error) error {
 	return m.with(func(admin *client.Client) error {
 		o.Admin, o.Progress = admin, func(moves provision.Moves) { fmt.Println(moves) }
+		o.Warn = func(c topology.Crowding) {
+			fmt.Println("Warning: after this change,", c.String()+".", topology.CrowdingRemedy)
+		}
 		if err := change(o); err != nil {
 			return err
 		}

@@ -47,5 +47,8 @@ func printNextSteps(did string, dir provision.Dir, top *api.Topology) {
 	for _, n := range nodes {
 		fmt.Printf("  %s   # %s\n", serveLine(dir, n.Id), n.Address)
 	}
+	for _, c := range topology.Crowded(top) {
+		fmt.Println("Warning:", c.String()+".", topology.CrowdingRemedy)
+	}
 	fmt.Printf("Administer it with:\n  export REWEAVE_CREDENTIAL=%s\nKeep %s secret and off the nodes: it issues every credential.\n", dir.Admin(), dir.Authority())
 }

@@ -27,12 +27,12 @@ func (s *server) watchCluster(ctx context.Context) {
 			return
 		}
 		s.roster.Learn(n.ID, cluster, now)
-		problems := health.Assess(cluster, now).Problems
-		n.Metrics().SetProblems(problems)
+		report := health.Assess(cluster, now)
+		n.Metrics().SetHealth(report)
 
 		// A problem is logged from its second sighting on, which leaves out an election.
 		next := map[string]time.Time{}
-		for _, p := range problems {
+		for _, p := range report.Problems {
 			due, seen := logAt[p.Kind]
 			if seen && !now.Before(due) {
 				due = now.Add(remindEvery)

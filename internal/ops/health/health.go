@@ -35,6 +35,8 @@ type Report struct {
 	Totals    Totals     `json:"totals"`
 	// Level is that of the formats which the cluster has taken up.
 	Level uint32 `json:"level"`
+	// CrowdedZones are those whose loss would stop some groups.
+	CrowdedZones []topology.Crowding `json:"crowded_zones,omitempty"`
 	// Rotation is nil unless one is under way.
 	Rotation *Rotation `json:"rotation,omitempty"`
 	// ReadingBytes are the lengths that meters' readings may have.
@@ -96,9 +98,9 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	}
 	slices.SortFunc(r.Consumers, func(a, b Consumer) int { return strings.Compare(a.Name, b.Name) })
 
-	r.Rotation = rotationOf(status)
+	r.Rotation, r.CrowdedZones = rotationOf(status), topology.Crowded(status.Topology)
 	traffic, overdue := trafficProblems(status, r.Totals, now)
-	r.Problems, r.Totals.Overdue = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), r.Rotation.problems(), traffic), overdue
+	r.Problems, r.Totals.Overdue = slices.Concat(problemsOf(r, status, now), upgradeProblems(r), zoneProblems(r, status.Topology), r.Rotation.problems(), traffic), overdue
 	if r.Problems == nil {
 		r.Problems = []Problem{} // a list in JSON too
 	}
@@ -106,9 +108,10 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 	return r
 }
 
-// OfNodes leaves out the problems of meters, stations and consumers, and an upgrade that is under way.
+// OfNodes leaves out the problems of meters, stations and consumers, an upgrade that is under way, and zones:
+// what is left is a reason to stop no node.
 func (r Report) OfNodes() Report {
-	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic || p.Upgrade })
+	r.Problems = slices.DeleteFunc(slices.Clone(r.Problems), func(p Problem) bool { return p.Traffic || p.Upgrade || p.Kind == zoneMajority })
 	r.judge()
 	return r
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/report"
 )
@@ -38,6 +39,11 @@ func (r Report) String() string {
 		fmt.Fprintf(&b, "  %s\n", p.Data)
 		if p.Do != "" {
 			fmt.Fprintf(&b, "  To do: %s\n", p.Do)
+		}
+	}
+	for _, c := range r.CrowdedZones {
+		if !slices.ContainsFunc(r.Problems, func(p Problem) bool { return p.Kind == zoneMajority }) {
+			fmt.Fprintf(&b, "\nNote: %s. %s\n", c, topology.CrowdingRemedy)
 		}
 	}
 	if r.Rotation != nil {

@@ -22,6 +22,8 @@ type Operator struct {
 	Dir       Dir
 	// Progress, if set, is told how the moves stand, whenever that changes.
 	Progress func(Moves)
+	// Warn, if set, is told of each zone that a change will give a majority of some groups, before the change is made.
+	Warn func(topology.Crowding)
 }
 
 // Add puts a node in the topology and writes its credential. The node may then
@@ -51,7 +53,21 @@ func (o Operator) latestTopology(ctx context.Context) (*api.Topology, error) {
 
 // Drain starts to move a node's replicas to the others.
 func (o Operator) Drain(ctx context.Context, id uint32) error {
-	_, err := o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Drain{Drain: id}})
+	return o.change(ctx, &api.TopologyChange{Change: &api.TopologyChange_Drain{Drain: id}})
+}
+
+func (o Operator) change(ctx context.Context, change *api.TopologyChange) error {
+	before, err := o.Admin.Topology(ctx)
+	if err != nil {
+		return err
+	}
+	// The cluster has the last word on a change that this copy of the topology refuses.
+	if after, err := topology.Apply(before, change); err == nil && o.Warn != nil {
+		for _, crowding := range topology.NewlyCrowded(before, after) {
+			o.Warn(crowding)
+		}
+	}
+	_, err = o.Admin.ChangeTopology(ctx, change)
 	return err
 }
 
@@ -70,8 +86,7 @@ func (o Operator) Remove(ctx context.Context, id uint32) error {
 			return err
 		}
 	}
-	_, err = o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Remove{Remove: id}})
-	return err
+	return o.change(ctx, &api.TopologyChange{Change: &api.TopologyChange_Remove{Remove: id}})
 }
 
 // Replace brings in a node as Add does, to stand in for another, whose address
@@ -139,8 +154,7 @@ func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, 
 			return err
 		}
 	}
-	_, err = o.Admin.ChangeTopology(ctx, change)
-	return err
+	return o.change(ctx, change)
 }
 
 func answers(status *api.ClusterStatus, id uint32) bool {

@@ -25,7 +25,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	s, led := c.node.led.update(c.node.status)
 	out := emitter(ch)
 	out.node(s)
-	out.problems(*c.node.problems.Load())
+	out.health(c.node.health.Load())
 	out.risk(s, c.node.plainTrials.Load())
 	out.groups(s)
 	out.kept(s, led)
@@ -51,10 +51,13 @@ func (e emitter) node(s *api.NodeStatus) {
 	e.counter("reweave_reports_acked_total", "Reports acknowledged to stations.", float64(s.ReportsAcked))
 }
 
-func (e emitter) problems(all []health.Problem) {
-	e.gauge("reweave_alerts", "Problems that reweave status lists for the whole cluster, as this node last saw it.", float64(len(all)))
+func (e emitter) health(r *health.Report) {
+	for _, c := range r.CrowdedZones {
+		e.gauge("reweave_zone_majority_groups", "Groups that the loss of this zone would stop.", float64(c.Groups), "zone", c.Zone)
+	}
+	e.gauge("reweave_alerts", "Problems that reweave status lists for the whole cluster, as this node last saw it.", float64(len(r.Problems)))
 	counts := map[[2]string]float64{}
-	for _, p := range all {
+	for _, p := range r.Problems {
 		counts[[2]string{cmp.Or(p.Kind, "other"), string(p.Risk)}]++
 	}
 	for labels, count := range counts {

@@ -26,7 +26,7 @@ type Node struct {
 	registry *prometheus.Registry
 	status   func() *api.NodeStatus
 	led      accruer
-	problems atomic.Pointer[[]health.Problem]
+	health   atomic.Pointer[health.Report]
 
 	refused       map[api.RefusalReason]prometheus.Counter
 	ack, resolve  prometheus.Histogram
@@ -41,7 +41,7 @@ type Node struct {
 // call status; Look and each scrape do.
 func New(status func() *api.NodeStatus) *Node {
 	n := &Node{registry: prometheus.NewRegistry(), status: status}
-	n.SetProblems(nil)
+	n.SetHealth(health.Report{})
 	n.registry.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{n})
 	with := promauto.With(n.registry)
@@ -71,8 +71,8 @@ func New(status func() *api.NodeStatus) *Node {
 // they are looked at only when scraped, and a change of leader leaves a longer stretch uncounted.
 func (n *Node) Look() { n.led.update(n.status) }
 
-// SetProblems records what is wrong with the cluster.
-func (n *Node) SetProblems(problems []health.Problem) { n.problems.Store(&problems) }
+// SetHealth records the latest judgement of the whole cluster.
+func (n *Node) SetHealth(r health.Report) { n.health.Store(&r) }
 
 // Registry returns all the metrics.
 func (n *Node) Registry() prometheus.Gatherer { return n.registry }
