@@ -110,7 +110,7 @@ func (n *Node) Open() (err error) {
 	others.Own = admin.PeerService{Node: n.admin}
 
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.RunStations, n.pulse.RunLeaders, n.watcher.Run, placer.Run, steered.FollowLengths,
-		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
+		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	for range n.SearchWorkers {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Reserve)
 	}
@@ -119,7 +119,7 @@ func (n *Node) Open() (err error) {
 
 // openFront builds the way from the stations to the leaders. What it calls of later parts, it calls only once the node runs.
 func (n *Node) openFront() {
-	n.metrics = metrics.New(func() *api.NodeStatus { return n.admin.Status(&api.StatusRequest{}) })
+	n.metrics = metrics.New(func() *api.NodeStatus { return n.admin.Status(false) })
 	n.mesh = mesh.New(mesh.Config{
 		Process: n.Process,
 		Dial: func(ctx context.Context, peer uint32) (net.Conn, error) {
