@@ -37,7 +37,7 @@ func (c *Client) AwaitRegistration(ctx context.Context, name string) (*api.Consu
 
 // IsRegistered reports whether some shard with a leader knows a consumer.
 func (c *Client) IsRegistered(ctx context.Context, name string) (bool, error) {
-	_, err := call[api.Consumer](ctx, c, api.Feed_GetConsumer_FullMethodName, &api.ConsumerRequest{Name: name, Partial: true})
+	_, err := c.GetConsumerPartly(ctx, name)
 	if status.Code(err) == codes.NotFound {
 		return false, nil
 	}
@@ -52,6 +52,11 @@ func (c *Client) Unregister(ctx context.Context, name string) (*api.Consumer, er
 // GetConsumer returns what a consumer has yet to confirm, and what is in doubt.
 func (c *Client) GetConsumer(ctx context.Context, name string) (*api.Consumer, error) {
 	return call[api.Consumer](ctx, c, api.Feed_GetConsumer_FullMethodName, &api.ConsumerRequest{Name: name})
+}
+
+// GetConsumerPartly is GetConsumer in the shards that have a leader.
+func (c *Client) GetConsumerPartly(ctx context.Context, name string) (*api.Consumer, error) {
+	return call[api.Consumer](ctx, c, api.Feed_GetConsumer_FullMethodName, &api.ConsumerRequest{Name: name, Partial: true})
 }
 
 // ConsumerNames lists the registered consumers. It needs an admin credential.

@@ -107,7 +107,8 @@ type forwardMQTTCmd struct {
 	Application string `default:"reweave" help:"Application id in the topics."`
 	tlsFlags
 
-	AllowUnsubscribed bool `help:"Go on when the broker has no subscriber for a reading, and so drops it."`
+	Rate              uint32 `placeholder:"N" help:"The most readings to publish a second. Default: 2,000, plus 1.25 times the rate of live traffic; 2,000 for a replay."`
+	AllowUnsubscribed bool   `help:"Go on when the broker has no subscriber for a reading, and so drops it."`
 }
 
 func (c *forwardMQTTCmd) Run(ctx context.Context) error {
@@ -116,7 +117,7 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 		return err
 	}
 	config := mqtt.Config{URL: c.URL, Password: os.Getenv("REWEAVE_MQTT_PASSWORD"), TLS: secure,
-		Application: c.Application, AllowUnsubscribed: c.AllowUnsubscribed, Log: slog.Default()}
+		Application: c.Application, AllowUnsubscribed: c.AllowUnsubscribed, Pace: forward.NewPace(int(c.Rate)), Log: slog.Default()}
 	broker, err := mqtt.New(config)
 	if err != nil {
 		return err
@@ -125,7 +126,7 @@ func (c *forwardMQTTCmd) Run(ctx context.Context) error {
 		if c.Replay {
 			return forward.Replay(ctx, from, broker)
 		}
-		return (&forward.Subscriber{Source: from, Target: broker}).Run(ctx)
+		return (&forward.Subscriber{Source: from, Target: broker, Pace: config.Pace}).Run(ctx)
 	})
 }
 

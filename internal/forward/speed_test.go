@@ -11,12 +11,12 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
-// keepUp offers Fernmoor's 30,000 readings a second, and measures how far the
-// target falls behind. It then stops the forwarder for a while, and measures how
-// fast it clears the backlog. Run it with -benchtime 1x.
-func keepUp(b *testing.B, c *cluster, forwarder *localcluster.Process, target string, taken func() int) {
-	const rate, seconds = 30_000, 20
-	stop := c.load(1_000_000, rate)
+const seconds = 20
+
+// followLive offers Fernmoor's 30,000 readings a second, and measures how far the target falls behind.
+func followLive(b *testing.B, c *cluster, forwarder *localcluster.Process, taken func() int) (stop func() int) {
+	const rate = 30_000
+	stop = c.load(1_000_000, rate)
 	began, cpu, worst := time.Now(), forwarder.Usage().CPU, 0
 	for time.Since(began) < seconds*time.Second {
 		time.Sleep(250 * time.Millisecond)
@@ -26,11 +26,18 @@ func keepUp(b *testing.B, c *cluster, forwarder *localcluster.Process, target st
 	b.ReportMetric(float64(taken())/time.Since(began).Seconds(), "live-readings/s")
 	b.ReportMetric(float64(worst)*1000/rate, "worst-lag-ms")
 	b.ReportMetric((forwarder.Usage().CPU-cpu).Seconds()/time.Since(began).Seconds(), "cores")
+	b.ReportMetric(float64(int(c.acked.Load())-taken())*1000/rate, "last-lag-ms")
+	return stop
+}
 
+// keepUp follows live traffic. It then stops the forwarder for a while, and measures how
+// fast it clears the backlog. Run it with -benchtime 1x.
+func keepUp(b *testing.B, c *cluster, forwarder *localcluster.Process, target string, taken func() int) {
+	stop := followLive(b, c, forwarder, taken)
 	check(forwarder.Stop(b.Context()))
 	time.Sleep(seconds * time.Second)
 	sent, before := stop(), taken()
-	began = time.Now()
+	began := time.Now()
 	check(forwarder.Start())
 	await.Until(b, "the backlog to clear", func() bool { return c.unconfirmed(target) == 0 })
 	b.ReportMetric(float64(taken()-before)/time.Since(began).Seconds(), "backlog-readings/s")
@@ -47,10 +54,17 @@ func BenchmarkPostgres(b *testing.B) {
 	keepUp(b, c, c.forward("postgres", db.url), "postgres", db.stored)
 }
 
+// BenchmarkMQTTLive has the default pace, which must keep up.
+func BenchmarkMQTTLive(b *testing.B) {
+	c, broker := startCluster(b), startMosquitto(b, "max_queued_messages 0")
+	received := broker.subscribe(b)
+	followLive(b, c, c.forward("mqtt", broker.url()), func() int { return len(received()) })()
+}
+
 func BenchmarkMQTT(b *testing.B) {
 	c, broker := startCluster(b), startMosquitto(b, "max_queued_messages 0")
 	received := broker.subscribe(b)
-	keepUp(b, c, c.forward("mqtt", broker.url()), "mqtt", func() int { return len(received()) })
+	keepUp(b, c, c.forward("mqtt", broker.url(), "--rate", "1000000"), "mqtt", func() int { return len(received()) })
 	b.ReportMetric(float64(broker.Usage().CPU.Microseconds())/float64(len(received())), "broker-us/reading")
 }
 

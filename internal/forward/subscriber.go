@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,6 +21,8 @@ const (
 	// A stopping forwarder finishes the readings in hand, unless it gets nowhere
 	// for stopGrace.
 	stopGrace = 5 * time.Second
+	// One that keeps to a Pace goes on for only pacedGrace, and gives back the rest.
+	pacedGrace = 2 * time.Second
 	// pollEvery is how often the fates of items in a connection's care are looked at.
 	pollEvery = 20 * time.Millisecond
 )
@@ -58,10 +61,13 @@ func (s Source) CheckNew(ctx context.Context, reach func() error) error {
 type Subscriber struct {
 	Source
 	Target Target
+	Pace   *Pace // the target's, if it keeps to one
 	// Behind, if set, is told how many readings of a shard follow those that the
 	// target has been given.
 	Behind func(shard uint32, readings uint64)
 
+	overdue   atomic.Bool        // pacedGrace has passed since the stop
+	abandon   context.CancelFunc // ends the work on the readings in hand
 	conn      Conn
 	retrier   *Retrier
 	settler   *settler
@@ -91,9 +97,12 @@ func (s *Subscriber) Run(ctx context.Context) error {
 		}
 		abandon()
 	})()
+	s.abandon = abandon
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(pacedGrace, func() { s.overdue.Store(true) }) })()
 	s.settler = &settler{Source: s.Source}
-	var settling sync.WaitGroup
-	settling.Go(func() { s.settler.run(work) })
+	var background sync.WaitGroup
+	background.Go(func() { s.settler.run(work) })
+	background.Go(func() { s.Pace.follow(work, s.Source) })
 	for first := true; err == nil && ctx.Err() == nil && s.connect(ctx); first = false {
 		if first {
 			s.Log.Info("forwarding", "consumer", s.Name)
@@ -102,7 +111,7 @@ func (s *Subscriber) Run(ctx context.Context) error {
 	}
 	s.disconnect()
 	abandon()
-	settling.Wait()
+	background.Wait()
 	for _, items := range s.unlisted { // which the subscription has listed as it ended, if it could
 		s.settler.add(items)
 	}
@@ -192,16 +201,23 @@ func (s *Subscriber) forward(ctx context.Context, book *tracker, group []*api.Re
 		unsent = append(unsent, book.add(b, time.Now())...)
 	}
 	for len(unsent) > 0 && ctx.Err() == nil && s.connect(ctx) {
-		err := s.conn.Send(ctx, unsent)
-		if err == nil {
+		if s.Pace != nil && s.overdue.Load() {
+			s.abandon() // between two sends, where none is in flight
 			break
+		}
+		due := s.Pace.portion(unsent)
+		err := s.conn.Send(ctx, due)
+		if err == nil {
+			unsent = unsent[len(due):]
+			book.confirmDelivered()
+			continue
 		}
 		failed()
 		book.confirmDelivered()
 		s.fail(ctx, err)
 		unsent = slices.DeleteFunc(unsent, func(p *Item) bool { return p.Fate() != Unsent })
 	}
-	book.confirmDelivered()
+	book.confirmDelivered() // of empty batches
 	for _, b := range group {
 		if s.Behind != nil {
 			s.Behind(b.Shard, b.EndOffset-min(b.EndOffset, b.NextOffset))

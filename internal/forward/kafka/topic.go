@@ -18,7 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
@@ -104,28 +103,6 @@ func (t *Topic) Open(ctx context.Context, from forward.Source, initial client.Cu
 
 // Close leaves any open transaction for the next connection to abort.
 func (c *connection) Close(context.Context) { c.producer.Close() }
-
-// makeTopics makes those that are missing. A stock broker's default is one replica,
-// whose loss would take readings that the cluster has been told it may delete.
-func (c *connection) makeTopics(ctx context.Context) error {
-	const brokersDefault, mostReplicas = -1, 3
-	admin := kadm.NewClient(c.producer)
-	cluster, err := admin.Metadata(ctx, c.readings, c.cursors)
-	present, replicas := cluster.Topics, int16(min(len(cluster.Brokers), mostReplicas))
-	settings := map[string]*string{"min.insync.replicas": new(fmt.Sprint(max(replicas-1, 1)))}
-	if len(present[c.cursors].Partitions) > 1 {
-		return fmt.Errorf("%w: %s must have one partition", forward.ErrWrongStore, c.cursors)
-	}
-	if err == nil && !present.Has(c.readings) {
-		_, err = admin.CreateTopic(ctx, brokersDefault, replicas, settings, c.readings)
-	}
-	if err == nil && !present.Has(c.cursors) {
-		// Small segments let the broker compact soon, which keeps a start quick.
-		settings["cleanup.policy"], settings["segment.bytes"] = new("compact"), new("4194304")
-		_, err = admin.CreateTopic(ctx, 1, replicas, settings, c.cursors)
-	}
-	return err
-}
 
 // transact writes records, all or none.
 func (c *connection) transact(ctx context.Context, records ...*kgo.Record) error {

@@ -42,6 +42,7 @@ type Config struct {
 	// AllowUnsubscribed counts a message as delivered even if the broker says
 	// that nobody subscribes to it. Otherwise the reading waits for someone.
 	AllowUnsubscribed bool
+	Pace              *forward.Pace // may be nil
 	Log               *slog.Logger
 }
 

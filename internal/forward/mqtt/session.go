@@ -150,7 +150,11 @@ func (s *session) publish(ctx context.Context, config *Config, items []*forward.
 	for len(items)+len(inFlight) > 0 {
 		// Answers that have come are taken first, so that one write refills the window.
 		if len(s.acks) == 0 && len(items) > 0 && len(inFlight) < s.window {
-			for out.Reset(); len(items) > 0 && len(inFlight) < s.window; items = items[1:] {
+			due, err := config.Pace.Take(ctx, min(len(items), s.window-len(inFlight)))
+			if err != nil {
+				return err
+			}
+			for out.Reset(); due > 0; items, due = items[1:], due-1 {
 				s.lastID = s.lastID%0xffff + 1
 				topic, payload := message(config.Application, items[0].Reading, items[0].Replay)
 				size, err := (&packets.Publish{QoS: 1, PacketID: s.lastID, Topic: topic, Payload: payload}).WriteTo(&out)

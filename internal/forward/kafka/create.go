@@ -1,0 +1,60 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+
+	"fernmoor.example/reweave/internal/forward"
+)
+
+// segmentSizes are tried in turn for the cursors' topic, and then the broker's default. Small
+// segments let the broker compact soon, which keeps a start quick. But a managed broker may set
+// a least size, as Confluent Cloud does at 50 MiB, or refuse the setting.
+var segmentSizes = []int{4 << 20, 64 << 20}
+
+// makeTopics makes those that are missing. A stock broker's default is one replica,
+// whose loss would take readings that the cluster has been told it may delete.
+func (c *connection) makeTopics(ctx context.Context) error {
+	const brokersDefault, mostReplicas = -1, 3
+	admin := kadm.NewClient(c.producer)
+	cluster, err := admin.Metadata(ctx, c.readings, c.cursors)
+	if err != nil {
+		return err
+	}
+	if len(cluster.Topics[c.cursors].Partitions) > 1 {
+		return fmt.Errorf("%w: %s must have one partition", forward.ErrWrongStore, c.cursors)
+	}
+	replicas := int16(min(len(cluster.Brokers), mostReplicas))
+	settings := map[string]*string{"min.insync.replicas": new(fmt.Sprint(max(replicas-1, 1)))}
+	create := func(topic string, partitions int32) error {
+		if cluster.Topics.Has(topic) {
+			return nil
+		}
+		response, err := admin.CreateTopic(ctx, partitions, replicas, settings, topic)
+		refusal, refused := errors.AsType[*kerr.Error](err)
+		switch {
+		case err == nil || errors.Is(err, kerr.TopicAlreadyExists):
+			return nil
+		case refused:
+			return fmt.Errorf("the broker refuses to make the topic %s: %s: %s", topic, refusal.Message, cmp.Or(response.ErrMessage, refusal.Description))
+		}
+		return fmt.Errorf("making the topic %s: %w", topic, err)
+	}
+	if err := create(c.readings, brokersDefault); err != nil {
+		return err
+	}
+	settings["cleanup.policy"] = new("compact")
+	for _, size := range segmentSizes {
+		settings["segment.bytes"] = new(fmt.Sprint(size))
+		if create(c.cursors, 1) == nil {
+			return nil
+		}
+	}
+	delete(settings, "segment.bytes")
+	return create(c.cursors, 1)
+}

@@ -1,0 +1,67 @@
+package kafka
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kmsg"
+
+	"fernmoor.example/reweave/internal/forward"
+)
+
+func TestOnlyASettingThatMattersStopsAStart(t *testing.T) {
+	for _, c := range []struct {
+		setting string
+		least   int    // any lower value is refused, and so is one that is no number
+		want    string // the cursor topic's settings, or the error
+	}{
+		{"segment.bytes", 0, "cleanup.policy=compact segment.bytes=4194304"},
+		{"segment.bytes", 50 << 20, "cleanup.policy=compact segment.bytes=67108864"},
+		{"segment.bytes", 1 << 40, "cleanup.policy=compact"},
+		{"cleanup.policy", 1, "the topic meters.cursors: POLICY_VIOLATION: no such cleanup.policy"},
+		{"min.insync.replicas", 3, "the topic meters: POLICY_VIOLATION: no such min.insync.replicas"},
+	} {
+		broker := kfake.MustCluster()
+		defer broker.Close()
+		broker.ControlKey(int16(kmsg.CreateTopics), func(r kmsg.Request) (kmsg.Response, error, bool) {
+			broker.KeepControl()
+			topic, refusal := r.(*kmsg.CreateTopicsRequest).Topics[0], r.ResponseKind().(*kmsg.CreateTopicsResponse)
+			for _, setting := range topic.Configs {
+				if n, _ := strconv.Atoi(*setting.Value); setting.Name == c.setting && n < c.least {
+					refusal.Topics = []kmsg.CreateTopicsResponseTopic{{Topic: topic.Topic, ErrorCode: kerr.PolicyViolation.Code, ErrorMessage: new("no such " + c.setting)}}
+					return refusal, nil, true
+				}
+			}
+			return nil, nil, false
+		})
+		topic, _ := New(Config{Brokers: broker.ListenAddrs(), Topic: "meters"})
+		conn, _, err := topic.Open(t.Context(), forward.Source{}, nil)
+		got := fmt.Sprint(err)
+		if err == nil {
+			defer conn.Close(t.Context())
+			got = ownSettings(t, conn.(*connection))
+		}
+		if !strings.HasSuffix(got, c.want) {
+			t.Errorf("with a least %s of %d: %s", c.setting, c.least, got)
+		}
+	}
+}
+
+func ownSettings(t *testing.T, c *connection) string {
+	topics, err := kadm.NewClient(c.producer).DescribeTopicConfigs(t.Context(), c.cursors)
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := map[string]string{}
+	for _, setting := range topics[0].Configs {
+		if setting.Source == kmsg.ConfigSourceDynamicTopicConfig {
+			own[setting.Key] = " " + setting.Key + "=" + setting.MaybeValue()
+		}
+	}
+	return own["cleanup.policy"] + own["segment.bytes"]
+}
