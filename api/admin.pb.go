@@ -108,9 +108,13 @@ type Meter struct {
 	// The network server has offered this session in a join, and has yet to see it
 	// used. It is accepted beside the current one, and replaces only an earlier
 	// pending one. Putting it again without this makes it current.
-	Pending       bool `protobuf:"varint,14,opt,name=pending,proto3" json:"pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pending bool `protobuf:"varint,14,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Refuse it if exactly one of its two keys differs from the current session's, as
+	// while an operator changes them in turn. If that is the AppSKey, the session is also
+	// suspended, until it is put again or replaced. Put it without this to confirm the change.
+	KeysChangeTogether bool `protobuf:"varint,15,opt,name=keys_change_together,json=keysChangeTogether,proto3" json:"keys_change_together,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -237,6 +241,13 @@ func (x *Meter) GetCounterUnknown() bool {
 func (x *Meter) GetPending() bool {
 	if x != nil {
 		return x.Pending
+	}
+	return false
+}
+
+func (x *Meter) GetKeysChangeTogether() bool {
+	if x != nil {
+		return x.KeysChangeTogether
 	}
 	return false
 }
@@ -456,7 +467,9 @@ type PutMetersResponse struct {
 	Pending uint32 `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Meters that were refused. A call with any fails as ALREADY_EXISTS, after
 	// storing the rest, and has its response in the status's details.
-	Conflicts     []*KeyConflict `protobuf:"bytes,15,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Conflicts []*KeyConflict `protobuf:"bytes,15,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// Meters that were refused under keys_change_together. They do not fail the call.
+	MixedKeys     []*MixedKeys `protobuf:"bytes,16,rep,name=mixed_keys,json=mixedKeys,proto3" json:"mixed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +546,67 @@ func (x *PutMetersResponse) GetConflicts() []*KeyConflict {
 	return nil
 }
 
+func (x *PutMetersResponse) GetMixedKeys() []*MixedKeys {
+	if x != nil {
+		return x.MixedKeys
+	}
+	return nil
+}
+
+// MixedKeys is a meter that was given with one new key and one old one.
+type MixedKeys struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DevEui uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	// If false, the network key is the new one.
+	NewAppSKey    bool `protobuf:"varint,2,opt,name=new_app_s_key,json=newAppSKey,proto3" json:"new_app_s_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MixedKeys) Reset() {
+	*x = MixedKeys{}
+	mi := &file_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MixedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MixedKeys) ProtoMessage() {}
+
+func (x *MixedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MixedKeys.ProtoReflect.Descriptor instead.
+func (*MixedKeys) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MixedKeys) GetDevEui() uint64 {
+	if x != nil {
+		return x.DevEui
+	}
+	return 0
+}
+
+func (x *MixedKeys) GetNewAppSKey() bool {
+	if x != nil {
+		return x.NewAppSKey
+	}
+	return false
+}
+
 // KeyConflict is a meter with the address and network key of another.
 type KeyConflict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -545,7 +619,7 @@ type KeyConflict struct {
 
 func (x *KeyConflict) Reset() {
 	*x = KeyConflict{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +631,7 @@ func (x *KeyConflict) String() string {
 func (*KeyConflict) ProtoMessage() {}
 
 func (x *KeyConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +644,7 @@ func (x *KeyConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyConflict.ProtoReflect.Descriptor instead.
 func (*KeyConflict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyConflict) GetDevEui() uint64 {
@@ -604,7 +678,7 @@ type RemoveMetersRequest struct {
 
 func (x *RemoveMetersRequest) Reset() {
 	*x = RemoveMetersRequest{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +690,7 @@ func (x *RemoveMetersRequest) String() string {
 func (*RemoveMetersRequest) ProtoMessage() {}
 
 func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +703,7 @@ func (x *RemoveMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveMetersRequest) GetDevEuis() []uint64 {
@@ -655,7 +729,7 @@ type RemoveMetersResponse struct {
 
 func (x *RemoveMetersResponse) Reset() {
 	*x = RemoveMetersResponse{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +741,7 @@ func (x *RemoveMetersResponse) String() string {
 func (*RemoveMetersResponse) ProtoMessage() {}
 
 func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +754,7 @@ func (x *RemoveMetersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMetersResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMetersResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveMetersResponse) GetRemoved() uint32 {
@@ -699,7 +773,7 @@ type GetMeterRequest struct {
 
 func (x *GetMeterRequest) Reset() {
 	*x = GetMeterRequest{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +785,7 @@ func (x *GetMeterRequest) String() string {
 func (*GetMeterRequest) ProtoMessage() {}
 
 func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +798,7 @@ func (x *GetMeterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMeterRequest.ProtoReflect.Descriptor instead.
 func (*GetMeterRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetMeterRequest) GetDevEui() uint64 {
@@ -745,7 +819,7 @@ type MeterInfo struct {
 
 func (x *MeterInfo) Reset() {
 	*x = MeterInfo{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +831,7 @@ func (x *MeterInfo) String() string {
 func (*MeterInfo) ProtoMessage() {}
 
 func (x *MeterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +844,7 @@ func (x *MeterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterInfo.ProtoReflect.Descriptor instead.
 func (*MeterInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MeterInfo) GetDevEui() uint64 {
@@ -804,6 +878,10 @@ type SessionInfo struct {
 	Type         string          `protobuf:"bytes,11,opt,name=type,proto3" json:"type,omitempty"`
 	ReadingBytes uint32          `protobuf:"varint,12,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
 	OtherFormats []*UplinkFormat `protobuf:"bytes,13,rep,name=other_formats,json=otherFormats,proto3" json:"other_formats,omitempty"`
+	// As in a Reading. Empty once the session has ended, and in ListMeters.
+	AppSKeyFingerprint []byte `protobuf:"bytes,14,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
+	// Its frames are kept and not delivered; see Meter.keys_change_together.
+	Suspended bool `protobuf:"varint,15,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// The profile of its latest readings, which shows whether new firmware has reached
 	// it. Unspecified until the session's first reading at format level 3.
 	Sends         Profile `protobuf:"varint,20,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
@@ -813,7 +891,7 @@ type SessionInfo struct {
 
 func (x *SessionInfo) Reset() {
 	*x = SessionInfo{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +903,7 @@ func (x *SessionInfo) String() string {
 func (*SessionInfo) ProtoMessage() {}
 
 func (x *SessionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +916,7 @@ func (x *SessionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionInfo.ProtoReflect.Descriptor instead.
 func (*SessionInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SessionInfo) GetSession() uint64 {
@@ -932,6 +1010,20 @@ func (x *SessionInfo) GetOtherFormats() []*UplinkFormat {
 	return nil
 }
 
+func (x *SessionInfo) GetAppSKeyFingerprint() []byte {
+	if x != nil {
+		return x.AppSKeyFingerprint
+	}
+	return nil
+}
+
+func (x *SessionInfo) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
 func (x *SessionInfo) GetSends() Profile {
 	if x != nil {
 		return x.Sends
@@ -951,7 +1043,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1055,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1068,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainRequest) GetDevEui() uint64 {
@@ -1016,7 +1108,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1120,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1133,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Explanation) GetMeter() *MeterInfo {
@@ -1082,7 +1174,7 @@ type MeterHistoryRequest struct {
 
 func (x *MeterHistoryRequest) Reset() {
 	*x = MeterHistoryRequest{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1186,7 @@ func (x *MeterHistoryRequest) String() string {
 func (*MeterHistoryRequest) ProtoMessage() {}
 
 func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1199,7 @@ func (x *MeterHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistoryRequest.ProtoReflect.Descriptor instead.
 func (*MeterHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MeterHistoryRequest) GetDevEui() uint64 {
@@ -1142,7 +1234,7 @@ type MeterHistory struct {
 
 func (x *MeterHistory) Reset() {
 	*x = MeterHistory{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1246,7 @@ func (x *MeterHistory) String() string {
 func (*MeterHistory) ProtoMessage() {}
 
 func (x *MeterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1259,7 @@ func (x *MeterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterHistory.ProtoReflect.Descriptor instead.
 func (*MeterHistory) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MeterHistory) GetMeter() *MeterInfo {
@@ -1229,7 +1321,7 @@ type ListMetersRequest struct {
 
 func (x *ListMetersRequest) Reset() {
 	*x = ListMetersRequest{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1333,7 @@ func (x *ListMetersRequest) String() string {
 func (*ListMetersRequest) ProtoMessage() {}
 
 func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1346,7 @@ func (x *ListMetersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMetersRequest.ProtoReflect.Descriptor instead.
 func (*ListMetersRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListMetersRequest) GetShard() uint32 {
@@ -1304,7 +1396,7 @@ type MeterPage struct {
 
 func (x *MeterPage) Reset() {
 	*x = MeterPage{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1408,7 @@ func (x *MeterPage) String() string {
 func (*MeterPage) ProtoMessage() {}
 
 func (x *MeterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1421,7 @@ func (x *MeterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterPage.ProtoReflect.Descriptor instead.
 func (*MeterPage) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MeterPage) GetSessions() []*ListedSession {
@@ -1366,7 +1458,7 @@ type ListedSession struct {
 
 func (x *ListedSession) Reset() {
 	*x = ListedSession{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1470,7 @@ func (x *ListedSession) String() string {
 func (*ListedSession) ProtoMessage() {}
 
 func (x *ListedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1483,7 @@ func (x *ListedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedSession.ProtoReflect.Descriptor instead.
 func (*ListedSession) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListedSession) GetInfo() *SessionInfo {
@@ -1427,7 +1519,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1531,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1544,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusRequest) GetDetail() bool {
@@ -1480,7 +1572,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1584,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1597,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterStatus) GetTopology() *Topology {
@@ -1570,7 +1662,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1674,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1687,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1804,7 +1896,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1908,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1921,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Credentials) GetOwnStep() uint32 {
@@ -1869,7 +1961,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1973,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1986,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Holder) GetIdentity() string {
@@ -1963,7 +2055,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2067,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2080,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetGroup() uint32 {
@@ -2114,7 +2206,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2218,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2231,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Trend) GetSeconds() float64 {
@@ -2230,7 +2322,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2334,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2347,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardTotals) GetSessions() uint64 {
@@ -2431,7 +2523,7 @@ type ConsumerLag struct {
 
 func (x *ConsumerLag) Reset() {
 	*x = ConsumerLag{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2535,7 @@ func (x *ConsumerLag) String() string {
 func (*ConsumerLag) ProtoMessage() {}
 
 func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2548,7 @@ func (x *ConsumerLag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerLag.ProtoReflect.Descriptor instead.
 func (*ConsumerLag) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConsumerLag) GetName() string {
@@ -2499,7 +2591,7 @@ type StationStatus struct {
 
 func (x *StationStatus) Reset() {
 	*x = StationStatus{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2603,7 @@ func (x *StationStatus) String() string {
 func (*StationStatus) ProtoMessage() {}
 
 func (x *StationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2616,7 @@ func (x *StationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StationStatus.ProtoReflect.Descriptor instead.
 func (*StationStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StationStatus) GetStation() uint64 {
@@ -2591,7 +2683,7 @@ type MeterTrouble struct {
 
 func (x *MeterTrouble) Reset() {
 	*x = MeterTrouble{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2695,7 @@ func (x *MeterTrouble) String() string {
 func (*MeterTrouble) ProtoMessage() {}
 
 func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2708,7 @@ func (x *MeterTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterTrouble.ProtoReflect.Descriptor instead.
 func (*MeterTrouble) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MeterTrouble) GetDevEui() uint64 {
@@ -2671,7 +2763,7 @@ type TopologyChange struct {
 
 func (x *TopologyChange) Reset() {
 	*x = TopologyChange{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2775,7 @@ func (x *TopologyChange) String() string {
 func (*TopologyChange) ProtoMessage() {}
 
 func (x *TopologyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2788,7 @@ func (x *TopologyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyChange.ProtoReflect.Descriptor instead.
 func (*TopologyChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TopologyChange) GetChange() isTopologyChange_Change {
@@ -2814,7 +2906,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2918,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2931,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -2865,7 +2957,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2969,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2982,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -2908,7 +3000,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3012,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3025,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type AcceptLossRequest struct {
@@ -2945,7 +3037,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3049,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3062,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -2990,7 +3082,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3094,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3107,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -3031,7 +3123,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
-	"feed.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xce\x03\n" +
+	"feed.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x80\x04\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -3047,7 +3139,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rreading_bytes\x18\v \x01(\rR\freadingBytes\x12=\n" +
 	"\rother_formats\x18\f \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x12'\n" +
 	"\x0fcounter_unknown\x18\r \x01(\bR\x0ecounterUnknown\x12\x18\n" +
-	"\apending\x18\x0e \x01(\bR\apendingB\a\n" +
+	"\apending\x18\x0e \x01(\bR\apending\x120\n" +
+	"\x14keys_change_together\x18\x0f \x01(\bR\x12keysChangeTogetherB\a\n" +
 	"\x05_type\"y\n" +
 	"\fUplinkFormat\x12#\n" +
 	"\rreading_bytes\x18\x01 \x01(\rR\freadingBytes\x12\x14\n" +
@@ -3059,7 +3152,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xca\x01\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\x80\x02\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -3068,7 +3161,13 @@ const file_admin_proto_rawDesc = "" +
 	"superseded\x18\x04 \x01(\rR\n" +
 	"superseded\x12\x18\n" +
 	"\apending\x18\x05 \x01(\rR\apending\x125\n" +
-	"\tconflicts\x18\x0f \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\"e\n" +
+	"\tconflicts\x18\x0f \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x124\n" +
+	"\n" +
+	"mixed_keys\x18\x10 \x03(\v2\x15.reweave.v1.MixedKeysR\tmixedKeys\"G\n" +
+	"\tMixedKeys\x12\x17\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
+	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +
+	"newAppSKey\"e\n" +
 	"\vKeyConflict\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\"\n" +
@@ -3082,7 +3181,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xe2\x03\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xb3\x04\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -3097,7 +3196,9 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\bR\x03adr\x12\x12\n" +
 	"\x04type\x18\v \x01(\tR\x04type\x12#\n" +
 	"\rreading_bytes\x18\f \x01(\rR\freadingBytes\x12=\n" +
-	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x12)\n" +
+	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x121\n" +
+	"\x15app_s_key_fingerprint\x18\x0e \x01(\fR\x12appSKeyFingerprint\x12\x1c\n" +
+	"\tsuspended\x18\x0f \x01(\bR\tsuspended\x12)\n" +
 	"\x05sends\x18\x14 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sends\"W\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
@@ -3305,7 +3406,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),            // 0: reweave.v1.SessionState
 	(*Meter)(nil),                // 1: reweave.v1.Meter
@@ -3314,115 +3415,117 @@ var file_admin_proto_goTypes = []any{
 	(*Ticket)(nil),               // 4: reweave.v1.Ticket
 	(*PutMetersRequest)(nil),     // 5: reweave.v1.PutMetersRequest
 	(*PutMetersResponse)(nil),    // 6: reweave.v1.PutMetersResponse
-	(*KeyConflict)(nil),          // 7: reweave.v1.KeyConflict
-	(*RemoveMetersRequest)(nil),  // 8: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil), // 9: reweave.v1.RemoveMetersResponse
-	(*GetMeterRequest)(nil),      // 10: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),            // 11: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),          // 12: reweave.v1.SessionInfo
-	(*ExplainRequest)(nil),       // 13: reweave.v1.ExplainRequest
-	(*Explanation)(nil),          // 14: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),  // 15: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),         // 16: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),    // 17: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),            // 18: reweave.v1.MeterPage
-	(*ListedSession)(nil),        // 19: reweave.v1.ListedSession
-	(*StatusRequest)(nil),        // 20: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),        // 21: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),           // 22: reweave.v1.NodeStatus
-	(*Credentials)(nil),          // 23: reweave.v1.Credentials
-	(*Holder)(nil),               // 24: reweave.v1.Holder
-	(*ReplicaStatus)(nil),        // 25: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                // 26: reweave.v1.Trend
-	(*ShardTotals)(nil),          // 27: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 28: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 29: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 30: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 31: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 32: reweave.v1.Replacement
-	(*VouchRequest)(nil),         // 33: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),        // 34: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),    // 35: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 36: reweave.v1.AcceptLossResponse
-	nil,                          // 37: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                 // 38: reweave.v1.Profile
-	(*Reading)(nil),              // 39: reweave.v1.Reading
-	(*Verdict)(nil),              // 40: reweave.v1.Verdict
-	(*Topology)(nil),             // 41: reweave.v1.Topology
-	(*Position)(nil),             // 42: reweave.v1.Position
-	(*Node)(nil),                 // 43: reweave.v1.Node
-	(*Revocation)(nil),           // 44: reweave.v1.Revocation
-	(*AccountsRequest)(nil),      // 45: reweave.v1.AccountsRequest
-	(*Accounts)(nil),             // 46: reweave.v1.Accounts
+	(*MixedKeys)(nil),            // 7: reweave.v1.MixedKeys
+	(*KeyConflict)(nil),          // 8: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),  // 9: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil), // 10: reweave.v1.RemoveMetersResponse
+	(*GetMeterRequest)(nil),      // 11: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),            // 12: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),          // 13: reweave.v1.SessionInfo
+	(*ExplainRequest)(nil),       // 14: reweave.v1.ExplainRequest
+	(*Explanation)(nil),          // 15: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),  // 16: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),         // 17: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),    // 18: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),            // 19: reweave.v1.MeterPage
+	(*ListedSession)(nil),        // 20: reweave.v1.ListedSession
+	(*StatusRequest)(nil),        // 21: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),        // 22: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),           // 23: reweave.v1.NodeStatus
+	(*Credentials)(nil),          // 24: reweave.v1.Credentials
+	(*Holder)(nil),               // 25: reweave.v1.Holder
+	(*ReplicaStatus)(nil),        // 26: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                // 27: reweave.v1.Trend
+	(*ShardTotals)(nil),          // 28: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),          // 29: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),        // 30: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),         // 31: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),       // 32: reweave.v1.TopologyChange
+	(*Replacement)(nil),          // 33: reweave.v1.Replacement
+	(*VouchRequest)(nil),         // 34: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),        // 35: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),    // 36: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),   // 37: reweave.v1.AcceptLossResponse
+	nil,                          // 38: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                 // 39: reweave.v1.Profile
+	(*Reading)(nil),              // 40: reweave.v1.Reading
+	(*Verdict)(nil),              // 41: reweave.v1.Verdict
+	(*Topology)(nil),             // 42: reweave.v1.Topology
+	(*Position)(nil),             // 43: reweave.v1.Position
+	(*Node)(nil),                 // 44: reweave.v1.Node
+	(*Revocation)(nil),           // 45: reweave.v1.Revocation
+	(*AccountsRequest)(nil),      // 46: reweave.v1.AccountsRequest
+	(*Accounts)(nil),             // 47: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	38, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	39, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
-	7,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
-	12, // 4: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	38, // 5: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
-	0,  // 6: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
-	2,  // 7: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	38, // 8: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
-	11, // 9: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	39, // 10: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	40, // 11: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	11, // 12: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	39, // 13: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	40, // 14: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	30, // 15: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	19, // 16: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	12, // 17: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	30, // 18: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	41, // 19: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	22, // 20: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	25, // 21: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	29, // 22: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	30, // 23: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	39, // 24: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	23, // 25: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	24, // 26: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	27, // 27: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	28, // 28: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	26, // 29: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	37, // 30: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	7,  // 31: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	42, // 32: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	38, // 33: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	43, // 34: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	32, // 35: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	44, // 36: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	43, // 37: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 38: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 39: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	8,  // 40: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	10, // 41: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	13, // 42: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	15, // 43: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	17, // 44: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	45, // 45: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	20, // 46: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	31, // 47: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	35, // 48: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	33, // 49: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 50: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 51: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	9,  // 52: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	11, // 53: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	14, // 54: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	16, // 55: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	18, // 56: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	46, // 57: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	21, // 58: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	41, // 59: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	36, // 60: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	34, // 61: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	50, // [50:62] is the sub-list for method output_type
-	38, // [38:50] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
+	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
+	13, // 5: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
+	39, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	0,  // 7: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
+	2,  // 8: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
+	39, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	12, // 10: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
+	40, // 11: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	41, // 12: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	12, // 13: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	40, // 14: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	41, // 15: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	31, // 16: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	20, // 17: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	13, // 18: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	31, // 19: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	42, // 20: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	23, // 21: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	26, // 22: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	30, // 23: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	31, // 24: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	40, // 25: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	24, // 26: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	25, // 27: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	28, // 28: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	29, // 29: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	27, // 30: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	38, // 31: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 32: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	43, // 33: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	39, // 34: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	44, // 35: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	33, // 36: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	45, // 37: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	44, // 38: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 39: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 40: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 41: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 42: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	14, // 43: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	16, // 44: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	18, // 45: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	46, // 46: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	21, // 47: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	32, // 48: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	36, // 49: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	34, // 50: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 51: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 52: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 53: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 54: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	15, // 55: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	17, // 56: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	19, // 57: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	47, // 58: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	22, // 59: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	42, // 60: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	37, // 61: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	35, // 62: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	51, // [51:63] is the sub-list for method output_type
+	39, // [39:51] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3435,7 +3538,7 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
-	file_admin_proto_msgTypes[30].OneofWrappers = []any{
+	file_admin_proto_msgTypes[31].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),
 		(*TopologyChange_Remove)(nil),
@@ -3449,7 +3552,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -162,6 +162,8 @@ const (
 	// A plain frame whose MIC matched, which is too little to deliver it on. It is
 	// kept, as are those of reasons 3, 4, 7 and 8, until a second frame settles it.
 	Reason_REASON_UNCONFIRMED Reason = 11
+	// Intact, but the session at its address is suspended. It is kept too.
+	Reason_REASON_KEY_IN_DOUBT Reason = 12
 )
 
 // Enum value maps for Reason.
@@ -179,6 +181,7 @@ var (
 		9:  "REASON_COUNTER_USED",
 		10: "REASON_SHARED_KEYS",
 		11: "REASON_UNCONFIRMED",
+		12: "REASON_KEY_IN_DOUBT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":     0,
@@ -193,6 +196,7 @@ var (
 		"REASON_COUNTER_USED":    9,
 		"REASON_SHARED_KEYS":     10,
 		"REASON_UNCONFIRMED":     11,
+		"REASON_KEY_IN_DOUBT":    12,
 	}
 )
 
@@ -1691,7 +1695,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_CLEAN\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_RECOVERED\x10\x02\x12\x19\n" +
-	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xaa\x02\n" +
+	"\x15OUTCOME_UNRECOVERABLE\x10\x03*\xc3\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_TOO_DAMAGED\x10\x01\x12\x10\n" +
@@ -1705,7 +1709,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x13REASON_COUNTER_USED\x10\t\x12\x16\n" +
 	"\x12REASON_SHARED_KEYS\x10\n" +
 	"\x12\x16\n" +
-	"\x12REASON_UNCONFIRMED\x10\v2\xe8\x05\n" +
+	"\x12REASON_UNCONFIRMED\x10\v\x12\x17\n" +
+	"\x13REASON_KEY_IN_DOUBT\x10\f2\xe8\x05\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +

@@ -84,6 +84,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			defer mu.Unlock()
 			conflict = cmp.Or(conflict, err)
 			total.Conflicts = append(total.Conflicts, r.Conflicts...)
+			total.MixedKeys = append(total.MixedKeys, r.MixedKeys...)
 			total.Added += r.Added
 			total.Rekeyed += r.Rekeyed
 			total.Known += r.Known

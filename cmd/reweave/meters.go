@@ -181,6 +181,9 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSENDS\tSTATE")
 		for _, s := range info.Sessions {
 			state := strings.ToLower(strings.TrimPrefix(s.State.String(), "SESSION_STATE_"))
+			if s.Suspended {
+				state += ", and suspended: only its AppSKey has changed at the network server"
+			}
 			if s.CounterReset {
 				state += ", and its counter was reset: the meter needs new keys"
 			}

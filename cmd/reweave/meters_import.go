@@ -148,6 +148,9 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 	if more := list.Bad - len(list.Problems); more > 0 {
 		fmt.Fprintf(os.Stderr, "and %d more\n", more)
 	}
+	for _, eui := range list.Restarting {
+		fmt.Fprintf(os.Stderr, "meter %s: %v\n", eui, meterlist.RestartsCounter)
+	}
 	fmt.Printf("Found %s.\n", english.Plural(list.Good, "meter", ""))
 	for _, part := range []struct {
 		count int
@@ -160,11 +163,13 @@ func describe(list *meterlist.List, d meterlist.Defaults) {
 		{list.ByProfile[api.Profile_PROFILE_SPREAD], "spread"},
 		{list.ByProfile[api.Profile_PROFILE_FULL], "full"},
 		{list.Pending, "with a pending session"},
+		{list.Unsupported[meterlist.RestartsCounter], "that may restart their counters, which is not supported"},
 		{list.Repeats, "left out as repeated"},
 		{list.NoSession, "left out for having no session yet"},
 		{list.Unsupported[meterlist.LaterVersion], "left out as LoRaWAN 1.1, which is not supported"},
 		{list.Unsupported[meterlist.ShortCounter], "left out for a 16-bit counter, which is not supported"},
 		{list.Unsupported[meterlist.Multicast], "left out as multicast"},
+		{list.Unsupported[meterlist.Disabled], "left out as disabled; remove any that the cluster already has"},
 		{list.Bad, "left out as bad"},
 	} {
 		if part.count > 0 {

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,10 +34,11 @@ type syncFlags struct {
 	URL          string   `arg:"" help:"https://host[:port] of the server's API, or http:// without TLS."`
 	Applications []string `arg:"" name:"application" help:"Ids of the applications that hold the meters."`
 	ruleFlags
-	Once  bool          `help:"Go round the devices once, and exit."`
-	Rate  int           `default:"1000" help:"Devices a second to ask about in a round."`
-	Every time.Duration `default:"1h" help:"Time from the start of one round to the next."`
-	State string        `type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Default: reweave-sync-ID.json, with an id for these arguments."`
+	Once        bool          `help:"Go round the devices once, and exit."`
+	ConfirmKeys []string      `placeholder:"APPLICATION/DEVICE" help:"Store only these devices, even if just one of their two keys has changed, and exit."`
+	Rate        int           `default:"1000" help:"The most devices a second to ask about in a round."`
+	Every       time.Duration `default:"1h" help:"Time from the start of one round to the next."`
+	State       string        `type:"path" placeholder:"FILE" help:"Where to keep a round's place through a restart. Default: reweave-sync-ID.json, with an id for these arguments."`
 	cli.Probe
 	tlsFlags
 }
@@ -53,7 +55,7 @@ func (f *syncFlags) prepare() (config metersync.Config, apiKey string, err error
 	}
 	config = metersync.Config{Applications: f.Applications, Rate: f.Rate, Every: f.Every, Log: slog.Default()}
 	config.Defaults, err = f.ruled()
-	if err == nil {
+	if err == nil && len(f.ConfirmKeys) == 0 { // which makes no round, and may run beside a sync that does
 		config.Bookmark, err = metersync.OpenBookmark(cmp.Or(f.State, f.defaultState()))
 	}
 	return config, apiKey, err
@@ -77,6 +79,9 @@ func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
 	return f.with(func(admin *client.Client) error {
 		config.Registry = admin
 		syncer := metersync.New(config)
+		if len(f.ConfirmKeys) > 0 {
+			return f.confirmKeys(ctx, syncer)
+		}
 		stop, err := probe.Serve(f.HTTP, syncer)
 		if err != nil {
 			return err
@@ -92,6 +97,18 @@ func (f *syncFlags) run(ctx context.Context, config metersync.Config) error {
 	})
 }
 
+func (f *syncFlags) confirmKeys(ctx context.Context, syncer *metersync.Syncer) error {
+	var devices []metersync.Device
+	for _, name := range f.ConfirmKeys {
+		application, id, _ := strings.Cut(strings.ToLower(name), "/")
+		if id == "" || !slices.Contains(f.Applications, application) {
+			return fmt.Errorf("--confirm-keys needs APPLICATION/DEVICE as the log gives it, with one of this command's applications, and not %q", name)
+		}
+		devices = append(devices, metersync.Device{Application: application, ID: id})
+	}
+	return syncer.ConfirmKeys(ctx, devices)
+}
+
 type syncChirpStackCmd struct {
 	syncFlags
 	MQTT string `name:"mqtt" placeholder:"URL" help:"The broker of ChirpStack's MQTT integration: mqtt://[user@]host[:port], or mqtts://. A password goes in REWEAVE_MQTT_PASSWORD."`
@@ -105,7 +122,8 @@ func (c *syncChirpStackCmd) Run(ctx context.Context) error {
 		}
 		c.Applications[i] = id.String() // as topics spell it
 	}
-	if c.MQTT == "" && !c.Once {
+	follows := !c.Once && len(c.ConfirmKeys) == 0
+	if c.MQTT == "" && follows {
 		return errors.New("joins come by MQTT: give the broker with --mqtt, or add --once")
 	}
 	secure, err := c.secure(c.MQTT)
@@ -116,8 +134,9 @@ func (c *syncChirpStackCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	access := chirpstack.Config{URL: c.URL, APIKey: apiKey, TLS: secure, ClientID: config.Bookmark.ID}
-	if !c.Once {
+	access := chirpstack.Config{URL: c.URL, APIKey: apiKey, TLS: secure}
+	if follows {
+		access.ClientID = config.Bookmark.ID
 		broker := mqtt.Config{URL: c.MQTT, Password: os.Getenv("REWEAVE_MQTT_PASSWORD"), Application: c.Applications[0]}
 		if strings.HasPrefix(c.MQTT, "mqtts:") {
 			broker.TLS = secure

@@ -89,6 +89,7 @@ type Command struct {
 	//	*Command_Forget
 	//	*Command_Put
 	//	*Command_Supersede
+	//	*Command_Suspend
 	//	*Command_End
 	//	*Command_Describe
 	//	*Command_Bury
@@ -209,6 +210,15 @@ func (x *Command) GetSupersede() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Supersede); ok {
 			return x.Supersede
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSuspend() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Suspend); ok {
+			return x.Suspend
 		}
 	}
 	return nil
@@ -408,6 +418,11 @@ type Command_Supersede struct {
 	Supersede *SessionRefs `protobuf:"bytes,5,opt,name=supersede,proto3,oneof"`
 }
 
+type Command_Suspend struct {
+	// Third level only.
+	Suspend *SessionRefs `protobuf:"bytes,80,opt,name=suspend,proto3,oneof"`
+}
+
 type Command_End struct {
 	End *SessionRefs `protobuf:"bytes,6,opt,name=end,proto3,oneof"`
 }
@@ -493,6 +508,8 @@ func (*Command_Forget) isCommand_Op() {}
 func (*Command_Put) isCommand_Op() {}
 
 func (*Command_Supersede) isCommand_Op() {}
+
+func (*Command_Suspend) isCommand_Op() {}
 
 func (*Command_End) isCommand_Op() {}
 
@@ -1564,7 +1581,8 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xe9\t\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xa6\n" +
+	"\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1572,7 +1590,8 @@ const file_command_proto_rawDesc = "" +
 	"\x06unlist\x18\x1e \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06unlist\x129\n" +
 	"\x06forget\x18= \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06forget\x12+\n" +
 	"\x03put\x18\x04 \x01(\v2\x17.reweave.control.v1.PutH\x00R\x03put\x12?\n" +
-	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x123\n" +
+	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x12;\n" +
+	"\asuspend\x18P \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\asuspend\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
 	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x12\x1c\n" +
@@ -1735,38 +1754,39 @@ var file_command_proto_depIdxs = []int32{
 	5,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	6,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
 	5,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	5,  // 7: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	5,  // 8: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	8,  // 9: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	11, // 10: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	12, // 11: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	14, // 12: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	15, // 13: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	13, // 14: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	18, // 15: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	19, // 16: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 17: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	3,  // 18: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	9,  // 19: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	17, // 20: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	4,  // 21: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	20, // 22: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	4,  // 23: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	21, // 24: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 25: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 26: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	22, // 27: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	21, // 28: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	23, // 29: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	24, // 30: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 31: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	4,  // 32: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	7,  // 33: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	5,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	5,  // 8: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	5,  // 9: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	8,  // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	11, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	12, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	14, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	15, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	13, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	18, // 16: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	19, // 17: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 18: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	3,  // 19: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	9,  // 20: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	17, // 21: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	4,  // 22: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	20, // 23: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	4,  // 24: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	21, // 25: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 26: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 27: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	22, // 28: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	21, // 29: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	23, // 30: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	24, // 31: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 32: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	4,  // 33: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	7,  // 34: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1782,6 +1802,7 @@ func file_command_proto_init() {
 		(*Command_Forget)(nil),
 		(*Command_Put)(nil),
 		(*Command_Supersede)(nil),
+		(*Command_Suspend)(nil),
 		(*Command_End)(nil),
 		(*Command_Describe)(nil),
 		(*Command_Bury)(nil),

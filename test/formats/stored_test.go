@@ -83,6 +83,15 @@ func delivered(totals []*api.ShardTotals) (readings int) {
 	return readings
 }
 
+// addFingerprints completes the answer of a release that gave none.
+func addFingerprints(stored, now *api.MeterInfo) {
+	for i, session := range stored.Sessions[:min(len(stored.Sessions), len(now.Sessions))] {
+		if session.AppSKeyFingerprint == nil {
+			session.AppSKeyFingerprint = now.Sessions[i].AppSKeyFingerprint
+		}
+	}
+}
+
 func TestTheStoredClusterOpensWhole(t *testing.T) { inEachVersion(t, theStoredClusterOpensWhole) }
 
 func theStoredClusterOpensWhole(t *testing.T, golden string) {
@@ -95,6 +104,9 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 	for name, got := range answers {
 		want := got.ProtoReflect().New().Interface()
 		s.storedAnswer(name, want)
+		if meter, is := want.(*api.MeterInfo); is {
+			addFingerprints(meter, got.(*api.MeterInfo))
+		}
 		if !proto.Equal(got, want) {
 			t.Errorf("%s has changed:\n got %.2000v\nwant %.2000v", name, got, want)
 		}

@@ -92,7 +92,7 @@ func changedBy(c *control.Command) []uint64 {
 	for _, m := range c.GetPut().GetMeters() {
 		euis = append(euis, m.DevEui)
 	}
-	for _, ref := range cmp.Or(c.GetEnrol(), c.GetUnlist(), c.GetForget(), c.GetSupersede(), c.GetEnd()).GetRefs() {
+	for _, ref := range cmp.Or(c.GetEnrol(), c.GetUnlist(), c.GetForget(), c.GetSupersede(), c.GetSuspend(), c.GetEnd()).GetRefs() {
 		euis = append(euis, ref.DevEui)
 	}
 	return euis

@@ -56,9 +56,13 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	if err := g.check(r.Meters); err != nil {
 		return nil, err
 	}
-	refs := make([]*control.SessionRef, len(r.Meters))
+	meters, mixed, err := g.leaveOutMixed(ctx, r.Meters)
+	if err != nil {
+		return nil, err
+	}
+	refs := make([]*control.SessionRef, len(meters))
 	var lengths []uint32
-	for i, m := range r.Meters {
+	for i, m := range meters {
 		refs[i], lengths = shard.RefOf(m), m.AppendNewLengths(lengths)
 		refs[i].Pending = m.Pending
 	}
@@ -70,9 +74,10 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	var stored storing
 	listed, err := g.enrol(ctx, refs)
 	if err == nil {
-		stored, err = g.store(ctx, r.Meters, listed)
+		stored, err = g.store(ctx, meters, listed)
 	}
 	response := listed.count(stored)
+	response.MixedKeys = mixed
 	if err == nil {
 		err = g.tidy(ctx, listed, stored)
 	}

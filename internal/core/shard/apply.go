@@ -204,7 +204,7 @@ func (s *State) fits(p proof, layout *frame.Layout) bool {
 func (s *State) deliverClean(p proof, layout *frame.Layout, r Report) Finding {
 	f := s.deliver(p, layout, r.Frame(), r, false)
 	f.Frame = nil
-	if s.final() && (f.Reason == api.Reason_REASON_UNKNOWN_METER || f.Reason == api.Reason_REASON_SHARED_KEYS) {
+	if s.final() && (f.Reason == api.Reason_REASON_UNKNOWN_METER || f.Reason == api.Reason_REASON_SHARED_KEYS || f.Reason == api.Reason_REASON_KEY_IN_DOUBT) {
 		addr := layout.Addr(r.Frame())
 		s.appendKept(addr, r)
 		s.kept.retry(dueAddr(addr) | dueChanged) // another session may have its keys by now
@@ -223,6 +223,8 @@ func (s *State) deliver(p proof, layout *frame.Layout, data, reports []byte, reb
 		return Finding{Reason: api.Reason_REASON_UNKNOWN_METER}
 	case m.is(flagTwin) && s.modern():
 		return Finding{Reason: api.Reason_REASON_SHARED_KEYS}
+	case m.suspended():
+		return Finding{Reason: api.Reason_REASON_KEY_IN_DOUBT}
 	}
 	f := Finding{EUI: m.eui(), Session: m.id(), FCnt: p.fcnt, Frame: data}
 	state, keys := s.counter(p.session, p.fcnt), m.keys(p.usual)
@@ -335,6 +337,8 @@ func (s *State) execute(command *control.Command) *control.Result {
 		return s.put(op.Put)
 	case *control.Command_Supersede:
 		return s.supersede(op.Supersede.GetRefs())
+	case *control.Command_Suspend:
+		return s.suspend(op.Suspend.GetRefs())
 	case *control.Command_End:
 		return s.end(op.End.GetRefs())
 	case *control.Command_Describe:

@@ -65,7 +65,7 @@ func (l *Leader) resumeKeeping(now time.Duration) {
 func (h *Held) intact() bool {
 	switch h.reason {
 	case api.Reason_REASON_UNKNOWN_METER, api.Reason_REASON_BAD_TAG, api.Reason_REASON_WRONG_LENGTH,
-		api.Reason_REASON_WRONG_PROFILE, api.Reason_REASON_UNCONFIRMED, api.Reason_REASON_SHARED_KEYS:
+		api.Reason_REASON_WRONG_PROFILE, api.Reason_REASON_UNCONFIRMED, api.Reason_REASON_SHARED_KEYS, api.Reason_REASON_KEY_IN_DOUBT:
 		return true
 	}
 	return false

@@ -20,6 +20,9 @@ func (l *Leader) whyUnverified(u unknown) api.Reason {
 		if m.is(flagTwin) {
 			return api.Reason_REASON_SHARED_KEYS
 		}
+		if m.suspended() {
+			return api.Reason_REASON_KEY_IN_DOUBT
+		}
 		if u.layout.Profile() == frame.Plain {
 			return api.Reason_REASON_BAD_TAG
 		}

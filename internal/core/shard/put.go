@@ -111,6 +111,7 @@ func (s *State) addRow(m *api.Meter, id uint64) row {
 func (s *State) start(r row, m *api.Meter, kind uint16, keepHeader bool) {
 	target := session(s.sessions.edit(r))
 	was := [sessionBytes]byte(target)
+	target.resume()
 	if !keepHeader {
 		target.configure(m)
 	}

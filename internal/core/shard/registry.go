@@ -41,6 +41,9 @@ func (s *State) supersede(refs []*control.SessionRef) *control.Result {
 		if r, ok := s.lookUp(ref); ok && !session(s.sessions.at(r)).is(flagEnded|flagSuperseded) {
 			s.sessions.edit(r)[flagsAt] |= flagSuperseded
 			s.expiries = append(s.expiries, expiry{r, s.clock + Grace})
+			if m := session(s.sessions.edit(r)); m.resume() {
+				s.kept.sessionChanged(m.addr())
+			}
 		}
 	}
 	return &control.Result{}
@@ -103,7 +106,13 @@ func (s *State) describe(refs []*control.SessionRef) *control.Result {
 			}
 			continue
 		}
-		result.Sessions = append(result.Sessions, s.info(s.sessions.at(r)))
+		m := session(s.sessions.at(r))
+		info := s.info(m)
+		if !m.is(flagEnded) {
+			fingerprint := new(m.keys(m.usual()).AppSKey).Fingerprint()
+			info.AppSKeyFingerprint = fingerprint[:]
+		}
+		result.Sessions = append(result.Sessions, info)
 	}
 	return result
 }
@@ -112,7 +121,7 @@ func (s *State) info(m session) *api.SessionInfo {
 	header := m.keys(m.usual()).Usual
 	info := &api.SessionInfo{
 		Session: m.id(), DevAddr: uint32(m.addr()), NextFcnt: m.next(),
-		State: api.SessionState_SESSION_STATE_CURRENT, CounterReset: m.is(flagReset),
+		State: api.SessionState_SESSION_STATE_CURRENT, CounterReset: m.is(flagReset), Suspended: m.suspended(),
 		Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
 	}
 	s.kindOf(m).describe(info)

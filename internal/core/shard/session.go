@@ -68,7 +68,7 @@ func (s session) lastDay() day        { return day(le.Uint16(s[lastDayAt:])) }
 func (s session) nwkSKey() []byte     { return s[40:56] }
 func (s session) is(flag byte) bool   { return s[flagsAt]&flag != 0 }
 
-func (s session) profile() frame.Profile { return frame.Profile(s[profileAt]) }
+func (s session) profile() frame.Profile { return frame.Profile(s[profileAt] &^ suspendedBit) }
 
 func (s session) init(m *api.Meter, id uint64) {
 	le.PutUint32(s, m.DevAddr)
@@ -100,6 +100,7 @@ func (s session) noteCounterUnknown(unknown bool) {
 
 func (s session) end() {
 	clear(s[40:72])
+	s.resume()
 	s[flagsAt] = s[flagsAt]&(flagLastUsed|flagHeardEarlier) | flagEnded
 }
 

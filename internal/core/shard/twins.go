@@ -13,7 +13,7 @@ import (
 // The first level did neither, so its data may hold live twins. They deliver nothing.
 
 // usable reports whether a session may deliver.
-func (s session) usable() bool { return !s.is(flagEnded | flagTwin) }
+func (s session) usable() bool { return !s.is(flagEnded|flagTwin) && !s.suspended() }
 
 // twinsOf returns the rows of a meter's twins.
 func (s *State) twinsOf(eui uint64, addr uint32, nwkSKey []byte) (live, ended []row) {

@@ -63,7 +63,9 @@ var reasons = map[api.Reason]string{
 	api.Reason_REASON_COUNTER_TOO_OLD: "The counter is below those that the session still accepts.",
 	api.Reason_REASON_COUNTER_USED:    "The counter was delivered, too long before this report to tell whether it is a copy of that reading.",
 	api.Reason_REASON_SHARED_KEYS:     "Another meter is registered with the same address and network key. Remove the one whose EUI is wrong.",
-	api.Reason_REASON_COUNTER_RESET:   "The meter began counting again under the same keys. It must rejoin, or be given new keys.",
+	api.Reason_REASON_KEY_IN_DOUBT: "Only the meter's AppSKey has changed at the network server, so the frame is kept. " +
+		"Change its network key there too, or confirm the change with the flag --confirm-keys of sync.",
+	api.Reason_REASON_COUNTER_RESET: "The meter began counting again under the same keys. It must rejoin, or be given new keys.",
 	api.Reason_REASON_WRONG_LENGTH: "The frame was intact, but its reading is not of a length that the meter is registered with. " +
 		"Import it with its reading_bytes, or other_formats.",
 	api.Reason_REASON_WRONG_PROFILE: "The frame was intact, but not of the profile that the meter is registered with. " +

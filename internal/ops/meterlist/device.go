@@ -10,6 +10,8 @@ type Device struct {
 	LastFCnt, NextFCnt string
 	Version            string
 	ShortCounter       bool
+	// Sessions ignores these two.
+	Disabled, RestartsCounter bool
 	// Type outranks the type that Brand and Model make.
 	Type, Brand, Model string
 }

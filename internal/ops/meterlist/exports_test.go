@@ -68,6 +68,22 @@ func TestAPendingSessionFollowsTheCurrentOne(t *testing.T) {
 	}
 }
 
+func TestMetersThatMayRestartTheirCountersAreLoadedAndNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		strings.Replace(stackDevice, `_f_cnt":true`, `_f_cnt":true,"resets_f_cnt":true`, 1):           "[0004a30b001c0530]",
+		strings.Replace(stackDevice, `_f_cnt":true`, `_f_cnt":true,"resets_f_cnt":{"value":true}`, 1): "[0004a30b001c0530]",
+		strings.Replace(stackDevice, `_f_cnt":true`, `_f_cnt":true,"resets_f_cnt":{}`, 1):             "[]",
+		`{"device":{"skipFcntCheck":true},` + activation + `}`:                                        "[0004a30b001c0530]",
+		"skip_fcnt_check," + head + "t," + first + "t," + first:                                       "[0004a30b001c0530]",
+		"resets_f_cnt," + head + "FALSE," + first:                                                     "[]",
+	} {
+		meters, problems, list := read(text, Defaults{})
+		if !slices.Equal(meters, []string{theMeter}) || fmt.Sprint(list.Restarting) != want || list.Unsupported[RestartsCounter] != len(list.Restarting) {
+			t.Errorf("%s:\n%v, %v, %v", text, meters, problems, list.Restarting)
+		}
+	}
+}
+
 func TestUnsupportedDevicesAreLeftOutAndCounted(t *testing.T) {
 	stack := func(old, with string) string {
 		return stackDevice + strings.Replace(strings.Replace(stackDevice, old, with, 1), "1C0530", "1C0531", 1)
@@ -85,6 +101,8 @@ func TestUnsupportedDevicesAreLeftOutAndCounted(t *testing.T) {
 		csv("macVersion", "1.0.2", "1.1.0"):                                                        LaterVersion,
 		csv("mac_version", "LORAWAN_1_0_3", `"1,1"`):                                               LaterVersion,
 		csv("s_nwk_s_int_key", nwk, app):                                                           LaterVersion,
+		csv("is_disabled", "false", "TRUE"):                                                        Disabled,
+		stackDevice + `{"device":{"devEui":"0004A30B001C0531","isDisabled":true}}`:                 Disabled,
 		csv("supports_32_bit_f_cnt", "", "FALSE"):                                                  ShortCounter,
 	} {
 		var want [unsupportedKinds]int

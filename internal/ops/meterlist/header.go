@@ -28,6 +28,8 @@ const (
 	macVersion
 	longCounter
 	multicast
+	disabled
+	restartsCounter
 	brand
 	model
 	deviceType
@@ -52,6 +54,7 @@ var meanings = map[string]column{
 	"fcntup": nextFCnt, "nextfcnt": nextFCnt, "nextfcntup": nextFCnt,
 	"pendingdevaddr": pendingAddr, "pendingappskey": pendingAppSKey, "pendingnwkskey": pendingNwkSKey, "pendingfnwksintkey": pendingNwkSKey,
 	"macversion": macVersion, "lorawanversion": macVersion, "supports32bitfcnt": longCounter, "multicast": multicast,
+	"isdisabled": disabled, "resetsfcnt": restartsCounter, "skipfcntcheck": restartsCounter,
 	"brandid": brand, "modelid": model, "deviceprofilename": model, "type": deviceType, "reweavetype": deviceType,
 	"profile": profile, "fport": fPort, "confirmed": confirmed, "adr": adr,
 	"readingbytes": readingBytes, "otherformats": otherFormats,
@@ -121,6 +124,7 @@ var fields = func() *header {
 		fNwkSIntKey: "f_nwk_s_int_key", nwkSEncKey: "nwk_s_enc_key", sNwkSIntKey: "s_nwk_s_int_key", lastFCnt: "last_f_cnt_up", nextFCnt: "f_cnt_up",
 		pendingAddr: "the pending dev_addr", pendingAppSKey: "the pending app_s_key", pendingNwkSKey: "the pending network key",
 		macVersion: "lorawan_version", longCounter: "supports_32_bit_f_cnt", multicast: "multicast", brand: "brand_id", model: "the model", deviceType: "type",
+		disabled: "is_disabled", restartsCounter: "resets_f_cnt or skip_fcnt_check",
 		profile: "profile", fPort: "fport", confirmed: "confirmed", adr: "adr", readingBytes: "reading_bytes", otherFormats: "other_formats",
 	}}
 	for c := range h.at {

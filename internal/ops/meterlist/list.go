@@ -20,6 +20,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 // MaxProblems is how many bad rows a List describes.
@@ -48,8 +49,10 @@ type List struct {
 	Repeats int
 	// NoSession counts devices with no address and no keys, which have not joined.
 	NoSession int
-	// Unsupported counts the devices that are left out for what they are.
+	// Unsupported counts the devices that are left out for what they are, and the good ones that may restart their counters.
 	Unsupported [unsupportedKinds]int
+	// Restarting has the lowest EUIs of the latter, up to MaxProblems of them.
+	Restarting []frame.EUI64
 	// Bad counts the rows with a problem, and Problems lists the first of them.
 	Bad      int
 	Problems []Problem
@@ -108,10 +111,10 @@ type sighting struct {
 	eui     uint64
 	sender  uint64 // a hash of the address and network key
 	line    uint32
-	content uint32 // a hash, under the profile and the two flags
+	content uint32 // a hash, under the profile and the three flags
 }
 
-const profileShift, hasPending, lacksCounter = 29, 1 << 28, 1 << 27
+const profileShift, hasPending, lacksCounter, mayRestart = 29, 1 << 28, 1 << 27, 1 << 26
 
 // sightingOf also returns the whole hash of a row's content.
 func sightingOf(r row) (_ sighting, sum uint64) {
@@ -126,7 +129,10 @@ func sightingOf(r row) (_ sighting, sum uint64) {
 	if m.CounterUnknown {
 		content |= lacksCounter
 	}
-	return sighting{m.DevEui, senderOf(m), uint32(r.line), content | uint32(sum)%lacksCounter}, sum
+	if r.restartsCounter {
+		content |= mayRestart
+	}
+	return sighting{m.DevEui, senderOf(m), uint32(r.line), content | uint32(sum)%mayRestart}, sum
 }
 
 // count adds a meter to the good ones.
@@ -138,6 +144,11 @@ func (l *List) count(s sighting) {
 	}
 	if s.content&lacksCounter != 0 {
 		l.NoCounter++
+	}
+	if s.content&mayRestart != 0 {
+		l.Unsupported[RestartsCounter]++
+		at, _ := slices.BinarySearch(l.Restarting, frame.EUI64(s.eui))
+		l.Restarting = slices.Insert(l.Restarting, at, frame.EUI64(s.eui))[:min(len(l.Restarting)+1, MaxProblems)]
 	}
 }
 

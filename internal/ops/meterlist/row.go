@@ -38,6 +38,7 @@ var (
 type device struct {
 	current, pending *api.Meter
 	sessions         []*api.Meter // those of the two that it has
+	restartsCounter  bool
 }
 
 func newDevice() *device {
@@ -48,7 +49,7 @@ func newDevice() *device {
 }
 
 // parse overwrites dev with one row.
-func (h *header) parse(row []string, d *Defaults, dev *device) error {
+func (h *header) parse(row []string, d *Defaults, dev *device) (err error) {
 	var eui [8]byte
 	if err := decodeHex(eui[:], h.cell(row, devEUI)); err != nil {
 		if blank(row) || devEUI.isNamed(h.cell(row, devEUI)) {
@@ -57,6 +58,10 @@ func (h *header) parse(row []string, d *Defaults, dev *device) error {
 		return cmp.Or(h.multicast(row), h.blame(devEUI, err))
 	}
 	if err := cmp.Or(h.fits(row), h.supported(row)); err != nil {
+		return err
+	}
+	dev.restartsCounter, err = h.restartsCounter(row)
+	if err != nil {
 		return err
 	}
 	dev.sessions = dev.sessions[:0]

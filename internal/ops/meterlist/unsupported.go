@@ -14,11 +14,16 @@ const (
 	LaterVersion Unsupported = iota // whose MIC is another function
 	ShortCounter                    // which uses its counters again after 65,535
 	Multicast
+	Disabled // by its network server
+	// RestartsCounter is the one kind that is loaded all the same. Many devices that
+	// their servers allow to restart never do, and the others are served until they do.
+	RestartsCounter
 	unsupportedKinds
 )
 
 func (u Unsupported) Error() string {
-	return [...]string{"LoRaWAN 1.1 is not supported", "a 16-bit counter is not supported", "a multicast group sends nothing"}[u]
+	return [...]string{"LoRaWAN 1.1 is not supported", "a 16-bit counter is not supported", "a multicast group sends nothing", "it is disabled",
+		"its server lets it restart its counter, which is not supported: it is loaded, but after a restart its readings are lost until it has new keys or passes its old counter"}[u]
 }
 
 // version matches MAC_V1_0_3, LORAWAN_1_1_0 and 1.0.2, and a spreadsheet's 1 or 1,1.
@@ -26,7 +31,15 @@ var version = regexp.MustCompile(`(?i)^(?:mac|lorawan)?[_ ]?v?1(?:[._,](\d)(?:[.
 
 // supported returns nil, an Unsupported, or a cell's fault.
 func (h *header) supported(row []string) error {
-	return cmp.Or(h.multicast(row), h.version(row), h.flag(row, longCounter, false, ShortCounter))
+	return cmp.Or(h.multicast(row), h.version(row), h.flag(row, longCounter, false, ShortCounter), h.flag(row, disabled, true, Disabled))
+}
+
+func (h *header) restartsCounter(row []string) (bool, error) {
+	err := h.flag(row, restartsCounter, true, RestartsCounter)
+	if errors.Is(err, RestartsCounter) {
+		return true, nil
+	}
+	return false, err
 }
 
 func (h *header) multicast(row []string) error { return h.flag(row, multicast, true, Multicast) }

@@ -144,6 +144,7 @@ func (c *chirpStack) answer(method string, request []byte) (string, error) {
 	texts, counts := fieldsOf(request)
 	eui, _ := strconv.ParseUint(texts[1], 16, 64)
 	m, exists := c.get(int(eui - meter{}.eui()))
+	flags := map[bool]int{true: 1}
 	switch {
 	case method == "/api.DeviceService/List" && texts[4] == chirpStackApplication && counts[6] == 1:
 		var page strings.Builder
@@ -159,7 +160,7 @@ func (c *chirpStack) answer(method string, request []byte) (string, error) {
 	case m.broken:
 		return "", status.Error(codes.Internal, "failed to decode")
 	case method == "/api.DeviceService/Get":
-		return message(1, message(1, texts[1], 4, chirpStackApplication, 5, m.profileID())+m.tags(9)), nil
+		return message(1, message(1, texts[1], 4, chirpStackApplication, 5, m.profileID(), 6, flags[m.restarts], 7, flags[m.disabled])+m.tags(9)), nil
 	case method != "/api.DeviceService/GetActivation":
 		return "", status.Error(codes.Unimplemented, "")
 	}

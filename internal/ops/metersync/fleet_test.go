@@ -21,13 +21,19 @@ type meter struct {
 	laterVersion     bool
 	withheld         bool // its application key
 	broken           bool // the server fails on it
+	personalized     bool // by ABP
+	// How often an operator has changed each part of its session.
+	addrChanges, nwkChanges, appChanges int
+	disabled, restarts                  bool
+	absentFrom                          string // the registry that another cluster has it in
 }
 
 func (m meter) eui() uint64 { return 0x70B3D57E00000000 + uint64(m.number) }
 
 func (m meter) session(join int) frame.Session {
 	keys := sha256.Sum256(fmt.Append(nil, m.number, join))
-	return frame.Session{Addr: frame.DevAddr(0x26000000 + m.number + join<<21), NwkSKey: frame.Key(keys[:]), AppSKey: frame.Key(keys[16:])}
+	keys[0], keys[16] = keys[0]+byte(m.nwkChanges), keys[16]+byte(m.appChanges)
+	return frame.Session{Addr: frame.DevAddr(0x26000000 + m.number + (join+m.addrChanges)<<21), NwkSKey: frame.Key(keys[:]), AppSKey: frame.Key(keys[16:])}
 }
 
 // text gives a session's address and keys in lower case.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 )
 
 // outcome is what became of a device.
@@ -23,16 +24,23 @@ const (
 	unsupported
 	bad    // the server's answer cannot be used
 	failed // it gave none
+	disabled
+	mixedKeys // only one of its keys has changed
+	elsewhere // another cluster of the server has it
 )
 
-var outcomeNames = [...]string{"stored", "no_session", "unsupported", "bad", "failed"}
+var outcomeNames = [...]string{"stored", "no_session", "unsupported", "bad", "failed", "disabled", "mixed_keys", "elsewhere"}
+
+// isFault reports whether the registry lacks a session that it should have.
+func (o outcome) isFault() bool { return o == bad || o == failed || o == mixedKeys || o == elsewhere }
 
 // cause is why the server was asked.
 type cause string
 
 const (
-	byEvent cause = "event"
-	byRound cause = "round"
+	byEvent    cause = "event"
+	byRound    cause = "round"
+	byOperator cause = "operator"
 )
 
 // part is something that a Syncer depends on.
@@ -53,22 +61,36 @@ type tally struct {
 	applicationsLeftOut int
 }
 
-func (t *tally) faults() int { return t.devices[bad] + t.devices[failed] + t.applicationsLeftOut }
+func (t *tally) faults() int {
+	faults := t.applicationsLeftOut
+	for o, n := range t.devices {
+		if outcome(o).isFault() {
+			faults += n
+		}
+	}
+	return faults
+}
 
 // monitor logs, counts and answers health checks.
 type monitor struct {
 	log      *slog.Logger
 	warnings *rate.Limiter
+	// Each outcome has an allowance of names, so that a common one cannot hide a rare one.
+	names     [len(outcomeNames)]*rate.Limiter
+	limitNote sync.Once
 
 	registry          *prometheus.Registry
 	devices, sessions *prometheus.CounterVec
 	up                *prometheus.GaugeVec
 	roundEnd, faults  prometheus.Gauge
+	limited, removed  prometheus.Counter
 
 	mu       sync.Mutex
 	problems [len(partNames)]error
 	unruled  map[string]bool
 }
+
+const namedAnHour = 1000
 
 var errUntried = errors.New("not yet reached")
 
@@ -79,8 +101,13 @@ func newMonitor(log *slog.Logger, waiting func() int) *monitor {
 	m.sessions = metric.NewCounterVec(prometheus.CounterOpts{Name: "reweave_sync_sessions_total", Help: "Sessions that the registry did not have as the server has them."}, []string{"by", "change"})
 	m.up = metric.NewGaugeVec(prometheus.GaugeOpts{Name: "reweave_sync_up", Help: "1 if the last use of the server, its events or the cluster succeeded."}, []string{"part"})
 	m.roundEnd = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_end_timestamp_seconds", Help: "When the last round ended, or 0."})
-	m.faults = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_faults", Help: "Bad or failed devices, and refused applications, in the last round."})
+	m.faults = metric.NewGauge(prometheus.GaugeOpts{Name: "reweave_sync_round_faults", Help: "Devices that were bad, failed, elsewhere or had mixed keys, and refused applications, in the last round."})
 	metric.NewGaugeFunc(prometheus.GaugeOpts{Name: "reweave_sync_events_waiting", Help: "Events that are yet to be looked up."}, func() float64 { return float64(waiting()) })
+	m.limited = metric.NewCounter(prometheus.CounterOpts{Name: "reweave_sync_limited_requests_total", Help: "Requests that the server's rate limit refused."})
+	m.removed = metric.NewCounter(prometheus.CounterOpts{Name: "reweave_sync_removed_meters_total", Help: "Meters that were removed because the server has disabled them."})
+	for o := range m.names {
+		m.names[o] = rate.NewLimiter(rate.Every(time.Hour/namedAnHour), namedAnHour)
+	}
 	for of, name := range partNames {
 		m.problems[of] = errUntried
 		m.up.WithLabelValues(name).Set(0)
@@ -92,6 +119,27 @@ func newMonitor(log *slog.Logger, waiting func() int) *monitor {
 func (m *monitor) warn(message string, args ...any) {
 	if m.warnings.Allow() {
 		m.log.Warn(message, args...)
+	}
+}
+
+// name logs a device that needs the operator.
+func (m *monitor) name(a answer) {
+	if a.err != nil && m.names[a.outcome].Allow() {
+		m.log.Warn("a device needs attention", "application", a.device.Application, "device", a.device.ID, "dev_eui", frame.EUI64(a.eui), "outcome", outcomeNames[a.outcome], "error", a.err)
+	}
+}
+
+func (m *monitor) noteLimit() {
+	m.limited.Inc()
+	m.limitNote.Do(func() {
+		m.log.Warn("the server limits the rate of requests, so rounds slow down and leave room for joins")
+	})
+}
+
+func (m *monitor) countRemoved(meters int) {
+	if meters > 0 {
+		m.removed.Add(float64(meters))
+		m.log.Info("removed meters that the server has disabled", "meters", meters)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 )
@@ -66,7 +67,7 @@ func (s *Syncer) walk(ctx context.Context, at position, end int, found *tally) e
 		if end >= 0 {
 			page = page[:min(len(page), end-at.Offset)]
 		}
-		for devices := range slices.Chunk(page, s.pace.Burst()) {
+		for devices := range s.inTurns(page) {
 			if err := s.storeListed(ctx, devices, found); err != nil {
 				return err
 			}
@@ -76,6 +77,19 @@ func (s *Syncer) walk(ctx context.Context, at position, end int, found *tally) e
 	return nil
 }
 
+// inTurns cuts a page into parts that take about a second each.
+func (s *Syncer) inTurns(page []Device) iter.Seq[[]Device] {
+	return func(yield func([]Device) bool) {
+		for len(page) > 0 {
+			n := min(len(page), mostAtOnce, s.pace.perSecond())
+			if !yield(page[:n]) {
+				return
+			}
+			page = page[n:]
+		}
+	}
+}
+
 func (s *Syncer) mark(at position) {
 	if err := s.Bookmark.move(at); err != nil {
 		s.warn("a restart would lose this round's place", "error", err)
@@ -83,7 +97,7 @@ func (s *Syncer) mark(at position) {
 }
 
 func (s *Syncer) list(ctx context.Context, at position) (page []Device, err error) {
-	err = s.insist(ctx, serverPart, func(err error, _ int) bool { return !errors.Is(err, ErrRefused) }, func() (err error) {
+	err = s.call(ctx, byRound, func(err error, _ int) bool { return !errors.Is(err, ErrRefused) }, func() (err error) {
 		page, err = s.Server.List(ctx, at.Application, at.Offset)
 		return err
 	})
@@ -94,20 +108,17 @@ func (s *Syncer) list(ctx context.Context, at position) (page []Device, err erro
 }
 
 func (s *Syncer) storeListed(ctx context.Context, devices []Device, found *tally) error {
-	if err := s.pace.WaitN(ctx, len(devices)); err != nil {
-		return err
-	}
 	s.putting.Lock()
-	s.joined = map[Device]bool{}
+	s.joined = map[Device]outcome{}
 	s.putting.Unlock()
 
-	answers := s.ask(ctx, devices)
+	answers := s.ask(ctx, devices, byRound)
 
 	s.putting.Lock()
 	defer s.putting.Unlock()
 	for i, a := range answers {
-		if s.joined[Device{Application: a.device.Application, ID: a.device.ID}] {
-			answers[i] = answer{device: a.device, outcome: stored}
+		if outcome, joined := s.joined[Device{Application: a.device.Application, ID: a.device.ID}]; joined {
+			answers[i] = answer{device: a.device, outcome: outcome}
 		}
 	}
 	s.joined = nil

@@ -24,8 +24,23 @@ type Server interface {
 type Device struct {
 	Application, ID string
 	// Listed is what List learned of it, to save Get the asking. It may be nil.
-	Listed *meterlist.Device
+	Listed *Listing
 }
+
+// String is how the log and the command line name a device.
+func (d Device) String() string { return d.Application + "/" + d.ID }
+
+// Listing is what a server's list says of a device.
+type Listing struct {
+	meterlist.Device
+	// The addresses of the servers that should have its keys.
+	NetworkServer, ApplicationServer string
+}
+
+// Limited is the error of a server that limits the rate of requests.
+type Limited struct{ RetryAfter time.Duration }
+
+func (Limited) Error() string { return "the server limits the rate of requests" }
 
 // Kinds of error from a Server. Any other may be the fault of one device.
 var (
@@ -33,6 +48,8 @@ var (
 	ErrUnavailable = errors.New("the server is unavailable")
 	// ErrRefused will not.
 	ErrRefused = errors.New("the server refused")
+	// ErrElsewhere is for a device that the server lists, and another of its clusters serves.
+	ErrElsewhere = errors.New("this cluster of the server does not have the device")
 )
 
 // CallTimeout is how long a Server waits for an answer. A late page of a long list is slow.

@@ -2,66 +2,16 @@ package metersync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/ops/meterlist"
 )
-
-// answer is what the server says of a device.
-type answer struct {
-	device   Device
-	outcome  outcome
-	sessions []*api.Meter
-	err      error
-}
-
-func (s *Syncer) ask(ctx context.Context, devices []Device) []answer {
-	answers := make([]answer, len(devices))
-	var all errgroup.Group
-	for first := range min(lookups, len(devices)) {
-		all.Go(func() error {
-			for i := first; i < len(devices); i += lookups {
-				answers[i] = s.askAbout(ctx, devices[i])
-			}
-			return nil
-		})
-	}
-	_ = all.Wait()
-	return answers
-}
-
-func (s *Syncer) askAbout(ctx context.Context, device Device) answer {
-	const retries = 2 // of what may be one device's fault, which must not stop the rest
-	var found meterlist.Device
-	err := s.insist(ctx, serverPart, func(err error, failures int) bool {
-		return errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrRefused) && failures < retries
-	}, func() (err error) {
-		found, err = s.Server.Get(ctx, device)
-		return err
-	})
-	if err != nil {
-		return answer{device, failed, nil, err}
-	}
-	if found.Current == (meterlist.Session{}) && found.Pending == (meterlist.Session{}) {
-		return answer{device: device, outcome: noSession}
-	}
-	sessions, err := found.Sessions(s.Defaults)
-	if _, is := errors.AsType[meterlist.Unsupported](err); is {
-		return answer{device: device, outcome: unsupported}
-	} else if err != nil {
-		return answer{device, bad, nil, err}
-	}
-	return answer{device, stored, sessions, nil}
-}
 
 // store puts the answers' sessions, and counts their outcomes. The caller holds the lock.
 func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *tally) error {
@@ -69,18 +19,16 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 		return ctx.Err()
 	}
 	leaveOutTwins(answers)
+	if err := s.removeDisabled(ctx, answers); err != nil {
+		return err
+	}
 	response, err := s.put(ctx, answers)
 	if err != nil {
 		return err
 	}
-	for _, conflict := range response.Conflicts {
-		i := slices.IndexFunc(answers, func(a answer) bool { return len(a.sessions) > 0 && a.sessions[0].DevEui == conflict.DevEui })
-		answers[i].outcome, answers[i].err = bad, twinOf(conflict.OtherDevEui)
-	}
+	noteRefusals(answers, response)
 	for _, a := range answers {
-		if a.err != nil {
-			s.warn("a device was left out", "application", a.device.Application, "device", a.device.ID, "error", a.err)
-		}
+		s.name(a)
 		if len(a.sessions) > 0 && len(s.Defaults.Rules) > 0 && !s.Defaults.Rules.Has(a.sessions[0].GetType()) {
 			s.noteUnruled(a.sessions[0].GetType())
 		}
@@ -91,6 +39,47 @@ func (s *Syncer) store(ctx context.Context, answers []answer, by cause, found *t
 			"sessions", response.Superseded, "example", s.findSuperseded(ctx, answers).ID)
 	}
 	return nil
+}
+
+// noteRefusals gives their outcomes to the devices that the registry did not take.
+func noteRefusals(answers []answer, response *api.PutMetersResponse) {
+	twins, changed := map[uint64]uint64{}, map[uint64]string{}
+	for _, conflict := range response.Conflicts {
+		twins[conflict.DevEui] = conflict.OtherDevEui
+	}
+	for _, mixed := range response.MixedKeys {
+		changed[mixed.DevEui] = map[bool]string{true: "AppSKey", false: "NwkSKey"}[mixed.NewAppSKey]
+	}
+	for i, a := range answers {
+		if other, has := twins[a.eui]; has {
+			answers[i].outcome, answers[i].err = bad, twinOf(other)
+		} else if key, has := changed[a.eui]; has {
+			answers[i].outcome, answers[i].err = mixedKeys, fmt.Errorf(
+				"only its %s has changed, so its frames wait for the other key; if that change is all that was meant, run sync with --confirm-keys %s", key, a.device)
+		}
+	}
+}
+
+// removeDisabled ends the sessions of disabled devices. Their used counters stay closed.
+func (s *Syncer) removeDisabled(ctx context.Context, answers []answer) error {
+	var euis []uint64
+	for _, a := range answers {
+		if a.outcome == disabled {
+			euis = append(euis, a.eui)
+		}
+	}
+	if len(euis) == 0 {
+		return nil
+	}
+	return s.insist(ctx, clusterPart, clusterMayYetAccept, func() error {
+		removed, err := s.Registry.RemoveMeters(ctx, euis...)
+		s.countRemoved(removed)
+		return err
+	})
+}
+
+func clusterMayYetAccept(err error, _ int) bool {
+	return !slices.Contains([]codes.Code{codes.AlreadyExists, codes.InvalidArgument, codes.PermissionDenied}, status.Code(err))
 }
 
 func twinOf(eui uint64) error {
@@ -109,7 +98,7 @@ func leaveOutTwins(answers []answer) {
 		for _, m := range a.sessions {
 			from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
 			if other, seen := meters[from]; seen && other != m.DevEui {
-				answers[i] = answer{a.device, bad, nil, twinOf(other)}
+				answers[i] = answer{a.device, a.eui, bad, nil, twinOf(other)}
 				break
 			}
 			meters[from] = m.DevEui
@@ -134,8 +123,7 @@ func (s *Syncer) put(ctx context.Context, answers []answer) (response *api.PutMe
 			meters = append(meters, m)
 		}
 	}
-	final := []codes.Code{codes.AlreadyExists, codes.InvalidArgument, codes.PermissionDenied}
-	err = s.insist(ctx, clusterPart, func(err error, _ int) bool { return !slices.Contains(final, status.Code(err)) }, func() (err error) {
+	err = s.insist(ctx, clusterPart, clusterMayYetAccept, func() (err error) {
 		response, err = s.Registry.PutMeters(ctx, meters...)
 		return err
 	})

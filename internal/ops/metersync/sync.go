@@ -15,6 +15,7 @@ package metersync
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +24,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/ops/meterlist"
@@ -32,6 +32,7 @@ import (
 // Registry is the cluster's, as package client has it.
 type Registry interface {
 	PutMeters(ctx context.Context, meters ...*api.Meter) (*api.PutMetersResponse, error)
+	RemoveMeters(ctx context.Context, euis ...uint64) (int, error)
 }
 
 // Config says what to keep in step.
@@ -41,7 +42,7 @@ type Config struct {
 	Registry     Registry
 	Defaults     meterlist.Defaults
 	Bookmark     *Bookmark
-	// Rate is how many devices a second a round asks about.
+	// Rate is how many devices a second a round asks about, at most.
 	Rate int
 	// Every is the time from the start of one round to the next, if no event may have been missed.
 	Every time.Duration
@@ -59,12 +60,12 @@ const (
 type Syncer struct {
 	Config
 	*monitor
-	pace   *rate.Limiter
+	pace   *pacer
 	events chan Device
 	owed   chan struct{} // has a value if a round is due now
 
 	putting sync.Mutex
-	joined  map[Device]bool // since the round began to ask; nil if it is not asking
+	joined  map[Device]outcome // since the round began to ask; nil if it is not asking
 }
 
 // New returns a Syncer.
@@ -73,7 +74,7 @@ func New(c Config) *Syncer {
 	if c.Defaults.Rules == nil { // a meter's model is its type even so
 		c.Defaults.Rules = meterlist.Rules{}
 	}
-	s := &Syncer{Config: c, pace: rate.NewLimiter(rate.Limit(c.Rate), min(c.Rate, mostAtOnce)), events: make(chan Device, mostWaiting), owed: make(chan struct{}, 1)}
+	s := &Syncer{Config: c, pace: newPacer(c.Rate), events: make(chan Device, mostWaiting), owed: make(chan struct{}, 1)}
 	s.monitor = newMonitor(c.Log, func() int { return len(s.events) })
 	return s
 }
@@ -101,6 +102,21 @@ func (s *Syncer) Once(ctx context.Context) error {
 		return errors.New("some devices were left out: see the log")
 	}
 	return err
+}
+
+// ConfirmKeys stores some devices as the server has them now, even if only one of their keys has changed.
+func (s *Syncer) ConfirmKeys(ctx context.Context, devices []Device) error {
+	answers := s.ask(ctx, devices, byOperator)
+	if err := s.store(ctx, answers, byOperator, new(tally)); err != nil {
+		return err
+	}
+	for _, a := range answers {
+		if len(a.sessions) == 0 || a.outcome.isFault() {
+			return fmt.Errorf("the keys of %s were not stored: it is counted as %s", a.device, outcomeNames[a.outcome])
+		}
+		s.Log.Info("the keys are confirmed", "application", a.device.Application, "device", a.device.ID)
+	}
+	return nil
 }
 
 func (s *Syncer) checkApplications(ctx context.Context) error {
@@ -144,7 +160,7 @@ func (s *Syncer) watch(ctx context.Context) error {
 		if time.Since(began) > time.Minute {
 			failures = 0
 		}
-		backOff(ctx, failures)
+		sleep(ctx, backOff(failures))
 		failures++
 	}
 }
@@ -170,25 +186,23 @@ func (s *Syncer) followJoins(ctx context.Context) error {
 func (s *Syncer) storeJoins(ctx context.Context, devices []Device) error {
 	s.putting.Lock()
 	defer s.putting.Unlock()
-	answers := s.ask(ctx, devices)
+	answers := s.ask(ctx, devices, byEvent)
+	err := s.store(ctx, answers, byEvent, new(tally))
 	for _, a := range answers {
 		switch {
-		case a.outcome == stored && s.joined != nil:
-			s.joined[a.device] = true
+		case a.outcome != failed && s.joined != nil:
+			s.joined[a.device] = a.outcome
 		case a.outcome == failed && !errors.Is(a.err, ErrRefused):
 			s.oweRound()
 		}
 	}
-	return s.store(ctx, answers, byEvent, new(tally))
+	return err
 }
 
-// backOff waits longer after each failure, up to 5 s.
-func backOff(ctx context.Context, failures int) {
+// backOff is a wait that grows with each failure, up to 5 s.
+func backOff(failures int) time.Duration {
 	wait := min(100*time.Millisecond<<min(failures, 6), 5*time.Second)
-	select {
-	case <-ctx.Done():
-	case <-time.After(wait/2 + rand.N(wait/2)):
-	}
+	return wait/2 + rand.N(wait/2)
 }
 
 // insist repeats a call to a part of the system for as long as its errors may pass.
@@ -203,6 +217,6 @@ func (s *Syncer) insist(ctx context.Context, of part, mayPass func(err error, fa
 			return err
 		}
 		s.report(of, err)
-		backOff(ctx, failures)
+		sleep(ctx, backOff(failures))
 	}
 }

@@ -57,7 +57,7 @@ func (d *direct) List(_ context.Context, application string, offset int) (device
 		return nil, metersync.ErrRefused
 	}
 	for _, m := range d.page(first+offset, min(d.pageSize, half-offset)) {
-		devices = append(devices, metersync.Device{Application: application, ID: strconv.Itoa(m.number), Listed: new(meterlist.Device)})
+		devices = append(devices, metersync.Device{Application: application, ID: strconv.Itoa(m.number), Listed: new(metersync.Listing)})
 	}
 	return devices, nil
 }
@@ -91,6 +91,8 @@ func (d *direct) PutMeters(_ context.Context, meters ...*api.Meter) (*api.PutMet
 	}
 	return new(api.PutMetersResponse), nil
 }
+
+func (*direct) RemoveMeters(context.Context, ...uint64) (int, error) { return 0, errors.ErrUnsupported }
 
 func (d *direct) has(number, join int) bool {
 	d.mu.Lock()

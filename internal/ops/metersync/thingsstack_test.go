@@ -14,20 +14,29 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/time/rate"
+
 	"fernmoor.example/reweave/internal/lab/localcluster"
 )
 
 // thingsStack is a mock, written from the protos and the registries of The Things Stack 3.32.1.
 type thingsStack struct {
 	*fleet
-	address, pem string
-	server       *http.Server
-	streams      sync.Map // of chan meter
-	calls        atomic.Int64
+	address, pem                 string
+	server                       *http.Server
+	streams                      sync.Map // of chan meter
+	calls, limited, limitedJoins atomic.Int64
+	allowance                    *rate.Limiter
+}
+
+// limitTo fills the allowance steadily, as the real server does.
+func (s *thingsStack) limitTo(perSecond int) {
+	s.allowance.SetLimit(rate.Limit(perSecond))
+	s.allowance.SetBurst(perSecond)
 }
 
 func newThingsStack(t testing.TB, f *fleet) mock {
-	return &thingsStack{fleet: f, address: must(localcluster.FreeAddress()), pem: newCertificate(t)}
+	return &thingsStack{fleet: f, address: must(localcluster.FreeAddress()), pem: newCertificate(t), allowance: rate.NewLimiter(1e9, 1e9)}
 }
 
 func (s *thingsStack) args() []string {
@@ -52,7 +61,11 @@ func (s *thingsStack) start() {
 		switch {
 		case r.Header.Get("Authorization") != "Bearer "+apiKey:
 			refuse(w, http.StatusUnauthorized, "identityserver:api_key_not_found")
-		case s.calls.Add(1) == 50:
+		case s.calls.Add(1) == 50 || !s.allowance.Allow():
+			s.limited.Add(1)
+			if strings.Contains(r.URL.Path, "/m-00002") { // which no round reaches under a limit
+				s.limitedJoins.Add(1)
+			}
 			w.Header().Set("X-Rate-Limit-Retry", "1")
 			refuse(w, http.StatusTooManyRequests, "ratelimit:rate_limit_exceeded")
 		default:
@@ -86,13 +99,19 @@ func (m meter) identity() object {
 	if m.label != "" {
 		attributes["reweave-type"] = m.label
 	}
-	return object{"version_ids": object{"brand_id": "acme", "model_id": m.model, "band_id": "EU_863_870"}, "attributes": attributes}
+	return object{"version_ids": object{"brand_id": "acme", "model_id": m.model, "band_id": "EU_863_870"}, "attributes": attributes,
+		"network_server_address": m.clusterOf("ns"), "application_server_address": m.clusterOf("as")}
+}
+
+func (m meter) clusterOf(registry string) string {
+	return map[bool]string{false: "eu1", true: "nam1"}[m.absentFrom == registry] + ".lns.example"
 }
 
 func (m meter) network() object {
 	fields := m.sessions("f_nwk_s_int_key", m.current, m.pending)
 	fields["lorawan_version"] = map[bool]string{false: "MAC_V1_0_3", true: "MAC_V1_1"}[m.laterVersion]
 	fields["mac_settings.supports_32_bit_f_cnt"], fields["multicast"], fields["session.last_f_cnt_up"] = true, nil, nil
+	fields["mac_settings.resets_f_cnt"] = m.restarts
 	if m.sent > 1 {
 		fields["session.last_f_cnt_up"] = m.sent - 1
 	}
@@ -116,6 +135,9 @@ func (m meter) sessions(key string, current, pending int) object {
 			clear(values)
 		} else if m.withheld && key == "app_s_key" {
 			values[2] = nil
+		}
+		if m.personalized {
+			values[1] = nil
 		}
 		fields[name+".dev_addr"], fields[name+".keys.session_key_id"], fields[name+".keys."+key+".key"] = values[0], values[1], values[2]
 	}
@@ -162,7 +184,7 @@ func (s *thingsStack) device(fields func(meter) object) http.HandlerFunc {
 		switch device := masked(m, fields(m), r); {
 		case device == nil:
 			refuse(w, http.StatusBadRequest, "rpcmiddleware/validator:field_mask_paths")
-		case !exists:
+		case !exists || strings.HasPrefix(r.URL.Path, "/api/v3/"+m.absentFrom+"/"):
 			refuse(w, http.StatusNotFound, "redis:not_found")
 		case m.broken:
 			refuse(w, http.StatusInternalServerError, "redis:decode")

@@ -315,12 +315,10 @@ func (x *ActivationResponse) GetActivation() *ActivationResponse_Activation {
 }
 
 type ListResponse_Item struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	DevEui          string                 `protobuf:"bytes,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
-	DeviceProfileId string                 `protobuf:"bytes,7,opt,name=device_profile_id,json=deviceProfileId,proto3" json:"device_profile_id,omitempty"`
-	Tags            map[string]string      `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DevEui        string                 `protobuf:"bytes,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListResponse_Item) Reset() {
@@ -360,23 +358,11 @@ func (x *ListResponse_Item) GetDevEui() string {
 	return ""
 }
 
-func (x *ListResponse_Item) GetDeviceProfileId() string {
-	if x != nil {
-		return x.DeviceProfileId
-	}
-	return ""
-}
-
-func (x *ListResponse_Item) GetTags() map[string]string {
-	if x != nil {
-		return x.Tags
-	}
-	return nil
-}
-
 type DeviceResponse_Device struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	DeviceProfileId string                 `protobuf:"bytes,5,opt,name=device_profile_id,json=deviceProfileId,proto3" json:"device_profile_id,omitempty"`
+	SkipFcntCheck   bool                   `protobuf:"varint,6,opt,name=skip_fcnt_check,json=skipFcntCheck,proto3" json:"skip_fcnt_check,omitempty"`
+	IsDisabled      bool                   `protobuf:"varint,7,opt,name=is_disabled,json=isDisabled,proto3" json:"is_disabled,omitempty"`
 	Tags            map[string]string      `protobuf:"bytes,9,rep,name=tags,proto3" json:"tags,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -384,7 +370,7 @@ type DeviceResponse_Device struct {
 
 func (x *DeviceResponse_Device) Reset() {
 	*x = DeviceResponse_Device{}
-	mi := &file_api_proto_msgTypes[8]
+	mi := &file_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +382,7 @@ func (x *DeviceResponse_Device) String() string {
 func (*DeviceResponse_Device) ProtoMessage() {}
 
 func (x *DeviceResponse_Device) ProtoReflect() protoreflect.Message {
-	mi := &file_api_proto_msgTypes[8]
+	mi := &file_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,6 +405,20 @@ func (x *DeviceResponse_Device) GetDeviceProfileId() string {
 	return ""
 }
 
+func (x *DeviceResponse_Device) GetSkipFcntCheck() bool {
+	if x != nil {
+		return x.SkipFcntCheck
+	}
+	return false
+}
+
+func (x *DeviceResponse_Device) GetIsDisabled() bool {
+	if x != nil {
+		return x.IsDisabled
+	}
+	return false
+}
+
 func (x *DeviceResponse_Device) GetTags() map[string]string {
 	if x != nil {
 		return x.Tags
@@ -437,7 +437,7 @@ type ProfileResponse_Profile struct {
 
 func (x *ProfileResponse_Profile) Reset() {
 	*x = ProfileResponse_Profile{}
-	mi := &file_api_proto_msgTypes[10]
+	mi := &file_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +449,7 @@ func (x *ProfileResponse_Profile) String() string {
 func (*ProfileResponse_Profile) ProtoMessage() {}
 
 func (x *ProfileResponse_Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_api_proto_msgTypes[10]
+	mi := &file_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +493,7 @@ type ActivationResponse_Activation struct {
 
 func (x *ActivationResponse_Activation) Reset() {
 	*x = ActivationResponse_Activation{}
-	mi := &file_api_proto_msgTypes[11]
+	mi := &file_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +505,7 @@ func (x *ActivationResponse_Activation) String() string {
 func (*ActivationResponse_Activation) ProtoMessage() {}
 
 func (x *ActivationResponse_Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_proto_msgTypes[11]
+	mi := &file_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,24 +558,21 @@ const file_api_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12%\n" +
 	"\x0eapplication_id\x18\x04 \x01(\tR\rapplicationId\x12\x19\n" +
-	"\border_by\x18\x06 \x01(\rR\aorderBy\"\x99\x02\n" +
+	"\border_by\x18\x06 \x01(\rR\aorderBy\"n\n" +
 	"\fListResponse\x12=\n" +
-	"\x06result\x18\x02 \x03(\v2%.reweave.chirpstack.ListResponse.ItemR\x06result\x1a\xc9\x01\n" +
+	"\x06result\x18\x02 \x03(\v2%.reweave.chirpstack.ListResponse.ItemR\x06result\x1a\x1f\n" +
 	"\x04Item\x12\x17\n" +
-	"\adev_eui\x18\x01 \x01(\tR\x06devEui\x12*\n" +
-	"\x11device_profile_id\x18\a \x01(\tR\x0fdeviceProfileId\x12C\n" +
-	"\x04tags\x18\n" +
-	" \x03(\v2/.reweave.chirpstack.ListResponse.Item.TagsEntryR\x04tags\x1a7\n" +
-	"\tTagsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1c\n" +
+	"\adev_eui\x18\x01 \x01(\tR\x06devEui\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x8c\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd5\x02\n" +
 	"\x0eDeviceResponse\x12A\n" +
-	"\x06device\x18\x01 \x01(\v2).reweave.chirpstack.DeviceResponse.DeviceR\x06device\x1a\xb6\x01\n" +
+	"\x06device\x18\x01 \x01(\v2).reweave.chirpstack.DeviceResponse.DeviceR\x06device\x1a\xff\x01\n" +
 	"\x06Device\x12*\n" +
-	"\x11device_profile_id\x18\x05 \x01(\tR\x0fdeviceProfileId\x12G\n" +
+	"\x11device_profile_id\x18\x05 \x01(\tR\x0fdeviceProfileId\x12&\n" +
+	"\x0fskip_fcnt_check\x18\x06 \x01(\bR\rskipFcntCheck\x12\x1f\n" +
+	"\vis_disabled\x18\a \x01(\bR\n" +
+	"isDisabled\x12G\n" +
 	"\x04tags\x18\t \x03(\v23.reweave.chirpstack.DeviceResponse.Device.TagsEntryR\x04tags\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -609,7 +606,7 @@ func file_api_proto_rawDescGZIP() []byte {
 	return file_api_proto_rawDescData
 }
 
-var file_api_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_proto_goTypes = []any{
 	(*ListRequest)(nil),                   // 0: reweave.chirpstack.ListRequest
 	(*ListResponse)(nil),                  // 1: reweave.chirpstack.ListResponse
@@ -618,24 +615,22 @@ var file_api_proto_goTypes = []any{
 	(*ProfileResponse)(nil),               // 4: reweave.chirpstack.ProfileResponse
 	(*ActivationResponse)(nil),            // 5: reweave.chirpstack.ActivationResponse
 	(*ListResponse_Item)(nil),             // 6: reweave.chirpstack.ListResponse.Item
-	nil,                                   // 7: reweave.chirpstack.ListResponse.Item.TagsEntry
-	(*DeviceResponse_Device)(nil),         // 8: reweave.chirpstack.DeviceResponse.Device
-	nil,                                   // 9: reweave.chirpstack.DeviceResponse.Device.TagsEntry
-	(*ProfileResponse_Profile)(nil),       // 10: reweave.chirpstack.ProfileResponse.Profile
-	(*ActivationResponse_Activation)(nil), // 11: reweave.chirpstack.ActivationResponse.Activation
+	(*DeviceResponse_Device)(nil),         // 7: reweave.chirpstack.DeviceResponse.Device
+	nil,                                   // 8: reweave.chirpstack.DeviceResponse.Device.TagsEntry
+	(*ProfileResponse_Profile)(nil),       // 9: reweave.chirpstack.ProfileResponse.Profile
+	(*ActivationResponse_Activation)(nil), // 10: reweave.chirpstack.ActivationResponse.Activation
 }
 var file_api_proto_depIdxs = []int32{
 	6,  // 0: reweave.chirpstack.ListResponse.result:type_name -> reweave.chirpstack.ListResponse.Item
-	8,  // 1: reweave.chirpstack.DeviceResponse.device:type_name -> reweave.chirpstack.DeviceResponse.Device
-	10, // 2: reweave.chirpstack.ProfileResponse.profile:type_name -> reweave.chirpstack.ProfileResponse.Profile
-	11, // 3: reweave.chirpstack.ActivationResponse.activation:type_name -> reweave.chirpstack.ActivationResponse.Activation
-	7,  // 4: reweave.chirpstack.ListResponse.Item.tags:type_name -> reweave.chirpstack.ListResponse.Item.TagsEntry
-	9,  // 5: reweave.chirpstack.DeviceResponse.Device.tags:type_name -> reweave.chirpstack.DeviceResponse.Device.TagsEntry
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	7,  // 1: reweave.chirpstack.DeviceResponse.device:type_name -> reweave.chirpstack.DeviceResponse.Device
+	9,  // 2: reweave.chirpstack.ProfileResponse.profile:type_name -> reweave.chirpstack.ProfileResponse.Profile
+	10, // 3: reweave.chirpstack.ActivationResponse.activation:type_name -> reweave.chirpstack.ActivationResponse.Activation
+	8,  // 4: reweave.chirpstack.DeviceResponse.Device.tags:type_name -> reweave.chirpstack.DeviceResponse.Device.TagsEntry
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_proto_init() }
@@ -649,7 +644,7 @@ func file_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_proto_rawDesc), len(file_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -100,31 +99,23 @@ func (s *Server) List(ctx context.Context, application string, offset int) (devi
 		return nil, err
 	}
 	for _, item := range page.Result {
-		listed, err := s.describe(ctx, item.DevEui, item.DeviceProfileId, item.Tags)
-		if errors.Is(err, metersync.ErrUnavailable) { // after any other, Get tries again, and only this device fails
-			return nil, err
-		}
-		devices = append(devices, metersync.Device{Application: application, ID: item.DevEui, Listed: listed})
+		devices = append(devices, metersync.Device{Application: application, ID: item.DevEui})
 	}
 	return devices, nil
 }
 
-func (s *Server) describe(ctx context.Context, eui, profileID string, tags map[string]string) (*meterlist.Device, error) {
-	cached, _ := s.profiles.Load(profileID)
+func (s *Server) profile(ctx context.Context, id string) (*ProfileResponse_Profile, error) {
+	cached, _ := s.profiles.Load(id)
 	p, _ := cached.(profile)
 	if time.Since(p.asked) > profileLasts {
 		answer := new(ProfileResponse)
-		if err := s.call(ctx, "DeviceProfileService/Get", &GetRequest{Id: profileID}, answer); err != nil {
+		if err := s.call(ctx, "DeviceProfileService/Get", &GetRequest{Id: id}, answer); err != nil {
 			return nil, err
 		}
 		p = profile{answer.Profile, time.Now()}
-		s.profiles.Store(profileID, p)
+		s.profiles.Store(id, p)
 	}
-	device := &meterlist.Device{EUI: eui, Type: tags[metersync.TypeLabel], Model: p.GetName()}
-	if p.GetMacVersion() >= lorawan11 {
-		device.Version = "1.1"
-	}
-	return device, nil
+	return p.ProfileResponse_Profile, nil
 }
 
 // Get implements metersync.Server.
@@ -136,23 +127,29 @@ func (s *Server) Get(ctx context.Context, d metersync.Device) (meterlist.Device,
 	return device, err
 }
 
+// get asks for each device's own record, since a list does not say which are disabled.
 func (s *Server) get(ctx context.Context, d metersync.Device) (device meterlist.Device, err error) {
-	if d.Listed == nil {
-		answer := new(DeviceResponse)
-		if err := s.call(ctx, "DeviceService/Get", &GetRequest{Id: d.ID}, answer); err != nil {
-			return device, err
-		}
-		d.Listed, err = s.describe(ctx, d.ID, answer.Device.GetDeviceProfileId(), answer.Device.GetTags())
-		if err != nil {
-			return device, err
-		}
+	record := new(DeviceResponse)
+	if err := s.call(ctx, "DeviceService/Get", &GetRequest{Id: d.ID}, record); err != nil {
+		return device, err
+	}
+	device = meterlist.Device{EUI: d.ID, Type: record.Device.GetTags()[metersync.TypeLabel], Disabled: record.Device.GetIsDisabled(), RestartsCounter: record.Device.GetSkipFcntCheck()}
+	if device.Disabled {
+		return device, nil
+	}
+	model, err := s.profile(ctx, record.Device.GetDeviceProfileId())
+	if err != nil {
+		return device, err
+	}
+	device.Model = model.GetName()
+	if model.GetMacVersion() >= lorawan11 {
+		device.Version = "1.1"
 	}
 	answer := new(ActivationResponse)
 	if err := s.call(ctx, "DeviceService/GetActivation", &GetRequest{Id: d.ID}, answer); err != nil || answer.Activation == nil {
 		return device, err
 	}
 	session := answer.Activation
-	device = *d.Listed
 	device.Current = meterlist.Session{Addr: session.DevAddr, NwkSKey: session.FNwkSIntKey, AppSKey: session.AppSKey}
 	device.NextFCnt = strconv.FormatUint(uint64(session.FCntUp), 10)
 	if len(session.AppSKey) != keyDigits {

@@ -37,7 +37,7 @@ func FuzzAnswers(f *testing.F) {
 	}
 	tags := map[string]string{metersync.TypeLabel: "water"}
 	for _, appKey := range []string{key, "", key + key[:16]} {
-		f.Add(encoded(&ListResponse{Result: []*ListResponse_Item{{DevEui: eui, DeviceProfileId: "p", Tags: tags}}}),
+		f.Add(encoded(&ListResponse{Result: []*ListResponse_Item{{DevEui: eui}}}),
 			encoded(&DeviceResponse{Device: &DeviceResponse_Device{DeviceProfileId: "p", Tags: tags}}),
 			encoded(&ProfileResponse{Profile: &ProfileResponse_Profile{Name: "w2", MacVersion: 3}}),
 			encoded(&ActivationResponse{Activation: &ActivationResponse_Activation{DevAddr: "26011f2a", AppSKey: appKey, FNwkSIntKey: key, FCntUp: 40}}))

@@ -1,6 +1,7 @@
 package thingsstack
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,12 +42,9 @@ func (s *Server) send(ctx context.Context, method string, to *url.URL, body io.R
 	err = fmt.Errorf("%s %.200q", response.Status, problem.Message)
 	switch code := response.StatusCode; {
 	case code == http.StatusTooManyRequests:
-		seconds, _ := strconv.Atoi(response.Header.Get("X-Rate-Limit-Retry"))
-		select {
-		case <-ctx.Done():
-		case <-time.After(time.Duration(seconds) * time.Second):
-		}
-		return nil, fmt.Errorf("%w: it limits the rate of requests, so give a lower --rate", metersync.ErrUnavailable)
+		// The server rounds down to whole seconds. A proxy before it would send the standard header.
+		seconds, _ := strconv.ParseUint(cmp.Or(response.Header.Get("X-Rate-Limit-Retry"), response.Header.Get("Retry-After")), 10, 32)
+		return nil, metersync.Limited{RetryAfter: min(time.Duration(seconds)*time.Second, metersync.CallTimeout)}
 	case code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout, code == http.StatusRequestTimeout:
 		return nil, fmt.Errorf("%w: %w", metersync.ErrUnavailable, err)
 	case code == http.StatusNotFound:

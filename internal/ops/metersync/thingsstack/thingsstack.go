@@ -9,6 +9,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -52,12 +53,12 @@ func New(config Config) (*Server, error) {
 const (
 	pageSize = 1000 // the server's limit
 
-	identityFields    = "version_ids,attributes"
+	identityFields    = "version_ids,attributes,network_server_address,application_server_address"
 	applicationFields = "session.dev_addr,session.keys.session_key_id,session.keys.app_s_key.key," +
 		"pending_session.dev_addr,pending_session.keys.session_key_id,pending_session.keys.app_s_key.key"
 	networkFields = "session.dev_addr,session.keys.session_key_id,session.keys.f_nwk_s_int_key.key,session.last_f_cnt_up," +
 		"pending_session.dev_addr,pending_session.keys.session_key_id,pending_session.keys.f_nwk_s_int_key.key," +
-		"lorawan_version,mac_settings.supports_32_bit_f_cnt,multicast"
+		"lorawan_version,mac_settings.supports_32_bit_f_cnt,mac_settings.resets_f_cnt,multicast"
 )
 
 type identifiers struct {
@@ -75,11 +76,14 @@ type endDevice struct {
 		Brand string `json:"brand_id"`
 		Name  string `json:"model_id"`
 	} `json:"version_ids"`
-	Attributes map[string]string `json:"attributes"`
-	Version    string            `json:"lorawan_version"`
-	Multicast  bool              `json:"multicast"`
-	Settings   struct {
-		LongCounter *bool `json:"supports_32_bit_f_cnt"`
+	Attributes        map[string]string `json:"attributes"`
+	NetworkServer     string            `json:"network_server_address"`
+	ApplicationServer string            `json:"application_server_address"`
+	Version           string            `json:"lorawan_version"`
+	Multicast         bool              `json:"multicast"`
+	Settings          struct {
+		LongCounter   *bool `json:"supports_32_bit_f_cnt"`
+		ResetsCounter bool  `json:"resets_f_cnt"`
 	} `json:"mac_settings"`
 	Current *session `json:"session"`
 	Pending *session `json:"pending_session"`
@@ -99,12 +103,14 @@ type envelope struct {
 	Key string `json:"key"`
 }
 
-func (d *endDevice) described() *meterlist.Device {
-	return &meterlist.Device{EUI: d.IDs.EUI, Type: d.Attributes[metersync.TypeLabel], Brand: d.Model.Brand, Model: d.Model.Name}
+func (d *endDevice) described() *metersync.Listing {
+	return &metersync.Listing{NetworkServer: d.NetworkServer, ApplicationServer: d.ApplicationServer,
+		Device: meterlist.Device{EUI: d.IDs.EUI, Type: d.Attributes[metersync.TypeLabel], Brand: d.Model.Brand, Model: d.Model.Name}}
 }
 
 // complete adds the key of d, the Application Server's device, to a session of the Network
 // Server's. The two promote and replace sessions at different moments, so it goes by their ids.
+// An ABP session has no id, and then only the cluster can tell that one half has changed without the other.
 func (d *endDevice) complete(network *session) (_ meterlist.Session, found bool) {
 	if network == nil {
 		return meterlist.Session{}, false
@@ -134,35 +140,40 @@ func (s *Server) List(ctx context.Context, application string, offset int) (devi
 	return devices, nil
 }
 
-// part returns a registry's part of a device, which is empty if it has none.
-func (s *Server) part(ctx context.Context, registry *url.URL, d metersync.Device, fields string) (*endDevice, error) {
+// part returns a registry's part of a device, which is empty if it has none. That is
+// an error if the Identity Server has given the registry's address as home.
+func (s *Server) part(ctx context.Context, registry *url.URL, d metersync.Device, fields, home string) (*endDevice, error) {
 	answer := new(endDevice)
 	err := s.get(ctx, registry.JoinPath("applications", url.PathEscape(d.Application), "devices", url.PathEscape(d.ID)), url.Values{"field_mask": {fields}}, answer)
-	if errors.Is(err, errNotFound) {
-		return answer, nil
+	switch {
+	case !errors.Is(err, errNotFound):
+		return answer, err
+	case home != "":
+		return nil, fmt.Errorf("%w: the Identity Server places it at %.200q", metersync.ErrElsewhere, home)
 	}
-	return answer, err
+	return answer, nil
 }
 
 // Get implements metersync.Server.
 func (s *Server) Get(ctx context.Context, d metersync.Device) (device meterlist.Device, err error) {
-	network, err := s.part(ctx, s.cluster.JoinPath("ns"), d, networkFields)
-	if err != nil || network.Multicast || network.Current == nil && network.Pending == nil {
-		return device, err
-	}
-	application, err := s.part(ctx, s.cluster.JoinPath("as"), d, applicationFields)
-	if err != nil {
-		return device, err
-	}
 	if d.Listed == nil {
-		identity, err := s.part(ctx, s.identity, d, identityFields)
+		identity, err := s.part(ctx, s.identity, d, identityFields, "")
 		if err != nil || identity.IDs.DeviceID == "" {
 			return device, err
 		}
 		d.Listed = identity.described()
 	}
-	device = *d.Listed
+	device = d.Listed.Device
+	network, err := s.part(ctx, s.cluster.JoinPath("ns"), d, networkFields, d.Listed.NetworkServer)
+	if err != nil || network.Multicast || network.Current == nil && network.Pending == nil {
+		return device, err
+	}
+	application, err := s.part(ctx, s.cluster.JoinPath("as"), d, applicationFields, d.Listed.ApplicationServer)
+	if err != nil {
+		return device, err
+	}
 	device.Version, device.ShortCounter = network.Version, network.Settings.LongCounter != nil && !*network.Settings.LongCounter
+	device.RestartsCounter = network.Settings.ResetsCounter
 	// A pending session that the Application Server lacks will have an event when it gets there.
 	pending, offered := application.complete(network.Pending)
 	if offered {

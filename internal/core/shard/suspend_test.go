@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+)
+
+func (m meter) suspension() *control.Command {
+	return &control.Command{Op: &control.Command_Suspend{Suspend: m.refs()}}
+}
+
+func TestASuspendedSessionsFramesWaitUntilItsKeyIsSettled(t *testing.T) {
+	for _, profile := range allProfiles {
+		for name, settle := range map[string]func(*rig, meter){
+			"put": (*rig).put,
+			"superseded": func(r *rig, m meter) {
+				r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
+			},
+		} {
+			r, m := newRig(t), newMeter(1, profile, 0)
+			r.put(m)
+			r.leader.Execute(1, r.prepare(m.suspension()))
+			overtaken := r.heard(m, 0, 0) // whose tag is checked before the suspension is applied
+			r.admit(overtaken)
+			r.commit()
+			later := r.heard(m, 1, 0)
+			r.admit(later)
+			r.commit()
+			r.elect()
+			r.run(15 * time.Second)
+			if a, b := r.verdictOf(overtaken), r.verdictOf(later); len(r.readings) > 0 || a.GetReason() != api.Reason_REASON_KEY_IN_DOUBT || b.GetReason() != a.Reason {
+				t.Fatalf("%v: %d readings, with %v and %v", profile, len(r.readings), a, b)
+			}
+			settle(r, m)
+			r.run(15 * time.Second)
+			r.wantCounters(m, 0, 1)
+			if r.describe(m).Suspended {
+				t.Errorf("%v: it is still suspended once it is %s", profile, name)
+			}
+		}
+	}
+}
+
+func TestNoSessionIsSuspendedBeforeTheUpgradeIsFinal(t *testing.T) {
+	r, m := newSecondLevelRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.execute(m.suspension())
+	if r.offer(r.heard(m, 0, 0)); len(r.readings) != 1 {
+		t.Error("a replica of the last release would have delivered it")
+	}
+}

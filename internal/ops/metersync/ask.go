@@ -1,0 +1,97 @@
+package metersync
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/meterlist"
+)
+
+// answer is what the server says of a device.
+type answer struct {
+	device   Device
+	eui      uint64 // 0 if the server gave none
+	outcome  outcome
+	sessions []*api.Meter // to be put
+	err      error        // for the log
+}
+
+// call repeats a call to the server while it is limited, or its errors may pass.
+func (s *Syncer) call(ctx context.Context, by cause, mayPass func(err error, failures int) bool, call func() error) error {
+	return s.insist(ctx, serverPart, mayPass, func() error {
+		for refusals := 0; ; refusals++ {
+			if by == byRound {
+				s.pace.wait(ctx)
+			}
+			err := call()
+			limit, limited := errors.AsType[Limited](err)
+			if !limited || ctx.Err() != nil {
+				if by == byRound {
+					s.pace.answered()
+				}
+				return err
+			}
+			s.noteLimit()
+			s.pace.limited(by, limit.RetryAfter)
+			if by != byRound {
+				sleep(ctx, max(limit.RetryAfter, backOff(refusals)))
+			}
+		}
+	})
+}
+
+func (s *Syncer) ask(ctx context.Context, devices []Device, by cause) []answer {
+	answers := make([]answer, len(devices))
+	var all errgroup.Group
+	for first := range min(lookups, len(devices)) {
+		all.Go(func() error {
+			for i := first; i < len(devices); i += lookups {
+				answers[i] = s.askAbout(ctx, devices[i], by)
+			}
+			return nil
+		})
+	}
+	_ = all.Wait()
+	return answers
+}
+
+func (s *Syncer) askAbout(ctx context.Context, device Device, by cause) answer {
+	const retries = 2 // of what may be one device's fault, which must not stop the rest
+	var found meterlist.Device
+	err := s.call(ctx, by, func(err error, failures int) bool {
+		return errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrRefused) && !errors.Is(err, ErrElsewhere) && failures < retries
+	}, func() (err error) {
+		found, err = s.Server.Get(ctx, device)
+		return err
+	})
+	eui, euiErr := frame.ParseEUI64(found.EUI)
+	a := answer{device: device, eui: uint64(eui), err: err}
+	switch {
+	case errors.Is(err, ErrElsewhere):
+		a.outcome = elsewhere
+	case err != nil:
+		a.outcome = failed
+	case found.Disabled && euiErr == nil:
+		a.outcome = disabled
+	case found.Current == (meterlist.Session{}) && found.Pending == (meterlist.Session{}):
+		a.outcome = noSession
+	default:
+		a.sessions, a.err = found.Sessions(s.Defaults)
+		if a.err == nil && found.RestartsCounter {
+			a.err = meterlist.RestartsCounter
+		}
+		if _, is := errors.AsType[meterlist.Unsupported](a.err); is {
+			a.outcome = unsupported
+		} else if a.err != nil {
+			a.outcome = bad
+		}
+	}
+	for _, m := range a.sessions {
+		a.eui, m.KeysChangeTogether = m.DevEui, by != byOperator
+	}
+	return a
+}
