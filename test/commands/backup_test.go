@@ -77,12 +77,18 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 	if _, err := s.client(thief).Topology(s.ctx); status.Code(err) != codes.Unauthenticated {
 		t.Errorf("a revoked credential got %v", err)
 	}
+	if got := counters(s.lines("tail --no-follow")); got != "map[1:30]" {
+		t.Errorf("the backup held the counters %s, and only 1 was unconfirmed", got)
+	}
+	if reports := s.lines("tail --no-follow --audit"); len(reports) > 0 {
+		t.Errorf("the backup held %d reports", len(reports))
+	}
 	s.transmit(station, 1, fleet...)
 	s.transmit(station, 3, fleet...)
 	meter := late.joined()
 	meter.Profile, meter.Fport, meter.Confirmed = api.Profile_PROFILE_STRONG, 2, true
 	must(s.admin.PutMeters(s.ctx, meter))
-	if got := counters(s.delivered(91)); got != "map[0:31 1:30 3:30]" {
+	if got := counters(s.delivered(61)); got != "map[0:1 1:30 3:30]" {
 		t.Errorf("the feed has the counters %s", got)
 	}
 	// The subscription may have been sent counter 1 after the backup.

@@ -194,15 +194,20 @@ func (s *Shard) Reset() error {
 // Exportable reports whether this replica is sure to have all that was acknowledged.
 func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.mender.readings.lacking() }
 
-// Export writes a snapshot with no history.
+// Export writes a snapshot for a backup. It has no verdict, and of the other feeds only what is still needed.
 func (s *Shard) Export(ctx context.Context, w *bufio.Writer) error {
-	noHistory, _ := binary.Append(nil, binary.LittleEndian, holding{ReadingsRoom: 1, VerdictsRoom: 1}) // its size is fixed
+	if err := s.Replica.Copy(ctx, func(im replica.Image) error { return im.(*shardImage).export(w) }); err != nil {
+		return err
+	}
+	return w.Flush()
+}
+
+// export leaves out the ages, which an older release would refuse to restore.
+func (im *shardImage) export(w io.Writer) error {
 	return inOrder(
-		func() error {
-			return s.Replica.Copy(ctx, func(im replica.Image) error {
-				im.(*shardImage).ages = nil // an older release would refuse to restore them
-				return im.Send(w, noHistory)
-			})
-		},
-		w.Flush)
+		func() error { return im.readings.Export(w, im.needed) },
+		func() error { return im.verdicts.Export(w, math.MaxUint64) },
+		func() error { return im.state.Write(w) },
+		onlyIf(im.hasKept, func() error { return im.kept.Export(w, im.keptState.First) }),
+		onlyIf(im.hasSpilled, func() error { return im.tombstones.Send(w, 0) }))
 }

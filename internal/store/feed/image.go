@@ -54,10 +54,13 @@ func (im Image) encode(w io.Writer) error {
 	if err := im.feed.awaitWritten(im.sealed); err != nil {
 		return err
 	}
-	buf := binary.LittleEndian.AppendUint64(nil, im.sealed)
-	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(im.open)))
-	_, err := w.Write(append(buf, im.open...))
+	_, err := w.Write(im.head())
 	return err
+}
+
+func (im Image) head() []byte {
+	buf := binary.LittleEndian.AppendUint64(nil, im.sealed)
+	return append(binary.LittleEndian.AppendUint32(buf, uint32(len(im.open))), im.open...)
 }
 
 func decodeImage(r io.Reader) (sealed uint64, open block, err error) {
@@ -154,15 +157,10 @@ func (im Image) Send(w io.Writer, have uint64) error {
 		return err
 	}
 	f := im.feed
+	defer f.holdTrim()()
 	f.mu.Lock()
 	from := min(max(have, f.first), im.sealed)
-	f.sending++
 	f.mu.Unlock()
-	defer func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.sending--
-	}()
 	if err := binary.Write(w, binary.LittleEndian, from); err != nil {
 		return err
 	}
@@ -180,6 +178,18 @@ func (im Image) Send(w io.Writer, have uint64) error {
 		}
 	}
 	return nil
+}
+
+// holdTrim keeps every segment until release is called.
+func (f *Feed) holdTrim() (release func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.sending++
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.sending--
+	}
 }
 
 // Receive stores what Send wrote. The feed reads as before until install is
