@@ -180,7 +180,9 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.placed, g.checkpointed = nil, p.Applied
 	needs := stored.Needs(p)
 	g.needs.Store(uint64(needs))
-	opts := consensus.Options{ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark()}
+	opts := consensus.Options{
+		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), KeepVote: g.host.cfg.KeepVote,
+	}
 	g.core = consensus.New(opts, world{g}, stored, p)
 	g.mail.Wake()
 }

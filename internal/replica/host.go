@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/replica/wal"
@@ -47,6 +48,8 @@ type Config struct {
 	Wanted func(GroupID)
 	// Marks may be nil. Every start then counts as one on a disk that may be old.
 	Marks Marks
+	// KeepVote is how long an absent voter keeps its vote, if no other member can take it. 0 means as long as marks last.
+	KeepVote time.Duration
 	// Grown, if set, is called each time the groups have taken a little more data,
 	// before they take the next. A replica that catches up can fill a disk between
 	// two polls, so this is the time to call Full.
@@ -150,6 +153,7 @@ func Open(cfg Config) (*Host, error) {
 
 func open(cfg Config) (*Host, error) {
 	cfg.FS, cfg.Process, cfg.Logger = cmp.Or(cfg.FS, vfs.System), cmp.Or(cfg.Process, loop.System), cmp.Or(cfg.Logger, slog.Default())
+	cfg.KeepVote = cmp.Or(cfg.KeepVote, timing.MarksLast)
 	h := &Host{
 		cfg: cfg, tasks: loop.NewGroup(cfg.Process), failed: make(chan error, 1), resting: map[GroupID]*consensus.Stored{},
 		sending: loop.NewLock(maxSending), receiving: loop.NewLock(maxReceiving),

@@ -53,10 +53,13 @@ const (
 	StatusLasts = time.Second
 	// Patience replaces Lease, Election and Abdicate for a node that is late rather than silent.
 	Patience = 2 * time.Second
-	// DemoteSilent is how long a voter may be silent. Demote is how long it may be
-	// stalled, or its process gone: that leaves time for a restart.
+	// DemoteSilent is how long a voter may be silent before another member takes its vote. Demote
+	// is how long it may be stalled, or its process gone: that leaves time for a restart.
 	DemoteSilent = 5 * time.Second
 	Demote       = 10 * time.Second
+	// MarksLast is how long a node's marks hold without a process. With nobody to take its vote, a
+	// voter keeps it for as long, since it could come back and elect a leader with either of the others.
+	MarksLast = 10 * time.Minute
 	// RetainEntries is how long the log is kept for a silent member.
 	RetainEntries = 90 * time.Second
 )

@@ -25,8 +25,8 @@ type Group struct {
 	// Furthest is the replica that has applied most, or nil if none answered.
 	Furthest *api.ReplicaStatus `json:"-"`
 
-	elected   bool // some node is the leader, though it may not be able to serve yet
-	vouchable int  // replicas that would go on at an operator's word
+	elected   bool     // some node is the leader, though it may not be able to serve yet
+	vouchable []uint32 // the nodes whose replicas would go on at an operator's word
 }
 
 // Wait is what one node's replica waits for.
@@ -59,7 +59,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 				g.Ready = append(g.Ready, node.Id)
 			}
 			if r.Vouchable {
-				g.vouchable++
+				g.vouchable = append(g.vouchable, node.Id)
 			}
 			if r.Waiting != "" {
 				g.Waiting = append(g.Waiting, Wait{node.Id, r.Waiting})

@@ -131,8 +131,9 @@ func noLeader(groups []Group, down []uint32) Problem {
 		return p
 	}
 	p.Do += "start " + nameNumbers("node", needed) + " or mend the network, and wipe no disk; service then resumes by itself. "
-	if slices.ContainsFunc(groups, func(g Group) bool { return g.vouchable >= 2 }) {
-		p.Do += "Or, if no disk of the nodes that are up was restored, replaced or damaged, `reweave cluster vouch` lets them go on with nothing lost."
+	if remedy := remedyOf(groups); len(remedy.Nodes) > 0 {
+		p.Do += fmt.Sprintf("Or, if no disk of %s was restored, replaced or damaged, `%s` lets them go on with nothing lost.",
+			nameNumbers("node", remedy.Nodes), remedy.Command())
 		return p
 	}
 	p.Do += "Only if the missing disks are gone for good, `reweave cluster accept-loss` restarts the groups from what is left, " +

@@ -112,6 +112,8 @@ type Options struct {
 	TailBytes int
 	// Mark is what Env.Keep was last given, or nil if that is not known.
 	Mark *Mark
+	// KeepVote is how long a leader leaves an absent voter its vote, if no other member can take it.
+	KeepVote time.Duration
 }
 
 // Core is one replica. It is not safe for concurrent use.

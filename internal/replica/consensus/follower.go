@@ -20,10 +20,10 @@ type peer struct {
 	// blank, full and bridge are as of its last reply to this replica as its leader.
 	blank, full, bridge bool
 
-	// last and led come from its latest Hello, at greeted.
-	greeted ticks
-	last    EntryID
-	led     bool
+	// last, config and led come from its latest Hello, at greeted.
+	greeted      ticks
+	last, config EntryID
+	led          bool
 	// echoed is when it last answered one.
 	echoed ticks
 	// doubts says that its last roster does not reach back to this replica's mark.
@@ -34,6 +34,8 @@ type peer struct {
 	// answered is when it last replied to this replica as its leader, and
 	// worked when it last did so with a disk that takes writes.
 	answered, worked ticks
+	// served is when it last led, followed or answered this replica with such a disk, or was in reserve.
+	served ticks
 }
 
 func (c *Core) peer(id NodeID) *peer {
@@ -84,6 +86,7 @@ func (c *Core) follows(from NodeID, m *Message) bool {
 	c.assert(m.Term > c.Term || c.leader == 0 || c.leader == from, "two leaders: both claim one term")
 	c.fence(m.Term)
 	c.leaderHeard, c.campaignAt, c.outsider = c.now, c.now+electionAfter, false
+	c.peer(from).noteService(m, c.now)
 	return true
 }
 
@@ -138,7 +141,7 @@ func (c *Core) helloAll() {
 
 func (c *Core) onHello(from NodeID, m *Message) {
 	p := c.peer(from)
-	p.greeted, p.last, p.led = c.now, m.Log, m.has(flagLed)
+	p.greeted, p.last, p.config, p.led = c.now, m.Log, m.Config, m.has(flagLed)
 	c.review = true
 	if from == c.leader && !p.led && (m.Term >= c.Term || m.Trust == Suspect) {
 		c.leaderLost()
@@ -146,6 +149,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 	}
 	if m.has(flagAnswer) {
 		p.echoed = c.now
+		p.noteService(m, c.now)
 	} else {
 		c.hello(from, flagAnswer)
 	}

@@ -69,7 +69,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 			p.full, p.bridge = m.has(flagFull), m.has(flagBridge)
 		}
 		if !m.has(flagStalled) {
-			p.worked = c.now
+			p.worked, p.served = c.now, c.now
 		}
 	}
 	c.mute = m.Kind == AppendReply && !m.has(flagReject)
@@ -115,8 +115,7 @@ func (c *Core) working(id NodeID) bool {
 	return !p.gone && p.worked >= c.ledSince && p.worked == p.answered && c.now-p.worked < leaseFor
 }
 
-// dead says whether a member should lose its vote. That lets the other two restart on
-// any disk, but then neither can be lost until this one is back.
+// dead says whether a member should leave its vote to another.
 func (c *Core) dead(id NodeID) bool {
 	if id == c.opts.ID {
 		return false

@@ -181,7 +181,7 @@ func (c *Core) converge() bool {
 		c.change(joint, changeStep(pb.ConfChangeAddNode, in))
 	case in != 0 && out != 0:
 		c.change(joint, changeStep(pb.ConfChangeAddNode, in), changeStep(pb.ConfChangeAddLearnerNode, out))
-	case out != 0 && (complete || out == dead && len(m.voters) > 2 && !c.forbearing() && !c.inReserve(out)) && remaining():
+	case out != 0 && (complete || out == dead && len(m.voters) > 2 && c.forfeits(out) && !c.forbearing()) && remaining():
 		// Without the dead voter both others hold every commit, so either can restart.
 		c.change(joint, changeStep(pb.ConfChangeAddLearnerNode, out))
 	case stray != 0:

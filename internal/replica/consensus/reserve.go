@@ -2,8 +2,9 @@ package consensus
 
 import "slices"
 
-// Once a voter is demoted, the group cannot lose either of the other two. So one that
-// does not follow keeps its vote for as long as it could still be half of a majority.
+// Demoting a voter lets the other two restart on any disk, but then neither can be lost until
+// it is back. So one that does not follow keeps its vote for as long as it could still be half
+// of a majority: while it is in reserve, and then while it could return with its mark.
 
 // inTouchFor outlasts one lost greeting.
 const inTouchFor = 5 * second / 2
@@ -14,6 +15,22 @@ func (c *Core) bridges(leader NodeID) bool {
 		p := c.peer(id)
 		return id != leader && id != c.opts.ID && (p.gone || c.now-p.echoed >= inTouchFor || p.flags&flagStalled != 0)
 	})
+}
+
+// forfeits says whether a dead voter should lose its vote, although nobody takes its place.
+func (c *Core) forfeits(id NodeID) bool {
+	p := c.peer(id)
+	if c.inReserve(id) {
+		p.served = c.now
+		return false
+	}
+	return c.now-max(p.served, c.startedAt) >= ticks(c.opts.KeepVote/TickInterval)
+}
+
+func (p *peer) noteService(m *Message, now ticks) {
+	if !m.has(flagStalled) {
+		p.served = now
+	}
 }
 
 // inReserve says whether a voter only spares its full disk, or only its link to this leader is cut.

@@ -45,6 +45,8 @@ func (c *Core) present(id NodeID) (Trust, bool) {
 	return trust, ok && c.peer(id).flags&flagStalled == 0
 }
 
+func (c *Core) here(id NodeID) bool { _, ok := c.present(id); return ok }
+
 // prompt is present, with no write held up just now.
 func (c *Core) prompt(id NodeID) (Trust, bool) {
 	trust, ok := c.present(id)

@@ -133,13 +133,15 @@ func (c *Core) waitingForLeader() string {
 	if empty := slices.DeleteFunc(m.electorate(), c.hasLog); len(empty) > 1 {
 		return fmt.Sprintf("waiting for a node with a newer log, or for loss to be accepted: %s are empty", nodes(empty, "and"))
 	}
+	voters := m.electorate()
+	missing := nodes(slices.DeleteFunc(slices.Clone(voters), c.here), "and")
+	if ahead := c.outvoted(); ahead != 0 {
+		return fmt.Sprintf("waiting for %s, or for node %d to win an election: the voters changed while this replica was away", missing, ahead)
+	}
 	if m.elects(c.present) {
 		return "electing a leader"
 	}
-	here := func(id NodeID) bool { _, ok := c.present(id); return ok }
-	voters := m.electorate()
-	missing := nodes(slices.DeleteFunc(slices.Clone(voters), here), "and")
-	if !m.majority(here) {
+	if !m.majority(c.here) {
 		return fmt.Sprintf("waiting for %s: too few of the voters (%s) are reachable", missing, nodes(voters, "and"))
 	}
 	restarted := slices.DeleteFunc(voters, func(id NodeID) bool { s, ok := c.present(id); return !ok || s == Trusted })

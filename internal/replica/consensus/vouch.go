@@ -41,12 +41,23 @@ func (c *Core) credible() bool {
 
 // vouchable says whether the group waits, and a Vouch to the replicas in reach would end that.
 func (c *Core) vouchable() bool {
-	if c.leader != 0 || !c.credible() || c.members.elects(c.present) {
+	if c.leader != 0 || !c.credible() || c.members.elects(c.present) && c.outvoted() == 0 {
 		return false
 	}
-	here := func(id NodeID) bool { _, ok := c.present(id); return ok }
 	wide, ok := c.members.widened()
-	return c.members.majority(here) || ok && wide.majority(here)
+	return c.members.majority(c.here) || ok && wide.majority(c.here)
+}
+
+// outvoted returns a peer that waits under a later membership than this replica's log holds, while a
+// voter is away. This replica's own count of the votes then means nothing: it may have none itself.
+func (c *Core) outvoted() NodeID {
+	if !slices.ContainsFunc(c.members.electorate(), func(id NodeID) bool { return !c.here(id) }) {
+		return 0
+	}
+	return first(c.members.all, func(id NodeID) bool {
+		p := c.peers[id]
+		return p != nil && c.here(id) && !p.led && p.config.Index > c.members.id.Index && !c.log.holds(p.config)
+	})
 }
 
 // widened makes all members voters, if they are three and no half has fewer than two.

@@ -19,6 +19,8 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const (
@@ -26,9 +28,9 @@ const (
 	Dir = "/dev/shm"
 	// MaxMark is the size of the largest mark.
 	MaxMark = slotBytes - 1
-	// Lasts is how long marks hold without a process. The node may have run on
-	// another machine meanwhile, and then they are as old as the disk that it left here.
-	Lasts = 10 * time.Minute
+	// Lasts is how long marks hold without a process. It bounds the files that removed nodes
+	// leave, and how long a release that knows nothing of marks may have run meanwhile.
+	Lasts = timing.MarksLast
 
 	version   = 1
 	slotBytes = 256
