@@ -300,7 +300,7 @@ type world struct{ *Group }
 
 func (w world) Apply(data []byte) {
 	if w.usable() {
-		w.machine.Apply(data)
+		w.applyTimed(data)
 	}
 }
 

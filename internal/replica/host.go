@@ -79,8 +79,9 @@ type Host struct {
 	scheduler *scheduler
 	ticks     int64 // the ticker's own
 
-	contacts contacts
-	pace     pace
+	contacts   contacts
+	pace       pace
+	replayCost replayCost
 
 	ctx    context.Context
 	stop   context.CancelFunc

@@ -17,7 +17,9 @@ type pace struct {
 	// unsettled says that some group's leader has changed since the last tick.
 	unsettled        atomic.Bool
 	outpaced, hushed atomic.Bool
-	hushEnds         time.Duration // the ticker's own
+	// overlong says that the log would take too long to replay, so that feeds and checkpoints can wait no more.
+	overlong atomic.Bool
+	hushEnds time.Duration // the ticker's own
 }
 
 func (h *Host) tickPace() {
@@ -33,7 +35,7 @@ func (h *Host) tickPace() {
 	p.hushed.Store(hushed)
 	// To hold other writes is no help to a log that has no room, or to a group that is waiting for them.
 	log := h.log.Stats()
-	logFirst := hushed || outpaced && log.UnsyncedFor >= timing.LogFirst
+	logFirst := hushed || outpaced && !p.overlong.Load() && log.UnsyncedFor >= timing.LogFirst
 	h.gate.Hold(logFirst && log.Stalled == nil && !slices.ContainsFunc(h.inOrder(), (*Group).blocked))
 }
 

@@ -118,12 +118,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	}
 	// On a full disk the log may have stopped, and a checkpoint is what lets it and the side files be trimmed.
 	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < max(t.fullSince.Load(), t.stoppedAt(head))
-	// On a slow disk, its several syncs would hold up the log's.
-	bearable := 2 * target
-	if t.pace.outpaced.Load() {
-		bearable = uint64(t.cfg.DiskBytes / 4)
-	}
-	pressing := oldest.needs.Load()+bearable <= head
+	pressing := oldest.needs.Load()+t.bearable(target) <= head
 	putOff := func() bool { return !pressing && t.log.Slow() || t.pace.hushed.Load() }
 	if !overdue && head < t.turn+target/uint64(len(groups)) || putOff() || !loop.Try(oldest.busy) {
 		return false
@@ -167,11 +162,13 @@ func (t *trimmer) release() {
 	if t.log.Stats().Stalled != nil || t.fullSince.Load() != 0 || t.stoppedAt(head) != 0 {
 		spare = 0
 	}
-	keep := t.log.Durable()
+	keep, needed := t.log.Durable(), head
 	t.mu.Lock()
 	for _, g := range t.inOrder() {
 		keep = min(keep, g.needs.Load(), max(g.retains.Load(), head-min(head, spare)))
+		needed = min(needed, g.needs.Load())
 	}
+	t.pace.overlong.Store(head-needed >= t.bearable(target+2*t.restated()))
 	for _, id := range slices.Sorted(maps.Keys(t.resting)) {
 		s := t.resting[id]
 		if s.Dropped && uint64(s.Newest)+target < head {

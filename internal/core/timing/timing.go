@@ -73,6 +73,8 @@ const (
 	DiskStretched = 150 * time.Millisecond
 	// LogFirst is the age of the log's oldest unsynced record at which its other writes wait.
 	LogFirst = 700 * time.Millisecond
+	// Replay is how long its log may take to replay after a power cut, before they wait no more.
+	Replay = 4 * time.Second
 	// Hush is how long they wait after a change of leader, and Forbear how long a leader that needs it changes nothing.
 	Hush    = 8 * time.Second
 	Forbear = 10 * time.Second

@@ -30,6 +30,7 @@ func TestOrder(t *testing.T) {
 		{LogFirst, DiskStalled, "and before the log counts as stalled"},
 		{DiskSlowIfBusy, DiskStalled, "even a busy node hands over before its disk counts as stalled"},
 		{HoldAtMost + failover, Hush, "a slow disk is left to the log until the verdicts of a failover are out"},
+		{Replay + HoldAtMost, Deadline, "a verdict is in time when a slow disk's log is replayed first"},
 		{Hush, Forbear, "and its leader changes nothing meanwhile"},
 
 		{3 * Ping, Alive, "two lost pings do not make a peer dead"},
