@@ -20,6 +20,10 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	page, err := os.ReadFile("../docs/kubernetes.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	dir := t.TempDir()
 	run(t, "go", "build", "-o", dir+"/bin/reweave", "../cmd/reweave")
 	t.Setenv("PATH", dir+"/bin:"+os.Getenv("PATH"))
@@ -31,8 +35,16 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	run(t, "sh", "-ec", "reweave cluster init prod --shards 3 "+strings.Join(addresses, " ")+`; mkdir nodes genesis
-		for n in node1 node2 node3; do cp prod/$n/credential.pem nodes/$n.pem; tar -czf genesis/$n.tar.gz -C prod/$n/data .; done`)
+	// The page's own commands, pasted into a shell, where the pods take too long to start.
+	_, steps, _ := strings.Cut(string(page), "```sh\n")
+	steps, _, _ = strings.Cut(steps, "```")
+	for i, address := range addresses {
+		steps = strings.Replace(steps, fmt.Sprintf("reweave-%d.reweave:7400", i), address, 1)
+	}
+	const kubectl = `kubectl() { echo "kubectl $*"; case $1 in wait|rollout) return 1;; esac; }` + "\n"
+	if said := string(run(t, "sh", "-c", kubectl+steps+"true")); strings.Contains(said, "kubectl delete") {
+		t.Errorf("the first state was deleted before any pod had it:\n%s", said)
+	}
 	pod := func(ordinal int) (kill func(), log *strings.Builder) {
 		volume := fmt.Sprint("volume", ordinal)
 		run(t, "sh", "-c", "rm -rf "+volume+"; mkdir "+volume)

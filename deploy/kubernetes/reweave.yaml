@@ -71,7 +71,12 @@ spec:
             - {name: data, mountPath: /var/lib/reweave}
             - {name: nodes, mountPath: /etc/reweave/nodes, readOnly: true}
             - {name: genesis, mountPath: /etc/reweave/genesis, readOnly: true}
+            - {name: marks, mountPath: /dev/shm}
       volumes:
+        # A node keeps its marks in the machine's memory. A pod's own /dev/shm ends
+        # with the pod, and each new pod would then count as a rebooted machine.
+        - name: marks
+          hostPath: {path: /dev/shm, type: Directory}
         - name: nodes
           secret: {secretName: reweave-nodes, defaultMode: 0440}
         - name: genesis

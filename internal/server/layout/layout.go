@@ -77,9 +77,13 @@ func Open(ctx context.Context, cfg Config) (*Layout, error) {
 		return nil, err
 	}
 	top, err := l.load()
-	for attempt := 0; err == nil && topology.Find(top, l.cfg.Node) == nil; attempt++ {
-		if attempt%50 == 0 {
-			l.cfg.Logger.Info("no topology on disk lists this node: asking the nodes that its credential names")
+	if err == nil && topology.Find(top, l.cfg.Node) == nil {
+		l.cfg.Logger.Info("no topology on disk lists this node: asking the nodes that its credential names")
+	}
+	for explained := cfg.Process.Now(); err == nil && topology.Find(top, l.cfg.Node) == nil; {
+		if now := cfg.Process.Now(); now-explained >= explainEvery {
+			explained = now
+			l.explainWait(top)
 		}
 		top = cfg.Ask(ctx)
 		loop.Sleep(ctx, l.cfg.Process, 100*time.Millisecond)
@@ -89,6 +93,20 @@ func Open(ctx context.Context, cfg Config) (*Layout, error) {
 		l.Adopt(top)
 	}
 	return l, err
+}
+
+// explainEvery is how often a node that no topology lists says what its operator can do.
+const explainEvery = 10 * time.Second
+
+func (l *Layout) explainWait(newest *api.Topology) {
+	if newest.Version > 0 {
+		l.cfg.Logger.Warn("the cluster answers, but does not list this node", "remedy", "add it with `reweave cluster add`, and give it the credential that this prints")
+		return
+	}
+	l.cfg.Logger.Warn("this node's data directory is empty, and no other node answers with the cluster's state", "remedy",
+		"if the cluster has run before, start a node that has data, or mend the network. If it is new, each node must start on the data directory "+
+			"that `reweave cluster init` wrote for it. If those are gone, run `cluster init` again, and use its credentials too. "+
+			"If every disk is lost, restore a backup")
 }
 
 // load returns an empty topology if the file is missing or corrupt.

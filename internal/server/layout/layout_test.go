@@ -13,8 +13,10 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
+	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
 func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
@@ -95,4 +97,21 @@ func FuzzLoad(f *testing.F) {
 			t.Fatalf("another's topology was taken from %q", rest)
 		}
 	})
+}
+
+func TestANodeThatFindsNoStateSaysHowToRecover(t *testing.T) {
+	for advice, answer := range map[string]*api.Topology{"cluster init": {}, "cluster add": {Version: 3, Level: topology.Level}} {
+		var log strings.Builder
+		world := virtual.NewWorld(1)
+		process := world.NewProcess()
+		process.Go(func() {
+			_, _ = Open(t.Context(), Config{
+				Dir: "/data", Node: 1, FS: fake.New(1).Mount(process), Process: process, Logger: slog.New(slog.NewTextHandler(&log, nil)),
+				Ask: func(context.Context) *api.Topology { return answer },
+			})
+		})
+		if !world.Run(2*explainEvery, func() bool { return strings.Contains(log.String(), advice) }) {
+			t.Errorf("the log does not name `%s`:\n%s", advice, &log)
+		}
+	}
 }
