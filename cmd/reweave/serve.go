@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server"
 	"fernmoor.example/reweave/internal/server/node"
@@ -25,13 +26,14 @@ type serveCmd struct {
 	HistoryBytes size          `placeholder:"SIZE" help:"The most disk that this history may take, such as 2TB (default: what leaves a quarter of the disk free)."`
 	KeptBytes    size          `placeholder:"SIZE" help:"The most disk that frames may take while they wait for their meters' keys (default: an eighth of the disk, at most 64 GiB)."`
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
+	KeepVote     time.Duration `default:"10m" help:"How long an absent node keeps its vote, if no other takes its place. Until then it can return and stand in for a second failed node; afterwards the other two can reboot without it."`
 	Pulse        time.Duration `default:"20ms" help:"How long reports gather before they are written. Longer saves CPU."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
 
 func (c *serveCmd) Validate() error {
-	if c.StationRate < 1 || c.History < time.Minute || c.DeadAfter < time.Second || c.Pulse < time.Millisecond || c.Pulse > 100*time.Millisecond {
-		return errors.New("--station-rate must be at least 1, --history 1m and --dead-after 1s, and --pulse from 1ms to 100ms")
+	if c.StationRate < 1 || c.History < time.Minute || c.DeadAfter < time.Second || c.KeepVote < timing.DemoteSilent || c.Pulse < time.Millisecond || c.Pulse > 100*time.Millisecond {
+		return errors.New("--station-rate must be at least 1, --history 1m, --dead-after 1s and --keep-vote 5s, and --pulse from 1ms to 100ms")
 	}
 	return nil
 }
@@ -49,7 +51,7 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		Credential: cred, Listen: c.Listen, HTTP: c.HTTP, Logger: logger,
 		Settings: node.Settings{
 			Dir: c.Data, StationRate: c.StationRate, History: c.History, HistoryBytes: uint64(c.HistoryBytes), KeptBytes: uint64(c.KeptBytes),
-			DeadAfter: c.DeadAfter, Pulse: c.Pulse,
+			DeadAfter: c.DeadAfter, KeepVote: c.KeepVote, Pulse: c.Pulse,
 		},
 	})
 }

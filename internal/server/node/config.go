@@ -22,6 +22,7 @@ type Settings struct {
 	HistoryBytes uint64 // 0 for a share of the disk
 	KeptBytes    uint64 // the same
 	DeadAfter    time.Duration
+	KeepVote     time.Duration // 0 for as long as marks last
 	Pulse        time.Duration
 }
 

@@ -87,7 +87,7 @@ func (n *Node) Open() (err error) {
 		Burial: n.Burial,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Strained: n.intake.Strained,
-	}, replica.Config{Transport: transport{n.mesh, n.Network}, Marks: n.Marks, DiskBytes: n.LogSizedFor})
+	}, replica.Config{Transport: transport{n.mesh, n.Network}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor})
 	if err != nil {
 		return err
 	}
