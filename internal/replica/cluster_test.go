@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -155,7 +156,7 @@ func (c *cluster) path(id replica.NodeID, names ...string) string {
 func (c *cluster) start(ids ...replica.NodeID) {
 	for _, id := range ids {
 		logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", id)
-		h, err := replica.Open(replica.Config{ID: id, Dir: c.path(id), Transport: link{c, id}, Logger: logger, DiskBytes: c.diskBytes})
+		h, err := replica.Open(replica.Config{ID: id, Dir: c.path(id), Transport: link{c, id}, Logger: logger, DiskBytes: c.diskBytes, KeepVote: timing.DemoteSilent})
 		c.must(err)
 		time.Sleep(c.loading)
 		n := &node{Host: h}

@@ -48,7 +48,7 @@ func TestTwoDamagedFeedsBesideADeadNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := checkpointing
 			s.unwitnessed = true
-			run(t, s, func(r *rig) {
+			run(t, demoting(s), func(r *rig) {
 				a, b, whole := r.three()
 				for _, n := range []*node{a, b} {
 					n.pause()

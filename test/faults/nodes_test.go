@@ -206,6 +206,12 @@ func (n *node) leads() (shards int) {
 	return shards
 }
 
+// demoting has an absent node lose its vote within seconds, as it otherwise does after ten minutes.
+func demoting(s setup) setup {
+	s.serveFlags = append(slices.Clone(s.serveFlags), "--keep-vote", "5s")
+	return s
+}
+
 // awaitDemotion waits until no group counts a node among its voters.
 func (r *rig) awaitDemotion(gone *node) {
 	r.Helper()

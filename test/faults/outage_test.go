@@ -192,7 +192,7 @@ func TestSecondRestart(t *testing.T) {
 	t.Parallel()
 	for _, o := range []outage{killed, isolated} {
 		t.Run(o.name, func(t *testing.T) {
-			run(t, setup{}, func(r *rig) {
+			run(t, demoting(setup{}), func(r *rig) {
 				a, b, c := r.three()
 				o.begin(a)
 				r.awaitDemotion(a)

@@ -101,7 +101,7 @@ func (r *rig) requireWaitFor(needed *node) {
 // TestWaitsEndByThemselves takes the two double failures after which, as
 // docs/replication.md says, a majority waits although its disks are good.
 func TestWaitsEndByThemselves(t *testing.T) {
-	run(t, setup{}, func(r *rig) {
+	run(t, demoting(setup{}), func(r *rig) {
 		_, b, c := r.three()
 		r.withoutMajority(func() {
 			c.pause()
@@ -190,7 +190,7 @@ func TestPowerCutWithOldDisk(t *testing.T) {
 // TestOldDiskBesideDeadNode rolls one of the two remaining nodes back to a time
 // when the third was still a voter.
 func TestOldDiskBesideDeadNode(t *testing.T) {
-	run(t, setup{}, func(r *rig) {
+	run(t, demoting(setup{}), func(r *rig) {
 		a, b, c := r.three()
 		backup := b.copyDisk()
 		r.awaitReady(r.nodes...)

@@ -53,7 +53,7 @@ func TestVouchAfterAPowerCut(t *testing.T) {
 
 // TestVouchWithOneOfTwoVoters loses a voter before the demoted node is back.
 func TestVouchWithOneOfTwoVoters(t *testing.T) {
-	run(t, setup{}, func(r *rig) {
+	run(t, demoting(setup{}), func(r *rig) {
 		_, lost, demoted := r.three()
 		r.kill(demoted)
 		r.awaitDemotion(demoted)

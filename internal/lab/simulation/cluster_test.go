@@ -38,8 +38,8 @@ type shape struct {
 	// logSizedFor, if set, makes the log as short as on a disk of that size.
 	logSizedFor int64
 	// rate is transmissions a second, and damaged the share of their copies that are.
-	rate, damaged               float64
-	usualSync, pulse, deadAfter time.Duration
+	rate, damaged                         float64
+	usualSync, pulse, deadAfter, keepVote time.Duration
 	// burial, if set, is so quick that some meters come and go throughout.
 	burial shard.Burial
 }
@@ -95,6 +95,9 @@ func newCluster(seed uint64) *cluster {
 	c.shape = shape{
 		nodes: []int{3, 3, 3, 4, 4, 6}[c.IntN(6)], diskBytes: 16 << 20, rate: 60, damaged: 0.2,
 		usualSync: ms + c.spell(20*ms), pulse: 50 * ms, deadAfter: 12 * time.Second,
+	}
+	if seed%2 == 0 { // or else no run would be long enough for a demotion
+		c.keepVote = 5 * time.Second
 	}
 	c.shards = c.nodes/3 + c.IntN(2)
 	c.network = network{cut: map[[2]uint32]bool{}, delay: map[uint32]time.Duration{}, latency: ms/5 + c.spell(8*ms)}

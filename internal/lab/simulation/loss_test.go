@@ -33,6 +33,7 @@ func (c *cluster) acceptLoss() {
 func acceptedLoss(c *cluster) error {
 	c.nodes, c.shards = 3, 1+c.IntN(2)
 	warmUp := c.vary()
+	c.keepVote = timing.DemoteSilent
 	return c.run(func() {
 		c.archive.stalled = c.chance(0.6)
 		c.wait(warmUp)

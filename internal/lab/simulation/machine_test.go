@@ -99,7 +99,7 @@ func (m *machine) start() {
 	l.Skew = c.spell(time.Hour) * time.Duration(c.IntN(3)-1)
 	m.life, m.off = l, false
 	cfg := node.Config{
-		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: time.Hour, DeadAfter: c.deadAfter, Pulse: c.pulse},
+		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: time.Hour, DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
 		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: 4 << 20, LogSizedFor: c.logSizedFor, Burial: c.burial,
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
 		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
@@ -235,7 +235,7 @@ func (l *life) AskTopology(ctx context.Context) *api.Topology {
 	return top
 }
 
-func (*life) TopologyChanged()         {}
+func (*life) TopologyChanged()                             {}
 func (*life) Describe(*api.StatusRequest, *api.NodeStatus) {}
 
 func (l *life) Load(group uint32) []byte { return l.c.machine(l.id).marks[group] }

@@ -36,10 +36,10 @@ func TestNodeIsLostLongAfterADiskHasFilled(t *testing.T) {
 
 // One that the others hear, and that hears nobody, is of no use to either.
 func TestDeafVoterIsDemoted(t *testing.T) {
-	scenario(t, func(w *world) {
+	eachVoteTime(t, func(w *world) {
 		leader := w.leader()
 		w.isolate(w.follower().id, true, false)
-		w.longestGap(timing.Demote + 2*time.Second)
+		w.longestGap(max(w.keepVote, timing.Demote) + 2*time.Second)
 		leader.crash()
 		leader.start()
 		w.awaitAck(restartLimit)
@@ -51,10 +51,14 @@ func TestDeafVoterIsDemoted(t *testing.T) {
 func TestGoingOnWithADemotedNodeLosesWrites(t *testing.T) {
 	for seed := range uint64(10) {
 		w := newWorld(seed, newToy)
+		w.keepVote = timing.MarksLast
 		err := w.play(3, trio, func() {
 			w.settle()
 			a, b, c := w.cast()
 			c.pause()
+			w.offering = false // to pass the time quickly
+			w.wait(w.keepVote - timing.DemoteSilent)
+			w.offering = true
 			w.wait(timing.DemoteSilent + 2*time.Second)
 			w.isolate(b.id, true, true)
 			c.resume()
@@ -76,6 +80,55 @@ func TestGoingOnWithADemotedNodeLosesWrites(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// loseOneAndThenAnother leaves a and c up. No machine has restarted, and no disk is bad.
+func (w *world) loseOneAndThenAnother(away time.Duration) (a, c *node) {
+	a, b, c := w.cast()
+	c.kill()
+	w.wait(away)
+	b.kill()
+	c.start()
+	return a, c
+}
+
+func TestMajorityServesAfterALongAbsence(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, realShards, func(w *world) {
+		w.loseOneAndThenAnother(timing.Demote + 2*time.Second + w.spell(time.Minute))
+		w.wait(100 * ms)
+		w.awaitAck(restartLimit)
+	})
+}
+
+// Its vote is counted from when it last served, however often the other two have changed places since.
+func TestLeadersComeAndGoAndStillDemote(t *testing.T) {
+	scenarioWith(t, 30*time.Second, realShards, func(w *world) {
+		a, b, c := w.cast()
+		c.crash()
+		for i := range 5 {
+			if len(a.status().Voters) != 3 && i < 4 {
+				w.fail("node %d lost its vote early", c.id)
+			}
+			w.place([]id{a.id, b.id}[i%2], trio...)
+			w.wait(8 * time.Second)
+		}
+		if len(a.status().Voters) != 2 {
+			w.fail("node %d has kept its vote", c.id)
+		}
+	})
+}
+
+// `reweave status` advises accept-loss unless two replicas of some group say that they are Vouchable.
+func TestWaitThatVouchEndsIsCalledVouchable(t *testing.T) {
+	scenarioWith(t, voteTimes[0], realShards, func(w *world) {
+		a, c := w.loseOneAndThenAnother(timing.Demote + 2*time.Second)
+		w.requireWait()
+		if !a.status().Vouchable || !c.status().Vouchable {
+			w.fail("the status does not name the remedy")
+		}
+		w.vouch()
+		w.awaitAck(5 * time.Second)
+	})
 }
 
 func TestFullDiskIsSparedAcrossAHandover(t *testing.T) {

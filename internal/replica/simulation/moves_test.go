@@ -143,7 +143,7 @@ func TestRestartBesideAnEarlierRelease(t *testing.T) {
 // movedRun is a storm in which nodes often move, and in which the node that knows of a move is often missing when it is undone.
 func movedRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*world, error) {
 	w := newWorld(seed, newMachine)
-	w.bug = bug
+	w.bug, w.keepVote = bug, voteTimes[seed%2]
 	calm := false
 	awayAndBack := func(n *node) {
 		to, behind := w.IntN(len(n.abodes)), w.anyNode()

@@ -115,7 +115,7 @@ func (n *node) begin(stored consensus.Stored) {
 	}
 	n.life = l
 	n.release(stored.Needs(p))
-	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Spread: uint32(len(n.nodes)), TailBytes: 1 << 10}
+	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote}
 	if n.mark != nil {
 		opts.Mark = new(must(consensus.ParseMark(n.mark)))
 	}

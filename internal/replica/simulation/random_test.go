@@ -26,7 +26,7 @@ func forSeeds(t *testing.T, n int, run func(seed uint64) (*world, error)) counts
 
 func randomRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*world, error) {
 	w := newWorld(seed, newMachine)
-	w.bug = bug
+	w.bug, w.keepVote = bug, voteTimes[seed%4/3]
 	return w, w.play(3+int(seed%3), []id{1, 2, 3}, func() { w.storm(20 * time.Second) })
 }
 

@@ -16,11 +16,26 @@ const failoverLimit = 1500 * ms
 
 var trio = []id{1, 2, 3}
 
-// scenario runs a script on a settled group of three real shards.
+// scenario runs a script on a settled group of three real shards, with each of the voteTimes.
 func scenario(t *testing.T, script func(w *world)) {
 	t.Helper()
+	for _, keepVote := range voteTimes {
+		scenarioWith(t, keepVote, realShards, script)
+	}
+}
+
+// eachVoteTime is scenario for a script that waits for a demotion. The long wait has the cheaper machine.
+func eachVoteTime(t *testing.T, script func(w *world)) {
+	t.Helper()
+	scenarioWith(t, voteTimes[0], realShards, script)
+	scenarioWith(t, voteTimes[1], func() func(*world) machine { return newToy }, script)
+}
+
+func scenarioWith(t *testing.T, keepVote time.Duration, machines func() func(*world) machine, script func(w *world)) {
+	t.Helper()
 	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
-		w := newWorld(seed, realShards())
+		w := newWorld(seed, machines())
+		w.keepVote = keepVote
 		return w, w.play(3, trio, func() {
 			w.settle()
 			w.wait(200*ms + w.upTo(200*ms))
@@ -131,14 +146,14 @@ func TestElectionOnSlowDisks(t *testing.T) {
 }
 
 func TestSecondNodeRestartsWhileOneIsLongDead(t *testing.T) {
-	scenario(t, func(w *world) {
+	eachVoteTime(t, func(w *world) {
 		a, b, c := w.cast()
 		if w.chance(0.5) {
 			c.kill()
-			w.wait(timing.Demote + time.Second)
+			w.wait(max(w.keepVote, timing.Demote) + time.Second)
 		} else {
 			c.crash()
-			w.wait(timing.DemoteSilent + 2*time.Second)
+			w.wait(w.keepVote + 2*time.Second)
 		}
 		for _, restarted := range [][]*node{{a}, {b}, {a, b}} {
 			for _, n := range restarted {

@@ -13,6 +13,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
@@ -27,6 +28,9 @@ const (
 	ms       = time.Millisecond
 	maxNodes = 5
 )
+
+// voteTimes are how long an absent voter keeps its vote: the least, at which runs of a few seconds meet demotions, and the usual.
+var voteTimes = [2]time.Duration{timing.DemoteSilent, timing.MarksLast}
 
 // plantedBug is a mistake that the simulation must notice.
 type plantedBug int
@@ -76,6 +80,7 @@ type world struct {
 
 	newMachine func(*world) machine
 	bug        plantedBug
+	keepVote   time.Duration
 	weather    weather
 	nodes      []*node
 	cut        [maxNodes + 1][maxNodes + 1]bool
@@ -130,7 +135,7 @@ func (w *world) note(format string, args ...any) {
 
 func newWorld(seed uint64, newMachine func(*world) machine) *world {
 	return &world{
-		Rand: rand.New(rand.NewPCG(seed, 1)), newMachine: newMachine, weather: weather{latency: ms},
+		Rand: rand.New(rand.NewPCG(seed, 1)), newMachine: newMachine, weather: weather{latency: ms}, keepVote: voteTimes[0],
 		history: map[[2]uint64]appliedEntry{}, leaders: map[uint64]uint64{},
 		ancestry: ancestry{map[consensus.EntryID]consensus.EntryID{}, map[uint64]map[consensus.EntryID]bool{}},
 	}
