@@ -42,7 +42,7 @@ func must[T any](v T, err error) T {
 type trial struct {
 	model, weather string
 	payloads       []string
-	options        []string // retries, noise, windows
+	options        []string // retries, noise, weak, windows
 	readings       int
 }
 
@@ -51,7 +51,10 @@ func (tr trial) log(profile frame.Profile) (sim.Fleet, []sim.Transmission) {
 	s := must(sim.NewScenario(tr.weather, fleet.Layout().OnAirSize()))
 	s.Seed, s.Model, s.Stations, s.Rate = *seed, tr.model, 45, 8000
 	s.Duration = time.Duration(float64(tr.readings) / s.Rate * float64(time.Second))
-	s.Meters = tr.readings / 3
+	s.Meters, s.Profile = tr.readings/3, profile
+	if slices.Contains(tr.options, "weak") {
+		s.Damaged = 0.33
+	}
 	if slices.Contains(tr.options, "retries") {
 		s.Retransmit = 0.2
 	}
@@ -119,12 +122,14 @@ func check(t *testing.T, r *pilot.Report, truths []score.Result, within float64)
 			compare("lost", r.Fleet.LostShare.Value, float64(truth.NoCleanCopy)/float64(truth.Readings))
 		}
 		compare(profile.String(), r.Fleet.Savings[i].Recovered.Value, truth.RecoveredShare())
+		line += fmt.Sprintf(" (%.1f-%.1f)", 100*r.Fleet.Savings[i].Recovered.Low, 100*r.Fleet.Savings[i].Recovered.High)
 		compare("airtime", r.Fleet.Savings[i].Airtime.Value, truth.AirtimePerReading)
 	}
 	t.Log(t.Name(), "pilot / truth"+line)
 }
 
 func TestAPilotForetellsTheGain(t *testing.T) {
+	t.Parallel()
 	tr := trial{model: "bytes", weather: "storm", payloads: []string{"water", "random"}, readings: 12_000}
 	admin, o := tr.play(t)
 	sample := must(pilot.Take(t.Context(), admin, o))
@@ -175,6 +180,21 @@ func TestAPilotForetellsTheGain(t *testing.T) {
 	})
 }
 
+func TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal(t *testing.T) {
+	t.Parallel()
+	tr := trial{model: "weak-bursts", weather: "normal", payloads: []string{"water"}, options: []string{"weak"}, readings: 12_000}
+	admin, o := tr.play(t)
+	report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
+	for i, s := range report.Fleet.Savings {
+		if truth := truths[i].RecoveredShare(); truth < s.Recovered.Low || truth > s.Recovered.High || s.Recovered.High-s.Recovered.Low > 0.15 {
+			t.Errorf("%s recovers %.3f, and the pilot says %+v", s.Profile, truth, s.Recovered)
+		}
+	}
+	if !report.Basis.FollowsSignal {
+		t.Error("the report does not say that damage follows the signal")
+	}
+}
+
 // TestAccuracy gives the table in docs/pilot.md.
 func TestAccuracy(t *testing.T) {
 	if *fleets == "" {
@@ -185,7 +205,7 @@ func TestAccuracy(t *testing.T) {
 			t.Parallel()
 			words := strings.Split(name, "/")
 			tr := trial{model: words[0], weather: words[1], payloads: strings.Split(words[2], "+"), options: words[3:], readings: 160_000}
-			if tr.weather == "storm" {
+			if tr.weather == "storm" || slices.Contains(tr.options, "weak") {
 				tr.readings = 40_000
 			}
 			if slices.Contains(tr.options, "windows") {

@@ -44,6 +44,11 @@ func (p *part) atRisk() bool { return !slices.ContainsFunc(p.sent[0], heard.clea
 
 func (p *part) readingBytes() int { return len(p.shown()) - plainOverhead }
 
+// onAirSize is the length that its frame would have in a profile.
+func (p *part) onAirSize(profile frame.Profile, sf int) int {
+	return sim.Fleet{Format: frame.FormatOf(p.readingBytes()), Profile: profile}.OnAirSize(&sim.Transmission{SF: sf})
+}
+
 // cast prepares every reading, and chooses an even share of them to replay. Clean
 // ones are among those, since repair learns from them and earns its risk budget by them.
 func (s *Sample) cast() []*part {
@@ -105,12 +110,11 @@ func (s *Sample) log(parts []*part, profile frame.Profile, chosen func(*part) bo
 		if p.kind == nil || !chosen(p) {
 			continue
 		}
-		size := frame.FormatOf(p.readingBytes()).Layout(profile).OnAirSize()
 		for i, t := range p.sent {
 			line := sim.Transmission{
 				At: s.since(t[0]), Meter: p.meter, FCnt: standInCounter, RandomBytes: p.readingBytes(), FreqHz: t[0].freqHz, SF: int(t[0].sf),
 			}
-			place := dice.Float64()
+			size, place := p.onAirSize(profile, line.SF), dice.Float64()
 			for j, h := range t {
 				if _, known := stations[h.station]; !known {
 					stations[h.station] = uint32(len(stations))

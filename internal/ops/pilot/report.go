@@ -12,7 +12,7 @@ import (
 )
 
 // Profiles are those that a report covers.
-var Profiles = []frame.Profile{frame.Lean, frame.Spread, frame.Strong}
+var Profiles = []frame.Profile{frame.Lean, frame.Spread, frame.Strong, frame.Full}
 
 // Report is a pilot's result. Counts are of the sample, and shares are from 0 to 1.
 type Report struct {
@@ -40,7 +40,8 @@ type Basis struct {
 	TooWeakShare float64 `json:"too_weak_share"`
 }
 
-// Estimate is a value with its 95% interval, which covers chance, and readings weaker than any known damage.
+// Estimate is a value with its 95% interval, which covers chance. That of a recovered
+// share also covers the method's own error, and readings weaker than any known damage.
 type Estimate struct {
 	Value float64 `json:"value"`
 	Low   float64 `json:"low"`

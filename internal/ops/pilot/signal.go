@@ -17,7 +17,8 @@ func (h heard) margin() float64 { return float64(h.snr) - (10 - 2.5*float64(h.sf
 // is not. So the copies that lend damage are stronger than those that borrow it, and where
 // damage follows the signal, a lost copy must borrow from one that was as weak.
 type gradient struct {
-	scars []scar // the weakest first
+	scars []scar           // the weakest first
+	bySF  map[uint8][]scar // the same
 	// perDB is the share of a frame's bytes that each dB less damages in addition. It is 0 if the sample shows no such slope.
 	perDB float64
 }
@@ -31,18 +32,20 @@ const (
 
 func newGradient(scars []scar) gradient {
 	slices.SortStableFunc(scars, func(a, b scar) int { return cmp.Compare(a.margin, b.margin) })
+	g := gradient{scars: scars, bySF: map[uint8][]scar{}}
 	var x, y, xx, xy, yy float64
 	for _, s := range scars {
+		g.bySF[s.sf] = append(g.bySF[s.sf], s)
 		hit := s.hitShare()
 		x, y, xx, xy, yy = x+s.margin, y+hit, xx+s.margin*s.margin, xy+s.margin*hit, yy+hit*hit
 	}
 	n := float64(len(scars))
 	xx, xy, yy = xx-x*x/n, xy-x*y/n, yy-y*y/n
 	// Three standard errors of a correlation that is really 0.
-	if g := (gradient{scars: scars}); !(xy < -3*math.Sqrt(xx*yy/n)) || xx < 1 {
-		return g
+	if xx >= 1 && xy < -3*math.Sqrt(xx*yy/n) {
+		g.perDB = -xy / xx
 	}
-	return gradient{scars, -xy / xx}
+	return g
 }
 
 func (s scar) hitShare() float64 {
@@ -61,18 +64,18 @@ func (g gradient) unknown(copies []heard) bool {
 	return !slices.ContainsFunc(copies, func(h heard) bool { return h.margin() >= g.weakest() })
 }
 
-// near returns the scars of copies that were alike in signal, or else the leastDonors nearest.
-func (g gradient) near(margin float64) []scar {
-	from := sort.Search(len(g.scars), func(i int) bool { return g.scars[i].margin >= margin-alike })
-	to := sort.Search(len(g.scars), func(i int) bool { return g.scars[i].margin > margin+alike })
-	for to-from < min(leastDonors, len(g.scars)) {
-		if to == len(g.scars) || from > 0 && margin-g.scars[from-1].margin < g.scars[to].margin-margin {
+// nearest returns those of some scars whose copies were alike in signal, or else so many of the nearest.
+func nearest(scars []scar, margin float64, least int) []scar {
+	from := sort.Search(len(scars), func(i int) bool { return scars[i].margin >= margin-alike })
+	to := sort.Search(len(scars), func(i int) bool { return scars[i].margin > margin+alike })
+	for to-from < min(least, len(scars)) {
+		if to == len(scars) || from > 0 && margin-scars[from-1].margin < scars[to].margin-margin {
 			from--
 		} else {
 			to++
 		}
 	}
-	return g.scars[from:to]
+	return scars[from:to]
 }
 
 // suit returns a scar that fits a copy's signal: the one that was drawn for it, if that does.
@@ -80,14 +83,13 @@ func (g gradient) suit(dice *rand.Rand, drawn scar, h heard) scar {
 	if g.perDB == 0 || math.Abs(drawn.margin-h.margin()) <= alike {
 		return drawn
 	}
-	// A symbol's shape depends on the spreading factor, so a few draws are spent on finding the same.
-	const tries = 8
-	near := g.near(h.margin())
-	s := pick(dice, near)
-	for try := 1; try < tries && s.sf != h.sf; try++ {
-		s = pick(dice, near)
+	from := g.bySF[h.sf] // which decides the shape of a wrong symbol
+	if len(from) < leastDonors {
+		from = g.scars
 	}
-	if short := s.margin - h.margin(); short > alike {
+	s := pick(dice, nearest(from, h.margin(), leastWeak))
+	// Added bytes are guesswork, and spoil that shape, so they are only for a donor that is clearly stronger.
+	if short := s.margin - h.margin(); short > 1 {
 		s = s.worsen(dice, int(math.Round(short*g.perDB*float64(len(s.flip)))))
 	}
 	return s
@@ -119,13 +121,13 @@ func (g gradient) counted(copies []heard) float64 {
 	const least = 0.1
 	unseen := 1.0
 	for _, h := range copies {
-		near, ours := g.near(h.margin()), 0
-		for _, s := range near {
+		alike, ours := nearest(g.scars, h.margin(), leastDonors), 0
+		for _, s := range alike {
 			if s.ours {
 				ours++
 			}
 		}
-		unseen *= 1 - float64(ours)/float64(len(near))
+		unseen *= 1 - float64(ours)/float64(len(alike))
 	}
 	return max(1-unseen, least)
 }

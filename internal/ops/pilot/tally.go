@@ -68,7 +68,7 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 			case p.kind == nil:
 				t.profiles[i].airtime += today
 			case !delivered || !p.confirmed() || cleanYet || at >= s.since(copies[0]):
-				t.profiles[i].airtime += p.weight * frame.FormatOf(p.readingBytes()).Layout(profile).Airtime(sf).Seconds()
+				t.profiles[i].airtime += p.weight * frame.Airtime(p.onAirSize(profile, sf), sf).Seconds()
 			}
 			if delivered {
 				t.profiles[i].recovered, t.profiles[i].recoveredUnknown = t.lost, t.unknown
@@ -80,6 +80,10 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 	}
 	return t
 }
+
+// On simulated fleets, the method itself has come out over and under the truth by these shares, however
+// large the sample. journal/shadow-pilot.md has the runs.
+const mostOver, mostUnder = 0.015, 0.03
 
 // figures takes the number of damaged copies that the lost readings borrowed from.
 func (t *tally) figures(donors float64) Figures {
@@ -97,7 +101,7 @@ func (t *tally) figures(donors float64) Figures {
 			return proportion(recovered, t.triedLost, t.trials*donors/(t.trials+donors))
 		}
 		recovered, certain := share(p.recovered), p.recovered-p.recoveredUnknown
-		recovered.Low, recovered.High = share(certain).Low, share(certain+t.unknown).High
+		recovered.Low, recovered.High = max(share(certain).Low-mostOver, 0), min(share(certain+t.unknown).High+mostUnder, 1)
 		airtime := func(lost, recovered float64) float64 {
 			if t.airtime == 0 || lost == 1 && recovered == 0 {
 				return 1
