@@ -1101,7 +1101,10 @@ type Explanation struct {
 	// that seem to bear its address and counter.
 	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// False if the search, newest first, ran out of time.
-	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	// For a session with no reading of that counter: those with the nearest counters below and
+	// above it. A report that shows no counter is listed only if it came between them.
+	Neighbours    []*Reading `protobuf:"bytes,5,rep,name=neighbours,proto3" json:"neighbours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,10 +1167,19 @@ func (x *Explanation) GetComplete() bool {
 	return false
 }
 
+func (x *Explanation) GetNeighbours() []*Reading {
+	if x != nil {
+		return x.Neighbours
+	}
+	return nil
+}
+
 type MeterHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
-	SinceUnixMs   int64                  `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	DevEui      uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	SinceUnixMs int64                  `protobuf:"varint,2,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// The last time to include. 0 is for none.
+	UntilUnixMs   int64 `protobuf:"varint,3,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1224,13 @@ func (x *MeterHistoryRequest) GetDevEui() uint64 {
 func (x *MeterHistoryRequest) GetSinceUnixMs() int64 {
 	if x != nil {
 		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *MeterHistoryRequest) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
 	}
 	return 0
 }
@@ -1656,8 +1675,10 @@ type NodeStatus struct {
 	// out a silence at the end. Both are scaled down to a day at most.
 	EarlierReports uint64  `protobuf:"varint,31,opt,name=earlier_reports,json=earlierReports,proto3" json:"earlier_reports,omitempty"`
 	EarlierS       float64 `protobuf:"fixed64,32,opt,name=earlier_s,json=earlierS,proto3" json:"earlier_s,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// About when its last process stopped; 0 if that is not known.
+	StoppedUnixMs int64 `protobuf:"varint,33,opt,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1875,6 +1896,13 @@ func (x *NodeStatus) GetEarlierReports() uint64 {
 func (x *NodeStatus) GetEarlierS() float64 {
 	if x != nil {
 		return x.EarlierS
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStoppedUnixMs() int64 {
+	if x != nil {
+		return x.StoppedUnixMs
 	}
 	return 0
 }
@@ -2585,8 +2613,10 @@ type StationStatus struct {
 	Refused uint64 `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	// When it last offered a report; 0 if never.
 	LastReportUnixMs int64 `protobuf:"varint,20,opt,name=last_report_unix_ms,json=lastReportUnixMs,proto3" json:"last_report_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When it last offered backlog here.
+	LastBacklogUnixMs int64 `protobuf:"varint,21,opt,name=last_backlog_unix_ms,json=lastBacklogUnixMs,proto3" json:"last_backlog_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StationStatus) Reset() {
@@ -2664,6 +2694,13 @@ func (x *StationStatus) GetRefused() uint64 {
 func (x *StationStatus) GetLastReportUnixMs() int64 {
 	if x != nil {
 		return x.LastReportUnixMs
+	}
+	return 0
+}
+
+func (x *StationStatus) GetLastBacklogUnixMs() int64 {
+	if x != nil {
+		return x.LastBacklogUnixMs
 	}
 	return 0
 }
@@ -3203,15 +3240,19 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +
-	"\asession\x18\x03 \x01(\x06R\asession\"\xb8\x01\n" +
+	"\asession\x18\x03 \x01(\x06R\asession\"\xed\x01\n" +
 	"\vExplanation\x12+\n" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\x12\x1a\n" +
-	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"R\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x123\n" +
+	"\n" +
+	"neighbours\x18\x05 \x03(\v2\x13.reweave.v1.ReadingR\n" +
+	"neighbours\"v\n" +
 	"\x13MeterHistoryRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\"\n" +
-	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\"\x9f\x02\n" +
+	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x03 \x01(\x03R\vuntilUnixMs\"\x9f\x02\n" +
 	"\fMeterHistory\x12+\n" +
 	"\x05meter\x18\x01 \x01(\v2\x15.reweave.v1.MeterInfoR\x05meter\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12/\n" +
@@ -3240,7 +3281,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eauthority_step\x18\x1e \x01(\rR\rauthorityStep\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xa0\b\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xc8\b\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -3270,7 +3311,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x11recent_recoveries\x18\x14 \x03(\v2\x13.reweave.v1.ReadingR\x10recentRecoveries\x129\n" +
 	"\vcredentials\x18\x1e \x01(\v2\x17.reweave.v1.CredentialsR\vcredentials\x12'\n" +
 	"\x0fearlier_reports\x18\x1f \x01(\x04R\x0eearlierReports\x12\x1b\n" +
-	"\tearlier_s\x18  \x01(\x01R\bearlierS\"w\n" +
+	"\tearlier_s\x18  \x01(\x01R\bearlierS\x12&\n" +
+	"\x0fstopped_unix_ms\x18! \x01(\x03R\rstoppedUnixMs\"w\n" +
 	"\vCredentials\x12\x19\n" +
 	"\bown_step\x18\x01 \x01(\rR\aownStep\x12\x1f\n" +
 	"\vnewest_step\x18\x02 \x01(\rR\n" +
@@ -3338,7 +3380,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\"\xf6\x01\n" +
+	"\tconfirmed\x18\x03 \x01(\x04R\tconfirmed\"\xa7\x02\n" +
 	"\rStationStatus\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x120\n" +
 	"\bposition\x18\x02 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x1c\n" +
@@ -3346,7 +3388,8 @@ const file_admin_proto_rawDesc = "" +
 	"\areports\x18\x04 \x01(\x04R\areports\x12\x18\n" +
 	"\adamaged\x18\x05 \x01(\x04R\adamaged\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\x04R\arefused\x12-\n" +
-	"\x13last_report_unix_ms\x18\x14 \x01(\x03R\x10lastReportUnixMs\"\xa3\x01\n" +
+	"\x13last_report_unix_ms\x18\x14 \x01(\x03R\x10lastReportUnixMs\x12/\n" +
+	"\x14last_backlog_unix_ms\x18\x15 \x01(\x03R\x11lastBacklogUnixMs\"\xa3\x01\n" +
 	"\fMeterTrouble\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
@@ -3471,61 +3514,62 @@ var file_admin_proto_depIdxs = []int32{
 	12, // 10: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
 	40, // 11: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
 	41, // 12: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	12, // 13: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	40, // 14: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	41, // 15: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
-	31, // 16: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
-	20, // 17: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
-	13, // 18: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
-	31, // 19: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	42, // 20: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
-	23, // 21: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
-	26, // 22: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
-	30, // 23: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
-	31, // 24: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	40, // 25: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
-	24, // 26: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
-	25, // 27: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
-	28, // 28: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
-	29, // 29: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
-	27, // 30: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	38, // 31: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 32: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	43, // 33: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	39, // 34: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	44, // 35: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	33, // 36: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	45, // 37: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	44, // 38: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 39: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 40: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 41: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 42: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	14, // 43: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	16, // 44: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	18, // 45: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	46, // 46: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	21, // 47: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	32, // 48: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	36, // 49: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	34, // 50: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 51: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 52: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 53: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 54: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	15, // 55: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	17, // 56: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	19, // 57: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	47, // 58: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	22, // 59: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	42, // 60: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	37, // 61: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	35, // 62: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	51, // [51:63] is the sub-list for method output_type
-	39, // [39:51] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	40, // 13: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	12, // 14: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
+	40, // 15: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	41, // 16: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	31, // 17: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
+	20, // 18: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
+	13, // 19: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
+	31, // 20: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
+	42, // 21: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	23, // 22: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
+	26, // 23: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
+	30, // 24: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
+	31, // 25: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
+	40, // 26: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	24, // 27: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
+	25, // 28: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
+	28, // 29: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
+	29, // 30: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
+	27, // 31: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
+	38, // 32: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 33: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	43, // 34: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	39, // 35: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	44, // 36: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	33, // 37: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	45, // 38: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	44, // 39: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 40: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 41: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 42: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 43: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	14, // 44: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	16, // 45: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	18, // 46: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	46, // 47: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	21, // 48: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	32, // 49: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	36, // 50: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	34, // 51: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 52: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 53: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 54: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 55: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	15, // 56: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	17, // 57: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	19, // 58: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	47, // 59: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	22, // 60: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	42, // 61: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	37, // 62: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	35, // 63: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	52, // [52:64] is the sub-list for method output_type
+	40, // [40:52] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

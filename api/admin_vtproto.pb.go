@@ -945,6 +945,18 @@ func (m *Explanation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Neighbours) > 0 {
+		for iNdEx := len(m.Neighbours) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Neighbours[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.Complete {
 		i--
 		if m.Complete {
@@ -1021,6 +1033,11 @@ func (m *MeterHistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntilUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilUnixMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.SinceUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUnixMs))
@@ -1452,6 +1469,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.StoppedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoppedUnixMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.EarlierS != 0 {
 		i -= 8
@@ -2327,6 +2351,13 @@ func (m *StationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBacklogUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBacklogUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.LastReportUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReportUnixMs))
 		i--
@@ -3193,6 +3224,12 @@ func (m *Explanation) SizeVT() (n int) {
 	if m.Complete {
 		n += 2
 	}
+	if len(m.Neighbours) > 0 {
+		for _, e := range m.Neighbours {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3208,6 +3245,9 @@ func (m *MeterHistoryRequest) SizeVT() (n int) {
 	}
 	if m.SinceUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUnixMs))
+	}
+	if m.UntilUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3451,6 +3491,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.EarlierS != 0 {
 		n += 10
+	}
+	if m.StoppedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoppedUnixMs))
 	}
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
@@ -3748,6 +3791,9 @@ func (m *StationStatus) SizeVT() (n int) {
 	}
 	if m.LastReportUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastReportUnixMs))
+	}
+	if m.LastBacklogUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastBacklogUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6070,6 +6116,40 @@ func (m *Explanation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Complete = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Neighbours", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Neighbours = append(m.Neighbours, &Reading{})
+			if err := m.Neighbours[len(m.Neighbours)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6146,6 +6226,25 @@ func (m *MeterHistoryRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SinceUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilUnixMs", wireType)
+			}
+			m.UntilUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7616,6 +7715,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.EarlierS = float64(math.Float64frombits(v))
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedUnixMs", wireType)
+			}
+			m.StoppedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoppedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
@@ -9622,6 +9740,25 @@ func (m *StationStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastReportUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBacklogUnixMs", wireType)
+			}
+			m.LastBacklogUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBacklogUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

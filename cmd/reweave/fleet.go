@@ -17,11 +17,12 @@ type metersHistoryCmd struct {
 	reporting
 	DevEUI frame.EUI64 `arg:"" name:"dev-eui" help:"16 hexadecimal digits."`
 	Since  since       `placeholder:"WHEN" help:"A span such as 24h or 7d, a day such as 2026-11-30 in UTC, or an RFC 3339 time. The default is all that is kept."`
+	Until  until       `placeholder:"WHEN" help:"The end of the history, in the same forms. A day is included."`
 }
 
 func (c *metersHistoryCmd) Run(ctx context.Context) error {
 	return c.with(func(admin *client.Client) error {
-		request := report.HistoryRequest(c.DevEUI, c.Since.time)
+		request := report.HistoryRequest(c.DevEUI, report.Period{Since: c.Since.time, Until: c.Until.time})
 		found, err := admin.GetMeterHistory(ctx, request)
 		if err != nil {
 			return err

@@ -65,10 +65,12 @@ func failureOf(err error) *failure {
 	switch code := status.Code(err); {
 	case code == codes.NotFound:
 		return &failure{Message: f.Detail, code: http.StatusNotFound}
+	case code == codes.FailedPrecondition:
+		return &failure{Message: f.Detail, code: http.StatusConflict}
 	case code == codes.Unauthenticated, code == codes.PermissionDenied:
 		f.Message = "The cluster refuses the dashboard's credential. Run `reweave dashboard` with one that is valid."
 	case code == codes.Unavailable, errors.Is(err, context.DeadlineExceeded):
-		f.Message = "The cluster does not answer. Check that its nodes run, and that this machine can reach them."
+		f.Message = "The cluster does not answer, or a shard has no leader. Check that its nodes run, and that this machine can reach them."
 	default:
 		f.Message = "The cluster could not answer this."
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,11 +23,11 @@ type browser struct {
 	ctx context.Context
 }
 
-// open shows a link in Chromium. An exception, a breach of the policy or a
+// open shows a link in a new Chromium, whose clock is far from UTC. An exception, a breach of the policy or a
 // request to another host fails the test.
 func open(t *testing.T, link string) browser {
 	ctx, cancel := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU,
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.WSURLReadTimeout(time.Minute))...)
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Env("TZ=America/Los_Angeles"), chromedp.WSURLReadTimeout(time.Minute))...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	messages, done := chromedp.Console(ctx), make(chan struct{})
@@ -108,6 +109,27 @@ func (b browser) lookUp(eui, fcnt string) {
 		chromedp.SendKeys(chromedp.CSS("[name=eui]"), eui), chromedp.SendKeys(chromedp.CSS("[name=fcnt]"), fcnt+"\r"))
 }
 
+func (b browser) run(script string) {
+	b.Helper()
+	b.do(chromedp.Evaluate[chromedp.Void]("void (() => {" + script + "})()"))
+}
+
+// enter fills in fields, which are given as name and value by turns, and submits nothing.
+func (b browser) enter(fields ...string) {
+	b.Helper()
+	for pair := range slices.Chunk(fields, 2) {
+		b.run(fmt.Sprintf(`document.querySelector("[name=%s]").value = %q`, pair[0], pair[1]))
+	}
+}
+
+// catchDownloads has the page add the text of each file that it saves to the variable saved.
+func (b browser) catchDownloads() {
+	b.Helper()
+	b.run(`window.saved = ""; const click = HTMLElement.prototype.click;
+		HTMLAnchorElement.prototype.click = function () { if (!this.download) click.call(this); };
+		URL.createObjectURL = (blob) => void blob.text().then((text) => (saved += text))`)
+}
+
 func (b browser) save(name string) {
 	if *screenshots == "" {
 		return
@@ -132,6 +154,8 @@ func TestBrowserShowsTheStorm(t *testing.T) {
 				for (let i = 0; i < data.length; i += 4) if (data[i] > 240 && data[i+1] < 130 && data[i+3] > 240) xs.push(i / 4 % c.width);
 				return xs.length > 100 && Math.max(...xs) - Math.min(...xs) < c.width / 2;
 			})()`)
+			b.sees("#fleet", "27,000,000 meter sessions")
+			b.sees("#accounts", "The first 400 of")
 			b.save(fmt.Sprint("storm-", stations))
 		})
 	}
@@ -208,6 +232,9 @@ func TestBrowserFitsEveryWidth(t *testing.T) {
 		b.counts(".sent .byte", 64)
 		b.until(fmt.Sprintf(`document.documentElement.scrollWidth <= %d && [...document.querySelectorAll(".byte")].every((e) =>
 			e.getBoundingClientRect().right <= document.querySelector("#story").getBoundingClientRect().right && e.scrollWidth <= e.clientWidth + 1)`, width))
+		if width <= 390 {
+			b.until(`[...document.querySelectorAll(".scroll, input")].every((e) => e.scrollWidth <= e.clientWidth)`)
+		}
 		b.save(fmt.Sprint("width-", width))
 	}
 }
@@ -238,8 +265,7 @@ func TestBrowserSelectsAndExportsRows(t *testing.T) {
 	b.sees("#problems", "data is safe")
 	b.until(`/70b3d57ed0000001\s+strong\s+3/.test(getSelection())`)
 
-	b.do(chromedp.Evaluate[chromedp.Void](`window.saved = ""; HTMLAnchorElement.prototype.click = () => {};
-		void (URL.createObjectURL = (blob) => void blob.text().then((text) => (saved += text)))`))
+	b.catchDownloads()
 	for file, has := range map[string]string{"worst.csv": "dev_eui,lost", "stations.csv": "last_seen", "report.csv": "by,name", "report.html": "<svg"} {
 		b.click(fmt.Sprintf("[data-save=%q]", file))
 		b.until(fmt.Sprintf("saved.includes(%q)", has))

@@ -36,6 +36,8 @@ type fakeCluster struct {
 
 	mu   sync.Mutex
 	down []uint32
+	// late readings are in each of its accounts.
+	late uint64
 	// silentFor is how long ago the stations last reported.
 	silentFor time.Duration
 	// paused holds up every status while it is locked.
@@ -106,7 +108,7 @@ func (c *fakeCluster) at(seconds float64) *api.ClusterStatus {
 				r.Leader, r.Ready, r.Waiting = up[int(group)%len(up)], true, ""
 			}
 			if group < fakeShards {
-				r.Totals = &api.ShardTotals{Sessions: 1000, Verdicts: grown(3000), ReadingsClean: grown(1000), ReadingsRecovered: grown(50),
+				r.Totals = &api.ShardTotals{Sessions: 27_000_000 / fakeShards, Verdicts: grown(3000), ReadingsClean: grown(1000), ReadingsRecovered: grown(50),
 					Unrecoverable: []uint64{0, grown(10), grown(700)},
 					AirtimeUs:     grown(1000), AirtimeAsPlainUs: grown(1000), AirtimeRetriesUs: grown(250),
 					Rescues: grown(30), RescuesTakenBack: grown(10), Losses: grown(5)}
@@ -158,10 +160,21 @@ func (c *fakeCluster) ListMeters(_ context.Context, r *api.ListMetersRequest) (*
 	}}, nil
 }
 
-func (*fakeCluster) GetAccounts(context.Context, *api.AccountsRequest) (*api.Accounts, error) {
-	tally := &api.Tally{Delivered: 9000, Rescued: 700, Lost: 80, AirtimeUs: 95, AirtimeWithoutUs: 100}
-	return &api.Accounts{Days: []*api.DayAccount{{Day: 20_000, Tally: tally}, {Day: 20_001, Tally: tally}},
-		Types: []*api.TypeAccount{{Type: formula, Tally: tally}}, Stations: []*api.StationAccount{{Station: 0x1b, Tally: tally}}}, nil
+// GetAccounts has readings three days ago and yesterday, and none between.
+func (c *fakeCluster) GetAccounts(_ context.Context, r *api.AccountsRequest) (*api.Accounts, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tally, today := &api.Tally{Delivered: 9000 + c.late, Rescued: 700, Lost: 80, AirtimeUs: 95, AirtimeWithoutUs: 100}, uint32(time.Now().Unix()/86400)
+	all := &api.Accounts{UntilDay: r.UntilDay, Types: []*api.TypeAccount{{Type: formula, Tally: tally}}}
+	for _, day := range []uint32{today - 3, today - 1} {
+		if day >= r.SinceDay && (r.UntilDay == 0 || day <= r.UntilDay) {
+			all.Days = append(all.Days, &api.DayAccount{Day: day, Tally: tally})
+		}
+	}
+	for i := range c.sites {
+		all.Stations = append(all.Stations, &api.StationAccount{Station: uint64(0x1b + i), Tally: tally})
+	}
+	return all, nil
 }
 
 func (c *fakeCluster) GetMeterHistory(context.Context, *api.MeterHistoryRequest) (*api.MeterHistory, error) {

@@ -29,7 +29,7 @@ func TestRatesHoldThroughFailures(t *testing.T) {
 			c.setDown(rapid.Uint32Range(0, 3).Draw(t, "down"))
 			v := observe(m, c.at(float64(second)), second)
 			got := v.History[len(v.History)-1]
-			if got.Delivered != 1050*fakeShards || got.Rescued != 20*fakeShards || got.Lost != 5*fakeShards || got.Failed != 10*fakeShards ||
+			if got.Clean != 1000*fakeShards || got.Recovered != 50*fakeShards || got.Rescued != 20*fakeShards || got.Lost != 5*fakeShards || got.Failed != 10*fakeShards ||
 				math.Abs(got.AirtimeSaved-0.2) > 1e-9 {
 				t.Fatalf("rates are %+v", got)
 			}

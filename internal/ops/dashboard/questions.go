@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -53,11 +54,11 @@ func (v *Viewer) history(ctx context.Context, form url.Values) (any, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	since, err := sinceField(form, "since")
+	period, err := periodFields(form, "since", "until")
 	if err != nil {
 		return nil, err
 	}
-	request := report.HistoryRequest(eui, since)
+	request := report.HistoryRequest(eui, period)
 	found, err := v.source.GetMeterHistory(ctx, request)
 	if err != nil {
 		return nil, err
@@ -66,11 +67,11 @@ func (v *Viewer) history(ctx context.Context, form url.Values) (any, error) {
 }
 
 func (v *Viewer) report(ctx context.Context, form url.Values) (any, error) {
-	since, err := sinceField(form, "period")
+	period, err := periodFields(form, "period", "period_end")
 	if err != nil {
 		return nil, err
 	}
-	return report.Ask(ctx, v.source, report.Period{Since: since}, time.Now())
+	return report.Ask(ctx, v.source, period, time.Now())
 }
 
 func (v *Viewer) worst(ctx context.Context, _ url.Values) (any, error) {
@@ -91,16 +92,19 @@ func (v *Viewer) stations(ctx context.Context, _ url.Values) (any, error) {
 
 func field(form url.Values, name string) string { return strings.TrimSpace(form.Get(name)) }
 
-// sinceField gives the zero time for an empty field.
-func sinceField(form url.Values, name string) (time.Time, error) {
-	if field(form, name) == "" {
-		return time.Time{}, nil
+// periodFields leaves an end open if its field is empty.
+func periodFields(form url.Values, since, until string) (p report.Period, err error) {
+	now := time.Now()
+	if text := field(form, since); text != "" {
+		p.Since, err = report.ParseSince(text, now)
 	}
-	since, err := report.ParseSince(field(form, name), time.Now())
-	if err != nil {
-		return since, badInput(err)
+	if text := field(form, until); text != "" && err == nil {
+		p.Until, err = report.ParseUntil(text, now)
 	}
-	return since, nil
+	if err = cmp.Or(err, p.Check()); err != nil {
+		return p, badInput(err)
+	}
+	return p, nil
 }
 
 func badInput(err error) error { return &failure{Message: err.Error(), code: http.StatusBadRequest} }

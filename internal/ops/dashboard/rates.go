@@ -11,10 +11,13 @@ import (
 // point holds the cluster's rates, each a second, between two polls.
 type point struct {
 	UnixMs    int64   `json:"unix_ms"`
-	Delivered float64 `json:"delivered"`
-	// Rescued and Lost are negative while late copies take back more than is added. Lost includes the overdue.
+	Clean     float64 `json:"clean"`
+	Recovered float64 `json:"recovered"`
+	// Rescued and Lost are less what late copies take back, but never negative. Lost includes the overdue.
 	Rescued float64 `json:"rescued"`
 	Lost    float64 `json:"lost"`
+	// Found is by how much late readings outnumber new losses.
+	Found float64 `json:"found"`
 	// Failed counts reports that gave no reading, but for noise.
 	Failed float64 `json:"failed"`
 	// AirtimeSaved is a share.
@@ -63,7 +66,8 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 		}
 		seconds := now.Sub(was.at).Seconds()
 		before, after := was.totals.Tally(), is.Tally()
-		p.Delivered += rate(before.Delivered, after.Delivered, seconds)
+		p.Clean += rate(was.totals.ReadingsClean, is.ReadingsClean, seconds)
+		p.Recovered += rate(was.totals.ReadingsRecovered, is.ReadingsRecovered, seconds)
 		p.Rescued += rate(before.Rescued, after.Rescued, seconds) - rate(after.Rescued, before.Rescued, seconds)
 		p.Lost += rate(before.Lost, after.Lost, seconds) - rate(after.Lost, before.Lost, seconds)
 		p.Failed += rate(failed(was.totals), failed(is), seconds)
@@ -73,6 +77,7 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 	if overdue := assessed.Totals.Overdue; known && r.overdue > 0 { // its first estimate is of many seconds
 		p.Lost += rate(r.overdue, overdue, now.Sub(r.at).Seconds())
 	}
+	p.Rescued, p.Lost, p.Found = max(p.Rescued, 0), max(p.Lost, 0), max(-p.Lost, 0)
 	r.overdue, r.at = assessed.Totals.Overdue, now
 	p.AirtimeSaved = report.FiguresOf(&airtime).AirtimeSavedShare
 

@@ -109,7 +109,8 @@ func (v *Viewer) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+v.token)) != 1 {
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			(&failure{Message: "Open the whole link that `reweave dashboard` printed. Each run prints a new one.", code: http.StatusUnauthorized}).write(w)
+			(&failure{Message: "Open the whole link that `reweave dashboard` printed. Each run prints a new one. " +
+				"It then leads to what this address names.", code: http.StatusUnauthorized}).write(w)
 			return
 		}
 		next.ServeHTTP(w, r)

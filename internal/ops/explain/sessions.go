@@ -94,7 +94,7 @@ func aboutSessions(meter *api.MeterInfo, chosen records, others []records) (sent
 	}
 	sentences = append(sentences, fmt.Sprintf("This is about %s, %s.", which, sessionName(chosen.info.Session)))
 	for _, other := range others {
-		sentences = append(sentences, fmt.Sprintf("An earlier session used the same counter for another reading: see it with --session %s.", sessionName(other.info.Session)))
+		sentences = append(sentences, fmt.Sprintf("An earlier session, %s, used the same counter for another reading.", sessionName(other.info.Session)))
 	}
 	return sentences
 }

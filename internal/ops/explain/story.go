@@ -25,6 +25,8 @@ type Story struct {
 	Summary []string `json:"summary"`
 	// Session is the one that the story is about, since each counts from 0.
 	Session string `json:"session,omitempty"`
+	// OtherSessions have a reading with the same counter.
+	OtherSessions []string `json:"other_sessions,omitempty"`
 	// Packets has the one that delivered the counter, or else one for each
 	// undelivered transmission that may have had it.
 	Packets []Packet `json:"packets"`
@@ -91,7 +93,7 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 		s.addWithoutReading(lengths, asked, chosen.verdicts)
 	}
 	if len(s.Packets) == 0 {
-		s.Summary = append(s.Summary, "No reading or report was found.")
+		s.Summary = append(s.Summary, nothingFound(e, chosen, len(damaged) > 0))
 	}
 	if len(s.Packets) == 0 || s.Packets[0].Outcome == "undelivered" {
 		s.Summary = append(s.Summary, whyNone(asked.Fcnt, chosen.info))
@@ -101,10 +103,24 @@ func Tell(lengths frame.Lengths, asked *api.ExplainRequest, e *api.Explanation) 
 			" with the meter's address and no legible counter. The meter's history has their times.")
 	}
 	s.Summary = append(s.Summary, aboutSessions(e.Meter, chosen, others)...)
+	for _, other := range others {
+		s.OtherSessions = append(s.OtherSessions, sessionName(other.info.Session))
+	}
 	if !e.Complete {
 		s.Summary = append(s.Summary, "The search ran out of time before it reached the oldest records, so there may be more.")
 	}
 	return s
+}
+
+func nothingFound(e *api.Explanation, chosen records, someDamaged bool) string {
+	beside := slices.DeleteFunc(slices.Clone(e.Neighbours), func(r *api.Reading) bool { return r.Session != chosen.info.GetSession() })
+	switch at := func(r *api.Reading) string { return time.UnixMilli(r.TimeUnixMs).UTC().Format(time.DateTime) }; {
+	case len(beside) == 2 && !someDamaged:
+		return fmt.Sprintf("Nothing was heard between the readings with counters %d and %d, at %s and %s UTC.", beside[0].Fcnt, beside[1].Fcnt, at(beside[0]), at(beside[1]))
+	case len(e.Meter.GetSessions()) > 1:
+		return "No reading or report was found in this session."
+	}
+	return "No reading or report was found."
 }
 
 // showingCounter keeps other transmissions from passing for one that may not have been

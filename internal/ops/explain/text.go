@@ -14,7 +14,11 @@ const bytesALine = 32
 // String is the story as `reweave explain` prints it.
 func (s Story) String() string {
 	var b strings.Builder
-	for _, sentence := range s.Summary {
+	sentences := slices.Clone(s.Summary)
+	for _, other := range s.OtherSessions {
+		sentences = append(sentences, "See that one with --session "+other+".")
+	}
+	for _, sentence := range sentences {
 		fmt.Fprintln(&b, sentence)
 	}
 	for _, p := range s.Packets {

@@ -4,26 +4,22 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/pki"
 )
 
 const (
 	// One in troubleShare of the recent reports or readings is a problem, if there are leastCount.
 	troubleShare, leastCount = 10, 20
 	// So are this many from registered meters, however large the fleet: one a second, over a whole trend.
-	manyCount = 600
-	// One in goneShare of the stations is.
-	goneShare = 5
-	// A station is gone if it has no connection, and its last report is this old.
-	goneAfter, forgottenAfter = 30 * time.Second, 24 * time.Hour
-	stalledAfter              = time.Minute
+	manyCount    = 600
+	stalledAfter = time.Minute
+	// leastTrend lets the stations begin their backlogs before a share of lost readings is believed.
+	leastTrend = 3 * time.Second
 )
 
 // remedies is for the verdicts that a fault in the registry causes.
@@ -41,7 +37,7 @@ var remedies = map[api.Reason]string{
 func trafficProblems(status *api.ClusterStatus, totals Totals, now time.Time) (problems []Problem, overdue uint64) {
 	trends := longestTrends(status)
 	silent, overdue := stationsSilent(status, totals, now)
-	missed, misregistered := readingsMissed(trends)
+	missed, misregistered := readingsMissed(trends, sendingBacklog(status, now))
 	if misregistered { // or else the kept frames are likely a neighbour's
 		overdue += totals.Kept.Waiting
 	}
@@ -65,7 +61,7 @@ func longestTrends(status *api.ClusterStatus) map[uint32]*api.Trend {
 	return trends
 }
 
-func readingsMissed(trends map[uint32]*api.Trend) (problems []Problem, misregistered bool) {
+func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Problem, misregistered bool) {
 	var verdicts, delivered, lost uint64
 	var seconds float64
 	unrecoverable := map[api.Reason]uint64{}
@@ -80,7 +76,14 @@ func readingsMissed(trends map[uint32]*api.Trend) (problems []Problem, misregist
 		share := humanize.FtoaWithDigits(100*float64(part)/float64(max(whole, part)), 2)
 		return fmt.Sprintf("In the last %v, %s%% of %s (%s) %s.", inSeconds(seconds), share, things, count(part), fate)
 	}
-	if large(lost, lost+delivered) {
+	switch {
+	case !large(lost, lost+delivered) || inSeconds(seconds) < leastTrend:
+	case backlogs > 0:
+		problems = append(problems, Problem{Kind: "backlog",
+			What: fmt.Sprintf("A backlog is catching up, from %s. %s", english.Plural(backlogs, "station", ""), tell(lost, lost+delivered, "readings", "have yet to come")),
+			Risk: Safe, Data: "No loss is known yet: stations send their newest reports first, and then what they have kept.",
+			Do: "Wait. Whatever is missing once the stations have caught up is lost."})
+	default:
 		problems = append(problems, Problem{Kind: "readings_lost", What: tell(lost, lost+delivered, "readings", "were lost"),
 			Risk: Losing, Data: "Readings are being lost, but for any that a station's spool still holds.",
 			Do: "`reweave report` shows which types and stations lose them."})
@@ -118,64 +121,4 @@ func consumersStalled(trends map[uint32]*api.Trend) (problems []Problem) {
 		}
 	}
 	return problems
-}
-
-// stationsSilent tells of a network that has stopped reporting, connected or not. A
-// meter's counter shows a loss only when it is next heard, so the mean rate stands in.
-func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
-	const leastDue = 100
-	var lastMs int64
-	for _, n := range status.Nodes {
-		for _, s := range n.Stations {
-			lastMs = max(lastMs, s.LastReportUnixMs)
-		}
-	}
-	silence := now.Sub(time.UnixMilli(lastMs)).Truncate(time.Second)
-	var due float64
-	for _, n := range status.Nodes {
-		reports := n.EarlierReports
-		for _, s := range n.Stations {
-			reports += s.Reports
-		}
-		due += float64(reports) / max(n.EarlierS+max(n.UptimeS-silence.Seconds(), 0), 1) * silence.Seconds()
-	}
-	if lastMs == 0 || silence < goneAfter || due < leastDue {
-		return nil, 0
-	}
-	readings = uint64(due * float64(totals.Delivered) / float64(max(totals.verdicts, 1)))
-	return []Problem{{Kind: "silence",
-		What: fmt.Sprintf("No station has reported for %v. About %s reports are missing, at the earlier rate.", silence, count(uint64(due))),
-		Risk: Losing, Data: "Readings are being lost, unless the stations still listen and keep their reports.",
-		Do: "Check the stations' agents, packet forwarders and backhaul."}}, readings
-}
-
-func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
-	lastMs, connected := map[uint64]int64{}, map[uint64]bool{}
-	for _, n := range status.Nodes {
-		for _, s := range n.Stations {
-			lastMs[s.Station], connected[s.Station] = max(lastMs[s.Station], s.LastReportUnixMs), connected[s.Station] || s.Connected
-		}
-	}
-	revoked := map[string]bool{}
-	for _, r := range status.Topology.GetRevoked() {
-		revoked[r.Identity] = true
-	}
-	var present int
-	var gone []string
-	for _, eui := range slices.Sorted(maps.Keys(lastMs)) {
-		switch silence := now.Sub(time.UnixMilli(lastMs[eui])); {
-		case connected[eui] || silence < goneAfter:
-			present++
-		case silence < forgottenAfter && !revoked[pki.StationIdentity(eui).String()]:
-			gone = append(gone, frame.EUI64(eui).String())
-		}
-	}
-	if len(gone) == 0 || len(gone)*goneShare < present+len(gone) {
-		return nil
-	}
-	return []Problem{{Kind: "stations_gone",
-		What: fmt.Sprintf("%d of the last day's %d stations are not connected.", len(gone), present+len(gone)),
-		Risk: AtRisk, Data: "Readings are at risk: a station that still runs keeps its reports, but what only a stopped one would hear is lost.",
-		Details: []string{"such as " + strings.Join(gone[:min(len(gone), 4)], ", ")},
-		Do:      "`reweave stations list` names them all. Check their power, backhaul and credentials, and revoke any that is retired."}}
 }

@@ -39,25 +39,45 @@ func TestTrafficProblems(t *testing.T) {
 			s.Nodes[0].Stations = []*api.StationStatus{{Connected: true, Reports: reports, LastReportUnixMs: now.Add(-time.Minute).UnixMilli()}}
 		}
 	}
+	// Every node stopped nine minutes ago, and has just started. Its stations were last heard some time before it stopped.
+	afterAnOutage := func(quietBefore time.Duration) func(*api.ClusterStatus) {
+		return func(s *api.ClusterStatus) {
+			stopped := now.Add(-9 * time.Minute)
+			for _, n := range s.Nodes {
+				n.UptimeS, n.StoppedUnixMs, n.EarlierReports, n.EarlierS = 2, stopped.UnixMilli(), 60_000, 600
+				n.Stations = []*api.StationStatus{{LastReportUnixMs: stopped.Add(-quietBefore).UnixMilli()}}
+			}
+		}
+	}
+	backlog := func(ago time.Duration) func(*api.ClusterStatus) {
+		return func(s *api.ClusterStatus) {
+			trend(&api.Trend{Delivered: 120, Lost: 880})(s)
+			s.Nodes[0].Stations = []*api.StationStatus{{Connected: true, LastReportUnixMs: now.UnixMilli(), LastBacklogUnixMs: now.Add(-ago).UnixMilli()}}
+		}
+	}
 	for name, c := range map[string]struct {
 		change func(*api.ClusterStatus)
 		says   string
 	}{
-		"a fifth unknown":    {trend(unknown(200, 1000)), "20% of reports (200) gave no reading: unknown_meter"},
-		"a few wrong keys":   {trend(wrongKey), "0.06% of reports (12,000) gave no reading: bad_tag"},
-		"all fall silent":    {silent(20_000), "About 1,200 reports are missing"},
-		"a quiet network":    {silent(100), ""},
-		"some neighbours":    {trend(unknown(50, 1000)), ""},
-		"too few to tell":    {trend(unknown(5, 6)), ""},
-		"lost readings":      {trend(&api.Trend{Delivered: 300, Lost: 100}), "25% of readings (100) were lost"},
-		"the usual loss":     {trend(&api.Trend{Delivered: 9600, Lost: 400}), ""},
-		"a dead forwarder":   {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 90}}), "ops/mqtt has left readings waiting for 1m30s"},
-		"a restarting one":   {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 9}}), ""},
-		"half are gone":      {stations(5, time.Hour), "5 of the last day's 10 stations"},
-		"one is gone":        {stations(9, time.Hour), ""},
-		"they are moving":    {stations(0, time.Second), ""},
-		"they left long ago": {stations(5, 48*time.Hour), ""},
-		"one of two retired": {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009"}), ""},
+		"a fifth unknown":     {trend(unknown(200, 1000)), "20% of reports (200) gave no reading: unknown_meter"},
+		"a few wrong keys":    {trend(wrongKey), "0.06% of reports (12,000) gave no reading: bad_tag"},
+		"all fall silent":     {silent(20_000), "About 1,200 reports are missing"},
+		"the cluster was off": {afterAnOutage(0), ""},
+		"silent before that":  {afterAnOutage(time.Minute), "No station has reported for 1m2s"},
+		"a backlog":           {backlog(time.Second), "A backlog is catching up, from 1 station"},
+		"it did not help":     {backlog(time.Minute), "88% of readings (880) were lost"},
+		"a quiet network":     {silent(100), ""},
+		"some neighbours":     {trend(unknown(50, 1000)), ""},
+		"too few to tell":     {trend(unknown(5, 6)), ""},
+		"lost readings":       {trend(&api.Trend{Delivered: 300, Lost: 100}), "25% of readings (100) were lost"},
+		"the usual loss":      {trend(&api.Trend{Delivered: 9600, Lost: 400}), ""},
+		"a dead forwarder":    {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 90}}), "ops/mqtt has left readings waiting for 1m30s"},
+		"a restarting one":    {trend(&api.Trend{StalledS: map[string]float64{"ops/mqtt": 9}}), ""},
+		"half are gone":       {stations(5, time.Hour), "5 of the last day's 10 stations"},
+		"one is gone":         {stations(9, time.Hour), ""},
+		"they are moving":     {stations(0, time.Second), ""},
+		"they left long ago":  {stations(5, 48*time.Hour), ""},
+		"one of two retired":  {stations(8, time.Hour, &api.Revocation{Identity: "station:0000000000000009"}), ""},
 	} {
 		status := sound()
 		c.change(status)

@@ -12,10 +12,11 @@ import (
 	"fernmoor.example/reweave/internal/ops/explain"
 )
 
-// History is what became of one meter's transmissions since some time.
+// History is what became of one meter's transmissions in some period.
 type History struct {
 	DevEUI   frame.EUI64 `json:"dev_eui"`
 	Since    time.Time   `json:"since,omitzero"`
+	Until    time.Time   `json:"until,omitzero"`
 	Sessions []Session   `json:"sessions"`
 	// The counts are those of Events, which are oldest first.
 	Delivered    int     `json:"delivered"`
@@ -24,6 +25,8 @@ type History struct {
 	Events       []Event `json:"events"`
 	// LastReading may be before Since.
 	LastReading time.Time `json:"last_reading,omitzero"`
+	// EarlierUntil is set if the oldest events were left out. A history until then has the next of them.
+	EarlierUntil time.Time `json:"earlier_until,omitzero"`
 	// Notes say what may be missing, and why.
 	Notes []string `json:"notes"`
 }
@@ -95,17 +98,24 @@ func timeOf(unixMs int64) time.Time {
 	return time.UnixMilli(unixMs).UTC()
 }
 
-// HistoryRequest asks for a meter's history from a time on, or all for the zero time.
-func HistoryRequest(eui frame.EUI64, since time.Time) *api.MeterHistoryRequest {
-	return &api.MeterHistoryRequest{DevEui: uint64(eui), SinceUnixMs: max(since.UnixMilli(), 0)}
+// HistoryRequest asks for a meter's history.
+func HistoryRequest(eui frame.EUI64, p Period) *api.MeterHistoryRequest {
+	return &api.MeterHistoryRequest{DevEui: uint64(eui), SinceUnixMs: max(p.Since.UnixMilli(), 0), UntilUnixMs: max(p.Until.UnixMilli(), 0)}
 }
 
 // NewHistory tells the answer to a request.
 func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History {
-	h := History{DevEUI: frame.EUI64(asked.DevEui), Since: timeOf(asked.SinceUnixMs), Events: []Event{}, Sessions: []Session{}, Notes: notes(asked, found)}
+	h := History{DevEUI: frame.EUI64(asked.DevEui), Since: timeOf(asked.SinceUnixMs), Until: timeOf(asked.UntilUnixMs),
+		Events: []Event{}, Sessions: []Session{}, Notes: notes(asked, found)}
+	if !found.Complete {
+		h.EarlierUntil = wholeFrom(found)
+	}
 	next := map[uint64]uint32{}
 	for _, s := range found.Meter.GetSessions() {
-		h.Sessions, next[s.Session] = append(h.Sessions, sessionOf(s)), s.NextFcnt
+		h.Sessions = append(h.Sessions, sessionOf(s))
+		if h.Until.IsZero() { // or else the later counters may well have their readings
+			next[s.Session] = s.NextFcnt
+		}
 	}
 	readings := slices.SortedFunc(slices.Values(found.Readings), func(a, b *api.Reading) int {
 		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Fcnt, b.Fcnt))
@@ -128,6 +138,24 @@ func NewHistory(asked *api.MeterHistoryRequest, found *api.MeterHistory) History
 	}
 	slices.SortStableFunc(h.Events, func(a, b Event) int { return a.Time.Compare(b.Time) })
 	return h
+}
+
+// wholeFrom returns the time from which a history that was cut short has both its readings and its failed copies.
+func wholeFrom(found *api.MeterHistory) time.Time {
+	var readings, failures int64
+	if len(found.Readings) > 0 {
+		readings = found.Readings[0].TimeUnixMs
+	}
+	if len(found.Failures) > 0 {
+		failures = found.Failures[0].TimeUnixMs
+	}
+	// The longer list is the one that was cut.
+	if len(found.Readings) == len(found.Failures) {
+		return timeOf(max(readings, failures))
+	} else if len(found.Readings) > len(found.Failures) {
+		return timeOf(readings)
+	}
+	return timeOf(failures)
 }
 
 func (h *History) addGap(after *api.Reading, end uint32, unixMs int64) {
@@ -183,6 +211,9 @@ func (h History) String() string {
 	if !h.Since.IsZero() {
 		period = "since " + stamp(h.Since)
 	}
+	if !h.Until.IsZero() {
+		period += ", until " + stamp(h.Until)
+	}
 	fmt.Fprintf(&b, "Meter %s, %s: %d delivered, %d lost, %d failed copies.\n", h.DevEUI, period, h.Delivered, h.Lost, h.FailedCopies)
 	if h.LastReading.IsZero() {
 		b.WriteString("No reading of it is kept.\n")
@@ -191,6 +222,9 @@ func (h History) String() string {
 	}
 	for _, note := range h.Notes {
 		fmt.Fprintln(&b, note)
+	}
+	if !h.EarlierUntil.IsZero() {
+		fmt.Fprintf(&b, "--until %s gives earlier ones.\n", stamp(h.EarlierUntil))
 	}
 	table := newTable(&b)
 	fmt.Fprintln(table, "\nSESSION\tDEV ADDR\tPROFILE\tTYPE\tNEXT FCNT\tSTATE")

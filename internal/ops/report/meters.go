@@ -116,7 +116,7 @@ type Worst struct {
 	Meters []WorstMeter `json:"meters"`
 }
 
-// FindWorst looks at every session, and returns up to limit of those that had a reading lost or rescued. 0 is no limit.
+// FindWorst looks at every current session, and returns up to limit of the meters that had a reading lost or rescued. 0 is no limit.
 func FindWorst(ctx context.Context, from Registry, limit int) (Worst, error) {
 	top, err := from.Topology(ctx)
 	if err != nil {
@@ -125,14 +125,21 @@ func FindWorst(ctx context.Context, from Registry, limit int) (Worst, error) {
 	meters, request := []WorstMeter{}, &api.ListMetersRequest{WorseThan: &api.MeterTrouble{}}
 	cut := func() {
 		slices.SortFunc(meters, func(a, b WorstMeter) int { return api.WorstFirst(a.trouble(), b.trouble()) })
+		listed := map[frame.EUI64]bool{} // a meter may have a pending session too
+		meters = slices.DeleteFunc(meters, func(m WorstMeter) bool {
+			again := listed[m.DevEUI]
+			listed[m.DevEUI] = true
+			return again
+		})
 		if limit > 0 && len(meters) >= limit {
 			meters, request.WorseThan = meters[:limit], meters[limit-1].trouble()
 		}
 	}
 	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
 		for _, s := range page.Sessions {
-			t := s.Trouble
-			meters = append(meters, WorstMeter{frame.EUI64(t.GetDevEui()), explain.ProfileName(t.GetProfile()), s.Info.GetType(), t.GetLost(), t.GetRecovered()})
+			if t := s.Trouble; s.Info.GetState() != api.SessionState_SESSION_STATE_SUPERSEDED {
+				meters = append(meters, WorstMeter{frame.EUI64(t.GetDevEui()), explain.ProfileName(t.GetProfile()), s.Info.GetType(), t.GetLost(), t.GetRecovered()})
+			}
 		}
 		if limit > 0 && len(meters)/2 >= limit {
 			cut()

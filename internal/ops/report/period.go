@@ -12,21 +12,23 @@ import (
 
 const daySeconds = 24 * 3600
 
-// Period is the whole UTC days from that of Since to that of Until. A zero time leaves its end open.
+// Period is a stretch of time, which a report widens to whole UTC days. A zero time leaves its end open.
 type Period struct{ Since, Until time.Time }
 
-// ErrBackwards reports a period that ends before it starts.
-var ErrBackwards = errors.New("the end of the period is before its start")
+// Check refuses a period that ends before it starts.
+func (p Period) Check() error {
+	if !p.Until.IsZero() && dayOf(p.Until) < dayOf(p.Since) {
+		return errors.New("the end of the period is before its start")
+	}
+	return nil
+}
 
 func (p Period) request() (*api.AccountsRequest, error) {
 	r := &api.AccountsRequest{SinceDay: dayOf(p.Since)}
 	if !p.Until.IsZero() {
 		r.UntilDay = max(dayOf(p.Until), 1)
 	}
-	if r.UntilDay > 0 && r.UntilDay < r.SinceDay {
-		return nil, ErrBackwards
-	}
-	return r, nil
+	return r, p.Check()
 }
 
 func dayOf(t time.Time) uint32 { return uint32(max(t.Unix()/daySeconds, 0)) }

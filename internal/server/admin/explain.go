@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -49,6 +51,7 @@ func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Expla
 			one.Verdicts = slices.DeleteFunc(one.Verdicts, func(v *api.Verdict) bool { return v.Session == 0 })
 		}
 		all.Readings, all.Verdicts = append(all.Readings, one.Readings...), append(all.Verdicts, one.Verdicts...)
+		all.Neighbours = append(all.Neighbours, one.Neighbours...)
 		all.Complete = all.Complete && one.Complete
 	}
 	return all, nil
@@ -68,12 +71,17 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 	if err != nil {
 		return nil, err
 	}
+	if len(found.Readings) == 0 {
+		if found.Neighbours, err = p.neighbours(ctx, s, r); err != nil {
+			return nil, err
+		}
+	}
 	verdicts, complete, err := p.searchVerdicts(ctx, s, feed.Query{
 		Keys: []uint64{shard.CopyKey(session, r.Fcnt), shard.FailureKey(r.DevEui), shard.StrayKey(frame.DevAddr(r.Session.GetDevAddr()).NwkAddr())},
 		Most: tracedVerdicts,
 		Match: func(record []byte) bool {
 			report, finding, err := shard.ParseVerdict(record)
-			return err == nil && p.concerns(r, found, report, &finding)
+			return err == nil && p.concerns(r, found, report, &finding, shard.VerdictTime(record))
 		},
 	})
 	found.Verdicts = verdicts[max(0, len(verdicts)-tracedVerdicts):]
@@ -81,10 +89,32 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 	return found, err
 }
 
+// neighbours returns the session's readings with the nearest counters on each side, among the meter's latest.
+func (p PeerService) neighbours(ctx context.Context, s *hosted.Shard, r *control.TraceRequest) ([]*api.Reading, error) {
+	all, _, err := p.searchReadings(ctx, s, feed.Query{
+		Keys: []uint64{shard.ReadingKey(r.DevEui)}, Most: mostInHistory,
+		Match: func(record []byte) bool { return shard.ReadingEUI(record) == r.DevEui },
+	})
+	all = slices.DeleteFunc(all, func(other *api.Reading) bool { return other.Session != r.Session.GetSession() })
+	slices.SortFunc(all, func(a, b *api.Reading) int { return cmp.Compare(a.Fcnt, b.Fcnt) })
+	at, _ := slices.BinarySearchFunc(all, r.Fcnt, func(a *api.Reading, fcnt uint32) int { return cmp.Compare(a.Fcnt, fcnt) })
+	return all[max(at-1, 0):min(at+1, len(all))], err
+}
+
+// mayBeBetween reports whether a counter can have been sent at some time, given the readings beside it.
+func mayBeBetween(neighbours []*api.Reading, fcnt uint32, unixMs int64) bool {
+	if len(neighbours) == 2 && neighbours[0].TimeUnixMs > neighbours[1].TimeUnixMs { // such times prove nothing
+		return true
+	}
+	return !slices.ContainsFunc(neighbours, func(n *api.Reading) bool {
+		return n.Fcnt < fcnt && unixMs < n.TimeUnixMs || n.Fcnt > fcnt && unixMs > n.TimeUnixMs
+	})
+}
+
 // concerns reports whether a verdict is, or may be, about a transmission. A
 // damaged frame does not show its counter, so while a transmission has no
-// reading, every unexplained report at its address may be of it.
-func (p PeerService) concerns(r *control.TraceRequest, found *api.Explanation, report shard.Report, f *shard.Finding) bool {
+// reading, every unexplained report at its address may be of it, unless its time rules that out.
+func (p PeerService) concerns(r *control.TraceRequest, found *api.Explanation, report shard.Report, f *shard.Finding, unixMs int64) bool {
 	if f.EUI != 0 || f.Session != 0 {
 		return f.Session == r.Session.GetSession() && f.FCnt == r.Fcnt
 	}
@@ -94,6 +124,8 @@ func (p PeerService) concerns(r *control.TraceRequest, found *api.Explanation, r
 		return false
 	case l.Intact(data):
 		return l.Counter(data) == r.Fcnt&(1<<l.CounterBits()-1)
+	case len(found.Readings) == 0:
+		return mayBeBetween(found.Neighbours, r.Fcnt, unixMs)
 	}
-	return len(found.Readings) == 0 || repair.CopyOf(l, data, found.Readings[0].RebuiltFrame)
+	return repair.CopyOf(l, data, found.Readings[0].RebuiltFrame)
 }

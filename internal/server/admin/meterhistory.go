@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -75,13 +76,16 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 		return nil, err
 	}
 	eui, sinceMs := r.Of.GetDevEui(), r.Of.GetSinceUnixMs()
+	untilMs := cmp.Or(r.Of.GetUntilUnixMs(), math.MaxInt64)
 	found, since := &api.MeterHistory{}, time.UnixMilli(sinceMs)
 	var readingsDone, failuresDone bool
 	searches := loop.NewGroup(p.Process)
 	searches.Try(func() (err error) {
 		found.Readings, readingsDone, err = p.searchReadings(ctx, s, feed.Query{
 			Keys: []uint64{shard.ReadingKey(eui)}, Since: since, Earlier: 1, Most: mostInHistory,
-			Match: func(record []byte) bool { return shard.ReadingEUI(record) == eui },
+			Match: func(record []byte) bool {
+				return shard.ReadingEUI(record) == eui && shard.ReadingTime(record) <= untilMs
+			},
 		})
 		found.ReadingsFromUnixMs = keptFrom(s.Readings, shard.ReadingTime)
 		return err
@@ -94,7 +98,7 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 		found.Failures, failuresDone, err = p.searchVerdicts(ctx, s, feed.Query{
 			Keys: keys, Since: since, Most: mostInHistory,
 			Match: func(record []byte) bool {
-				return slices.Contains(keys, keyed.Key(record)) && shard.VerdictTime(record) >= sinceMs
+				return slices.Contains(keys, keyed.Key(record)) && shard.VerdictTime(record) >= sinceMs && shard.VerdictTime(record) <= untilMs
 			},
 		})
 		found.FailuresFromUnixMs = keptFrom(s.Verdicts, shard.VerdictTime)

@@ -27,6 +27,7 @@ type station struct {
 
 	reports, damaged, refused uint64
 	lastReportMs              int64
+	lastBacklogMs             int64
 }
 
 var frameSeed = maphash.MakeSeed()
@@ -57,6 +58,9 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	defer st.mu.Unlock()
 	if len(batch.Reports) > 0 {
 		st.lastReportMs = heardAt + int64(batch.WaitedMs)
+		if backlog {
+			st.lastBacklogMs = st.lastReportMs
+		}
 	}
 	if p := batch.Position; p != nil && math.Abs(p.Latitude) <= 90 && math.Abs(p.Longitude) <= 180 {
 		st.position = &api.Position{Latitude: p.Latitude, Longitude: p.Longitude}
@@ -126,7 +130,7 @@ func (in *Intake) Stations() []*api.StationStatus {
 		st.mu.Lock()
 		all = append(all, &api.StationStatus{
 			Station: st.eui, Position: st.position, Connected: len(st.streams) > 0,
-			Reports: st.reports, Damaged: st.damaged, Refused: st.refused, LastReportUnixMs: st.lastReportMs,
+			Reports: st.reports, Damaged: st.damaged, Refused: st.refused, LastReportUnixMs: st.lastReportMs, LastBacklogUnixMs: st.lastBacklogMs,
 		})
 		st.mu.Unlock()
 	}

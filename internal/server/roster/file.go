@@ -39,7 +39,7 @@ func Open(files vfs.FS, dir string) (*Roster, error) {
 	r.merge(&stored)
 	weight := meanOver.Seconds() / max(stored.EarlierS, meanOver.Seconds())
 	r.earlier = traffic{uint64(float64(stored.EarlierReports) * weight), stored.EarlierS * weight}
-	r.all, r.news = r.earlier, false
+	r.all, r.stoppedMs, r.news = r.earlier, stored.StoppedUnixMs, false
 	return r, nil
 }
 
@@ -59,7 +59,8 @@ func (r *Roster) SaveIfDue(now time.Time) error {
 func (r *Roster) Save(now time.Time) error {
 	r.mu.Lock()
 	stored := &api.NodeStatus{
-		EarlierReports: r.all.reports, EarlierS: r.all.seconds, Stations: r.listStations(func(uint64, *station) bool { return true }),
+		EarlierReports: r.all.reports, EarlierS: r.all.seconds, StoppedUnixMs: now.UnixMilli(),
+		Stations:    r.listStations(func(uint64, *station) bool { return true }),
 		Credentials: &api.Credentials{NewestStep: r.newestStep, Holders: r.listHolders(now, func(*holder) bool { return true })},
 	}
 	r.news, r.file.savedAt = false, now

@@ -28,6 +28,8 @@ type Roster struct {
 	newestStep uint32
 	// earlier is the traffic of this node's earlier runs, and all has this run's too.
 	earlier, all traffic
+	// stoppedMs is when the last run stored the roster.
+	stoppedMs int64
 	// news says that there is something to store other than later times.
 	news bool
 
@@ -168,7 +170,7 @@ func (r *Roster) merge(node *api.NodeStatus) {
 func (r *Roster) Describe(status *api.NodeStatus, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	status.EarlierReports, status.EarlierS = r.earlier.reports, r.earlier.seconds
+	status.EarlierReports, status.EarlierS, status.StoppedUnixMs = r.earlier.reports, r.earlier.seconds, r.stoppedMs
 	listed := make(map[uint64]bool, len(status.Stations))
 	for _, live := range status.Stations {
 		listed[live.Station] = true

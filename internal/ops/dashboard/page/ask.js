@@ -1,17 +1,9 @@
 // Questions to the viewer.
 
-// The link's token moves to storage that only this port's pages can read, and
-// out of the address bar, where a screenshot would give it away.
-function takeToken() {
-  if (!location.hash) return;
-  localStorage.setItem("token", location.hash.slice(1));
-  history.replaceState(null, "", "/" + location.search);
-}
-addEventListener("hashchange", takeToken);
-takeToken();
+import { judgeToken, token } from "./token.js";
 
 async function request(question, form, signal, read) {
-  const headers = { Authorization: `Bearer ${localStorage.getItem("token")}` };
+  const shown = token(), headers = { Authorization: `Bearer ${encodeURIComponent(shown)}` };
   let response, body;
   try {
     response = await fetch(`v1/${question}?${new URLSearchParams(form)}`, { headers, signal });
@@ -19,6 +11,7 @@ async function request(question, form, signal, read) {
   } catch {
     throw new Error("The dashboard's process does not answer. If it has ended, run `reweave dashboard` again, and open its new link.");
   }
+  judgeToken(shown, response.status !== 401);
   if (!response.ok) throw body;
   return body;
 }

@@ -23,12 +23,18 @@ export function fill(container, ...children) {
   });
 }
 
+const selected = (container) => !getSelection().isCollapsed && getSelection().containsNode(container, true);
+
+// fillUnlessSelected leaves figures as they are while they are being copied.
+export function fillUnlessSelected(container, ...children) {
+  if (!selected(container) || !container.querySelector("table")) fill(container, ...children);
+}
+
 // fillUnlessInUse holds a list still under the mouse, the keyboard's focus or a
 // selection, so that a row can be opened or copied.
 export function fillUnlessInUse(container, ...children) {
-  const selection = getSelection();
   const inUse = container.hasChildNodes() && (container.matches(":has(:focus-visible)") ||
-    (matchMedia("(hover: hover)").matches && container.matches(":hover")) || (!selection.isCollapsed && selection.containsNode(container, true)));
+    (matchMedia("(hover: hover)").matches && container.matches(":hover")) || selected(container));
   container.classList.toggle("held", inUse);
   if (!inUse) fill(container, ...children);
 }
@@ -44,8 +50,13 @@ export const details = (lines) => (lines.length ?
 // trouble shows an error in plain words, with any that the network gave folded away.
 export const trouble = (error) => [element("p", "", ...prose(error.message)), ...details(error.detail ? [error.detail] : [])];
 
+// table gives each cell its heading too, since a narrow screen shows a row as a few lines.
 export function table(headings, rows) {
-  const row = (tag, cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
+  const row = (tag, cells) => element("tr", "", ...cells.map((content, i) => {
+    const cell = element(tag, "", content);
+    cell.dataset.heading = headings[i];
+    return cell;
+  }));
   return element("table", "", row("th", headings), ...rows.map((cells) => row("td", cells)));
 }
 

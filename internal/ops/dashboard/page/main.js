@@ -1,13 +1,15 @@
 // Asks the viewer for the latest view once a second, and shows it.
 
-import { ask, save } from "./ask.js";
+import { ask } from "./ask.js";
 import { showHealth, showMeters } from "./cluster.js";
 import { $, element, fill, trouble } from "./draw.js";
+import "./exports.js";
 import "./meter.js";
+import { when } from "./numbers.js";
 import { showRecoveries } from "./packet.js";
 import { showRates } from "./rates.js";
 import "./report.js";
-import { place, start } from "./route.js";
+import { start } from "./route.js";
 import { showStations } from "./stations.js";
 
 const staleAfterMs = 4000;
@@ -23,7 +25,7 @@ function showState() {
   document.title = state === "healthy" ? "Reweave" : `Reweave: ${state}`;
   $("main").classList.toggle("stale", stale);
   $("#offline").hidden = !stale;
-  const since = latest.state ? [element("b", "", `Nothing new since ${new Date(latest.at).toLocaleTimeString()}, so it is not known whether data is at risk.`)] : [];
+  const since = latest.state ? [element("b", "", `Nothing new since ${when(latest.at)}, so it is not known whether data is at risk.`)] : [];
   fill($("#offline"), ...(stale ? [...since, ...trouble(latest.error ?? { message: "The dashboard's process or the cluster is slow to answer." })] : []));
 }
 
@@ -38,7 +40,7 @@ async function refresh() {
     }
     showHealth(view.health, view.loads);
     showMeters(view.worst_meters ?? []);
-    showRates(view.history ?? [], view.health.totals);
+    showRates(view.history ?? [], view.health);
     showStations(view.stations);
     showRecoveries(view.recoveries ?? []);
   } catch (error) {
@@ -49,14 +51,5 @@ async function refresh() {
   }
 }
 
-for (const button of document.querySelectorAll("[data-save]")) {
-  const problem = element("div", "");
-  button.closest(".bar").after(problem);
-  button.addEventListener("click", async () => {
-    button.disabled = true;
-    fill(problem, ...await save(button.dataset.save, place()).then(() => [], trouble));
-    button.disabled = false;
-  });
-}
 setInterval(showState, 500);
 refresh();

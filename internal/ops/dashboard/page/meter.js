@@ -1,17 +1,14 @@
 // One meter's sessions, readings, gaps and failed copies.
 
 import { $, element, fill, link, table } from "./draw.js";
-import { count, plural } from "./numbers.js";
+import { count, plural, when } from "./numbers.js";
 import { follow, showAnswer } from "./route.js";
 
-const listed = 1000;
-const when = (time) => new Date(time).toLocaleString();
-
-follow($("#meter"), ["meter", "since"], (wanted, signal) => (wanted.meter ?
-  showAnswer($("#history"), "history", wanted, signal, describe) :
+follow($("#meter"), ["meter", "since", "until"], (wanted, signal) => (wanted.meter ?
+  showAnswer($("#history"), "history", wanted, signal, (history) => describe(history, wanted)) :
   fill($("#history"), element("p", "quiet", "Give a meter's EUI, or choose one above."))));
 
-function describe(history) {
+function describe(history, wanted) {
   const row = (e) => {
     const outcome = e.outcome?.replaceAll("_", " ");
     const counters = e.missing > 1 ? `${e.fcnt}–${e.fcnt + e.missing - 1}` : `${e.fcnt}`;
@@ -19,15 +16,17 @@ function describe(history) {
       element("span", e.kind, { gap: `${count(e.missing ?? 0)} lost`, failed_copy: `failed copy: ${outcome}` }[e.kind] ?? outcome),
       element("span", "", ...(e.heard ?? []).flatMap((h) => [link({ station: h.station }, "mono", h.station), ` ${h.rssi_dbm} dBm `]))];
   };
-  const notes = [...history.notes, ...(history.events.length > listed ? [`These are the newest ${count(listed)} events.`] : [])];
+  const period = [history.since && `since ${when(history.since)}`, history.until && `until ${when(history.until)}`].filter(Boolean).join(" ");
+  const earlier = history.earlier_until ? [element("p", "", link({ ...wanted, until: when(history.earlier_until) }, "", "Show earlier events"))] : [];
   return [
     element("p", "", element("b", "", `${count(history.delivered)} delivered, ${count(history.lost)} lost, ${plural(history.failed_copies, "failed copy", "failed copies")}`),
-      history.since ? ` since ${when(history.since)}. ` : " in all that is kept. ",
-      history.last_reading ? `Its last reading was at ${when(history.last_reading)}.` : "No reading of it is kept."),
-    ...notes.map((note) => element("p", "note", note)),
+      ` ${period || "in all that is kept"}. `,
+      history.last_reading ? `Its last reading ${history.until ? "by then " : ""}was at ${when(history.last_reading)}.` : "No reading of it is kept."),
+    ...history.notes.map((note) => element("p", "note", note)),
     element("div", "scroll", table(["Session", "Address", "Profile", "Type", "Next counter", "State"], history.sessions.map((s) => [
       element("span", "mono", s.session), element("span", "mono", s.dev_addr), s.profile, s.type || "–", `${s.next_fcnt}`,
       s.state + (s.counter_reset ? ", and its counter was reset" : "")]))),
-    element("div", "scroll", table(["Time", "Counter", "What", "Heard by"], history.events.slice(-listed).reverse().map(row))),
+    element("div", "scroll", table(["Time", "Counter", "What", "Heard by"], history.events.toReversed().map(row))),
+    ...earlier,
   ];
 }

@@ -2,7 +2,7 @@
 
 import { ask } from "./ask.js";
 import { $, element, fillUnlessInUse, link, trouble } from "./draw.js";
-import { plural } from "./numbers.js";
+import { plural, when } from "./numbers.js";
 import { follow, go, place } from "./route.js";
 
 const solvedMark = "*";
@@ -43,11 +43,16 @@ follow($("#packets"), ["eui", "fcnt", "session"], async (wanted, signal) => {
   show({ notes: say(["Searching…"]), packets });
   try {
     const story = await ask("explain", wanted, signal);
-    show(story.packets.length || !packets.length ? { notes: say(story.summary), packets: story.packets } : { notes: [], packets });
+    const others = (story.other_sessions ?? []).map((session) =>
+      element("p", "", link({ ...wanted, session }, "", `Show the reading with counter ${wanted.fcnt} of session ${session}`)));
+    show(story.packets.length || !packets.length ? { notes: [...say(story.summary), ...others], packets: story.packets } : { notes: [], packets });
   } catch (error) {
     if (!signal.aborted) show({ notes: trouble(error), packets });
   }
 });
+
+// A session is one meter's.
+$("[name=eui]").addEventListener("input", () => ($("[name=session]").value = ""));
 
 let width = 0;
 new ResizeObserver(([{ contentRect }]) => {
@@ -108,7 +113,7 @@ function describe(packet) {
     })))));
 
   const key = (className, text) => element("span", "", element("i", `key ${className}`), text);
-  const facts = [packet.outcome !== "undelivered" && `counter ${packet.fcnt}`, packet.outcome, packet.profile, new Date(packet.time).toLocaleString(),
+  const facts = [packet.outcome !== "undelivered" && `counter ${packet.fcnt}`, packet.outcome, packet.profile, when(packet.time),
     packet.omitted && `${packet.omitted} more copies`];
   return [
     element("p", "quiet", "Meter ", link({ meter: packet.dev_eui }, "mono", packet.dev_eui), " · " + facts.filter(Boolean).join(" · ")),

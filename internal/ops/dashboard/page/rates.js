@@ -6,18 +6,20 @@ import { count, percent, short } from "./numbers.js";
 const smoothOver = 3; // points
 const gapMs = 6000; // a longer silence breaks the line
 
-export function showRates(history, totals) {
+export function showRates(history, { totals, problems }) {
   const recent = history.slice(-smoothOver);
   const lately = (key) => recent.reduce((sum, p) => sum + p[key], 0) / recent.length;
   const ofSent = (n) => `${percent(n / (totals.delivered + totals.lost || 1), 2)} of those sent`;
   const failed = Object.entries(totals.reports_unrecoverable ?? {}).filter(([reason]) => reason !== "noise").sort((a, b) => b[1] - a[1]);
   const cards = {
-    rescued: [totals.rescued, `${ofSent(totals.rescued)}: rebuilt, and no clean copy came`],
-    lost: [totals.lost + totals.overdue, totals.overdue ?
+    clean: [totals.readings_clean, `of ${short(totals.delivered)} delivered: an undamaged copy came first`],
+    recovered: [totals.readings_recovered, "the rest of those delivered: rebuilt from damaged copies"],
+    rescued: [totals.rescued, `${ofSent(totals.rescued)}: recovered, and no clean copy ever came`],
+    lost: [totals.lost + totals.overdue, problems.some((p) => p.kind === "backlog") ?
+      `gaps in meters' counters, which stations' backlogs are filling at ${count(lately("found") || 0)} a second` : totals.overdue ?
       `${short(totals.lost)} gaps in meters' counters, and about ${short(totals.overdue)} overdue, which may yet come` :
       `${ofSent(totals.lost)}: gaps in meters' counters`],
     failed: [failed.reduce((sum, [, n]) => sum + n, 0), failed.map(([reason, n]) => `${short(n)} ${reason.replaceAll("_", " ")}`).join(", ")],
-    delivered: [totals.delivered, `${short(totals.readings_recovered)} of them rebuilt from damaged copies`],
     airtime_saved: [totals.airtime_saved_share, "against plain frames, with a retry for each rescue"],
   };
   for (const [key, [total, note]] of Object.entries(cards)) {

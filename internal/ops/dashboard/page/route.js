@@ -1,27 +1,46 @@
 // What is open stands in the address, so a reload, the back button and a new tab all show the same.
 
 import { ask } from "./ask.js";
-import { element, fill, trouble } from "./draw.js";
+import { element, fill, fillUnlessSelected, trouble } from "./draw.js";
+import { restoreScrolls } from "./scrolls.js";
 
 const panels = [];
 
 export const place = () => Object.fromEntries(new URLSearchParams(location.search));
 
 // follow calls show with the values of a panel's keys, which its inputs also
-// have, whenever they change. The signal ends the call before.
+// have, whenever they change. The signal ends the call before. If show returns
+// a promise, the panel has its full height once that is settled.
 export function follow(section, keys, show) {
   panels.push({ section, keys, show });
+  section.tabIndex = -1;
   section.querySelector("form")?.addEventListener("submit", (event) => {
     event.preventDefault();
     go(Object.fromEntries(new FormData(event.target)));
   });
 }
 
-// showAnswer fills a container with what draw makes of an answer, or with why there is none.
-export async function showAnswer(container, question, form, signal, draw) {
-  fill(container, element("p", "quiet", "Searching…"));
+async function fillWithAnswer(container, question, form, signal, draw) {
   const children = await ask(question, form, signal).then(draw, trouble);
-  if (!signal.aborted) fill(container, ...children);
+  if (!signal.aborted) fillUnlessSelected(container, ...children);
+}
+
+// showAnswer fills a container with what draw makes of an answer, or with why there is none.
+export function showAnswer(container, ...asked) {
+  fill(container, element("p", "quiet", "Searching…"));
+  return fillWithAnswer(container, ...asked);
+}
+
+// keepAnswer is showAnswer, and asks again for as long as the signal lasts. It pauses for twenty
+// times as long as an answer took, so that a large fleet's report costs the cluster little.
+export function keepAnswer(container, question, form, signal, draw) {
+  const leastPauseMs = 2000, pauseFactor = 20, mostPauseMs = 60_000;
+  const repeat = async (show) => {
+    const began = Date.now();
+    if (show === showAnswer || !document.hidden) await show(container, question, form, signal, draw);
+    setTimeout(() => signal.aborted || repeat(fillWithAnswer), Math.min(Math.max(leastPauseMs, pauseFactor * (Date.now() - began)), mostPauseMs));
+  };
+  return repeat(showAnswer);
 }
 
 const panelOf = (key) => panels.find((panel) => panel.keys.includes(key));
@@ -45,22 +64,37 @@ function update() {
     for (const input of panel.section.querySelectorAll("input")) input.value = wanted[input.name];
     panel.call?.abort();
     panel.call = new AbortController();
-    panel.show(wanted, panel.call.signal);
+    panel.filled = panel.show(wanted, panel.call.signal);
   }
 }
 
-const reveal = () => panelOf(Object.keys(place())[0])?.section.scrollIntoView({ block: "nearest" });
+// reveal brings a panel into view and gives it the focus. It scrolls again when the
+// panel is filled, since the page may have been too short until then.
+async function reveal(panel) {
+  const { section } = panel, scroll = () => section.scrollIntoView({ block: section.offsetHeight > innerHeight ? "start" : "nearest" });
+  section.focus({ preventScroll: true });
+  scroll();
+  await panel.filled;
+  if (document.activeElement === section) scroll();
+  await allFilled(); // those above it push it down
+  if (document.activeElement === section) scroll();
+}
+
+const allFilled = () => Promise.all(panels.map((panel) => panel.filled));
 
 // start opens what the address names, once the page is on show.
 export function start() {
+  const named = panelOf(Object.keys(place())[0]);
   update();
-  if (performance.getEntriesByType("navigation")[0]?.type === "navigate") requestAnimationFrame(reveal);
+  if (performance.getEntriesByType("navigation")[0]?.type !== "navigate") allFilled().then(() => requestAnimationFrame(restoreScrolls));
+  else if (named) reveal(named);
   addEventListener("popstate", update);
   addEventListener("click", (event) => {
     const link = event.target.closest("a[href^='?']");
     if (!link || event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
-    go(Object.fromEntries(new URLSearchParams(link.search)));
-    reveal();
+    const wanted = Object.fromEntries(new URLSearchParams(link.search));
+    go(wanted);
+    reveal(panelOf(Object.keys(wanted)[0]));
   });
 }

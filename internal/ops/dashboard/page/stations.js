@@ -2,7 +2,7 @@
 
 import { $, element, fill, fillUnlessInUse, link, table } from "./draw.js";
 import { showMap } from "./map.js";
-import { count, percent } from "./numbers.js";
+import { count, percent, when } from "./numbers.js";
 import { follow, go } from "./route.js";
 
 const listed = 50;
@@ -21,7 +21,7 @@ export function showStations(latest, put = fillUnlessInUse) {
   showMap(stations, found.length === 1 ? found[0].eui : "");
   const rows = found.slice(0, listed).map((s) => [link({ station: s.eui }, "mono", s.eui),
     s.copies ? `${percent(s.damaged)} of ${count(s.copies)}` : "–", count(s.rate),
-    (s.seen ? new Date(s.seen * 1000).toLocaleString() : "never") + (s.up ? "" : ", not connected")]);
+    (s.seen ? when(s.seen * 1000) : "never") + (s.up ? "" : ", not connected")]);
   put($("#stations"), ...(rows.length ? [table(["Station", "Damaged copies", "Reports/s", "Last report"], rows)] : []),
     element("p", "note", !rows.length ? "No such station." : found.length > listed ? `The first ${listed} of ${count(found.length)}.` : ""));
 }

@@ -1,0 +1,20 @@
+// The buttons that download a file.
+
+import { save } from "./ask.js";
+import { element, fill, trouble } from "./draw.js";
+import { place } from "./route.js";
+
+for (const bar of document.querySelectorAll(".bar:has([data-save])")) {
+  const problem = element("div", "problem");
+  bar.after(problem);
+  bar.addEventListener("submit", () => fill(problem));
+  for (const button of bar.querySelectorAll("[data-save]")) {
+    button.addEventListener("click", async () => {
+      // The file is of what the form says now, and the page shows the same.
+      button.form?.requestSubmit();
+      button.disabled = true;
+      fill(problem, ...await save(button.dataset.save, place()).then(() => [], trouble));
+      button.disabled = false;
+    });
+  }
+}

@@ -1,0 +1,115 @@
+//go:build integration
+
+package dashboard
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+)
+
+func TestBrowserOpensOnHealthAndRates(t *testing.T) {
+	t.Parallel()
+	b := open(t, serve(t, newFakeCluster(t, 30, 0)).Link())
+	b.sees("#story", "Recovered from")
+	for card, want := range map[string]int{"clean": 1000 * fakeShards, "recovered": 50 * fakeShards, "lost": 5 * fakeShards} {
+		b.until(fmt.Sprintf(`Math.abs(parseFloat(document.querySelector("#%s .figure span")?.textContent.replace(",", "")) / %d - 1) < 0.2`, card, want))
+	}
+	b.until(`scrollY === 0`)
+}
+
+func TestBrowserLeadsFromACopiedAddressToItsPacket(t *testing.T) {
+	t.Parallel()
+	v := serve(t, newFakeCluster(t, 30, 0))
+	base, _, _ := strings.Cut(v.Link(), "#")
+	b := open(t, base+"?eui=70b3d57ed0000001&fcnt=4")
+	b.sees("#offline", "whole link")
+	b.do(chromedp.Navigate(v.Link()))
+	b.sees("#story", "counter 4")
+
+	tab := b.inNewTab()
+	tab.do(chromedp.Navigate(v.Link()[:len(v.Link())-3]))
+	tab.sees("#offline", "whole link")
+	b.do(chromedp.Reload())
+	b.sees("#state", "healthy")
+}
+
+func TestBrowserExportsWhatTheFormSays(t *testing.T) {
+	t.Parallel()
+	c := newFakeCluster(t, 30, 0)
+	b := open(t, serve(t, c).Link())
+	b.sees("#accounts", "18,000 delivered")
+	b.catchDownloads()
+	day := func(back int) string { return time.Now().UTC().AddDate(0, 0, -back).Format(time.DateOnly) }
+
+	b.enter("period", "banana")
+	b.click("#report-choice button")
+	b.click("[data-save='report.csv']")
+	b.sees("#report .bar + div", "is no time")
+	b.enter("period", "7d")
+	b.click("#report-choice button")
+	b.sees("#accounts", day(2)+"000") // a day with no readings
+	b.until(`!document.querySelector("#report").textContent.includes("is no time")`)
+
+	b.enter("period", day(2), "period_end", day(1))
+	b.click("[data-save='report.csv']")
+	b.until(fmt.Sprintf(`saved.includes("total,,%[1]s,9000,") && saved.includes("day,%[1]s,%[1]s,0,0,0,")`, day(2)))
+	b.click("[data-save='report.html']")
+	b.until(fmt.Sprintf(`saved.includes("<title>%s: 0</title>")`, day(2)))
+	b.sees("#accounts", "9,000 delivered")
+
+	c.mu.Lock()
+	c.late = 7
+	c.mu.Unlock()
+	b.sees("#accounts", "9,007 delivered")
+}
+
+// longLived has a meter with 1,500 readings, one an hour from the start of 2026, whose counters have six digits.
+type longLived struct{ *fakeCluster }
+
+func (c longLived) GetMeterHistory(_ context.Context, r *api.MeterHistoryRequest) (*api.MeterHistory, error) {
+	history := &api.MeterHistory{Complete: true}
+	for i := range 1500 {
+		reading := proto.CloneOf(c.reading)
+		reading.Fcnt, reading.TimeUnixMs = uint32(342601+i), time.Date(2026, 1, 1, i, 0, 0, 0, time.UTC).UnixMilli()
+		if r.UntilUnixMs == 0 || reading.TimeUnixMs <= r.UntilUnixMs {
+			history.Readings = append(history.Readings, reading)
+		}
+	}
+	return history, nil
+}
+
+func TestBrowserShowsAWholeHistoryInUTC(t *testing.T) {
+	t.Parallel()
+	b := open(t, serve(t, longLived{newFakeCluster(t, 30, 0)}).Link())
+	b.click("#meters a")
+	b.counts("#history a[href*=fcnt]", 1500)
+	const inView = `(box => box.top >= -1 && box.bottom <= innerHeight + 1)(document.querySelector("#meter").getBoundingClientRect())`
+	b.until(inView + ` && document.activeElement.id === "meter"`)
+
+	const rows = `[...document.querySelectorAll("#history .scroll")].at(-1)`
+	b.run(rows + `.scrollTop = 5000`)
+	b.do(chromedp.Reload())
+	b.until(rows + `?.scrollTop === 5000 && ` + inView)
+
+	b.enter("since", "2026-01-06", "until", "2026-01-06")
+	b.click("#meter-choice button")
+	b.counts("#history a[href*=fcnt]", 24)
+	oldest := b.text(rows + `.querySelector("tr:last-child td").textContent`)
+	if oldest != "2026-01-06 00:00:00 UTC" {
+		t.Errorf("the oldest row is of %s", oldest)
+	}
+	b.enter("until", oldest)
+	b.click("#meter-choice button")
+	b.counts("#history a[href*=fcnt]", 1)
+
+	b.do(chromedp.EmulateViewport(390, 800))
+	b.until(`[...document.querySelectorAll(".scroll")].every((e) => e.scrollWidth <= e.clientWidth)`)
+}

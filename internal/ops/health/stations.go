@@ -1,0 +1,123 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+const (
+	// It is a problem if one in goneShare of the stations is gone.
+	goneShare = 5
+	// A station is gone if it has no connection, and its last report is this old.
+	goneAfter, forgottenAfter = 30 * time.Second, 24 * time.Hour
+)
+
+// An outage is a time in which no node ran, so that no station can be blamed for its silence.
+type outage struct{ fromMs, toMs int64 }
+
+// lastOutage ignores a short one, which may only be the age of a node's last record before a crash.
+func lastOutage(status *api.ClusterStatus, now time.Time) outage {
+	o := outage{toMs: now.UnixMilli()}
+	for _, n := range status.Nodes {
+		if n.Error == "" {
+			o.fromMs, o.toMs = max(o.fromMs, n.StoppedUnixMs), min(o.toMs, now.UnixMilli()-int64(n.UptimeS*1000))
+		}
+	}
+	if o.fromMs == 0 || o.toMs-o.fromMs < goneAfter.Milliseconds() {
+		return outage{}
+	}
+	return o
+}
+
+// since returns how much of the outage came after a time.
+func (o outage) since(unixMs int64) time.Duration {
+	return time.Duration(max(o.toMs-max(o.fromMs, unixMs), 0)) * time.Millisecond
+}
+
+// sendingBacklog counts the stations that have lately offered old reports. It returns 0 if they are too few to explain a fleet's losses.
+func sendingBacklog(status *api.ClusterStatus, now time.Time) int {
+	const lately = 10 * time.Second
+	connected, sending := 0, map[uint64]bool{}
+	for _, n := range status.Nodes {
+		for _, s := range n.Stations {
+			if s.Connected {
+				connected++
+			}
+			if now.Sub(time.UnixMilli(s.LastBacklogUnixMs)) < lately {
+				sending[s.Station] = true
+			}
+		}
+	}
+	if len(sending)*troubleShare < connected {
+		return 0
+	}
+	return len(sending)
+}
+
+// stationsSilent tells of a network that has stopped reporting, connected or not. A
+// meter's counter shows a loss only when it is next heard, so the mean rate stands in.
+func stationsSilent(status *api.ClusterStatus, totals Totals, now time.Time) (_ []Problem, readings uint64) {
+	const leastDue = 100
+	var lastMs int64
+	for _, n := range status.Nodes {
+		for _, s := range n.Stations {
+			lastMs = max(lastMs, s.LastReportUnixMs)
+		}
+	}
+	silence := (now.Sub(time.UnixMilli(lastMs)) - lastOutage(status, now).since(lastMs)).Truncate(time.Second)
+	var due float64
+	for _, n := range status.Nodes {
+		reports := n.EarlierReports
+		for _, s := range n.Stations {
+			reports += s.Reports
+		}
+		due += float64(reports) / max(n.EarlierS+max(n.UptimeS-silence.Seconds(), 0), 1) * silence.Seconds()
+	}
+	if lastMs == 0 || silence < goneAfter || due < leastDue {
+		return nil, 0
+	}
+	readings = uint64(due * float64(totals.Delivered) / float64(max(totals.verdicts, 1)))
+	return []Problem{{Kind: "silence",
+		What: fmt.Sprintf("No station has reported for %v. About %s reports are missing, at the earlier rate.", silence, count(uint64(due))),
+		Risk: Losing, Data: "Readings are being lost, unless the stations still listen and keep their reports.",
+		Do: "Check the stations' agents, packet forwarders and backhaul."}}, readings
+}
+
+func stationsGone(status *api.ClusterStatus, now time.Time) []Problem {
+	lastMs, connected := map[uint64]int64{}, map[uint64]bool{}
+	for _, n := range status.Nodes {
+		for _, s := range n.Stations {
+			lastMs[s.Station], connected[s.Station] = max(lastMs[s.Station], s.LastReportUnixMs), connected[s.Station] || s.Connected
+		}
+	}
+	revoked := map[string]bool{}
+	for _, r := range status.Topology.GetRevoked() {
+		revoked[r.Identity] = true
+	}
+	var present int
+	outage := lastOutage(status, now)
+	var gone []string
+	for _, eui := range slices.Sorted(maps.Keys(lastMs)) {
+		switch silence := now.Sub(time.UnixMilli(lastMs[eui])) - outage.since(lastMs[eui]); {
+		case connected[eui] || silence < goneAfter:
+			present++
+		case silence < forgottenAfter && !revoked[pki.StationIdentity(eui).String()]:
+			gone = append(gone, frame.EUI64(eui).String())
+		}
+	}
+	if len(gone) == 0 || len(gone)*goneShare < present+len(gone) {
+		return nil
+	}
+	return []Problem{{Kind: "stations_gone",
+		What: fmt.Sprintf("%d of the last day's %d stations are not connected.", len(gone), present+len(gone)),
+		Risk: AtRisk, Data: "Readings are at risk: a station that still runs keeps its reports, but what only a stopped one would hear is lost.",
+		Details: []string{"such as " + strings.Join(gone[:min(len(gone), 4)], ", ")},
+		Do:      "`reweave stations list` names them all. Check their power, backhaul and credentials, and revoke any that is retired."}}
+}
