@@ -32,11 +32,12 @@ type Config struct {
 	Format *frame.Format
 
 	// These are as in node.Config.
-	History                         time.Duration
-	HistoryBytes, KeptBytes, Memory uint64
-	FeedSegmentBlocks               uint64
-	RecentBytes                     int
-	Burial                          shard.Burial
+	History                   time.Duration
+	HistoryBytes, KeptBytes   uint64
+	FeedSegmentBlocks         uint64
+	RecentBytes, WaitingBytes int
+	Burial                    shard.Burial
+	Inspect                   func(Inspection)
 
 	FS      vfs.FS
 	Process loop.Process
@@ -117,7 +118,7 @@ func (env *env) keptRoom() uint64 {
 }
 
 func (env *env) maxHeld() int {
-	return space.MaxHeld(env.Layout.Get(), env.Format, space.WaitingRoom(env.Memory))
+	return space.MaxHeld(env.Layout.Get(), env.Format, env.WaitingBytes)
 }
 
 // diskFullFor is for a group that this node leads.

@@ -48,7 +48,7 @@ func newLone(t *testing.T) *lone {
 func loneCluster(t *testing.T) (*api.Topology, Config) {
 	top := must(topology.Genesis([]*api.Node{{Id: 1, Address: "one.invalid:1"}, {Id: 2, Address: "two.invalid:1"}, {Id: 3, Address: "three.invalid:1"}}, 1, 40))
 	top.Shards[0].Nodes = []uint32{1}
-	return top, Config{ID: 1, Dir: t.TempDir(), Shards: 1, Format: frame.Default(), FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler), Strained: func() bool { return false }}
+	return top, Config{ID: 1, Dir: t.TempDir(), Shards: 1, Format: frame.Default(), WaitingBytes: 1 << 26, FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler), Strained: func() bool { return false }}
 }
 
 func startLone(t *testing.T, cfg Config) *lone {

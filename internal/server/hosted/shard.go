@@ -101,6 +101,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.kept.Publish()
 	s.appliedAt = s.env.Process.Now()
 	s.noteAges()
+	s.inspect(entry)
 	if s.term != nil {
 		s.term.applied(events)
 	}

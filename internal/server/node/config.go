@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -45,8 +46,11 @@ type Config struct {
 	// These are 0, but in a simulation, which makes them small.
 	FeedSegmentBlocks uint64
 	RecentBytes       int
+	WaitingBytes      int // for space.WaitingRoom
 	Burial            shard.Burial
 	LogSizedFor       int64 // a disk of so many bytes
+	// Inspect is nil, but in a simulation, which checks the replicas after each entry.
+	Inspect func(hosted.Inspection)
 
 	FS      vfs.FS
 	Process loop.Process

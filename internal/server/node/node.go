@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,13 +79,14 @@ func (n *Node) Open() (err error) {
 		Busy:     func() bool { return n.intake.Busy() || n.searcher.Pool().Short() },
 		Starting: func() bool { return n.watcher.Assessment().Mustering },
 	})
+	waitingBytes := cmp.Or(n.WaitingBytes, space.WaitingRoom(n.Memory))
 	n.searcher = searcher.New(
 		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
-		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: space.WaitingRoom(n.Memory)})
+		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: waitingBytes})
 	n.replicas, err = hosted.Open(hosted.Config{
 		ID: n.ID, Dir: n.Dir, Shards: n.shards, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
-		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, Memory: n.Memory, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
-		Burial: n.Burial,
+		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
+		Burial: n.Burial, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Strained: n.intake.Strained,
 	}, replica.Config{Transport: transport{n.mesh, n.Network}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor})

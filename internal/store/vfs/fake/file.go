@@ -91,7 +91,7 @@ func (f *file) write(buffers [][]byte, offset int64) (n int, err error) {
 			f.inode.write(b, at)
 			n += len(b)
 		}
-		f.inode.modified = f.mount.process.Wall()
+		f.inode.modified = f.mount.process.Wall().Round(0) // a disk stores no monotonic reading
 		return fault
 	})
 	return n, err

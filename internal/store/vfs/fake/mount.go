@@ -107,7 +107,7 @@ func (m *mount) create(dir *inode, name string, flag int) (*inode, error) {
 	case n == nil && flag&os.O_CREATE == 0:
 		return nil, syscall.ENOENT
 	case n == nil:
-		n = &inode{modified: m.process.Wall()}
+		n = &inode{modified: m.process.Wall().Round(0)}
 		m.tree.link(dir, link{name: name, to: n})
 	case flag&os.O_EXCL != 0:
 		return nil, syscall.EEXIST
