@@ -37,8 +37,8 @@ bench_surge() {
 	local rate payloads
 	for payloads in ${PAYLOADS:-water random}; do
 		for rate in ${RATES:-30000 90000 180000 270000}; do
-			play "surge-$payloads-$rate" 'refusals_by_reason, recovered, failover_ms, delivered_per_s: [.timeline[].delivered_per_s | round], rebuilt_per_s: [.timeline[].rebuilt_per_s | round]' \
-				storm 30s --payloads "$payloads" --noise 0.25 --kill-at "$KILL_AT" --timeline "${INTERVAL:-5s}" --serve-flags="${SERVE_FLAGS:-}"
+			play "surge-$payloads-$rate${FREEZE:+-frozen}" 'refusals_by_reason, recovered, failover_ms, delivered_per_s: [.timeline[].delivered_per_s | round], rebuilt_per_s: [.timeline[].rebuilt_per_s | round]' \
+				storm 30s --payloads "$payloads" --noise 0.25 --kill-at "$KILL_AT" ${FREEZE:+--freeze} --timeline "${INTERVAL:-5s}" --serve-flags="${SERVE_FLAGS:-}"
 		done
 	done
 }

@@ -38,6 +38,7 @@ type simRunCmd struct {
 	Local  localFlags     `group:"A local cluster" embed:""`
 	Dir    string         `group:"A local cluster" type:"path" help:"Keep the cluster here. By default it is temporary."`
 	KillAt *time.Duration `group:"A local cluster" placeholder:"10s" help:"Kill a node with SIGKILL this long into the log."`
+	Freeze bool           `group:"A local cluster" help:"At --kill-at, freeze the node instead, so that it falls silent and closes no socket, as when it loses power or is cut off."`
 
 	// Unlike other commands, this one takes no credential from the environment:
 	// a cluster that is in use must not get simulated meters by accident.
@@ -111,7 +112,7 @@ func (c *simRunCmd) config() (config play.Config, err error) {
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
-	config = play.Config{KillAt: c.KillAt, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
+	config = play.Config{KillAt: c.KillAt, Freeze: c.Freeze, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
 	if c.Linger != nil {
 		config.Station.Linger = cmp.Or(*c.Linger, -1) // to the client, 0 means the default
 	}

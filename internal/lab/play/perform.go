@@ -203,6 +203,9 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 
 const noticeablyLateMs = 25
 
+// frozenFor outlasts the reports that FailoverMs covers, so that no closed socket helps them.
+const frozenFor = 7 * time.Second
+
 // offer returns once the last report has been offered and the faults are over.
 func (r *run) offer(ctx context.Context, start time.Time, stations *stations, tally *tally) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -234,6 +237,13 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 	if r.KillAt != nil {
 		after(*r.KillAt, func() error {
 			victim := r.Local.Nodes()[0]
+			if r.Freeze {
+				r.result.Frozen = true
+				r.Logf("Freezing node %d with SIGSTOP.", victim.ID)
+				if err := errors.Join(victim.Pause(), sleepUntil(ctx, time.Now().Add(frozenFor))); err != nil {
+					return err
+				}
+			}
 			victim.Kill()
 			r.result.KilledNode = victim.ID
 			r.Logf("Killed node %d with SIGKILL.", victim.ID)

@@ -43,6 +43,7 @@ type Result struct {
 	// FailoverMs is the longest wait for an acknowledgement among the reports
 	// offered from 1 s before the kill to 5 s after it.
 	KilledNode uint32  `json:"killed_node,omitzero"`
+	Frozen     bool    `json:"frozen,omitzero"`
 	FailoverMs float64 `json:"failover_ms,omitzero"`
 	// Crashed describes the local nodes that ended by themselves.
 	Crashed []string `json:"crashed,omitzero"`
@@ -109,7 +110,11 @@ func (r Result) WriteText(out io.Writer) error {
 	line("delivery, ms\tp50 %.1f, p99 %.1f, p99.9 %.1f, longest %.1f", r.DeliverP50Ms, r.DeliverP99Ms, r.DeliverP999Ms, r.DeliverMaxMs)
 	line("verdict, ms\tp99 %.1f, longest %.1f", r.ResolveP99Ms, r.ResolveMaxMs)
 	if r.KilledNode != 0 {
-		line("node %d killed\tacknowledgements waited up to %.0f ms", r.KilledNode, r.FailoverMs)
+		fate := "killed"
+		if r.Frozen {
+			fate = "frozen"
+		}
+		line("node %d %s\tacknowledgements waited up to %.0f ms", r.KilledNode, fate, r.FailoverMs)
 	}
 	for _, n := range r.Nodes {
 		line("node %d\t%.1f CPU-s, at most %.0f MB", n.ID, n.CPUSeconds, n.RSSMaxMB)
