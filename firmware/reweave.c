@@ -2,7 +2,7 @@
  *
  *     MHDR 1 | DevAddr 4 | FCtrl 1 | FCnt 2 | FOpts 0-15 | FPort 0-1 | FRMPayload | MIC 4
  *
- * A lean, strong or spread frame is then made from it, as docs/frame.md specifies.
+ * A frame of any other profile is then made from it, as docs/frame.md specifies.
  * Bits are counted from the least significant of each byte. */
 #include "reweave.h"
 
@@ -11,12 +11,15 @@
 enum {
     BLOCK = 16,
     ADDR_AT = 1,
+    CTRL_AT = 5,
     FCNT_AT = 6,
     MIC_LEN = 4,
     MAX_FOPTS = 15,
     HEADER_LEN = 9, /* with a port and no FOpts */
     LEAN_OVERHEAD = 15,
-    STRONG_OVERHEAD = 24
+    STRONG_OVERHEAD = 24,
+    MAX_READING = REWEAVE_MAX_FRAME - STRONG_OVERHEAD,
+    RELAY_PORT = 226 /* which uses the network key, as port 0 does */
 };
 
 /* LoRaWAN */
@@ -40,14 +43,15 @@ static void uplink_block(uint8_t block[BLOCK], uint8_t kind, uint32_t addr, uint
 /* Writes all of the standard frame but its MIC, and returns the length, or 0 if AES failed. */
 static size_t write_message(uint8_t *msg, const struct reweave_session *s, const struct reweave_uplink *u)
 {
-    const enum reweave_key key = u->header.port == 0 ? REWEAVE_NWK_S_KEY : REWEAVE_APP_S_KEY;
+    const enum reweave_key key =
+        u->header.port == 0 || u->header.port == RELAY_PORT ? REWEAVE_NWK_S_KEY : REWEAVE_APP_S_KEY;
     uint8_t stream[BLOCK];
     size_t len = 8;
 
     msg[0] = u->header.confirmed ? 0x80 : 0x40;
     put_le(msg + ADDR_AT, s->addr, 4);
-    msg[5] = (uint8_t)(u->header.adr << 7 | u->adr_ack_req << 6 | u->header.ack << 5 |
-                       u->class_b << 4 | (int)u->fopts_len);
+    msg[CTRL_AT] = (uint8_t)(u->header.adr << 7 | u->adr_ack_req << 6 | u->header.ack << 5 |
+                             u->class_b << 4 | (int)u->fopts_len);
     put_le(msg + FCNT_AT, u->fcnt, 2);
     for (size_t i = 0; i < u->fopts_len; i++)
         msg[len++] = u->fopts[i];
@@ -199,14 +203,14 @@ static void compact(struct reweave_frame *out, const struct reweave_session *s, 
     }
 }
 
-#ifdef REWEAVE_NO_SPREAD
+#ifdef REWEAVE_NO_SPREAD /* which leaves out full too */
 #define LAST_PROFILE REWEAVE_STRONG
 #else
-#define LAST_PROFILE REWEAVE_SPREAD
+#define LAST_PROFILE REWEAVE_FULL
 
-/* Spread
+/* Spread and full
  *
- * A spread frame is a word of lean's code, with other bits chosen to be the
+ * Such a frame is a word of lean's code, with other bits chosen to be the
  * computed ones. Lean's rules are 43 equations, each a bit of a word:
  *
  *     counter 8 | prefix 7 | checksum 24 | chunk checks 4
@@ -219,7 +223,8 @@ enum {
     CHUNK_EQUATIONS_AT = CHECKSUM_EQUATIONS_AT + LEAN_CHECKSUM_BITS,
     EQUATIONS = CHUNK_EQUATIONS_AT + LEAN_CHUNKS,
     SLOTS = 92,
-    FIRST_SLOT_NIBBLE = 7
+    FIRST_SLOT_NIBBLE = 7,
+    FULL_END_SLOTS = 16
 };
 
 /* Gives the columns of a lean frame, from its last bit to its first. In that
@@ -262,15 +267,29 @@ static uint64_t next_column(struct columns *c, size_t at)
     return column | crc_equations(0, c->fold);
 }
 
+/* Returns the nibble of slot t, if so many slots lie side by side at each end. */
+static size_t slot_nibble(size_t t, size_t len, size_t at_each_end)
+{
+    const size_t first = FIRST_SLOT_NIBBLE + at_each_end / 4, end = 2 * len - 1 - at_each_end / 4;
+    const size_t between = SLOTS - 2 * at_each_end;
+
+    if (t < at_each_end)
+        return FIRST_SLOT_NIBBLE + t / 4;
+    t -= at_each_end;
+    if (t >= between)
+        return end + (t - between) / 4;
+    return first + (size_t)((uint32_t)(2 * t + 1) * (end - first) / (2 * between));
+}
+
 /* Returns the slots in a nibble, as four bits. *left counts down the slots, so
  * nibbles must come from the last to the first. */
-static unsigned slots_in(size_t nibble, size_t len, size_t *left)
+static unsigned slots_in(size_t nibble, size_t len, size_t at_each_end, size_t *left)
 {
     unsigned slots = nibble == 2 * len - 1 ? 0x7 : 0; /* the prefix's top three bits */
 
     for (; *left > 0; --*left) {
         const size_t t = *left - 1;
-        if (FIRST_SLOT_NIBBLE + (uint32_t)(2 * t + 1) * (2 * len - 1 - FIRST_SLOT_NIBBLE) / (2 * SLOTS) != nibble)
+        if (slot_nibble(t, len, at_each_end) != nibble)
             break;
         slots |= 1u << t % 4;
     }
@@ -312,14 +331,14 @@ static bool take_as_parity(struct solver *s, uint64_t column, size_t at)
     return false;
 }
 
-/* Replaces the standard frame in out with a spread one, from the last bit to the first. */
-static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size_t reading_len,
+/* Makes a frame of len bytes from the cargo at the start of out. It goes from the last
+ * bit to the first, so no bit is written before it is read. */
+static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size_t len, size_t at_each_end,
                    const uint8_t mac[BLOCK])
 {
-    const size_t len = reading_len + LEAN_OVERHEAD;
     struct columns columns = {len, LEAN_CHUNKS, 0, 1, 1};
     struct solver solver;
-    size_t slots_left = SLOTS, tag_left = TAG_BITS, reading_left = 8 * reading_len;
+    size_t slots_left = SLOTS, tag_left = TAG_BITS, cargo_left = 8 * (len - LEAN_OVERHEAD);
     unsigned slots = 0;
     uint64_t wrong = (fcnt & 0xff) | addr >> NWK_ADDR_BITS << COUNTER_BITS, flips;
 
@@ -328,18 +347,17 @@ static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size
         solver.flips[i] = solver.open + 1;
         solver.open |= solver.flips[i];
     }
-    memmove(out->bytes, out->bytes + HEADER_LEN, reading_len); /* so that no bit is written before it is read */
 
     for (size_t at = 8 * len, byte = 0; at-- > 0;) {
         const uint64_t column = next_column(&columns, at);
         unsigned value = 0;
 
         if (at % 4 == 3)
-            slots = slots_in(at / 4, len, &slots_left);
+            slots = slots_in(at / 4, len, at_each_end, &slots_left);
         if (at < NWK_ADDR_BITS) {
             value = addr >> at & 1u;
         } else if (!(slots >> at % 4 & 1u)) {
-            value = bit(out->bytes, --reading_left);
+            value = bit(out->bytes, --cargo_left);
         } else if (!take_as_parity(&solver, column, at)) {
             tag_left--;
             value = bit(mac, tag_left < TAG_BITS / 8 * 8 ? tag_left : tag_left + 8 - TAG_BITS % 8);
@@ -358,6 +376,72 @@ static void spread(struct reweave_frame *out, uint32_t addr, uint32_t fcnt, size
     out->len = len;
 }
 
+/* A full frame's cargo takes the place of the reading:
+ *
+ *     usual     encrypted reading | check bytes
+ *     explicit  encrypted payload | port | FOpts | control | check bytes
+ */
+
+enum { CONTROL_CONFIRMED = 0x10, CONTROL_MASK = 0x6f };
+
+/* Returns the longest frame that takes the airtime of len bytes. LoRa sends whole
+ * blocks, and the first shares its room with the radio's header. */
+static size_t block_end(size_t len, size_t sf)
+{
+    size_t end;
+
+    if (sf < 7 || sf > 12)
+        return len;
+    for (end = sf - 7; end < 2 * len;) /* in nibbles */
+        end += sf >= 11 ? sf - 2 : sf;
+    return end / 2;
+}
+
+static uint32_t cargo_crc(uint32_t reg, const uint8_t *bytes, size_t len)
+{
+    for (size_t i = 0; i < 8 * len; i++)
+        reg = shift(reg ^ bit(bytes, i), 0x82f63b78);
+    return reg;
+}
+
+/* Replaces the standard frame in out, of msg_len bytes without its MIC, with a full one.
+ * It returns false, and leaves out as it is, if there is none of at most `most` bytes. */
+static bool full(struct reweave_frame *out, size_t msg_len, uint32_t addr, const struct reweave_uplink *u,
+                 bool usual, size_t most, const uint8_t mac[BLOCK])
+{
+    uint8_t *cargo = out->bytes, start[11];
+    uint8_t residue = (uint8_t)((out->bytes[CTRL_AT] | (u->header.confirmed ? CONTROL_CONFIRMED : 0)) ^ CONTROL_MASK);
+    size_t at = u->payload_len, len = LEAN_OVERHEAD + at + (usual ? 0 : !u->no_port + u->fopts_len + 1);
+    uint32_t crc;
+
+    if (most > LEAN_OVERHEAD + MAX_READING)
+        most = LEAN_OVERHEAD + MAX_READING;
+    if (u->class_b || residue == 0 || len > most)
+        return false;
+    len = block_end(len, u->spreading_factor);
+    if (len > most)
+        len = most;
+
+    memmove(cargo, out->bytes + msg_len - at, at);
+    if (usual)
+        residue = 0;
+    else if (!u->no_port)
+        cargo[at++] = u->header.port;
+    for (size_t i = 0; i < u->fopts_len; i++)
+        cargo[at++] = u->fopts[i];
+
+    put_le(start, addr & (((uint32_t)1 << NWK_ADDR_BITS) - 1), 4);
+    memcpy(start + 4, mac, 7);
+    start[10] >>= 8 - TAG_BITS % 8;
+    crc = cargo_crc(cargo_crc(1, start, sizeof start), cargo, at);
+    for (; at < len - LEAN_OVERHEAD; at++, residue = 0) {
+        cargo[at] = (uint8_t)(crc ^ residue);
+        crc = cargo_crc(crc, cargo + at, 1);
+    }
+    spread(out, addr, u->fcnt, len, FULL_END_SLOTS, mac);
+    return true;
+}
+
 #endif
 
 /* Choosing the profile */
@@ -373,7 +457,7 @@ static bool lengths_are_valid(const struct reweave_session *s)
 {
     for (size_t i = 0; i <= s->other_format_count; i++) {
         const size_t len = format(s, i).reading_len;
-        if (len < 1 || len > REWEAVE_MAX_FRAME - STRONG_OVERHEAD)
+        if (len < 1 || len > MAX_READING)
             return false;
         for (size_t j = 0; j < i; j++)
             if (format(s, j).reading_len == len)
@@ -394,6 +478,34 @@ static bool has_format(const struct reweave_session *s, const struct reweave_upl
     return false;
 }
 
+/* Replaces the standard frame in out, of msg_len bytes without its MIC, with one in the
+ * session's profile. It returns false, and leaves out as it is, if the uplink must go as plain. */
+static bool use_profile(struct reweave_frame *out, size_t msg_len, const struct reweave_session *s,
+                        const struct reweave_uplink *u, const uint8_t mac[BLOCK])
+{
+    const bool usual = has_format(s, u);
+    const size_t most = u->max_on_air != 0 ? u->max_on_air : REWEAVE_MAX_FRAME;
+    const size_t len = u->payload_len + (s->profile == REWEAVE_STRONG ? STRONG_OVERHEAD : LEAN_OVERHEAD);
+
+#ifdef REWEAVE_NO_SPREAD
+    (void)msg_len;
+#else
+    if (s->profile == REWEAVE_FULL)
+        return full(out, msg_len, s->addr, u, usual, most, mac);
+#endif
+    if (s->profile == REWEAVE_PLAIN || !usual || len > most)
+        return false;
+#ifndef REWEAVE_NO_SPREAD
+    if (s->profile == REWEAVE_SPREAD) {
+        memmove(out->bytes, out->bytes + HEADER_LEN, u->payload_len);
+        spread(out, s->addr, u->fcnt, len, 0, mac);
+        return true;
+    }
+#endif
+    compact(out, s, u->payload_len, mac);
+    return true;
+}
+
 enum reweave_status reweave_encode(const struct reweave_session *s, const struct reweave_uplink *u,
                                    struct reweave_frame *out)
 {
@@ -410,16 +522,10 @@ enum reweave_status reweave_encode(const struct reweave_session *s, const struct
     len = write_message(out->bytes, s, u);
     if (len == 0 || !message_mac(mac, s, u->fcnt, out->bytes, len))
         return REWEAVE_AES_FAILED;
-    out->radio_crc = s->profile == REWEAVE_PLAIN || !has_format(s, u);
+    out->radio_crc = !use_profile(out, len, s, u, mac);
     if (out->radio_crc) {
         memcpy(out->bytes + len, mac, MIC_LEN);
         out->len = len + MIC_LEN;
-#ifndef REWEAVE_NO_SPREAD
-    } else if (s->profile == REWEAVE_SPREAD) {
-        spread(out, s->addr, u->fcnt, u->payload_len, mac);
-#endif
-    } else {
-        compact(out, s, u->payload_len, mac);
     }
     return REWEAVE_OK;
 }

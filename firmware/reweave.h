@@ -16,7 +16,7 @@ extern "C" {
 #define REWEAVE_FRAME_VERSION 1
 #define REWEAVE_MAX_FRAME 255
 
-enum reweave_profile { REWEAVE_PLAIN, REWEAVE_LEAN, REWEAVE_STRONG, REWEAVE_SPREAD };
+enum reweave_profile { REWEAVE_PLAIN, REWEAVE_LEAN, REWEAVE_STRONG, REWEAVE_SPREAD, REWEAVE_FULL };
 
 /* The two keys of a LoRaWAN 1.0.x session. */
 enum reweave_key { REWEAVE_NWK_S_KEY, REWEAVE_APP_S_KEY };
@@ -36,11 +36,11 @@ struct reweave_format {
     size_t reading_len; /* no two formats of a meter have the same */
 };
 
-/* All but aes and its context must be what the service has registered for the meter. */
+/* The address, headers and lengths must be what the service has registered for the meter. */
 struct reweave_session {
     uint32_t addr;
     enum reweave_profile profile;
-    struct reweave_header usual; /* frames that are not plain stand for this header */
+    struct reweave_header usual; /* frames that leave out their header stand for this one */
     size_t reading_len;          /* and for a payload of this length */
     reweave_aes aes;
     void *aes_context;
@@ -54,11 +54,17 @@ struct reweave_uplink {
     const uint8_t *payload; /* in the clear */
     size_t payload_len;
 
-    /* Any of these makes the frame plain. */
+    /* Any of these makes the frame plain, unless the profile is full. Class B always does. */
     const uint8_t *fopts;
     size_t fopts_len; /* at most 15 */
     bool adr_ack_req, class_b;
     bool no_port; /* neither port nor payload */
+
+    /* The data rate that this transmission will use. */
+    uint8_t spreading_factor; /* 7 to 12, or 0 for FSK; a full frame fills that rate's last block */
+    /* The most bytes on the air, any radio CRC included: the region's largest MACPayload at
+     * this rate and dwell time, plus 7. A longer frame goes as plain. 0 sets no limit. */
+    size_t max_on_air;
 };
 
 struct reweave_frame {
@@ -77,7 +83,7 @@ enum reweave_status {
 };
 
 /* Writes the frame for an uplink: in the session's profile if that can express
- * it, and otherwise as plain LoRaWAN. On any error, out->len is 0. */
+ * it within max_on_air, and otherwise as plain LoRaWAN. On any error, out->len is 0. */
 enum reweave_status reweave_encode(const struct reweave_session *session,
                                    const struct reweave_uplink *uplink,
                                    struct reweave_frame *out);

@@ -5,7 +5,7 @@ type Description struct {
 	Profile        Profile `json:"profile"`
 	Version        int     `json:"version"`
 	ReadingBytes   int     `json:"reading_bytes"`
-	FrameBytes     int     `json:"frame_bytes"` // on air, with any radio CRC
+	FrameBytes     int     `json:"frame_bytes"` // on air, with any radio CRC; for Full, the longest
 	RadioCRC       bool    `json:"radio_crc"`
 	CounterBits    int     `json:"counter_bits"`
 	TagBits        int     `json:"tag_bits"`
@@ -24,6 +24,11 @@ type AirtimeAtSF struct {
 	SF      int     `json:"sf"`
 	Millis  float64 `json:"ms"`
 	OfPlain float64 `json:"of_plain"`
+	// FrameBytes and ChecksumBits depend on the spreading factor only for Full.
+	FrameBytes   int `json:"frame_bytes"`
+	ChecksumBits int `json:"checksum_bits"`
+	// OverDwell says that it is longer than DwellLimit.
+	OverDwell bool `json:"over_dwell_limit"`
 }
 
 // Describe returns the figures of p, which must be Valid.
@@ -45,9 +50,16 @@ func (f *Format) Describe(p Profile) Description {
 		from, to := l.Chunk(k)
 		d.ChunkBytes = append(d.ChunkBytes, to-from)
 	}
-	for sf := 7; sf <= 12; sf++ {
-		t := float64(l.Airtime(sf).Microseconds())
-		d.Airtime = append(d.Airtime, AirtimeAtSF{sf, t / 1000, t / float64(f.Layout(Plain).Airtime(sf).Microseconds())})
+	for sf := MinSF; sf <= MaxSF; sf++ {
+		t := l.Airtime(sf)
+		at := AirtimeAtSF{
+			SF: sf, Millis: float64(t.Microseconds()) / 1000, OfPlain: float64(t) / float64(f.Layout(Plain).Airtime(sf)),
+			FrameBytes: d.FrameBytes, ChecksumBits: d.ChecksumBits, OverDwell: t > DwellLimit,
+		}
+		if p == Full {
+			at.FrameBytes, at.ChecksumBits = f.Filled(sf).size, f.Filled(sf).spec.ChecksumBits()
+		}
+		d.Airtime = append(d.Airtime, at)
 	}
 	return d
 }

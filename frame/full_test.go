@@ -133,3 +133,35 @@ func FuzzAnyBytesAsAFullFrame(f *testing.F) {
 		}
 	})
 }
+
+// An encoder that lacked a parity bit would still make half of its frames right.
+func TestFullHasAParityBitForEachEquationAtEveryLength(t *testing.T) {
+	for n := 1; n <= frame.MaxReadingLen; n++ {
+		l, count := frame.FullLayout(n+15, n, 0), map[frame.Field]int{}
+		for i := range 8 * l.Size() {
+			count[l.Field(i)]++
+		}
+		if count[frame.FieldParity] != 43 || count[frame.FieldTag] != 52 || count[frame.FieldReading] != 8*n {
+			t.Errorf("a cargo of %d bytes: %v", n, count)
+		}
+	}
+}
+
+func TestStrongKeepsToTheDwellLimitOfUS915(t *testing.T) {
+	s := &frame.Session{Profile: frame.Strong}
+	for sf, largest := range map[int]int{10: 11, 9: 53, 8: 125} { // payloads, which are 8 bytes short of a MACPayload
+		for n, want := range map[int]frame.Profile{largest: frame.Plain, largest - 8: frame.Plain, largest - 9: frame.Strong} {
+			f := frame.FormatOf(n)
+			u := frame.Uplink{Payload: make([]byte, n), SF: sf, MaxOnAir: largest + 8 + 7}
+			if p, size := f.OnAir(s, u); p != want || frame.Airtime(size, sf) > frame.DwellLimit {
+				t.Errorf("%d bytes at SF%d go as %v, in %v", n, sf, p, frame.Airtime(size, sf))
+			}
+		}
+		at := func(p frame.Profile) frame.AirtimeAtSF {
+			return frame.FormatOf(largest).Describe(p).Airtime[sf-frame.MinSF]
+		}
+		if !at(frame.Strong).OverDwell || at(frame.Plain).OverDwell || at(frame.Full).OverDwell {
+			t.Errorf("%d bytes at SF%d: strong takes %+v, plain %+v and full %+v", largest, sf, at(frame.Strong), at(frame.Plain), at(frame.Full))
+		}
+	}
+}

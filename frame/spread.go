@@ -29,18 +29,19 @@ type parityBit struct {
 	of       Syndrome
 }
 
-// fullSlot is spreadSlot for a full frame, which has some slots side by side at each end.
+// fullSlot is spreadSlot for a full frame. Its first and last slots fill four nibbles at each
+// end. No burst hits both ends, so a long one meets fewer slots than if all were spread. More
+// at the ends would lose the readings that history predicts badly: see journal/full.md.
 func fullSlot(t, count, size int) int {
-	const head, tail = 24, 24
-	first, end := 4*firstSlotNibble, 8*size-4
-	switch {
-	case t < head:
-		return first + t
-	case t >= count-tail:
-		return end - (count - t)
+	const atEachEnd = 16
+	nibble, last := firstSlotNibble+t/4, 2*size-1
+	if between := count - 2*atEachEnd; t >= count-atEachEnd {
+		nibble = last - (count-t+3)/4
+	} else if t >= atEachEnd {
+		first := firstSlotNibble + atEachEnd/4
+		nibble = first + (2*(t-atEachEnd)+1)*(last-atEachEnd/4-first)/(2*between)
 	}
-	t, count = t-head, count-head-tail
-	return first + head + 4*((2*t+1)*((end-tail-first-head)/4)/(2*count)) + t%4
+	return 4*nibble + t%4
 }
 
 // newSlotted returns a layout that shares lean's code, and has other slots. They

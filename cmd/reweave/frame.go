@@ -15,7 +15,7 @@ type frameCmd struct {
 }
 
 type frameLayoutCmd struct {
-	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, lean, strong or spread."`
+	Profile      frame.Profile `required:"" placeholder:"PROFILE" help:"plain, full, lean, spread or strong."`
 	ReadingBytes int           `default:"40" help:"Length of a reading."`
 	JSON         bool          `help:"Print one JSON object."`
 }
@@ -29,8 +29,12 @@ func (c *frameLayoutCmd) Run() error {
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(d)
 	}
-	text := fmt.Sprintf("profile\t%s (frame version %d)\non air\t%d bytes, for a reading of %d\ncounter\t%d bits\ntag\t%d bits\n",
-		d.Profile, d.Version, d.FrameBytes, d.ReadingBytes, d.CounterBits, d.TagBits)
+	var upTo string
+	if d.Profile == frame.Full {
+		upTo = "up to "
+	}
+	text := fmt.Sprintf("profile\t%s (frame version %d)\non air\t%s%d bytes, for a reading of %d\ncounter\t%d bits\ntag\t%d bits\n",
+		d.Profile, d.Version, upTo, d.FrameBytes, d.ReadingBytes, d.CounterBits, d.TagBits)
 	if d.RadioCRC {
 		text += "radio CRC\ton\n"
 	} else {
@@ -42,7 +46,14 @@ func (c *frameLayoutCmd) Run() error {
 		}
 	}
 	for _, a := range d.Airtime {
-		text += fmt.Sprintf("airtime at SF%d\t%.1f ms, %.2f of plain\n", a.SF, a.Millis, a.OfPlain)
+		text += fmt.Sprintf("airtime at SF%d\t%.1f ms, %.2f of plain", a.SF, a.Millis, a.OfPlain)
+		if d.Profile == frame.Full {
+			text += fmt.Sprintf(", for %d bytes with a checksum of %d bits", a.FrameBytes, a.ChecksumBits)
+		}
+		if a.OverDwell {
+			text += fmt.Sprintf("; over the dwell limit of %d ms that some regions have", frame.DwellLimit.Milliseconds())
+		}
+		text += "\n"
 	}
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	if _, err := fmt.Fprint(w, text); err != nil {

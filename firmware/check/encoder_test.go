@@ -37,7 +37,7 @@ func TestCEncoderMatchesGo(t *testing.T) {
 	for n := range frame.MaxReadingLen + 2 {
 		everyLength = append(everyLength, n)
 	}
-	lines := slices.Concat(published(), vectors(3, allProfiles, 1000, frame.DefaultReadingLen), vectors(4, allProfiles, 10, everyLength...))
+	lines := slices.Concat(published(), publishedAtRates(), rateVectors(3, allProfiles, 1000, frame.DefaultReadingLen), rateVectors(4, allProfiles, 10, everyLength...))
 	var inputs, wants []string
 	for _, line := range lines {
 		input, want, _ := strings.Cut(line, " = ")
@@ -56,8 +56,8 @@ func TestCEncoderMatchesGo(t *testing.T) {
 
 // The limits are the README's figures, rounded up to allow for other compiler versions.
 func TestEncoderFitsASmallMicrocontroller(t *testing.T) {
-	t.Run("whole", func(t *testing.T) { checkSize(t, "-UREWEAVE_NO_SPREAD", 2816, 1280) })
-	t.Run("without spread", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_SPREAD", 1536, 640) })
+	t.Run("whole", func(t *testing.T) { checkSize(t, "-UREWEAVE_NO_SPREAD", 3328, 1280) })
+	t.Run("without spread", func(t *testing.T) { checkSize(t, "-DREWEAVE_NO_SPREAD", 1664, 640) })
 }
 
 func checkSize(t *testing.T, define string, maxFlash, maxStack int) {

@@ -16,11 +16,15 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-var rewrite = flag.Bool("rewrite", false, "rewrite vectors.txt from the Go encoder")
+var freeze = flag.Bool("freeze", false, "write the files of vectors that do not exist yet")
 
 const vectorsHeading = `# Test vectors of frame version %d, one a line:
 #   profile reading-length address NwkSKey AppSKey usual-flags usual-port counter flags port FOpts payload = radio-CRC frame
 # Flags: C confirmed, A ADR, K ACK, R ADRACKReq, B class B, N no port. "-" is none.
+`
+
+const rateHeading = `# More test vectors, for the profile full, for limits on a frame's length and for port 226.
+# They are as in vectors.txt, with two more columns before the "=": spreading-factor max-on-air
 `
 
 // A vector is one call of an encoder.
@@ -63,6 +67,21 @@ func randomVector(r *rand.Rand, p frame.Profile, readingLen int) vector {
 	}, u}
 }
 
+// atRate gives a vector a data rate, and now and then a tight limit, the relay's port, or several unusual things at once.
+func (v *vector) atRate(r *rand.Rand) {
+	u := &v.uplink
+	u.SF = []int{0, 7, 8, 9, 10, 11, 12}[r.IntN(7)]
+	switch r.IntN(10) {
+	case 0, 2:
+		u.Header.Port, v.session.Usual.Port = frame.RelayPort, frame.RelayPort
+	case 1:
+		u.FOpts, u.ADRACKReq, u.Header.ACK = slices.Repeat([]byte{byte(r.Uint32())}, min(1+r.IntN(20), 15)), true, true
+	}
+	if r.IntN(3) == 0 {
+		u.MaxOnAir = 15 + len(u.Payload) + len(u.FOpts) + []int{0, 0, 1, 2, 3, 8, 9}[r.IntN(7)]
+	}
+}
+
 func letters(names string, set ...bool) (s string) {
 	for i := range set {
 		if set[i] {
@@ -93,7 +112,16 @@ func (v vector) output(format *frame.Format) string {
 }
 
 // vectors gives lines as in vectors.txt: each for every profile at every reading length.
-func vectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int) (lines []string) {
+func vectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int) []string {
+	return draw(seed, false, profiles, each, readingLens)
+}
+
+// rateVectors gives lines as in vectors-full.txt.
+func rateVectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int) []string {
+	return draw(seed, true, profiles, each, readingLens)
+}
+
+func draw(seed uint64, atRate bool, profiles []frame.Profile, each int, readingLens []int) (lines []string) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	for _, n := range readingLens {
 		format, err := frame.NewFormat(n)
@@ -101,33 +129,57 @@ func vectors(seed uint64, profiles []frame.Profile, each int, readingLens ...int
 			for range each {
 				v, output := randomVector(r, p, max(n, 1)), "refused"
 				v.readingLen = n
+				var rate string
+				if atRate {
+					v.atRate(r)
+					rate = fmt.Sprintf(" %d %d", v.uplink.SF, v.uplink.MaxOnAir)
+				}
 				if err == nil {
 					output = v.output(format)
 				}
-				lines = append(lines, v.input()+" = "+output)
+				lines = append(lines, v.input()+rate+" = "+output)
 			}
 		}
 	}
 	return lines
 }
 
-var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread}
+var allProfiles = []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread, frame.Full}
 
 var published = sync.OnceValue(func() []string {
-	first, spread := allProfiles[:frame.Spread], allProfiles[frame.Spread:]
+	first, spread := allProfiles[:frame.Spread], allProfiles[frame.Spread:frame.Full]
 	return slices.Concat(vectors(1, first, 12, frame.DefaultReadingLen), vectors(2, first, 3, 1, 7, 51, frame.MaxReadingLen),
 		vectors(5, spread, 12, frame.DefaultReadingLen), vectors(6, spread, 6, 1, 7, 24, 51, frame.MaxReadingLen))
 })
 
+var publishedAtRates = sync.OnceValue(func() []string {
+	others, full := allProfiles[:frame.Full], allProfiles[frame.Full:]
+	return slices.Concat(rateVectors(7, full, 70, frame.DefaultReadingLen), rateVectors(8, full, 8, 1, 7, 11, 24, 51, frame.MaxReadingLen),
+		rateVectors(9, others, 40, 11))
+})
+
 func TestPublishedVectorsAreTheGoEncoders(t *testing.T) {
-	const path = "../vectors.txt"
-	want := fmt.Sprintf(vectorsHeading, frame.Version) + strings.Join(published(), "\n") + "\n"
-	if *rewrite {
-		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
-			t.Fatal(err)
+	for path, want := range map[string]string{
+		"../vectors.txt":      fmt.Sprintf(vectorsHeading, frame.Version) + strings.Join(published(), "\n") + "\n",
+		"../vectors-full.txt": rateHeading + strings.Join(publishedAtRates(), "\n") + "\n",
+	} {
+		got, err := os.ReadFile(path)
+		if *freeze && os.IsNotExist(err) {
+			got, err = []byte(want), os.WriteFile(path, []byte(want), 0o644)
+		}
+		if err != nil || string(got) != want {
+			t.Errorf("the frame format differs from %s (%v), which meters in the field follow", path, err)
 		}
 	}
-	if got, err := os.ReadFile(path); err != nil || string(got) != want {
-		t.Fatalf("the frame format differs from %s (%v): change reweave.c to match, and run this test with -rewrite", path, err)
+}
+
+func TestTheVectorsCoverTheRelayPortInEveryProfile(t *testing.T) {
+	for _, p := range allProfiles {
+		if !slices.ContainsFunc(publishedAtRates(), func(line string) bool {
+			columns := strings.Fields(line)
+			return columns[0] == p.String() && columns[9] == "226" && (p == frame.Plain || strings.Contains(line, "crc-off"))
+		}) {
+			t.Errorf("no %v frame is on port 226", p)
+		}
 	}
 }

@@ -59,18 +59,24 @@ static bool works_as_other_format(struct reweave_session s, const struct reweave
 
 int main(void)
 {
-    char profile[8], nwk[33], app[33], usual[8], flags[8], fopts[601], payload[601];
+    char line[1500], profile[8], nwk[33], app[33], usual[8], flags[8], fopts[601], payload[601];
     uint8_t usual_port, port, fopts_bytes[300], payload_bytes[300];
     struct platform p;
     struct reweave_session s = {.aes = aes, .aes_context = &p};
     struct reweave_uplink u = {.fopts = fopts_bytes, .payload = payload_bytes};
     struct reweave_frame f;
 
-    while (scanf("%7s %zu %" SCNx32 " %32s %32s %7s %" SCNu8 " %" SCNu32 " %7s %" SCNu8 " %600s %600s", profile,
-                 &s.reading_len, &s.addr, nwk, app, usual, &usual_port, &u.fcnt, flags, &port, fopts, payload) == 12) {
+    while (fgets(line, sizeof line, stdin)) {
+        u.spreading_factor = 0; /* the first file of vectors lacks the last two columns */
+        u.max_on_air = 0;
+        if (sscanf(line, "%7s %zu %" SCNx32 " %32s %32s %7s %" SCNu8 " %" SCNu32 " %7s %" SCNu8 " %600s %600s %" SCNu8 " %zu",
+                   profile, &s.reading_len, &s.addr, nwk, app, usual, &usual_port, &u.fcnt, flags, &port, fopts, payload,
+                   &u.spreading_factor, &u.max_on_air) < 12)
+            return EXIT_FAILURE;
         s.profile = !strcmp(profile, "lean")     ? REWEAVE_LEAN
                     : !strcmp(profile, "strong") ? REWEAVE_STRONG
                     : !strcmp(profile, "spread") ? REWEAVE_SPREAD
+                    : !strcmp(profile, "full")   ? REWEAVE_FULL
                                                  : REWEAVE_PLAIN;
         s.usual = header(usual, usual_port);
         unhex(p.keys[REWEAVE_NWK_S_KEY], nwk);

@@ -16,7 +16,7 @@ type plan struct {
 var plans = [...]plan{
 	repair.Quick: {candidates: 8, least: -7, work: 60_000, rarest: 0.07, rounds: 1},
 	repair.Full:  {candidates: 64, least: -14, work: 450_000, rarest: 0.01, rounds: 4},
-	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 600_000, rarest: 0.01, rounds: 5},
+	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 1_500_000, rarest: 0.01, rounds: 6},
 }
 
 // A round takes every trail a step further, so that an unlikely guess on a likely one
@@ -30,7 +30,7 @@ type round struct {
 	excess float32
 }
 
-var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {210, 6}}
+var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {250, 6}, {700, 6}}
 
 func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 

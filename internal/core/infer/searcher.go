@@ -21,10 +21,11 @@ import (
 // A Searcher is all of repair: the search with a prediction, and the blind one of
 // package repair where that may find more. Use one for each goroutine.
 type Searcher struct {
-	blind   *repair.Solver
-	decoder decoder
-	copies  []repair.Copy
-	out     []repair.Candidate
+	blind     *repair.Solver
+	decoder   decoder
+	copies    []repair.Copy
+	out, both []repair.Candidate
+	frames    []byte // of both
 }
 
 // NewSearcher returns a searcher that shares a blind solver, which must not be
@@ -36,6 +37,41 @@ func NewSearcher(blind *repair.Solver) *Searcher { return &Searcher{blind: blind
 // Full and Deep leave out what Quick gives for the same arguments. The result is
 // valid until the next call.
 func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, hints repair.Hints, effort repair.Effort) []repair.Candidate {
+	found := s.usual(l, copies, m, hints, effort)
+	if m.Certain() {
+		l = m.Layout
+	}
+	if effort == repair.Quick || l.CheckBytes() == 0 || slices.ContainsFunc(found, isLikely) {
+		return found
+	}
+	// A full frame of a usual size may be explicit, with other bytes in place of its checks.
+	s.both, s.frames = s.both[:0], s.frames[:0]
+	s.keep(found)
+	other := Match{}
+	if m.Certain() && l.CheckBytes() >= explicitBytes {
+		other = *m
+		other.Layout = frame.FullLayout(l.Size(), l.ReadingLen(), 0)
+	}
+	s.keep(slices.DeleteFunc(s.usual(l.Code(), copies, &other, hints, repair.Quick), func(c repair.Candidate) bool { return !c.Likely || l.Intact(c.Frame) }))
+	slices.SortStableFunc(s.both, func(a, b repair.Candidate) int { return rankOf(a) - rankOf(b) })
+	return s.both[:min(len(s.both), repair.MaxCandidates)]
+}
+
+// explicitBytes is the least that an explicit frame has after its payload.
+const explicitBytes = 2
+
+func isLikely(c repair.Candidate) bool { return c.Likely }
+
+// keep copies candidates to s.both, out of the way of the next search.
+func (s *Searcher) keep(candidates []repair.Candidate) {
+	for _, c := range candidates {
+		s.frames = append(s.frames, c.Frame...)
+		s.both = append(s.both, repair.Candidate{Frame: s.frames[len(s.frames)-len(c.Frame):], Likely: c.Likely})
+	}
+}
+
+// usual is Candidates for frames that satisfy all of their layout's equations.
+func (s *Searcher) usual(l *frame.Layout, copies []repair.Copy, m *Match, hints repair.Hints, effort repair.Effort) []repair.Candidate {
 	if !m.Found() {
 		return s.blind.Candidates(l, copies, hints, effort)
 	}

@@ -21,7 +21,7 @@ type surprises []span
 // cost returns that of a reading having them, without their values. It is low for
 // how rare they are, since such readings matter most.
 func (s surprises) cost() (cost float32) {
-	const first, later, perByte = 10, 5, 0.5
+	const first, later, perByte = 6, 2, 0.5
 	for _, run := range s {
 		cost += later + perByte*float32(run.to-run.from)
 	}

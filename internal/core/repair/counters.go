@@ -32,8 +32,9 @@ const (
 	blindGain = 2
 	// movedGain is for leaving an address that has a meter.
 	movedGain = -2
-	// blindWorth is the least for one of them, however deep the search.
-	blindWorth = -8.5
+	// blindWorth is the least for one of them. It is deepBlindWorth for the later
+	// searches, unless they are Sparing.
+	blindWorth, deepBlindWorth = -8.5, -11
 )
 
 // listed reports whether c has the counter of each meter, and there are some.
@@ -86,7 +87,7 @@ func (s *search) worth(data []byte, odds float32) float32 {
 			gain = 3 - crowdCosts[c.meters]
 		}
 	}
-	if odds+gain < blindWorth {
+	if odds+gain < s.leastBlind {
 		return odds + noGain
 	}
 	return odds + gain

@@ -21,6 +21,9 @@ type Hints struct {
 	MostMask, MostBits frame.DevAddr
 
 	DamagePrior DamagePrior
+
+	// Sparing leaves out the searches that cost most for what they find.
+	Sparing bool
 }
 
 // Prefixes counts a fleet's meters, or a fair sample of them, by address prefix.

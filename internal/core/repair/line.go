@@ -26,8 +26,10 @@ type line struct {
 	// its anchor's window and costs less than c+1.
 	ends []uint16
 
-	anchors   []anchor
-	cellPairs cellPairs // only where the code is not roomy
+	anchors []anchor
+	// These are only for a code that is not roomy.
+	cellPairs cellPairs
+	runPairs  runPairs
 }
 
 // The priors are broad on purpose. They only order the search: every solution

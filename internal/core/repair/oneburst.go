@@ -64,17 +64,12 @@ type bound struct {
 //
 // It has an allowance of its own. The least worth bounds its work anyway, and to
 // stop early would lose the best bursts at the places that it has not reached.
-func (s *search) oneBurst() {
-	left := s.limit - s.work
-	s.limit = s.work + burstWork
-	s.oneBurstFrom(0)
-	s.limit = s.work + left
-}
+func (s *search) oneBurst() { s.apart(burstWork, func() { s.oneBurstFrom(0) }) }
 
 // oneBurstFrom is oneBurst for bursts that start at or after a position.
 func (s *search) oneBurstFrom(from int) {
 	b := burstSearch{search: s}
-	blind := max(blindWorth, s.least)
+	blind := max(s.leastBlind, s.least)
 	b.moving.least, b.staying.least = blind-s.movedGain, blind-blindGain
 	if c := s.view.counters; c != nil && c.Vacant() {
 		b.staying.least = likelyOdds

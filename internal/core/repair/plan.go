@@ -11,6 +11,8 @@ const (
 	tightWork = 70_000
 	// burstWork is the limit for one burst in one copy. Only Deep comes near it.
 	burstWork = 200_000
+	// runsWork is the limit for two runs.
+	runsWork = 400_000
 )
 
 // A plan sets how far an effort goes. Each bit less of worth doubles the wrong
@@ -42,6 +44,13 @@ func (s *search) follow(effort Effort, work int) (least float32) {
 	s.plan, s.least, s.limit, s.sure, s.likely = p, p.lone, s.work+work, false, false
 	if len(s.copies) > 1 {
 		s.least = p.group
+	}
+	s.leastBlind = blindWorth
+	if effort != Quick && !s.sparing {
+		s.leastBlind = deepBlindWorth
+		if s.layout.CheckBytes() > 0 && len(s.copies) == 1 {
+			s.least-- // check bytes leave fewer wrong solutions, so this takes no more trials than lean does
+		}
 	}
 	return s.least - usualGain
 }
@@ -103,6 +112,7 @@ func (s *search) full(effort Effort) {
 			s.twoCells(least)
 			s.scattered(3, 4, least)
 		})
+		s.apart(runsWork, func() { s.alone(2, s.twoRuns) })
 	}
 	s.deepGroup()
 }
@@ -185,4 +195,12 @@ func (s *search) within(work int, step func()) {
 	s.limit = min(limit, s.work+work)
 	step()
 	s.limit = limit
+}
+
+// apart runs a step with an allowance of its own.
+func (s *search) apart(work int, step func()) {
+	left := s.limit - s.work
+	s.limit = s.work + work
+	step()
+	s.limit = s.work + left
 }

@@ -13,25 +13,23 @@ import (
 // A true copy looks the same if a burst hit all of those. It has the benefit of
 // the doubt if that is its only burst, and verified was heard lately.
 func MayBeRival(l *frame.Layout, heard, verified []byte, lately bool) bool {
-	// The tag and checks fill 8 nibbles in plain, 20 in lean and 33 in strong, and a rival changes
-	// 15 in 16 of them. In spread they have a bit in each of 84, and a rival changes half.
-	const inPlain, inLean, inStrong, inSpread = 5, 14, 24, 14
+	// The tag and checks fill 8 nibbles in plain, 20 in lean and 33 in strong, and a rival changes 15 in 16
+	// of them. In spread they have a bit in each of 84, and a rival changes half. Full has 9 and 60 such nibbles.
+	const inPlain, inLean, inStrong, inSpread, inFull = 5, 14, 24, 14, 18
 	const micBytes = 4
-	differing := func(p frame.Profile) int {
-		layout := l.Format().Layout(p)
-		if p == frame.Plain {
-			return differingNibbles(heard, verified, func(bit int) bool { return bit/8 >= len(heard)-micBytes })
-		}
+	differing := func(layout *frame.Layout) int {
 		return differingNibbles(heard, verified, func(bit int) bool { return layout.Field(bit) >= frame.FieldTag })
 	}
 	doubted := !lately || bursts(heard, verified) > 1
-	switch l.Profile() {
+	switch f := l.Code().Format(); l.Profile() {
 	case frame.Plain:
-		return doubted && differing(frame.Plain) >= inPlain
+		return doubted && differingNibbles(heard, verified, func(bit int) bool { return bit/8 >= len(heard)-micBytes }) >= inPlain
 	case frame.Strong:
-		return doubted && differing(frame.Strong) >= inStrong
-	default: // a report does not say which of the two it is
-		return doubted && differing(frame.Lean) >= inLean || differing(frame.Spread) >= inSpread
+		return doubted && differing(l) >= inStrong
+	default: // a report does not say which of the three it is
+		return differingNibbles(heard, verified, func(int) bool { return true }) >= min(inLean, inSpread) &&
+			(doubted && differing(f.Layout(frame.Lean)) >= inLean || differing(f.Layout(frame.Spread)) >= inSpread ||
+				differing(frame.FullLayout(l.Size(), f.ReadingLen(), 0)) >= inFull)
 	}
 }
 

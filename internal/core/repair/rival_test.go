@@ -16,24 +16,27 @@ func TestAnotherReadingWithTheSameCounterIsNoCopy(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread} {
+		for _, profile := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong, frame.Spread, frame.Full} {
 			var rivalsTaken, copiesRefused int
 			for range tries {
 				s := &frame.Session{Addr: 0x26000001, NwkSKey: frame.Key{byte(rng.Uint32()), byte(rng.Uint32())}, Profile: profile}
 				reading := make([]byte, readingLen)
-				first, _, _ := format.Encode(nil, s, frame.Uplink{FCnt: 90, Payload: reading})
+				first, _, _ := format.Encode(nil, s, frame.Uplink{FCnt: 90, Payload: reading, SF: 12})
 				reading[rng.IntN(readingLen/2)] = 1 + byte(rng.IntN(255))
-				rival, _, _ := format.Encode(nil, s, frame.Uplink{FCnt: 90, Payload: reading})
-				heard, l := slices.Clone(first), format.Layout(profile).Code()
+				rival, _, _ := format.Encode(nil, s, frame.Uplink{FCnt: 90, Payload: reading, SF: 12})
+				heard, l := slices.Clone(first), format.Sized(profile, len(first))
+				if profile == frame.Plain {
+					l = format.Layout(profile)
+				}
 				for at, end := 9+rng.IntN(len(first)-11), 0; end < 3; end++ {
 					flips := 1 + byte(rng.IntN(255))
 					heard[at+end] ^= flips
 					rival[at+end] ^= flips
 				}
-				if !MayBeRival(l, rival, first, true) {
+				if !MayBeRival(l.Code(), rival, first, true) {
 					rivalsTaken++
 				}
-				if MayBeRival(l, heard, first, true) {
+				if MayBeRival(l.Code(), heard, first, true) {
 					copiesRefused++
 				}
 			}

@@ -15,6 +15,7 @@ type search struct {
 	shown  [MaxCopies]frame.NwkAddr
 
 	priors    priors
+	sparing   bool    // see Hints
 	movedGain float32 // for a solution at an address of which nothing is known
 
 	prefix        vec   // the hinted prefix, as equations' values
@@ -23,6 +24,7 @@ type search struct {
 
 	plan        *plan
 	least       float32 // the least worth of an offer
+	leastBlind  float32 // and of one whose counter cannot be judged here
 	work, limit int
 	likely      bool // a new offer is Likely
 	sure        bool // an offer is so likely that looking further is wasted
@@ -69,6 +71,7 @@ func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 	s.code, s.copies, s.offers, s.offerHashes = c, s.copies[:0], s.offers[:0], s.offerHashes[:0]
 	s.work, s.sure, s.movedGain = 0, false, blindGain
 	s.priors.set(hints.DamagePrior)
+	s.sparing = hints.Sparing
 	for _, one := range copies {
 		if len(one.Frame) == c.layout.Size() && len(s.copies) < MaxCopies {
 			s.copies = append(s.copies, one)

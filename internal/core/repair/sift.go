@@ -32,7 +32,7 @@ func (s *search) noise() bool {
 	case s.roomy():
 		return marked > burstMarks
 	}
-	s.plan, s.limit, s.least = &plans[Quick], quickWork, blindWorth
+	s.plan, s.limit, s.least, s.leastBlind = &plans[Quick], quickWork, blindWorth, blindWorth
 	s.oneBurstFrom(s.bits - tailBits)
 	s.fewBits(2, blindWorth-blindGain)
 	return len(s.offers) == 0

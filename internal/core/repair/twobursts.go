@@ -196,6 +196,8 @@ func (s *search) offerTwo(ln *line, a *anchor, first vec, b *anchor, second vec,
 		p := s.draft()
 		ln.flip(p, a, first)
 		ln.flip(p, b, second)
-		s.offer(odds)
+		if s.equations <= counterAt || s.roomy() || s.passes(p) { // twoRuns leaves some out
+			s.offer(odds)
+		}
 	}
 }

@@ -81,7 +81,8 @@ func (w *Worker) pick(among func(infer.Match, []repair.Copy, []infer.Sender) inf
 // historyKnowsBetter reports whether history would probably have known the sender, were the
 // copies a meter's. It cannot know one at an address whose meters are all unpredictable.
 func (w *Worker) historyKnowsBetter() bool {
-	return len(w.senders) > 0 || w.cfg.Predicts() && !slices.ContainsFunc(w.voters, func(c *Copy) bool { return c.Suspect != nil && c.showsMeter() })
+	return len(w.senders) > 0 || slices.ContainsFunc(w.voters, func(c *Copy) bool { return len(c.senders()) > 0 }) ||
+		w.cfg.Predicts() && !slices.ContainsFunc(w.voters, func(c *Copy) bool { return c.Suspect != nil && c.showsMeter() })
 }
 
 var noMatch = new(infer.Match)

@@ -48,8 +48,8 @@ var lanes = [laneCount]struct {
 }
 
 const (
-	// maxFulls is how many Full searches a group gets. At about 400 µs each, and
-	// 40 µs for each voter's Quick one, that keeps any transmission under 2 ms.
+	// maxFulls is how many Full searches a group gets. At about 400 µs each, or 1.5 ms if Deep,
+	// and 40 µs for each voter's Quick one, that keeps any transmission under about 5 ms.
 	maxFulls = 3
 	// A search this late is shed. Its reading would be near the 10 s deadline.
 	maxLate = timing.SearchLate

@@ -138,12 +138,15 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	if !usual && !w.unusual.admit(equations, w.match.Found() || slices.ContainsFunc(w.voters, (*Copy).showsMeter), w.now()) {
 		return false
 	}
+	hints := w.hintsWith(w.task.prior)
+	// Copies whose sender history would have known, and does not, are most often noise.
+	hints.Sparing = w.Pressed() || !w.match.Certain() && w.historyKnowsBetter()
 	w.request.Expected = nil
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
 	}
 	w.waiting, w.owners = w.waiting[:0], w.owners[:0]
-	for i, c := range w.searcher.Candidates(equations, w.copies, w.match, w.hintsWith(w.task.prior), effort) {
+	for i, c := range w.searcher.Candidates(equations, w.copies, w.match, hints, effort) {
 		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
 		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))

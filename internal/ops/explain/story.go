@@ -71,7 +71,7 @@ var reasons = map[api.Reason]string{
 	api.Reason_REASON_WRONG_LENGTH: "The frame was intact, but its reading is not of a length that the meter is registered with. " +
 		"Import it with its reading_bytes, or other_formats.",
 	api.Reason_REASON_WRONG_PROFILE: "The frame was intact, but not of the profile that the meter is registered with. " +
-		"Import it with the profile of its firmware.",
+		"Import it with the profile of its firmware, and check its port and counter. The profile full needs the upgrade to be final.",
 }
 
 // Tell turns the cluster's answer into a story.

@@ -14,7 +14,7 @@ import (
 func payloadLog(t *testing.T, fleet sim.Fleet, meters int, payloads ...string) []sim.Transmission {
 	t.Helper()
 	s, _ := sim.NewScenario("storm", fleet.Layout().OnAirSize())
-	s.Seed, s.Rate, s.Meters, s.Noise, s.Population.Earlier = fleet.Seed, 300, meters, 0.1, 1
+	s.Seed, s.Rate, s.Meters, s.Noise, s.Population.Earlier, s.Profile = fleet.Seed, 300, meters, 0.1, 1, fleet.Profile
 	for _, name := range payloads {
 		source, err := sim.OpenSource(name, s.ReadingBytes)
 		if err != nil {
@@ -39,6 +39,7 @@ func TestHistoryIsLearntFromTheLog(t *testing.T) {
 	}{
 		{frame.Lean, sim.FleetMeters, []string{"water"}, 0.86, 1},
 		{frame.Spread, 1000, []string{"water", "gas"}, 0.86, 1},
+		{frame.Full, 1000, []string{"gas", "water"}, 0.88, 1},
 		{frame.Spread, sim.FleetMeters, []string{"random"}, 0.6, 0.74},
 	} {
 		t.Run(strings.Join(c.payloads, "+"), func(t *testing.T) {
@@ -84,5 +85,21 @@ func TestOnlyADeliveredReadingBecomesHistory(t *testing.T) {
 	}
 	if got := gain(garbled(0, 55)); got != 0 {
 		t.Errorf("recovered %d more after a lost reading", got)
+	}
+}
+
+func TestFullRecoversUplinksWithFOpts(t *testing.T) {
+	t.Parallel()
+	for profile, want := range map[frame.Profile][2]float64{frame.Full: {0.85, 1}, frame.Spread: {0, 0}} {
+		fleet := fleetOf(profile)
+		s, _ := sim.NewScenario("storm", fleet.Layout().OnAirSize())
+		s.Seed, s.Profile, s.Rate, s.FOpts, s.Population = fleet.Seed, profile, 200, 1, sim.Population{Sources: []sim.Source{sim.Water()}, Earlier: 2}
+		g, err := sim.NewGenerator(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r := Log(fleet, slices.Collect(g.All())); r.RecoveredShare() < want[0] || r.RecoveredShare() > want[1] || r.Wrong != 0 || r.CleanMissed != 0 {
+			t.Errorf("%+v", r)
+		}
 	}
 }

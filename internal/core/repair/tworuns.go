@@ -1,0 +1,182 @@
+package repair
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// A code that is not roomy has too few equations for two bursts of more than a cell
+// each. But nearly every frame has the very counter that its meter is expected to use
+// next, and supposing so gives eight more. Then two runs of four or five cells in all can be solved for.
+
+const (
+	// supposedGain is the least gain of the expected counter that makes it worth supposing: one frame in eight has it.
+	supposedGain = 5
+	// mostSupposed bounds the meters at an address whose counters are.
+	mostSupposed = 4
+	// runsBytes is the longest frame that is searched for two runs. The pairs grow with the square of its length.
+	runsBytes = 100
+	// runsRarest is the highest cost of a kind of damage that is, and runsWorth the least worth of a lone copy's solution.
+	runsRarest, runsWorth = 2.5, -12
+	// counterAt is where a supposed word has the counter. Equations from there on are left out.
+	counterAt = 56
+)
+
+// A run is the cells of a line from one anchor up to another.
+type run struct{ from, to uint16 }
+
+// runPairs is cellPairs for the longest pairs of runs that can be solved for. It is built when first needed.
+type runPairs struct {
+	once    sync.Once
+	columns []uint64 // by position
+	pairs   [][2]run
+	chunks  []frame.Marks // that each pair touches
+	hashes  [64][]byte    // by equation, then by pair
+}
+
+// supposed returns the equations and the counter as one word.
+func supposed(equations vec, counter uint8) uint64 {
+	return equations.Lo&(1<<counterAt-1) | uint64(counter)<<counterAt
+}
+
+// runCells returns how many cells two runs may have together.
+func (c *code) runCells(ln *line) int {
+	// With fewer equations to spare, a frame would have more solutions than it is worth trials.
+	const counterBits, spare = 8, 4
+	return (c.global + counterBits - spare) / len(ln.cell(len(ln.anchors)/2))
+}
+
+func (p *runPairs) build(c *code, ln *line) {
+	for pos, bit := range ln.bit {
+		p.columns = append(p.columns, supposed(c.columns[bit], ln.counters[pos]))
+	}
+	cells, total := len(ln.anchors), c.runCells(ln)
+	for first := range cells {
+		for length := 1; length < total; length++ {
+			// The second run may be cut short by the frame's end. One that touches the first makes a single burst.
+			for second := first + length + 1; second < cells; second++ {
+				p.add(ln, [2]run{{uint16(first), uint16(first + length)}, {uint16(second), uint16(min(second+total-length, cells))}})
+			}
+		}
+	}
+}
+
+func (p *runPairs) add(ln *line, pair [2]run) {
+	var b wordBasis
+	var chunks frame.Marks
+	for _, r := range pair {
+		from, to := ln.positions(r)
+		for _, column := range p.columns[from:to] {
+			b.add(column, 0)
+		}
+		for i := r.from; i < r.to; i++ {
+			chunks |= ln.anchors[i].starts
+		}
+	}
+	p.pairs, p.chunks = append(p.pairs, pair), append(p.chunks, chunks)
+	// The hash is random where the basis leaves it free, and zero for each of its rows.
+	var hash [64]byte
+	for e := range hash {
+		hash[e] = byte(scramble(e + len(p.pairs)))
+		if row := b.values[e]; row != 0 {
+			hash[e] = 0
+			for rest := row &^ (1 << e); rest != 0; rest &= rest - 1 {
+				hash[e] ^= hash[bits.TrailingZeros64(rest)]
+			}
+		}
+		p.hashes[e] = append(p.hashes[e], hash[e])
+	}
+}
+
+func (ln *line) positions(r run) (from, to int) {
+	return ln.anchors[r.from].from, ln.anchors[r.to-1].next
+}
+
+// wordBasis is a basis whose rows fit one word. Each is filed under its highest bit.
+type wordBasis struct{ values, of [64]uint64 }
+
+func (b *wordBasis) reduce(value, of uint64) (_, _ uint64) {
+	for value != 0 {
+		top := (bits.Len64(value) - 1) & 63
+		if b.values[top] == 0 {
+			break
+		}
+		value, of = value^b.values[top], of^b.of[top]
+	}
+	return value, of
+}
+
+func (b *wordBasis) add(value, of uint64) {
+	if value, of = b.reduce(value, of); value != 0 {
+		top := bits.Len64(value) - 1
+		b.values[top], b.of[top] = value, of
+	}
+}
+
+// twoRuns offers the pairs of bursts that explain the view's base, if it has the next counter of a meter at its address.
+func (s *search) twoRuns() {
+	c := s.view.counters
+	if s.sparing || c == nil || !c.listed() || s.priors.gains[0] < supposedGain || len(s.unknownPrefix) > 0 || s.layout.Size() > runsBytes {
+		return
+	}
+	// It has few solutions, so even Full can afford the least likely.
+	defer func(least float32) { s.least = least }(s.least)
+	if len(s.copies) == 1 {
+		s.least = min(s.least, runsWorth)
+	}
+	least := s.least - s.priors.gains[0] + crowdCosts[c.meters]
+	for _, ln := range s.view.lines {
+		if s.priors.cost(ln.kinds) > runsRarest {
+			continue
+		}
+		ln.runPairs.once.Do(func() { ln.runPairs.build(s.code, ln) })
+		for _, next := range c.next[:min(c.meters, mostSupposed)] {
+			s.runsFor(ln, supposed(s.view.syndrome, s.view.counter^next), least)
+		}
+	}
+}
+
+func (s *search) runsFor(ln *line, syndrome uint64, least float32) {
+	p := &ln.runPairs
+	hashes := slices.Grow(s.pairHashes[:0], len(p.pairs))[:len(p.pairs)]
+	clear(hashes)
+	s.pairHashes = hashes
+	for e := range onesOf([]uint64{syndrome}) {
+		subtle.XORBytes(hashes, hashes, p.hashes[e])
+	}
+	s.work += len(hashes)
+	for at := 0; !s.done(); at++ {
+		next := bytes.IndexByte(hashes[at:], 0)
+		if next < 0 {
+			return
+		}
+		if at += next; s.view.marks&^p.chunks[at] == 0 {
+			s.solveRuns(ln, p.pairs[at], syndrome, least)
+		}
+	}
+}
+
+func (s *search) solveRuns(ln *line, pair [2]run, syndrome uint64, least float32) {
+	var b wordBasis
+	var lengths [2]int
+	n := 0
+	for i, r := range pair {
+		from, to := ln.positions(r)
+		for _, column := range ln.runPairs.columns[from:to] {
+			b.add(column, 1<<n)
+			n++
+		}
+		lengths[i] = to - from
+	}
+	s.work += n * n
+	left, flips := b.reduce(syndrome, 0)
+	first, second := vec{Lo: flips & (1<<lengths[0] - 1)}, vec{Lo: flips >> lengths[0]}
+	if left == 0 && !first.IsZero() && !second.IsZero() {
+		s.offerTwo(ln, &ln.anchors[pair[0].from], first, &ln.anchors[pair[1].from], second, least)
+	}
+}

@@ -1,0 +1,143 @@
+package commands_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/lab/localcluster"
+	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
+)
+
+// airwaves sends uplinks through an agent, and remembers what should come of them.
+type airwaves struct {
+	*site
+	gateway  *semtechtest.Gateway
+	readings map[record]bool
+	standard []string // what the forwarder owes the network server
+}
+
+// send has a meter transmit in a profile, and the gateway hear it clean or with one byte wrong.
+func (a *airwaves) send(m meter, p frame.Profile, u frame.Uplink, damaged bool) {
+	m.Profile, m.Usual = p, frame.Header{Port: 1}
+	air, sentAs, err := frame.Default().Encode(nil, &m.Session, u)
+	a.check(err)
+	outcome, crc := "clean", 1
+	if sentAs != frame.Plain {
+		crc, a.standard = 0, append(a.standard, hex.EncodeToString(must(frame.AppendPHYPayload(nil, &m.Session, u))))
+	}
+	if damaged && sentAs != frame.Plain {
+		outcome, air[12] = "recovered", air[12]^0x6b
+	}
+	packet := semtechtest.Heard(air, crc, uint32(len(a.readings)), 868.1)
+	packet.Datr = fmt.Sprintf("SF%dBW125", u.SF)
+	a.gateway.Push(packet)
+	a.readings[record{
+		DevEUI: fmt.Sprintf("%016x", m.eui), FCnt: u.FCnt, FPort: uint32(u.Header.Port), Payload: hex.EncodeToString(u.Payload), Outcome: outcome, Profile: sentAs.String(),
+	}] = true
+}
+
+// sends returns the column of that name in the export, by meter.
+func (s *site) sends() map[string]string {
+	rows, all := must(csv.NewReader(strings.NewReader(s.run("meters export"))).ReadAll()), map[string]string{}
+	for _, row := range rows[1:] {
+		all[row[0]] = row[slices.Index(rows[0], "sends")]
+	}
+	return all
+}
+
+func TestAFleetMovesToFullAndBackAndLosesNothing(t *testing.T) {
+	s, server := newSite(t), semtechtest.NewNetworkServer(t)
+	a := &airwaves{site: s, gateway: s.agent(), readings: map[record]bool{}}
+	s.run("credential issue consumer lns --out .")
+	forwarder := s.command("forward network-server " + server.Address() + " --credential consumer-lns.pem")
+	s.check(forwarder.Start())
+	t.Cleanup(func() {
+		_ = forwarder.Process.Kill()
+		_ = forwarder.Wait()
+	})
+	await.Until(s, "the forwarder", func() bool { return strings.Contains(s.run("consumers list"), "network-server") })
+
+	// Every other meter moves. The registry is changed after the first of them and before the others, each way.
+	old := []frame.Profile{frame.Spread, frame.Spread, frame.Lean, frame.Lean, frame.Strong, frame.Strong, frame.Spread, frame.Plain}
+	register := func(profile func(number int) frame.Profile) {
+		list := formatsHeader
+		for number := range old {
+			list += newMeter(number, 0).row(profile(number).String() + ",,,")
+		}
+		s.write("fleet.csv", list)
+		s.run("meters import fleet.csv")
+	}
+	before := func(number int) frame.Profile { return old[number] }
+	after := func(number int) frame.Profile { return []frame.Profile{frame.Full, old[number]}[number%2] }
+	firstMoved := func(from, to func(int) frame.Profile) func(int) frame.Profile {
+		return func(number int) frame.Profile { return []func(int) frame.Profile{to, from}[min(number, 1)](number) }
+	}
+	fcnt := uint32(0)
+	talk := func(firmware func(int) frame.Profile, changes ...func(*frame.Uplink)) {
+		for _, change := range changes {
+			for _, damaged := range []bool{true, false} {
+				for number := range old {
+					m := newMeter(number, 0)
+					u := frame.Uplink{FCnt: fcnt, Header: frame.Header{Port: 1}, Payload: m.payload(fcnt), SF: 7 + (int(fcnt)/2+number/2)%6}
+					change(&u)
+					a.send(m, firmware(number), u, damaged)
+				}
+				fcnt++
+				s.records("tail", len(a.readings))
+			}
+		}
+		for eui, sends := range s.sends() {
+			for number := range old {
+				if eui == fmt.Sprintf("%016x", newMeter(number, 0).eui) && sends != firmware(number).String() {
+					t.Errorf("at counter %d meter %d is said to send %q, and sends %v", fcnt, number, sends, firmware(number))
+				}
+			}
+		}
+	}
+	usual := func(*frame.Uplink) {}
+	register(before)
+	talk(before, usual)
+	talk(firstMoved(before, after), usual)
+	register(after)
+	talk(after, usual, func(u *frame.Uplink) { u.FOpts = []byte{3, 7} }, usual, func(u *frame.Uplink) { u.Header.ADR, u.ADRACKReq = true, true },
+		func(u *frame.Uplink) { u.Header.Port, u.Payload = 9, u.Payload[:17] }, usual)
+	s.run(fmt.Sprintf("meters show %016x", newMeter(0, 0).eui), "SENDS", "full")
+	talk(firstMoved(after, before), usual)
+	register(before)
+	talk(before, usual)
+
+	for _, r := range s.records("tail", len(a.readings)) {
+		if !a.readings[r] {
+			t.Errorf("a wrong or repeated reading: %+v", r)
+		}
+		delete(a.readings, r)
+	}
+	await.Until(s, "the network server to get each standard frame", func() bool { return len(server.Record().Uplinks) >= len(a.standard) })
+	var got []string
+	for _, u := range server.Record().Uplinks {
+		got = append(got, hex.EncodeToString(u.Data))
+	}
+	if got, want := slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(a.standard)); !slices.Equal(got, want) {
+		t.Errorf("the network server got %d frames that are not the %d standard ones", len(got), len(want))
+	}
+}
+
+func TestFrameLayoutGivesTheLongestFrameAndMarksTheDwellLimit(t *testing.T) {
+	s := &site{T: t, ctx: t.Context(), work: t.TempDir(), Cluster: new(localcluster.Cluster)}
+	var d frame.Description
+	s.check(json.NewDecoder(bytes.NewReader([]byte(s.run("frame layout --profile full --json")))).Decode(&d))
+	if d.FrameBytes != 57 || d.Airtime[2].FrameBytes != 55 {
+		t.Errorf("%+v", d)
+	}
+	if text := s.run("frame layout --profile strong --reading-bytes 53"); strings.Count(text, "over the dwell limit") != 4 {
+		t.Errorf("SF9 to SF12 should be marked:\n%s", text)
+	}
+}
