@@ -92,3 +92,40 @@ The table grew to only 1.2 million rows, with no extra index. Over a real networ
 sets a limit too: Mosquitto's default `max_inflight_messages` of 20 allows 160 messages a round
 trip, and a network server gets 64 datagrams. For 30,000 a second, keep it under 5 ms and 1 ms, or
 add forwarders with `--share`.
+
+With the columns `type`, `profile` and `inserted_at`, three alternating runs on 16 cores of a busier machine gave PostgreSQL a backlog rate of 83,000, 85,000 and 98,000 a second, against 98,000 each time without them.
+The benchmark sees confirmations only once a second, so those are 7 s and 6 s. The forwarder took 0.57-0.60 cores for live traffic, against 0.51-0.56. These are the figures in the docs.
+
+## A pace for MQTT
+
+Mosquitto acknowledges a message and then drops it if a subscriber is 1,000 behind. With a backlog of 30,085 readings and `mosquitto_sub -q 1`, in alternating runs:
+
+| | lost | time |
+|---|---|---|
+| No limit | 1,844, 2,426 and 789 | 1.4-1.5 s |
+| The default pace | 0, 0 and 0 | 15.2 s |
+
+No fixed default can do: one that is safe here is far below a fleet's 30,000 a second. Subscribers must already cope with live traffic, so the default is 1.25 times that, plus 2,000.
+
+| how to learn the live rate | outcome |
+|---|---|
+| From readings' times, as a replay at a higher speed | A backlog that arrived in a burst would leave in one |
+| From the feed's end in each batch | A shard's next batch comes only when its last is confirmed, which in a backlog can take minutes |
+| Ask for the consumer's position each second (chosen) | One small command a shard. The median of five seconds ignores a burst of kept frames |
+
+The price is that a sudden rise takes three seconds to notice. `BenchmarkMQTTLive` goes from nothing to 30,000 a second, and in one run lagged by 2.6 s at worst and by 94 ms at the end.
+A forwarder that is killed while it catches up also leaves more in doubt: 1,419 readings in one run of the fault test, where it was about 400.
+
+The first version paced outside the connection, in bursts of 25 ms, and waited for each burst's answers. It never caught up with 6,000 a second. The likely cause is that Mosquitto leaves Nagle's algorithm on, so that the last answers
+of each burst wait 40 ms for a delayed ACK. Taking from the limiter just before each write, with the window still full, cured it.
+
+A stop used to finish all the readings in hand, which at this pace could take 100 s, and a supervisor would kill it first. It now gives the rest back after 2 s.
+
+## A meter's type
+
+| option | outcome |
+|---|---|
+| Store it in each reading | Exact for ever, but it costs disk for every reading, and would have to wait for level 3 |
+| Store the number of the meter's kind | Those numbers are used again |
+| The forwarder asks the registry | It needs an admin credential, and a cache of the whole fleet |
+| The node looks it up as it serves a batch (chosen) | Nothing is stored, and only streams that ask pay: one visit to the shard a batch. A type that changes during a backlog shows its new value, and one is lost three days after its session ends |

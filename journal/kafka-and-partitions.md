@@ -22,10 +22,23 @@ commit, and wakes a frozen forwarder after another has taken over.
 
 ## Partitions
 
-A default partition would spare the forwarder any DDL, but rows in it block the later creation of their day. So there is
-none, and a missing day is an error that reconnects and makes it. `ATTACH PARTITION` takes a weaker lock than
+A default partition would spare the forwarder any DDL, but rows in it block the later creation of their day. So the forwarder
+makes none. `ATTACH PARTITION` takes a weaker lock than
 `CREATE TABLE … PARTITION OF`, which would wait behind an analyst's query at midnight. Names have two digits of the year,
 because a table's name could already be 55 of PostgreSQL's 63 bytes.
+
+The forwarder first looked for a partition by its name, and remembered the days that it had seen. An owner's monthly partition, or a detached one, then stopped
+all storage. Any memory of partitions can go stale, so it now keeps none: it inserts, and reads the bounds from the catalog only when a row finds no place. That costs one refused
+transaction a day.
+
+New columns are added by comparing the table with one list, and not by numbered steps, so that the next one is a single line. The version stays at 2, since an earlier forwarder names its
+columns and still works. `ALTER TABLE` needs the owner's rights and a lock that every later query queues behind. So it gives up after a second, and storage goes on without the columns.
+
+`inserted_at` is the time of the statement and not of the transaction. With two forwarders, the one that began first may get the cursors' lock second, and a job that had seen the later time would miss its rows.
+
+## A least segment size
+
+Confluent Cloud refuses `segment.bytes` under 50 MiB, as its users report. Dropping the setting at once would leave the broker's default, which on a stock broker is 1 GiB for every start to read. So the forwarder tries 4 MiB, then 64 MiB, and only then none.
 
 ## A StatefulSet
 
