@@ -120,6 +120,50 @@ It costs `fading` 2 points, on the safe side. On a cluster, the run that had mis
 | `long-bursts/storm/water/noise` | 32.4 / 32.1 | 81.8 / 83.2 | 87.5 / 89.9 | 90.7 / 91.2 |
 | `collision/normal/water` | 4.0 / 3.9 | 87.1 / 87.8 | 96.3 / 95.5 | 85.0 / 87.2 |
 
+## Damage that follows the signal
+
+Every fleet above damaged all copies alike. On one whose bursts grow as the SNR falls (5,000 meters, 59,306 reports), the pilot said 93.6% for `spread`, within a point either way, and the truth was 78.4%.
+A reading is lost when all its copies are weak, so those that lend damage are the stronger ones. The report had named this as a bias, which helped nobody who had to buy firmware.
+
+| step, each added to the last | lost, of 3,491 | `lean`, truly 87.1 | `spread`, truly 78.4 |
+|---|---|---|---|
+| Borrow whatever the signal | 3,559 | 93.5 | 93.6 |
+| Borrow from a copy within 0.25 dB; lengthen the burst by the fitted slope where there is none; weight by the chance of a legible address at that signal | 3,656 | 83.2 | 74.5 |
+| Match heavily damaged copies by one shared word, if they were on the air together | 3,326 | 85.6 | 78.3 |
+
+The second step overshot because a half-destroyed copy no longer resembled its siblings, and was counted as a lost reading of its own.
+Borrowing by signal is used only if the slope is three standard errors from zero. Otherwise it would needlessly give up taking all copies from one transmission, which is what keeps a common interferer.
+
+On `weak-fades`, where wrong symbols have LoRa's shape, `lean` came out at 92.4 against 96.3. Borrowing within the spreading factor, and adding bytes only beyond 1 dB, gave 93.5.
+The rest is the two or three points by which the pilot is low on other fleets too. An interval for chance alone cannot cover that, however large the sample, so the range now reaches 3 points higher and 1.5 lower.
+
+I thought that was all, until seed 33 of `weak-bursts/storm/gas` gave 56.4 (53.8-60.4) for a true 49.1. There an eighth of the lost readings have no legible address in any copy, and no weight can stand for a kind of reading that is never seen.
+They are among the weak copies that were given to no meter, but so is noise. So they are not put into the estimate, and only lower the range's bottom. With 20% of noise at the fleet's own length, that costs 15 points of width.
+
+Cells are pilot / truth, with the range for `lean`. Seed 33 was run before that last change, and seed 44 after it.
+
+| fleet | seed | lost | `lean` | `spread` | `strong` | `full` |
+|---|---|---|---|---|---|---|
+| `bytes/storm/water` | 33 | 31.4 / 32.2 | 91.6 / 93.8 (89.5-95.1) | 96.3 / 98.5 | 96.6 / 98.4 | 96.9 / 98.9 |
+| `symbols/storm/random` | 33 | 31.4 / 32.3 | 77.4 / 80.0 (75.1-81.3) | 77.4 / 80.0 | 94.7 / 97.1 | 80.4 / 83.3 |
+| `agreeing/storm/random` | 33 | 31.8 / 32.2 | 52.0 / 51.8 (49.4-56.0) | 52.0 / 51.8 | 94.6 / 95.1 | 59.0 / 59.0 |
+| `collision/storm/random` | 33 | 31.0 / 32.5 | 48.2 / 49.1 (45.6-52.3) | 48.2 / 49.1 | 61.5 / 61.0 | 49.0 / 50.1 |
+| `weak-bursts/normal/water/weak` | 33 | 22.3 / 23.5 | 85.3 / 86.2 (82.9-89.5) | 78.0 / 77.9 | 89.5 / 92.3 | 87.7 / 88.4 |
+| `weak-fades/normal/water/weak` | 33 | 22.5 / 23.4 | 94.4 / 96.4 (92.1-98.5) | 97.1 / 98.4 | 96.7 / 97.9 | 97.5 / 99.2 |
+| `weak-fades/normal/random/weak` | 33 | 22.5 / 23.4 | 77.0 / 79.4 (74.3-81.8) | 77.0 / 79.4 | 90.7 / 90.0 | 78.5 / 80.9 |
+| `weak-bursts/normal/water/weak` | 44 | 22.1 / 23.1 | 85.3 / 85.8 (82.9-89.6) | 76.8 / 76.8 | 90.0 / 92.2 | 87.1 / 88.5 |
+| `weak-bursts/normal/water/weak/noise` | 44 | 22.3 / 23.2 | 84.7 / 85.2 (68.2-89.1) | 76.9 / 77.7 | 89.0 / 91.6 | 87.1 / 88.4 |
+| `weak-fades/storm/gas` | 44 | 46.7 / 48.4 | 89.6 / 93.7 (86.2-94.7) | 92.9 / 97.0 | 94.1 / 96.0 | 94.9 / 98.5 |
+| `weak-bursts/storm/gas` | 44 | 42.6 / 48.3 | 55.1 / 48.9 (40.8-59.2) | 52.4 / 46.8 | 66.4 / 62.7 | 69.3 / 62.8 |
+
+The looser matching has a price: the lost share is now 1 to 5% of itself too low, where split copies used to offset unseen ones. Its range allows for 6%.
+
+## Speed
+
+That sample took 13.8 and 14.2 s on quiet cores. The profile showed 45% in fitting history's models about ten times while the earlier readings went in, and otherwise nothing over 20%.
+Replaying the profiles at once and fitting once gave 5.8 and 5.9 s, with 11.3 CPU-seconds in place of 14.2. Fitting once moved `sim score` from 87.1 to 86.8, so only the pilot does it.
+Leaving out readings with no damaged copy would save more, and was not tried: the risk budget is earned by them.
+
 ## Not checked
 
 Real damage, and so survivorship. Retries saved, beyond a unit test, since simulated meters do not listen for acknowledgements. A cluster

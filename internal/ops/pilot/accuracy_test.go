@@ -120,9 +120,13 @@ func check(t *testing.T, r *pilot.Report, truths []score.Result, within float64)
 		truth := truths[i]
 		if i == 0 {
 			compare("lost", r.Fleet.LostShare.Value, float64(truth.NoCleanCopy)/float64(truth.Readings))
+			line += fmt.Sprintf(" (%.1f-%.1f)", 100*r.Fleet.LostShare.Low, 100*r.Fleet.LostShare.High)
 		}
 		compare(profile.String(), r.Fleet.Savings[i].Recovered.Value, truth.RecoveredShare())
 		line += fmt.Sprintf(" (%.1f-%.1f)", 100*r.Fleet.Savings[i].Recovered.Low, 100*r.Fleet.Savings[i].Recovered.High)
+		if got := r.Fleet.Savings[i].Recovered; truth.RecoveredShare() < got.Low || truth.RecoveredShare() > got.High {
+			t.Errorf("%s recovers %.3f, and the pilot's range is %+v", profile, truth.RecoveredShare(), got)
+		}
 		compare("airtime", r.Fleet.Savings[i].Airtime.Value, truth.AirtimePerReading)
 	}
 	t.Log(t.Name(), "pilot / truth"+line)
@@ -185,10 +189,9 @@ func TestThePilotsRangeHoldsTheTruthWhereDamageFollowsTheSignal(t *testing.T) {
 	tr := trial{model: "weak-bursts", weather: "normal", payloads: []string{"water"}, options: []string{"weak"}, readings: 12_000}
 	admin, o := tr.play(t)
 	report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
-	for i, s := range report.Fleet.Savings {
-		if truth := truths[i].RecoveredShare(); truth < s.Recovered.Low || truth > s.Recovered.High || s.Recovered.High-s.Recovered.Low > 0.15 {
-			t.Errorf("%s recovers %.3f, and the pilot says %+v", s.Profile, truth, s.Recovered)
-		}
+	check(t, report, truths, 0.05)
+	if got := report.Fleet.Savings[0].Recovered; got.High-got.Low > 0.15 {
+		t.Errorf("the range is too wide to be of use: %+v", got)
 	}
 	if !report.Basis.FollowsSignal {
 		t.Error("the report does not say that damage follows the signal")
@@ -218,7 +221,11 @@ func TestAccuracy(t *testing.T) {
 			began := time.Now()
 			report, truths := tr.replay(t, must(pilot.Take(t.Context(), admin, o)))
 			t.Logf("%+v in %v, missing %+v", report.Basis, time.Since(began).Round(time.Second), report.Fleet.MissingShare)
-			check(t, report, truths, 0.03)
+			within := 0.03
+			if report.Basis.FollowsSignal { // its range must hold the truth all the same
+				within = 0.08
+			}
+			check(t, report, truths, within)
 		})
 	}
 }

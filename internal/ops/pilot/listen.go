@@ -30,7 +30,11 @@ type reception struct {
 	windows  int
 	whole    bool // nothing of the time was left out
 	prefixes prefixes
+	// strays counts the damaged copies that seem to be of no meter, in all that was read.
+	strays map[stray]int
 }
+
+type stray struct{ size, marginDB int }
 
 // listen reads every shard, since a copy whose address was hit lies in another shard than
 // its siblings. If that is too much, it reads windows of time, evenly spaced by traffic.
@@ -47,7 +51,7 @@ func listen(ctx context.Context, f feed[*api.Verdict], o Options) (*reception, e
 	if err != nil {
 		return nil, err
 	}
-	rec, dice := &reception{windows: len(windows), whole: whole}, streamReservoir.rand(o.Seed)
+	rec, dice := &reception{windows: len(windows), whole: whole, strays: map[stray]int{}}, streamReservoir.rand(o.Seed)
 	for i, w := range windows {
 		o.Logf("reading reports: window %d of %d", i+1, len(windows))
 		var mu sync.Mutex
@@ -81,6 +85,11 @@ func listen(ctx context.Context, f feed[*api.Verdict], o Options) (*reception, e
 		for _, r := range m.finish(&rec.prefixes) {
 			if at := r.copies[0].time(); !at.Before(w.from) && at.Before(w.to) {
 				rec.offer(dice, r)
+			}
+		}
+		for _, h := range m.strays {
+			if !h.time().Before(w.from) && h.time().Before(w.to) {
+				rec.strays[stray{len(h.damaged), int(math.Ceil(h.margin()))}]++
 			}
 		}
 	}

@@ -86,6 +86,8 @@ type prefixes [1 << frame.PrefixBits]bool
 type matcher struct {
 	verified map[counter]*reading
 	loose    []heard
+	// strays are the damaged copies that finish could give to no reading of the fleet.
+	strays []heard
 }
 
 type counter struct {
@@ -152,7 +154,11 @@ func (m *matcher) finish(inUse *prefixes) (all []*reading) {
 			h := &r.copies[i]
 			h.ours = h.clean() || h.known && inUse[plain.Addr(h.damaged).Prefix()]
 		}
-		return len(r.copies) == 0 || !r.delivered() && !slices.ContainsFunc(r.copies, func(h heard) bool { return h.ours })
+		foreign := !r.delivered() && !slices.ContainsFunc(r.copies, func(h heard) bool { return h.ours })
+		if foreign {
+			m.strays = append(m.strays, r.copies...)
+		}
+		return foreign || len(r.copies) == 0
 	})
 	slices.SortFunc(all, compareReadings)
 	return all

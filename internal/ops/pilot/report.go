@@ -38,6 +38,8 @@ type Basis struct {
 	FollowsSignal bool `json:"damage_follows_signal"`
 	// TooWeakShare is the lost readings that are weaker than any known damage.
 	TooWeakShare float64 `json:"too_weak_share"`
+	// HiddenShare is how many more may have been lost, with too much damage to be told from noise.
+	HiddenShare float64 `json:"hidden_share"`
 }
 
 // Estimate is a value with its 95% interval, which covers chance. That of a recovered
@@ -111,18 +113,18 @@ func (s *Sample) Report(ctx context.Context) (*Report, error) {
 		entry(types, m.deviceType).gaps.add(m)
 	}
 
-	rec, donors := s.reception, float64(s.library.copies)
+	rec, donors, hidden := s.reception, float64(s.library.copies), s.hiddenShare(parts)
 	r := &Report{
 		Version: 1, From: parts[0].copies[0].time().UTC(), To: parts[len(parts)-1].copies[0].time().UTC(),
 		Basis: Basis{Reports: rec.reports, Windows: rec.windows, Whole: rec.whole, DamagedCopies: s.library.copies, Meters: len(s.meters.list),
-			FollowsSignal: s.library.signal.perDB > 0, TooWeakShare: fleet.unknown / max(fleet.triedLost, 1)},
-		Fleet: fleet.figures(donors), Biases: s.biases(parts),
+			FollowsSignal: s.library.signal.perDB > 0, TooWeakShare: fleet.unknown / max(fleet.triedLost, 1), HiddenShare: hidden},
+		Fleet: fleet.figures(donors, hidden), Biases: s.biases(parts),
 	}
 	for _, name := range byLoss(types) {
-		r.Types = append(r.Types, TypeFigures{name, types[name].figures(donors)})
+		r.Types = append(r.Types, TypeFigures{name, types[name].figures(donors, hidden)})
 	}
 	for _, eui := range byLoss(stations) {
-		r.Stations = append(r.Stations, StationFigures{frame.EUI64(eui), stations[eui].figures(donors)})
+		r.Stations = append(r.Stations, StationFigures{frame.EUI64(eui), stations[eui].figures(donors, hidden)})
 	}
 	return r, nil
 }

@@ -131,3 +131,31 @@ func (g gradient) counted(copies []heard) float64 {
 	}
 	return max(1-unseen, least)
 }
+
+// hiddenShare is about the most lost readings that the sample can lack, as a share of those that it has counted.
+//
+// Where damage follows the signal, the weakest readings have their address destroyed in every copy, and
+// look like noise. They may be among the weak copies of the fleet's lengths that were given to no meter.
+func (s *Sample) hiddenShare(parts []*part) float64 {
+	g, rec := s.library.signal, s.reception
+	if g.perDB == 0 {
+		return 0
+	}
+	sizes := map[int]bool{}
+	var lost, inferred, copies, transmissions, weak float64
+	for _, p := range parts {
+		copies, transmissions = copies+float64(len(p.copies)), transmissions+float64(len(p.sent))
+		if p.delivered() {
+			sizes[len(p.reading.sent)] = true
+		} else {
+			lost, inferred = lost+p.weight, inferred+p.weight-1
+		}
+	}
+	for of, n := range rec.strays {
+		if sizes[of.size] && float64(of.marginDB) <= g.scars[len(g.scars)/2].margin {
+			weak += float64(n)
+		}
+	}
+	weak *= float64(len(rec.readings)) / float64(rec.offered)
+	return max(weak/(copies/transmissions)-inferred, 0) / lost
+}

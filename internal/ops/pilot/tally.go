@@ -85,23 +85,27 @@ func (s *Sample) tallyOf(p *part, deliveries []map[uint32]time.Duration) *tally 
 // large the sample. journal/shadow-pilot.md has the runs.
 const mostOver, mostUnder = 0.015, 0.03
 
-// figures takes the number of damaged copies that the lost readings borrowed from.
-func (t *tally) figures(donors float64) Figures {
+// Likewise, it has counted up to this share too few of the lost readings.
+const mostUncounted = 0.06
+
+// figures takes the number of damaged copies that the lost readings borrowed from, and Basis.HiddenShare.
+func (t *tally) figures(donors, hidden float64) Figures {
 	heard := t.delivered + t.lost
 	f := Figures{
 		Delivered: int(t.delivered), Lost: int(math.Round(t.lost)), MissingShare: t.gaps.share(),
 		LostShare: proportion(t.lost, heard, heard*t.seenLost/max(t.lost, 1)),
 	}
+	f.LostShare.High = min(f.LostShare.High*(1+mostUncounted+hidden), 1)
 	if t.lost == 0 {
 		f.LostShare = proportion(0, heard, heard)
 	}
 	for i, p := range t.profiles {
-		// Of the readings whose damage is unknown, none may be recovered, or all.
+		// Of the readings whose damage is unknown, none may be recovered, or all. Of the hidden ones, none is.
 		share := func(recovered float64) Estimate {
 			return proportion(recovered, t.triedLost, t.trials*donors/(t.trials+donors))
 		}
 		recovered, certain := share(p.recovered), p.recovered-p.recoveredUnknown
-		recovered.Low, recovered.High = max(share(certain).Low-mostOver, 0), min(share(certain+t.unknown).High+mostUnder, 1)
+		recovered.Low, recovered.High = max(share(certain).Low/(1+hidden)-mostOver, 0), min(share(certain+t.unknown).High+mostUnder, 1)
 		airtime := func(lost, recovered float64) float64 {
 			if t.airtime == 0 || lost == 1 && recovered == 0 {
 				return 1

@@ -32,6 +32,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	if share := r.Basis.TooWeakShare; share >= 0.005 {
 		fmt.Fprintf(w, "\nNo copy with known damage is as weak as %.1f%% of the lost readings, so the ranges are wider: they allow for none of those being recovered, or all.\n", 100*share)
 	}
+	if share := r.Basis.HiddenShare; share >= 0.005 {
+		fmt.Fprintf(w, "\nUp to %.0f%% more readings may be lost, with too much damage to be told from noise. The ranges allow for those too.\n", 100*share)
+	}
 	writeTable(w, "TYPE", r.Types, func(t TypeFigures) (string, Figures) {
 		if t.Type == "" {
 			return "(none)", t.Figures
