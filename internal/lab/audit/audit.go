@@ -82,6 +82,7 @@ type Auditor struct {
 	excused       []period
 	overdue       []overdue
 	subscriptions map[string]*Subscription
+	restarted     sync.Map // has the EUIs
 	corrected     sync.Map // from a mistyped EUI to the right one
 }
 
@@ -100,6 +101,9 @@ func (a *Auditor) audits(devEUI uint64) bool {
 func (a *Auditor) byAgent(station uint64) bool {
 	return a.config.Agent != nil && a.config.Agent(station)
 }
+
+// Acknowledged counts the reports that are, so far.
+func (a *Auditor) Acknowledged() int64 { return a.acked.Load() }
 
 // Pending counts what the service still owes.
 type Pending struct {

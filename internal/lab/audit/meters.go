@@ -203,6 +203,17 @@ func (a *Auditor) Settleable(at time.Time, o Origin) {
 	a.withTruth(o, func(t *truth) { t.state, t.cleanAck = t.state&^txKept, max(t.cleanAck, a.instant(at)) })
 }
 
+// Postpone makes a transmission Kept again, as when its meter is removed for a while.
+func (a *Auditor) Postpone(o Origin) { a.withTruth(o, func(t *truth) { t.state |= txKept }) }
+
+// Restarted records that a meter has begun counting again. A verdict may then say so of any of its old frames.
+func (a *Auditor) Restarted(devEUI uint64) { a.restarted.Store(devEUI, true) }
+
+func (a *Auditor) hasRestarted(devEUI uint64) bool {
+	_, ok := a.restarted.Load(devEUI)
+	return ok
+}
+
 // Forgo makes a transmission Optional after all, as when it has waited for its keys for too long.
 func (a *Auditor) Forgo(o Origin) { a.withTruth(o, func(t *truth) { t.state |= txOptional }) }
 

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Result is the outcome of an audit, or of its progress so far.
@@ -62,11 +63,20 @@ func (r Result) Count(kinds ...Kind) (n int64) {
 	return n
 }
 
+// Without returns the result less one kind of violation, for a history that is known to lack what would judge it.
+func (r Result) Without(kind Kind) Result {
+	r.Violations = slices.DeleteFunc(slices.Clone(r.Violations), func(v Violation) bool { return v.Kind == kind })
+	return r
+}
+
 // Err returns nil if every promise was kept.
 func (r Result) Err() error {
 	var errs []error
 	for _, v := range r.Violations {
 		errs = append(errs, v)
+	}
+	if len(errs) == 0 {
+		return nil
 	}
 	if r.EvidenceFile != "" {
 		errs = append(errs, fmt.Errorf("the evidence for each is in %s", r.EvidenceFile))

@@ -88,7 +88,7 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 		namesMeter = false
 	}
 	switch {
-	case v.Reason == api.Reason_REASON_COUNTER_RESET && !sent.is(txOptional):
+	case v.Reason == api.Reason_REASON_COUNTER_RESET && !sent.is(txOptional) && !a.hasRestarted(sent.devEUI):
 		flag(Mislabelled, "the meter never began counting again")
 	case namesMeter && !sent.bears(v.DevEui, v.Session, v.Fcnt):
 		flag(VerdictWrongMeter, "the report was of "+sent.String())

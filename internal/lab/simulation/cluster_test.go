@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -35,13 +36,28 @@ const (
 type shape struct {
 	nodes, shards int
 	diskBytes     int64
+	// level, if set, is the format level at which it starts.
+	level uint32
+
+	// The fleet has fleetSize meters. rate is their transmissions a second, damaged the share of
+	// copies that are, and noise how many reports of nothing come with each transmission.
+	fleetSize            int
+	rate, damaged, noise float64
+	// cohortFrames has the number of frames that each cohort may send.
+	cohortFrames []int
+	// lodgers says that some meters come and go throughout.
+	lodgers bool
+	// leaps is the chance that hours or days pass before a fault.
+	leaps float64
+
+	usualSync, pulse, deadAfter time.Duration
+	keepHistory, keepVote       time.Duration
 	// logSizedFor, if set, makes the log as short as on a disk of that size.
 	logSizedFor int64
-	// rate is transmissions a second, and damaged the share of their copies that are.
-	rate, damaged                         float64
-	usualSync, pulse, deadAfter, keepVote time.Duration
-	// burial, if set, is so quick that some meters come and go throughout.
-	burial shard.Burial
+	// These are as in node.Config.
+	keptBytes                 uint64
+	recentBytes, waitingBytes int
+	burial                    shard.Burial
 }
 
 // cluster is one run.
@@ -49,52 +65,53 @@ type cluster struct {
 	*virtual.World
 	shape
 	network
-	machines []*machine
-	newest   *api.Topology
+	machines  []*machine
+	newest    *api.Topology
+	nextFault func() fault
+	// leapt is the sum of the leaps, leaptAt when the last was, and auditAhead what they have added to the audit's clock.
+	leapt, leaptAt, auditAhead time.Duration
+	// final says that every shard is sure to be at the newest level.
+	final, finalizing bool
 
 	// All clients are tasks of one process, which lives until ctx ends.
-	clients          *host
-	ctx              context.Context
-	stopLoad         context.CancelFunc
-	chores           *loop.Group // of the operator
-	meters           []*meter
-	stations         []*station
-	billing, archive *consumer
-	subscribers      []*subscriber
+	clients                *host
+	ctx                    context.Context
+	stopFleet, stopCohorts context.CancelFunc
+	chores                 *loop.Group // of the operator
+	stations               []*station
+	billing, archive       *consumer
+	subscribers            []*subscriber
 
-	history *audit.Auditor
-	counts  counts
+	meters []*meter // the fleet
+	// aroundRejoins has its frames that depend on a replaced session, or on being kept.
+	aroundRejoins []*transmission
+	// sessions are the cohorts', and names has them by the ids under which they have been imported.
+	sessions []*session
+	names    map[uint64]*name
+	lastEUI  uint64
+	// inTheAir counts the copies that stations have yet to hear.
+	inTheAir int
+
+	history  *audit.Auditor
+	replicas replicas
+	// verdictsAgedOut says that some were history before the audit could read them.
+	verdictsAgedOut bool
+	counts
 	// slowestAnswer is the longest that a node has taken to answer a report since watchedFrom, on the clients' clock.
 	slowestAnswer, watchedFrom time.Duration
 }
 
-// counts shows that runs reach the states that they are meant to.
-type counts struct {
-	readings, recovered, crashes, rekeys, moves int
-	snapshots, mends, drops                     int
-	returns                                     int
-	holders, doubts, forced                     int
-	refusals                                    [8]int // by reason
-	simulated                                   time.Duration
-}
-
-func (c *counts) add(o counts) {
-	c.readings, c.recovered, c.crashes = c.readings+o.readings, c.recovered+o.recovered, c.crashes+o.crashes
-	c.rekeys, c.moves, c.simulated = c.rekeys+o.rekeys, c.moves+o.moves, c.simulated+o.simulated
-	c.snapshots, c.mends, c.drops = c.snapshots+o.snapshots, c.mends+o.mends, c.drops+o.drops
-	c.holders, c.doubts, c.forced = c.holders+o.holders, c.doubts+o.doubts, c.forced+o.forced
-	c.returns += o.returns
-	for reason, n := range o.refusals {
-		c.refusals[reason] += n
-	}
-}
-
 // newCluster draws a small cluster, which its caller may reshape before it runs.
 func newCluster(seed uint64) *cluster {
-	c := &cluster{World: virtual.NewWorld(seed), history: audit.New(audit.Config{Start: virtual.Epoch})}
+	c := &cluster{
+		World: virtual.NewWorld(seed), history: audit.New(audit.Config{Start: virtual.Epoch}),
+		names: map[uint64]*name{}, lastEUI: 1 << 40, counts: counts{seen: map[string]int{}},
+		replicas: replicas{at: map[position]*applied{}, latest: map[int]*applied{}},
+	}
 	c.shape = shape{
-		nodes: []int{3, 3, 3, 4, 4, 6}[c.IntN(6)], diskBytes: 16 << 20, rate: 60, damaged: 0.2,
-		usualSync: ms + c.spell(20*ms), pulse: 50 * ms, deadAfter: 12 * time.Second,
+		nodes: pick(c, 3, 3, 3, 4, 4, 6), diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2,
+		usualSync: ms + c.spell(20*ms), pulse: 50 * ms, deadAfter: 12 * time.Second, keepHistory: time.Hour,
+		recentBytes: 4 << 20, waitingBytes: 8 << 20,
 	}
 	if seed%2 == 0 { // or else no run would be long enough for a demotion
 		c.keepVote = 5 * time.Second
@@ -128,14 +145,8 @@ func (c *cluster) note(format string, args ...any) {
 	}
 }
 
-func (c *cluster) chance(p float64) bool { return c.Float64() < p }
-
-func (c *cluster) upTo(d time.Duration) time.Duration { return time.Duration(c.Int64N(int64(d) + 1)) }
-
-// spell returns a duration of up to limit, with short ones as likely as long.
-func (c *cluster) spell(limit time.Duration) time.Duration { return c.upTo(limit >> c.IntN(6)) }
-
-func (c *cluster) wall() time.Time { return virtual.Epoch.Add(c.Now()) }
+// wall is the audit's clock.
+func (c *cluster) wall() time.Time { return virtual.Epoch.Add(c.Now() + c.auditAhead) }
 
 func (c *cluster) wait(d time.Duration) { c.Run(d, nil) }
 
@@ -216,6 +227,7 @@ func (c *cluster) settle() {
 	// A node may not know yet what has just been done to it.
 	c.wait(500 * ms)
 	c.await("a cluster in which every node is ready", patience, c.settled)
+	c.final = c.topology().Level == topology.Level
 }
 
 // run starts the cluster and its load, plays a script, and returns what went wrong.
@@ -224,7 +236,7 @@ func (c *cluster) run(script func()) (err error) {
 	c.ctx, stop = context.WithCancel(context.Background())
 	defer stop()
 	defer func() {
-		c.counts.simulated = c.Now()
+		c.simulated = c.Now()
 		if p := recover(); p != nil {
 			if inTask, ok := p.(virtual.Panic); ok {
 				p = inTask.Cause
@@ -235,7 +247,7 @@ func (c *cluster) run(script func()) (err error) {
 			if _, ours := p.(violation); !ours {
 				p = fmt.Sprintf("%v\n%s", p, debug.Stack())
 			}
-			err = fmt.Errorf("at %v, with %+v: %v\n%s", c.Now(), c.shape, p, c.describe())
+			err = fmt.Errorf("at %v: %v\nthe run had %+v\n%s", c.Now(), p, c.shape, c.describe())
 		}
 	}()
 	c.begin()
@@ -249,8 +261,12 @@ func (c *cluster) run(script func()) (err error) {
 		m.kill()
 	}
 	c.await("the end of every task", patience, func() bool { return c.Tasks() == 0 })
+	c.seeTotals()
 	result := c.history.Finish()
-	c.counts.readings, c.counts.recovered = int(result.Delivered), int(result.Recovered)
+	c.readings, c.recovered = int(result.Delivered), int(result.Recovered)
+	if c.verdictsAgedOut {
+		result = result.Without(audit.AckedUnresolved)
+	}
 	c.check(result.Err())
 	return nil
 }
@@ -264,6 +280,7 @@ func (c *cluster) begin() {
 		nodes = append(nodes, &api.Node{Id: m.id, Address: address(m.id)})
 	}
 	c.newest = must(topology.Genesis(nodes, c.shards, frame.DefaultReadingLen))
+	c.newest.Level = cmp.Or(c.level, c.newest.Level)
 	c.do("the first state", func() {
 		for _, m := range c.machines {
 			c.check(hosted.Bootstrap(c.clients, m.disk.Mount(c.clients), dataDir, m.id, c.newest))
@@ -274,7 +291,7 @@ func (c *cluster) begin() {
 		m.start()
 	}
 	c.settle()
-	for i := range uint64(fleetSize) {
+	for i := range uint64(c.fleetSize) {
 		c.meters = append(c.meters, &meter{eui: i + 1, session: c.newSession()})
 	}
 	c.do("the fleet and its consumers", func() {
@@ -287,10 +304,15 @@ func (c *cluster) begin() {
 		c.stations = append(c.stations, s)
 		c.clients.Go(func() { s.run(c.ctx) })
 	}
-	var playing context.Context
-	playing, c.stopLoad = context.WithCancel(c.ctx)
+	var playing, living context.Context
+	playing, c.stopFleet = context.WithCancel(c.ctx)
 	c.clients.Go(func() { c.play(playing) })
-	if c.burial.SpillAt > 0 {
+	living, c.stopCohorts = context.WithCancel(c.ctx)
+	for _, frames := range c.cohortFrames {
+		k := c.newCohort(frames)
+		c.chores.Go(func() { k.live(living) })
+	}
+	if c.lodgers {
 		c.chores.Go(c.comeAndGo)
 	}
 	c.wait(time.Second)
@@ -299,10 +321,24 @@ func (c *cluster) begin() {
 // drain stops the load, waits for all that is owed, and has every replica give what is unconfirmed.
 func (c *cluster) drain() {
 	c.archive.stalled = true
+	c.clients.After(0, c.stopCohorts)
 	c.do("the operator's last calls", func() { c.check(c.chores.Wait()) })
-	c.clients.After(0, c.stopLoad)
-	c.wait(time.Second)
-	c.await("every verdict and reading", patience, func() bool { return c.history.Pending().None() })
+	c.clients.After(0, c.stopFleet)
+	resolved := func() bool {
+		owed := c.history.Pending()
+		return c.inTheAir == 0 && owed.Unacked == 0 && (owed.Unresolved == 0 || c.verdictsAgedOut)
+	}
+	c.wait(ms)
+	c.await("every verdict", patience, resolved)
+	c.excuseOpenFaults()
+	c.sendSecondFrames()
+	c.await("every reading", patience, func() bool {
+		if !resolved() {
+			return false
+		}
+		c.excuseWhatFoundNoRoom()
+		return c.history.Pending().Readings == 0
+	})
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
 	c.do("the readings afresh", func() {
 		for shard, placement := range c.topology().Shards {
@@ -324,6 +360,7 @@ func (c *cluster) describe() (text string) {
 	if c.ctx.Err() == nil { // so the audit has yet to speak
 		fmt.Fprintf(&b, "counting what is owed as lost, the audit finds: %v\n", c.history.Finish().Err())
 	}
+	c.describeDebts(&b)
 	if *trace { // with one seed, these are the run's tasks
 		_ = pprof.Lookup("goroutine").WriteTo(&b, 1) // a Builder never fails
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -29,15 +30,18 @@ func (c *cluster) newConsumer(name string) *consumer {
 	for shard := range uint32(c.shards) {
 		reader.Resume(shard, 0)
 		c.clients.Go(func() {
-			c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, reader.ServedBy, func(stream *call) error {
+			err := c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, reader.ServedBy, func(stream *call) error {
 				var batch api.ReadingBatch
 				err := stream.RecvMsg(&batch)
 				if err == nil {
-					reader.Readings(c.clients.Wall(), &batch)
+					reader.Readings(c.wall(), c.review(&batch))
 					k.cursors[shard] = batch.NextOffset
 				}
 				return err
 			})
+			if err != nil {
+				c.fail("lost: %v", err)
+			}
 		})
 	}
 	c.clients.Go(func() { loop.Every(c.ctx, c.clients, time.Second, func() { c.confirm(k) }) })
@@ -58,27 +62,60 @@ func (c *cluster) confirm(k *consumer) {
 	}
 }
 
+// readVerdicts is no registered consumer, so its verdicts may age out while it cannot reach them.
 func (c *cluster) readVerdicts() {
 	reader := c.history.VerdictReader("verdicts")
 	for shard := range uint32(c.shards) {
 		reader.Resume(shard, 0)
-		cursor := new(uint64)
-		c.clients.Go(func() {
-			c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), reader.ServedBy, func(stream *call) error {
-				var batch api.VerdictBatch
-				err := stream.RecvMsg(&batch)
-				if err == nil {
-					reader.Verdicts(c.clients.Wall(), &batch)
-					*cursor = batch.NextOffset
-				}
+		cursor, caughtUpAt := new(uint64), time.Duration(0)
+		take := func(stream *call) error {
+			var batch api.VerdictBatch
+			if err := stream.RecvMsg(&batch); err != nil {
 				return err
-			})
+			}
+			for _, v := range batch.Verdicts {
+				c.rename(&v.DevEui, &v.Session)
+				if v.Reason != api.Reason_REASON_UNSPECIFIED {
+					c.see(unrecoverable(v.Reason))
+				}
+			}
+			reader.Verdicts(c.wall(), &batch)
+			if *cursor = batch.NextOffset; batch.NextOffset == batch.EndOffset {
+				caughtUpAt = c.Now()
+			}
+			return nil
+		}
+		c.clients.Go(func() {
+			for {
+				err := c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), reader.ServedBy, take)
+				if err == nil {
+					return
+				}
+				// The replica that it read may have been some seconds behind.
+				if unreadSince := caughtUpAt - 2*timing.Behind; c.Now()-unreadSince < c.keepHistory && (c.leaptAt < unreadSince || c.calendar() < c.keepHistory) {
+					c.fail("lost: %v", err)
+				}
+				c.see("verdicts: age out unread")
+				c.verdictsAgedOut = true
+				c.skipToOldestVerdict(shard, cursor)
+				reader.Resume(shard, *cursor)
+			}
 		})
 	}
 }
 
-// follow reads one feed from whichever of its holders serves it. take must move the cursor.
-func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, servedBy func(uint32, string), take func(*call) error) {
+func (c *cluster) skipToOldestVerdict(shard uint32, cursor *uint64) {
+	request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}}
+	_ = c.stream(pick(c, c.topology().Shards[shard].Nodes...), api.Feed_ReadVerdicts_FullMethodName, request, timing.ClientSilence, func(stream *call) (bool, error) {
+		var batch api.VerdictBatch
+		err := stream.RecvMsg(&batch)
+		*cursor = max(*cursor, batch.NextOffset-uint64(len(batch.Verdicts)))
+		return false, err
+	}) // after a failure, the cursor expires again
+}
+
+// follow reads one feed from whichever of its holders serves it, until none has the cursor. take must move that.
+func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, servedBy func(uint32, string), take func(*call) error) error {
 	for turn, expired := c.IntN(3), 0; loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
 		if *stalled {
 			continue
@@ -92,14 +129,14 @@ func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *b
 		case codes.OK, codes.Unavailable:
 			expired = 0
 		case codes.OutOfRange:
-			expired++
-			if expired == len(holders) {
-				c.fail("lost: %s: %v", method, err)
+			if expired++; expired == len(holders) {
+				return fmt.Errorf("%s: %w", method, err)
 			}
 		default:
 			c.fail("%s: %v", method, err)
 		}
 	}
+	return nil
 }
 
 // readFrom takes batches from one node until it has enough, or the node fails or falls silent.
@@ -132,7 +169,7 @@ func (c *cluster) readAfresh(node, shard uint32, from, to uint64) {
 			var batch api.ReadingBatch
 			err := stream.RecvMsg(&batch)
 			if err == nil {
-				reader.Readings(c.clients.Wall(), &batch)
+				reader.Readings(c.wall(), c.review(&batch))
 				from = batch.NextOffset
 			}
 			return from < to, err

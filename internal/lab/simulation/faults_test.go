@@ -41,16 +41,31 @@ var faults = []fault{
 	{name: "on a slow disk", begin: func(c *cluster, m *machine) { m.syncTime = 50*ms + c.upTo(time.Second) }},
 	{name: "on a disk that hangs", begin: func(c *cluster, m *machine) { m.hungUntil = max(m.hungUntil, c.Now()+c.spell(30*time.Second)) }},
 	{name: "on a disk that something else fills", begin: func(c *cluster, m *machine) {
+		m.spoilt = true
 		m.disk.Taken = max(0, m.disk.Capacity-m.disk.Used()-c.Int64N(m.disk.Capacity/8)*c.Int64N(2))
 	}},
 	{name: "unable to write its feeds", begin: func(_ *cluster, m *machine) { m.readOnly = dataDir + "/feeds" }},
-	{name: "wiped", spoils: true, begin: func(c *cluster, m *machine) { c.takeDown(m); m.disk.Restore(fake.Image{}) }},
+	{name: "wiped", spoils: true, begin: func(c *cluster, m *machine) { c.takeDown(m); m.restore(fake.Image{}) }},
 	{name: "restored from a backup", spoils: true, begin: func(c *cluster, m *machine) {
 		backup := m.disk.Copy()
 		c.wait(c.spell(6 * time.Second))
 		c.takeDown(m)
-		m.disk.Restore(backup)
+		m.restore(backup)
 	}},
+	{name: "moved", begin: func(c *cluster, m *machine) {
+		if len(m.former) > 0 && c.chance(0.5) {
+			m.moveBack(false)
+		} else {
+			m.move()
+		}
+	}},
+	{name: "moved, and then back to its old disk", spoils: true, begin: func(c *cluster, m *machine) {
+		m.move()
+		m.start()
+		c.wait(c.spell(8 * time.Second))
+		m.moveBack(true)
+	}},
+	{name: "wrong about the time of day", begin: func(c *cluster, m *machine) { m.stepClock(c.spell(400*time.Hour) * pick(c, -1, time.Duration(1))) }},
 	{name: "rotten", spoils: true, begin: func(c *cluster, m *machine) {
 		c.takeDown(m)
 		for range 1 + c.IntN(4) {
@@ -66,6 +81,8 @@ var faults = []fault{
 
 func (c *cluster) strike(f fault, m *machine) {
 	c.note("node %d is %s", m.id, f.name)
+	c.see("fault: " + f.name)
+	m.spoilt = m.spoilt || f.spoils
 	f.begin(c, m)
 }
 

@@ -11,6 +11,8 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
+const groupForced = "operator: forces a group"
+
 // acceptLoss gives the command for every group. Those that have a leader ignore it.
 func (c *cluster) acceptLoss() {
 	request := &api.AcceptLossRequest{}
@@ -19,10 +21,11 @@ func (c *cluster) acceptLoss() {
 	}
 	c.note("accept loss")
 	c.history.LossAccepted()
+	c.replicas.forked = true
 	c.do("accept-loss", func() {
 		c.insist("AcceptLoss", func(ctx context.Context, ch channel) error {
 			response, err := api.NewAdminClient(ch).AcceptLoss(ctx, request)
-			c.counts.forced += len(response.GetForced())
+			c.seen[groupForced] += len(response.GetForced())
 			return err
 		})
 	})
@@ -61,13 +64,13 @@ func acceptedLoss(c *cluster) error {
 			c.acceptLoss()
 			c.wait(3*time.Second + c.spell(8*time.Second))
 		})
-		c.strike(faults[c.IntN(len(faults))], c.anyMachine())
+		c.strike(c.nextFault(), c.anyMachine())
 		c.wait(c.spell(12 * time.Second))
 	})
 }
 
 func TestAcceptedLoss(t *testing.T) {
-	if total := forSeeds(t, *seeds/5, acceptedLoss); total.forced == 0 {
+	if total := forSeeds(t, *seeds/5, acceptedLoss); total.seen[groupForced] == 0 {
 		t.Errorf("no group was forced: %+v", total)
 	}
 }

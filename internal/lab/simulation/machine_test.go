@@ -15,7 +15,9 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/node"
+	"fernmoor.example/reweave/internal/store/marks"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -34,14 +36,27 @@ type machine struct {
 	life  *life             // nil while nothing runs
 	marks map[uint32][]byte // in its memory
 	off   bool              // it has no power
+	// former are the machines that the node has left, which keep what it left there.
+	former []formerMachine
+	// skew is how far its time of day is ahead of the calendar.
+	skew time.Duration
+	// spoilt says that its disk has lost something, or been full, since the run began.
+	spoilt bool
 
 	// A sync takes syncTime, and nothing happens on the disk before hungUntil.
 	syncTime, hungUntil time.Duration
 	syncs               int
+	// busyUntil is the end of the last operation that it has begun.
+	busyUntil time.Duration
 	// readOnly is a folder that takes no writes, if any.
 	readOnly string
 	// memoryUsed is what its node finds in use, or 0 for unknown.
 	memoryUsed uint64
+}
+
+type formerMachine struct {
+	marks map[uint32][]byte
+	disk  fake.Image
 }
 
 // life is one run of a node, and its node.Network.
@@ -52,6 +67,8 @@ type life struct {
 	opened    chan struct{}
 	node      *node.Node // nil until it is opened
 	handlers  map[string]func(*call) error
+	// shards are the replicas that have applied an entry in it.
+	shards []*hosted.Shard
 }
 
 func nodeName(id uint32) string { return fmt.Sprint("node ", id) }
@@ -60,6 +77,7 @@ func address(id uint32) string { return fmt.Sprintf("node%d.invalid:7400", id) }
 
 func (c *cluster) newMachine() *machine {
 	m := &machine{c: c, id: uint32(len(c.machines) + 1), disk: fake.New(c.Uint64()), syncTime: c.usualSync, marks: map[uint32][]byte{}}
+	m.skew = c.spell(time.Hour) * time.Duration(c.IntN(3)-1)
 	m.disk.Capacity, m.disk.Delay, m.disk.Fault = c.diskBytes, m.delay, m.fault
 	c.machines = append(c.machines, m)
 	return m
@@ -67,16 +85,19 @@ func (c *cluster) newMachine() *machine {
 
 func (c *cluster) machine(id uint32) *machine { return c.machines[id-1] }
 
-func (m *machine) delay(op fake.Op, _ int) time.Duration {
+func (m *machine) delay(op fake.Op, _ int) (wait time.Duration) {
 	hung := max(0, m.hungUntil-m.c.Now())
 	switch op {
 	case fake.Sync:
 		m.syncs++
-		return hung + m.syncTime/2 + m.c.upTo(m.syncTime/2)
+		wait = hung + m.syncTime/2 + m.c.upTo(m.syncTime/2)
 	case fake.Read, fake.Write:
-		return hung
+		wait = hung
 	}
-	return 0
+	if wait > 0 {
+		m.busyUntil = max(m.busyUntil, m.c.Now()+wait)
+	}
+	return wait
 }
 
 func (m *machine) fault(op fake.Op, path string) error {
@@ -96,11 +117,12 @@ func (m *machine) start() {
 	c.note("start node %d", m.id)
 	ctx, stop := context.WithCancel(context.Background())
 	l := &life{host: &host{Process: c.NewProcess(), c: c, id: m.id}, stop: stop, opened: make(chan struct{}), handlers: map[string]func(*call) error{}}
-	l.Skew = c.spell(time.Hour) * time.Duration(c.IntN(3)-1)
+	l.Skew = c.leapt + m.skew
 	m.life, m.off = l, false
 	cfg := node.Config{
-		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: time.Hour, DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
-		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: 4 << 20, LogSizedFor: c.logSizedFor, Burial: c.burial,
+		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptBytes, DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
+		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Burial: c.burial,
+		WaitingBytes: c.waitingBytes, Inspect: l.inspect,
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
 		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
@@ -134,7 +156,7 @@ func (l *life) run(ctx context.Context, cfg node.Config) error {
 	return n.Run(ctx, func(serving context.Context) {
 		loop.Sleep(serving, l, loop.Forever)
 		l.hangUp()
-	})
+	}, l.readKept)
 }
 
 func (l *life) hangUp() {
@@ -146,7 +168,7 @@ func (l *life) hangUp() {
 func (m *machine) kill() {
 	if l := m.life; l != nil {
 		m.c.note("kill node %d", m.id)
-		m.c.counts.crashes++
+		m.c.see("node: crashes")
 		l.hangUp()
 		l.gone, m.life = true, nil
 		m.disk.Kill()
@@ -164,6 +186,56 @@ func (m *machine) unplug() {
 	m.off = true
 	clear(m.marks)
 	m.disk.Crash()
+}
+
+// restore gives a node that is down an old disk, or an empty one.
+func (m *machine) restore(image fake.Image) {
+	m.c.note("restore the disk of node %d", m.id)
+	m.spoilt = true
+	m.disk.Restore(image)
+}
+
+// move takes a node to a new machine, with a copy of its disk. The old machine stays up.
+func (m *machine) move() {
+	m.kill()
+	m.c.note("move node %d to a new machine", m.id)
+	m.c.see("node: moves")
+	m.former, m.marks = append(m.former, formerMachine{m.marks, m.disk.Copy()}), map[uint32][]byte{}
+}
+
+// moveBack takes a node to the machine that it left last, and so to the marks that it left there.
+func (m *machine) moveBack(toItsOldDisk bool) {
+	m.kill()
+	m.c.note("move node %d back", m.id)
+	m.c.see("node: moves back")
+	last := len(m.former) - 1
+	back := m.former[last]
+	m.former[last], m.marks = formerMachine{m.marks, m.disk.Copy()}, back.marks
+	if toItsOldDisk {
+		m.restore(back.disk)
+	}
+}
+
+// stepClock sets its time of day.
+func (m *machine) stepClock(by time.Duration) {
+	if m.skew += by; m.life != nil {
+		m.life.Skew += by
+	}
+}
+
+// leap lets time pass, in which the marks that no process renews lapse.
+func (m *machine) leap(d time.Duration) {
+	if m.life != nil {
+		m.life.Leap(d)
+	}
+	if d > marks.Lasts {
+		for _, former := range m.former {
+			clear(former.marks)
+		}
+		if m.life == nil {
+			clear(m.marks)
+		}
+	}
 }
 
 // shutDown stops the node in good order, and waits for that.
@@ -190,13 +262,9 @@ func (l lifeLog) WithAttrs(attrs []slog.Attr) slog.Handler {
 func (l lifeLog) WithGroup(string) slog.Handler { return l }
 
 func (l lifeLog) Handle(_ context.Context, r slog.Record) error {
-	switch {
-	case strings.Contains(r.Message, "installed a snapshot"):
-		l.c.counts.snapshots++
-	case strings.Contains(r.Message, "has been mended"):
-		l.c.counts.mends++
-	case strings.Contains(r.Message, "dropped a replica"):
-		l.c.counts.drops++
+	l.c.see("log: " + r.Message)
+	if !*trace {
+		return nil
 	}
 	attrs := slices.Clone(l.attrs)
 	r.Attrs(func(a slog.Attr) bool { attrs = append(attrs, a); return true })

@@ -13,19 +13,35 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 )
 
-const (
-	fleetSize     = 1500
-	transmitEvery = 40 * ms
-)
+// The fleet is the steady traffic of a run: meters that send in turn, each of whose
+// readings is due within 10 s. The cohorts are those to which things happen.
 
+const transmitEvery = 40 * ms
+
+// meter is one of the fleet.
 type meter struct {
 	eui     uint64
 	session frame.Session
 	fcnt    uint32
+	sent    []*transmission // in its present session
 	// While its keys are on their way to the cluster, early has what it has sent.
 	unknown bool
 	early   []audit.Origin
 }
+
+// transmission is one frame on the air, and what has become of it.
+type transmission struct {
+	origin  audit.Origin
+	fcnt    uint32
+	frame   []byte
+	profile frame.Profile
+	// heardAt is when, on the calendar, a station first heard it, or 0.
+	heardAt time.Duration
+	// stored says that a clean copy has been acknowledged, and forgone that its reading is not owed.
+	stored, forgone, delivered bool
+}
+
+func (tx *transmission) owed() bool { return tx.stored && !tx.forgone && !tx.delivered }
 
 func (c *cluster) randomBytes(n int) []byte {
 	b := make([]byte, n)
@@ -35,19 +51,39 @@ func (c *cluster) randomBytes(n int) []byte {
 	return b
 }
 
+var profiles = []struct {
+	frame frame.Profile
+	api   api.Profile
+}{
+	{frame.Plain, api.Profile_PROFILE_PLAIN}, {frame.Lean, api.Profile_PROFILE_LEAN},
+	{frame.Strong, api.Profile_PROFILE_STRONG}, {frame.Spread, api.Profile_PROFILE_SPREAD},
+}
+
+func (c *cluster) newAddr() frame.DevAddr {
+	return frame.DevAddr(sim.AddrPrefix | c.Uint32()&^sim.AddrPrefixMask)
+}
+
 func (c *cluster) newSession() frame.Session {
 	return frame.Session{
-		Addr:    frame.DevAddr(sim.AddrPrefix | c.Uint32()&^sim.AddrPrefixMask),
-		Profile: []frame.Profile{frame.Plain, frame.Lean, frame.Strong}[c.IntN(3)], Usual: frame.Header{Port: 2},
+		Addr: c.newAddr(), Profile: pick(c, profiles...).frame, Usual: frame.Header{Port: 2, Confirmed: c.chance(0.2), ADR: c.chance(0.5)},
 		NwkSKey: frame.Key(c.randomBytes(16)), AppSKey: frame.Key(c.randomBytes(16)),
 	}
 }
 
-func (m *meter) listing() *api.Meter {
-	s := m.session
-	profiles := map[frame.Profile]api.Profile{frame.Plain: api.Profile_PROFILE_PLAIN, frame.Lean: api.Profile_PROFILE_LEAN, frame.Strong: api.Profile_PROFILE_STRONG}
-	return &api.Meter{DevEui: m.eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: profiles[s.Profile], Fport: 2}
+func listing(eui uint64, s frame.Session) *api.Meter {
+	row := &api.Meter{
+		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:],
+		Fport: uint32(s.Usual.Port), Confirmed: s.Usual.Confirmed, Adr: s.Usual.ADR,
+	}
+	for _, p := range profiles {
+		if p.frame == s.Profile {
+			row.Profile = p.api
+		}
+	}
+	return row
 }
+
+func (m *meter) listing() *api.Meter { return listing(m.eui, m.session) }
 
 func (c *cluster) register(meters ...*meter) {
 	request := &api.PutMetersRequest{}
@@ -65,14 +101,15 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 	if m.unknown {
 		return
 	}
-	c.counts.rekeys++
+	c.see("meter: rejoins")
 	m.session, m.fcnt, m.unknown = c.newSession(), 0, true
+	c.aroundRejoins, m.sent = append(c.aroundRejoins, m.sent...), nil
 	c.chores.Go(func() {
 		c.transmit(m)
 		loop.Sleep(c.ctx, c.clients, late)
 		c.register(m)
 		for _, origin := range m.early {
-			c.history.Settleable(c.clients.Wall(), origin)
+			c.history.Settleable(c.wall(), origin)
 		}
 		m.unknown, m.early = false, nil
 	})
@@ -84,35 +121,56 @@ func (c *cluster) play(ctx context.Context) {
 		for due += c.rate * transmitEvery.Seconds(); due >= 1; due-- {
 			next++
 			c.transmit(c.meters[next%len(c.meters)])
+			if c.noise > 0 && c.chance(c.noise) {
+				pick(c, c.stations...).hear(newReport(c.randomBytes(pick(c, 55, 64, 1+c.IntN(80)))), nil)
+			}
 		}
 	})
 }
 
-// transmit has a few stations hear a new reading, each a little later, and some with damage.
 func (c *cluster) transmit(m *meter) {
-	uplink := frame.Uplink{FCnt: m.fcnt, Header: m.session.Usual, Payload: c.randomBytes(frame.DefaultReadingLen)}
+	tx, damaged := c.encode(m.eui, &m.session, m.fcnt, m.unknown), c.damaged
 	m.fcnt++
-	sent, profile, err := frame.Default().Encode(nil, &m.session, uplink)
-	c.check(err)
-	origin := c.history.Sent(audit.Transmission{
-		DevEUI: m.eui, Session: shard.SessionID(m.listing()), FCnt: uplink.FCnt, Payload: uplink.Payload, Frame: sent, Kept: m.unknown,
-	})
-	if m.unknown {
-		m.early = append(m.early, origin)
+	if m.sent = append(m.sent, tx); m.unknown {
+		m.early, c.aroundRejoins, damaged = append(m.early, tx.origin), append(c.aroundRejoins, tx), 0
 	}
+	c.broadcast(tx, damaged, time.Second)
+}
+
+// encode makes a new reading, and tells the audit. One that may be kept has no deadline.
+func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, mayBeKept bool) *transmission {
+	uplink := frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: c.randomBytes(frame.DefaultReadingLen)}
+	sent, profile, err := frame.Default().Encode(nil, s, uplink)
+	c.check(err)
+	phy, err := frame.AppendPHYPayload(nil, s, uplink)
+	c.check(err)
+	return &transmission{fcnt: fcnt, frame: sent, profile: profile, origin: c.history.Sent(audit.Transmission{
+		DevEUI: eui, Session: shard.SessionID(listing(eui, *s)), FCnt: fcnt, Payload: uplink.Payload, Frame: sent, PHYPayload: phy, Kept: mayBeKept,
+	})}
+}
+
+func newReport(data []byte) *api.Report {
+	return &api.Report{Frame: data, FrequencyHz: 868_100_000, DataRate: 9, RssiDbm: -110, SnrQuarterDb: -8}
+}
+
+// broadcast has a few stations hear a frame, each a little later, and some with damage.
+func (c *cluster) broadcast(tx *transmission, damagedShare float64, within time.Duration) {
 	first := c.IntN(len(c.stations))
 	for i := range 1 + c.IntN(3) {
-		report := &api.Report{Frame: sent, FrequencyHz: 868_100_000, DataRate: 9, RssiDbm: -110, SnrQuarterDb: -8}
-		damaged := !m.unknown && c.chance(c.damaged)
+		report, damaged := newReport(tx.frame), c.chance(damagedShare)
 		if damaged {
-			report.Frame = slices.Clone(sent)
-			report.Frame[c.IntN(len(sent))] ^= byte(1 + c.IntN(255))
+			report.Frame = slices.Clone(tx.frame)
+			report.Frame[c.IntN(len(tx.frame))] ^= byte(1 + c.IntN(255))
 		}
-		report.Marks = uint32(frame.Default().Layout(profile).Marks(report.Frame))
-		if profile == frame.Plain {
+		report.Marks = uint32(frame.Default().Layout(tx.profile).Marks(report.Frame))
+		if tx.profile == frame.Plain {
 			report.Crc = map[bool]api.RadioCRC{false: api.RadioCRC_RADIO_CRC_GOOD, true: api.RadioCRC_RADIO_CRC_BAD}[damaged]
 		}
 		s := c.stations[(first+i)%len(c.stations)]
-		c.clients.After(c.spell(time.Second), func() { s.hear(report, origin) })
+		c.inTheAir++
+		c.clients.After(c.spell(within), func() {
+			c.inTheAir--
+			s.hear(report, tx)
+		})
 	}
 }

@@ -17,12 +17,17 @@ import (
 // A packet that cannot be delivered is tried again as TCP would, for a while.
 const firstRetry, lastRetry = 200 * ms, 13 * time.Second
 
+// mostCarried ends a run whose nodes answer one another without end. It is several times what the busiest needs.
+const mostCarried = 2<<30 - 1
+
 // network joins the nodes, and the clients as number 0.
 type network struct {
 	cut     map[[2]uint32]bool
 	latency time.Duration
 	// delay is added to all that a node sends and receives.
 	delay map[uint32]time.Duration
+	// carried counts bytes, and more for each packet.
+	carried int
 }
 
 // host is one run of a program on the network.
@@ -51,7 +56,7 @@ type end struct {
 	inbox            []packet
 	arrived          chan struct{}
 	closed           bool
-	deadline         time.Time
+	deadline         time.Duration // on the monotonic clock, or 0
 	// onReset hears that the far end has been closed.
 	onReset func()
 }
@@ -97,6 +102,10 @@ func (h *host) connect(ctx context.Context, to uint32, serve func(*life, *end)) 
 
 func (e *end) send(p packet) {
 	if !e.closed && !e.gone {
+		if e.c.carried += len(p.data) + 1000; e.c.carried > mostCarried {
+			e.c.carried = 0
+			e.c.fail("livelock: the network has carried %d MB, lately from node %d to %d", mostCarried>>20, e.id, e.far.id)
+		}
 		e.inFlight = append(e.inFlight, p)
 		e.far.After(e.c.trip(e.id, e.far.id), func() {
 			if !e.retrying {
@@ -140,8 +149,8 @@ func (e *end) take(p packet) {
 func (e *end) receive(ctx context.Context) ([]byte, error) {
 	for len(e.inbox) == 0 {
 		left := loop.Forever
-		if !e.deadline.IsZero() {
-			left = e.deadline.Sub(e.Wall())
+		if e.deadline != 0 {
+			left = e.deadline - e.Now()
 		}
 		switch {
 		case e.closed:
@@ -189,7 +198,9 @@ func (e *end) Close() error {
 }
 
 func (e *end) SetReadDeadline(t time.Time) error {
-	e.deadline = t
+	if e.deadline = 0; !t.IsZero() {
+		e.deadline = max(1, e.Now()+t.Sub(e.Wall()))
+	}
 	loop.Signal(e.arrived)
 	return nil
 }

@@ -3,72 +3,116 @@
 package simulation
 
 import (
+	"bufio"
+	"cmp"
+	"context"
 	"encoding/json"
+	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 )
 
-// edit replaces text in a file under internal.
-type edit struct{ file, sound, faulty string }
+var countSeeds = flag.Bool("catches", false, "run every seed with each bug, to count those that catch it")
 
-// TestPlantedBugsAreCaught builds the simulation again with each of these bugs, and requires it to fail.
+// coresForABug is few, since a run that ends at its first failure wastes the seeds that are under way.
+const coresForABug = 4
+
+// TestPlantedBugsAreCaught builds the simulation again with each of the bugs, and requires it to fail.
+// It gives up the others as soon as one goes unnoticed, unless it is to count seeds.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range []struct {
-		name, caughtBy string
-		edits          []edit
-	}{
-		{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted", "!belongs && (wanted || true)"}}},
-		{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
-		{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
-		{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{
-			{"core/shard/keeper.go", "taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue", "taken: k.dueEnd(), ownFrom: k.dueEnd(), retried: k.dueEnd()"},
-		}},
-		{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/routing/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
-		{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/hosted/upkeep.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
-		{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/hosted/group.go", " && r.Term == h.claimed.GetTerm()", ""}}},
-		{"a full disk takes reports", "TestStalledConsumerFillsAllDisks", []edit{{"server/hosted/term.go", "routing.Store && t.diskFull", "routing.Store && false"}}},
-		{"a leader that is behind takes reports", "TestLeaderWhoseCommitsAreLateRefusesAtOnce", []edit{{"server/hosted/term.go", "routing.Store && behind", "routing.Store && behind && false"}}},
-		{"a leader queues without limit", "TestLeaderThatCannotCommitTakesFewCommands", []edit{{"server/hosted/term.go", "> maxUnsent", "> maxUnsent<<20"}}},
-		{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/steering/watch.go", "w.Router.AbandonReports()", "_ = w.Router"}}},
-		{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
-		{"the archive is not searched", "TestArchivedCountersStayClosed", []edit{{"core/shard/put.go", "if old != nil && !live", "if old != nil && false"}}},
-		{"a put that a spill has overtaken is applied", "TestArchivedCountersStayClosed", []edit{{"core/shard/apply.go", "GetSpills() != s.spills", "GetSpills() > s.spills"}}},
-		{"a snapshot lacks its tombstones", "TestArchiveMovesWithItsShard", []edit{{"store/archive/image.go", "im.archive.merged(lacked,", "im.archive.merged(nil,"}}},
-		{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
-		{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
-		{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},
-	} {
-		t.Run(bug.name, func(t *testing.T) {
-			out, err := exec.Command("go", "test", "-vet=off", "-overlay", overlay(t, bug.edits), "-run", "^"+bug.caughtBy+"$", ".").CombinedOutput()
-			symptom := regexp.MustCompile(`(seed \d+): at .*?}: (.*\n?.{0,100})`).FindSubmatch(out)
-			if err == nil || symptom == nil {
-				t.Fatalf("it went unnoticed:\n%s", out)
+	overlays := map[string]string{}
+	for _, b := range bugs {
+		var err error
+		if overlays[b.name], err = overlay(t.TempDir(), b.edits); err != nil {
+			t.Errorf("%q cannot be planted: %v. Plant it again by its behaviour, in bugs_test.go", b.name, err)
+		}
+	}
+	if t.Failed() && !*countSeeds {
+		return
+	}
+	ctx, giveUp := context.WithCancel(context.Background())
+	t.Cleanup(giveUp)
+	places := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/2/coresForABug))
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			if overlays[b.name] == "" {
+				t.Skip("it cannot be planted")
 			}
-			t.Logf("%s: %s", symptom[1], symptom[2])
+			places <- struct{}{}
+			defer func() { <-places }()
+			symptoms, err := b.hunt(ctx, t.TempDir(), overlays[b.name])
+			switch {
+			case len(symptoms) > 0:
+				t.Logf("%d caught it, first %s", len(symptoms), symptoms[0])
+			case ctx.Err() != nil:
+				t.Skip("another has failed")
+			default:
+				t.Error(err)
+				if !*countSeeds {
+					giveUp()
+				}
+			}
 		})
 	}
 }
 
-func overlay(t *testing.T, edits []edit) (path string) {
-	dir, replace := t.TempDir(), map[string]string{}
-	write := func(name string, content []byte) string {
-		path := filepath.Join(dir, name)
-		if err := os.WriteFile(path, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
+var failure = regexp.MustCompile(`seed \d+: at .{0,200}`)
+
+// hunt returns how the runs failed, or else why none did.
+func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, err error) {
+	program := filepath.Join(dir, "simulation.test")
+	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlay, "-o", program, ".").CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("it does not build: %w\n%s", err, out)
 	}
-	for _, e := range edits {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", "^("+b.caughtBy+")$", "-failures", "1000", "-seeds", fmt.Sprint(*seeds), "-first", fmt.Sprint(*firstSeed))
+	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresForABug), "TMPDIR="+dir)
+	out, err := run.StdoutPipe()
+	if err == nil {
+		run.Stderr = run.Stdout
+		err = run.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
+	var last string
+	for lines := bufio.NewScanner(out); lines.Scan(); last = lines.Text() {
+		if symptom := failure.FindString(lines.Text()); symptom != "" {
+			if symptoms = append(symptoms, symptom); !*countSeeds {
+				break
+			}
+		}
+	}
+	stop()
+	_ = run.Wait() // its output has said all
+	return symptoms, fmt.Errorf("it went unnoticed: the run ended with %q", last)
+}
+
+// overlay writes the edited files into a directory, and returns the file that tells go to use them.
+func overlay(dir string, edits []edit) (path string, err error) {
+	replace := map[string]string{}
+	for i, e := range edits {
 		original := must(filepath.Abs(filepath.Join("../..", e.file)))
-		text := string(must(os.ReadFile(original)))
-		if strings.Count(text, e.sound) != 1 {
-			t.Fatalf("%s does not have %q just once", e.file, e.sound)
+		text, err := os.ReadFile(cmp.Or(replace[original], original))
+		if err != nil {
+			return "", err
 		}
-		replace[original] = write(filepath.Base(e.file), []byte(strings.Replace(text, e.sound, e.faulty, 1)))
+		if n := strings.Count(string(text), e.sound); n != 1 {
+			return "", fmt.Errorf("%s has %q %d times, and not once", e.file, e.sound, n)
+		}
+		replace[original] = filepath.Join(dir, fmt.Sprintf("%d.go", i))
+		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(text), e.sound, e.faulty, 1)), 0o600); err != nil {
+			return "", err
+		}
 	}
-	return write("overlay.json", must(json.Marshal(map[string]any{"Replace": replace})))
+	path = filepath.Join(dir, "overlay.json")
+	return path, os.WriteFile(path, must(json.Marshal(map[string]any{"Replace": replace})), 0o600)
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"reflect"
 	"runtime/debug"
 	"testing"
 	"time"
@@ -24,26 +25,13 @@ func forSeeds(t *testing.T, n int, play func(c *cluster) error) counts {
 	}, (*counts).add)
 }
 
-// vary gives most runs a log so short that checkpoints come every few seconds, and a replica
-// that has been away needs a snapshot. Some have the traffic to trim their feeds as often.
-func (c *cluster) vary() (warmUp time.Duration) {
-	if c.chance(0.7) {
-		c.logSizedFor = 256 << 10 << c.IntN(3)
-	}
-	if c.nodes <= 4 && c.chance(0.1) {
-		c.rate, c.diskBytes = 250*float64(c.shards), int64(c.shards)*12<<20
-	}
-	return c.upTo(8 * time.Second)
-}
-
 // singleFaults keeps the conditions of promise 4 throughout, so no verdict may be late.
 func singleFaults(c *cluster) error {
 	warmUp := c.vary()
 	return c.run(func() {
-		c.archive.stalled = c.chance(0.6) // so that old readings are read again in the end
-		c.wait(warmUp)
+		c.warmUp(warmUp)
 		for range 2 {
-			c.churn(8 * time.Second)
+			c.stir(8 * time.Second)
 			switch c.IntN(8) {
 			case 0:
 				c.addNode()
@@ -53,7 +41,7 @@ func singleFaults(c *cluster) error {
 				}
 			}
 			c.wait(c.spell(2 * time.Second))
-			c.strike(faults[c.IntN(len(faults))], c.anyMachine())
+			c.strike(c.nextFault(), c.anyMachine())
 			c.wait(c.spell(24 * time.Second))
 			c.heal()
 			c.settle()
@@ -63,40 +51,41 @@ func singleFaults(c *cluster) error {
 
 // overlappingFaults may take any majority away. Nothing may be lost, and all must heal unaided.
 func overlappingFaults(c *cluster) error {
+	c.Uint64() // so that its traffic is not that of singleFaults with the same seed
 	warmUp := c.vary()
 	return c.run(func() {
-		c.archive.stalled = c.chance(0.6) // so that old readings are read again in the end
-		c.wait(warmUp)
-		c.withoutMajority(func() {
-			spoilable := c.anyMachine()
-			for range 2 + c.IntN(5) {
-				c.churn(4 * time.Second)
-				f, m := faults[c.IntN(len(faults))], c.anyMachine()
-				if f.spoils {
-					m = spoilable
-				}
-				c.strike(f, m)
-				c.wait(c.spell(8 * time.Second))
-				if c.chance(0.3) {
-					c.anyMachine().start()
-				}
-			}
-			if c.chance(0.3) {
-				for _, m := range c.active() {
-					m.unplug()
-				}
-			}
-		})
+		c.warmUp(warmUp)
+		next := drawFrom(c, episodes, func(e episode) float64 { return e.weight })
+		for range pick(c, 1, 1, 2) {
+			c.stir(4 * time.Second)
+			e := next()
+			c.note("%s", e.name)
+			c.see("episode: " + e.name)
+			c.withoutMajority(func() { e.play(c) })
+		}
 	})
 }
 
-func TestSingleFaults(t *testing.T) {
-	if total := forSeeds(t, *seeds, singleFaults); *seeds >= 50 && min(total.recovered, total.crashes, total.rekeys, total.moves, total.snapshots, total.drops, total.doubts) == 0 {
-		t.Errorf("some kind of event never happened: %+v", total)
+func (c *cluster) warmUp(d time.Duration) {
+	c.archive.stalled = c.chance(0.3)
+	c.stir(d)
+	c.wait(d)
+}
+
+// randomRuns says what its runs never reached. With enough of them, it fails if that is something that it is there for.
+func randomRuns(t *testing.T, play func(*cluster) error) {
+	total := forSeeds(t, *seeds, play)
+	t.Logf("what happened:%s", total.table())
+	t.Logf("no seed reached: %q", total.unseen(everyOutcome()...))
+	missed := total.unseen("node: crashes", "meter: rejoins", stationMoved, snapshotInstalled, spanInDoubt, "time: leaps", "operator: makes an upgrade final")
+	if *seeds >= 50 && !t.Failed() && (total.recovered == 0 || len(missed) > 0) {
+		t.Errorf("%d readings were recovered, and these never happened: %q", total.recovered, missed)
 	}
 }
 
-func TestOverlappingFaults(t *testing.T) { forSeeds(t, *seeds, overlappingFaults) }
+func TestSingleFaults(t *testing.T) { randomRuns(t, singleFaults) }
+
+func TestOverlappingFaults(t *testing.T) { randomRuns(t, overlappingFaults) }
 
 func TestLargeClusters(t *testing.T) {
 	forSeeds(t, *seeds/50, func(c *cluster) error {
@@ -112,7 +101,7 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 		for _, play := range []func(*cluster) error{singleFaults, overlappingFaults} {
 			a, b := newCluster(seed), newCluster(seed)
 			_, _ = play(a), play(b) // whether they pass is for the other tests
-			if a.Events() != b.Events() || a.counts != b.counts || a.Uint64() != b.Uint64() {
+			if a.Events() != b.Events() || !reflect.DeepEqual(a.counts, b.counts) || a.Uint64() != b.Uint64() {
 				t.Errorf("seed %d gave %d events and %+v, and then %d and %+v", seed, a.Events(), a.counts, b.Events(), b.counts)
 			}
 		}

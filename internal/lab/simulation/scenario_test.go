@@ -141,7 +141,7 @@ func TestAnotherProgramTakesTheLastByte(t *testing.T) {
 func TestStalledConsumerFillsAllDisks(t *testing.T) {
 	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes = 3, 1, 300, 6<<20 }, func(c *cluster) {
 		c.fillWithUnconfirmedReadings("a refusal", func() bool {
-			return c.counts.refusals[api.RefusalReason_REFUSAL_REASON_DISK_FULL] > 0 || c.exhausted(c.anyMachine())
+			return c.seen[refused(api.RefusalReason_REFUSAL_REASON_DISK_FULL)] > 0 || c.exhausted(c.anyMachine())
 		})
 	})
 }
@@ -165,8 +165,8 @@ func TestNoStationMovesForOneCutLink(t *testing.T) {
 		leader := c.leader()
 		c.sever(leader, c.machine(c.stationAwayFrom(leader).node))
 		c.wait(5 * time.Second)
-		if c.counts.moves > 0 {
-			c.fail("%d stations were asked to move", c.counts.moves)
+		if c.seen[stationMoved] > 0 {
+			c.fail("%d stations were asked to move", c.seen[stationMoved])
 		}
 	})
 }

@@ -11,12 +11,12 @@ func TestRotIsMendedThoughNobodyReadsIt(t *testing.T) {
 		c.archive.stalled = true
 		c.wait(10 * time.Second)
 		for _, m := range c.active() {
-			before := c.counts.mends
+			before := c.times(damageMended)
 			for range 10 {
 				m.disk.Rot(dataDir + "/feeds/0/readings")
 			}
-			m.life.Skew += 2 * time.Hour
-			c.await("its mending", patience, func() bool { return c.counts.mends > before })
+			m.stepClock(2 * time.Hour)
+			c.await("its mending", patience, func() bool { return c.times(damageMended) > before })
 		}
 	})
 }

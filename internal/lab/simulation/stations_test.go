@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -32,13 +34,22 @@ type offer struct {
 	*api.Report
 	heardAt, notBefore, sentAt time.Duration // sentAt is 0 unless an answer is owed
 	acked                      bool
+	clean                      *transmission // of which it is a clean copy, if any
 }
 
-func (s *station) hear(report *api.Report, origin audit.Origin) {
+// hear takes a copy of a transmission, or noise if that is nil.
+func (s *station) hear(report *api.Report, of *transmission) {
+	o, origin := &offer{Report: report, heardAt: s.Now()}, audit.Noise
+	if of != nil {
+		origin, of.heardAt = of.origin, cmp.Or(of.heardAt, s.c.calendar())
+		if bytes.Equal(report.Frame, of.frame) {
+			o.clean = of
+		}
+	}
 	s.lastID++
 	report.Id = s.lastID
-	s.c.history.Offered(s.Wall(), s.eui, report, origin)
-	s.waiting = append(s.waiting, &offer{Report: report, heardAt: s.Now()})
+	s.c.history.Offered(s.c.wall(), s.eui, report, origin)
+	s.waiting = append(s.waiting, o)
 }
 
 func (s *station) run(ctx context.Context) {
@@ -47,7 +58,7 @@ func (s *station) run(ctx context.Context) {
 		s.node = servers[s.c.IntN(len(servers))]
 		if stream, err := (channel{s.host, s.node, pki.StationIdentity(s.eui)}).open(ctx, api.Station_Offer_FullMethodName); err == nil {
 			s.stream = stream
-			s.c.history.Connected(s.Wall(), s.eui, nodeName(s.node))
+			s.c.history.Connected(s.c.wall(), s.eui, nodeName(s.node))
 			s.use(stream)
 			_ = stream.Close()
 		}
@@ -85,7 +96,7 @@ func (s *station) use(stream *call) {
 			return
 		}
 		if receipt.Move {
-			s.c.counts.moves++
+			s.c.see(stationMoved)
 		}
 		heard, leaving = s.Now(), leaving || receipt.Move
 		inFlight -= s.settle(&receipt)
@@ -128,14 +139,17 @@ func (s *station) settle(receipt *api.Receipt) (answers int) {
 		return o
 	}
 	for _, id := range receipt.Acked {
-		answer(id).acked = true
-		s.c.history.Acked(s.Wall(), s.eui, id)
+		o := answer(id)
+		if o.acked = true; o.clean != nil {
+			o.clean.stored = true
+		}
+		s.c.history.Acked(s.c.wall(), s.eui, id)
 	}
 	for _, refusal := range receipt.Refused {
 		if refusal.Reason == api.RefusalReason_REFUSAL_REASON_MALFORMED {
 			s.c.fail("a sound report was called malformed: %s", refusal.Detail)
 		}
-		s.c.counts.refusals[refusal.Reason] += len(refusal.Ids)
+		s.c.seen[refused(refusal.Reason)] += len(refusal.Ids)
 		for _, id := range refusal.Ids {
 			answer(id).notBefore = s.Now() + time.Duration(refusal.RetryAfterMs)*ms
 			s.c.history.Refused(s.eui, id)

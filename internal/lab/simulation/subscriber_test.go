@@ -26,7 +26,7 @@ type subscriber struct {
 // subscribe begins a new holder, which finds in doubt what the last had not confirmed.
 func (c *cluster) subscribe() {
 	s := &subscriber{consumer: consumer{name: subscriptionName, cursors: make([]uint64, c.shards)}}
-	c.counts.holders++
+	c.see("subscription: has a new holder")
 	c.chores.Go(func() {
 		c.insist("Register", func(ctx context.Context, ch channel) error {
 			registered, err := api.NewFeedClient(ch).Register(ctx, &api.ConsumerRequest{Name: s.name})
@@ -59,10 +59,10 @@ func (c *cluster) hold(s *subscriber, shard uint32) {
 			if err := stream.RecvMsg(&batch); err != nil {
 				return false, err
 			}
-			c.history.Subscription(s.name).Readings(c.clients.Wall(), &batch)
+			c.history.Subscription(s.name).Readings(c.wall(), c.review(&batch))
 			begun, s.cursors[shard] = true, batch.NextOffset
 			for _, span := range batch.InDoubt {
-				c.counts.doubts++
+				c.see(spanInDoubt)
 				c.replay(span, holders[turn%len(holders)])
 			}
 			return true, nil
@@ -85,14 +85,14 @@ func (c *cluster) replay(span *api.Span, node uint32) {
 		batch := new(api.ReadingBatch)
 		err := stream.RecvMsg(batch)
 		if err == nil {
-			batches = append(batches, batch)
+			batches = append(batches, c.review(batch))
 		}
 		return true, err
 	})
 	if !errors.Is(err, io.EOF) {
 		return
 	}
-	c.history.Replayed(c.clients.Wall(), span, batches)
+	c.history.Replayed(c.wall(), span, batches)
 	ctx, cancel := c.clients.WithTimeout(c.ctx, time.Second)
 	defer cancel()
 	_, _ = api.NewFeedClient(c.anyChannel()).Settle(ctx, &api.SettleRequest{Name: subscriptionName, Spans: []*api.Span{span}})

@@ -13,9 +13,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/loop"
 )
+
+const lodgerReturns = "meter: is added again"
 
 // lodger is a session that is removed and added again, always with counter 0.
 type lodger struct {
@@ -25,7 +26,7 @@ type lodger struct {
 }
 
 func (c *cluster) hasteBurials() {
-	c.burial = shard.Burial{After: 300 * ms, Sweep: 300 * ms, SpillAt: 1 + c.Uint32N(4), Spare: 1}
+	c.lodgers, c.burial = true, shard.Burial{After: 300 * ms, Sweep: 300 * ms, SpillAt: 1 + c.Uint32N(4), Spare: 1}
 }
 
 // insistInOrder repeats a call on meters under fresh tickets, so that no try can undo a later call.
@@ -58,7 +59,7 @@ func (c *cluster) comeAndGo() {
 				at := []int{c.IntN(len(gone)), len(gone) - 1}[c.IntN(2)] // the last is being buried about now
 				l = gone[at]
 				gone = slices.Delete(gone, at, at+1)
-				c.counts.returns++
+				c.see(lodgerReturns)
 			}
 			lodgers, put.Meters, remove.DevEuis = append(lodgers, l), append(put.Meters, l.listing()), append(remove.DevEuis, l.eui)
 		}
@@ -94,14 +95,9 @@ func (c *cluster) comeAndGo() {
 }
 
 func (c *cluster) sendClean(l *lodger) {
-	uplink := frame.Uplink{FCnt: l.fcnt, Header: l.session.Usual, Payload: c.randomBytes(frame.DefaultReadingLen)}
+	tx := c.encode(l.eui, &l.session, l.fcnt, false)
 	l.fcnt++
-	sent, _, err := frame.Default().Encode(nil, &l.session, uplink)
-	c.check(err)
-	origin := c.history.Sent(audit.Transmission{DevEUI: l.eui, Session: shard.SessionID(l.listing()), FCnt: uplink.FCnt, Payload: uplink.Payload, Frame: sent})
-	l.replay = func() {
-		c.stations[c.IntN(len(c.stations))].hear(&api.Report{Frame: sent, FrequencyHz: 868_100_000, DataRate: 9}, origin)
-	}
+	l.replay = func() { pick(c, c.stations...).hear(newReport(tx.frame), tx) }
 	l.replay()
 }
 
@@ -121,7 +117,7 @@ func TestArchivedCountersStayClosed(t *testing.T) {
 		c.hasteBurials()
 		return []func(*cluster) error{singleFaults, overlappingFaults}[c.IntN(2)](c)
 	})
-	if *seeds >= 100 && min(total.returns, total.crashes, total.snapshots) == 0 {
+	if *seeds >= 100 && len(total.unseen(lodgerReturns, "node: crashes", snapshotInstalled)) > 0 {
 		t.Errorf("some kind of event never happened: %+v", total)
 	}
 }
@@ -176,13 +172,13 @@ func TestLeadersArchiveRots(t *testing.T) {
 		return c.run(func() {
 			leader := c.leader()
 			for _, damage := range []func(string){func(dir string) { leader.disk.Rot(dir) }, leader.disk.Delete} {
-				dir, mends := fmt.Sprintf("%s/tombstones/0", dataDir), c.counts.mends
+				dir, mends := fmt.Sprintf("%s/tombstones/0", dataDir), c.times(damageMended)
 				c.wait(10 * time.Second)
-				for began := c.Now(); c.counts.mends == mends && c.Now() < began+20*time.Second; c.wait(5 * time.Second) {
+				for began := c.Now(); c.times(damageMended) == mends && c.Now() < began+20*time.Second; c.wait(5 * time.Second) {
 					damage(dir)
 				}
 			}
-			c.await("the mending of both", patience, func() bool { return c.counts.mends >= 2 })
+			c.await("the mending of both", patience, func() bool { return c.times(damageMended) >= 2 })
 		})
 	})
 }

@@ -2,11 +2,14 @@
 package sweep
 
 import (
+	"flag"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 )
+
+var enough = flag.Int64("failures", 3, "how many seeds of a test may fail before it stops")
 
 // running has a place for each core, so that parallel tests take no more memory or CPU than one does.
 var running = make(chan struct{}, runtime.GOMAXPROCS(0))
@@ -14,14 +17,13 @@ var running = make(chan struct{}, runtime.GOMAXPROCS(0))
 // Seeds runs n seeds, and at least one, on all cores. It reports the first few
 // that fail, and returns the sum of what the runs have counted.
 func Seeds[Counts any](t *testing.T, first uint64, n int, run func(seed uint64) (Counts, error), add func(*Counts, Counts)) (total Counts) {
-	const enough = 3
 	var (
 		failures atomic.Int64
 		mu       sync.Mutex
 		runs     int
 		workers  sync.WaitGroup
 	)
-	for seed := first; seed < first+uint64(max(n, 1)) && failures.Load() < enough; seed++ {
+	for seed := first; seed < first+uint64(max(n, 1)) && failures.Load() < *enough; seed++ {
 		running <- struct{}{}
 		workers.Go(func() {
 			defer func() { <-running }()

@@ -22,10 +22,14 @@ type Process struct {
 	StepCost time.Duration
 
 	began     time.Duration
+	leapt     time.Duration
 	busyUntil time.Duration
 	// The last pause counts against Awake from lostFrom to lostTo, and lost is what the earlier ones did.
 	lostFrom, lostTo, lost time.Duration
-	runnable, waiting      []*task
+	runnable               []*task
+	waiting                []waiter
+	// expired is the task whose timeout has just come, if any.
+	expired *task
 }
 
 var _ loop.Process = (*Process)(nil)
@@ -34,13 +38,17 @@ var _ loop.Process = (*Process)(nil)
 func (w *World) NewProcess() *Process { return &Process{world: w, began: w.now} }
 
 type task struct {
-	resume func() (struct{}, bool)
-	yield  func(struct{}) bool
-	// What it waits for, and whether that was c.
-	c, done  <-chan struct{}
-	timeout  *event
-	expired  bool
+	resume  func() (struct{}, bool)
+	yield   func(struct{}) bool
+	timeout event
+	// received says that its wait ended by its channel.
 	received bool
+}
+
+// waiter is a task, with the channel and the end of the context that it waits for.
+type waiter struct {
+	task    *task
+	c, done <-chan struct{}
 }
 
 // Panic is what Run panics with when a task does.
@@ -52,15 +60,15 @@ type Panic struct {
 func (p Panic) Error() string { return fmt.Sprintf("%v\n%s", p.Cause, p.Stack) }
 
 // Now implements loop.Process.
-func (p *Process) Now() time.Duration { return p.world.now - p.began + 1 }
+func (p *Process) Now() time.Duration { return p.world.now - p.began + p.leapt + 1 }
 
 // Awake implements loop.Process.
 func (p *Process) Awake() time.Duration {
-	return p.Now() - p.lost - max(0, min(p.world.now, p.lostTo)-p.lostFrom)
+	return p.Now() - p.leapt - p.lost - max(0, min(p.world.now, p.lostTo)-p.lostFrom)
 }
 
 // Wall implements loop.Process.
-func (p *Process) Wall() time.Time { return Epoch.Add(p.world.now + p.Skew) }
+func (p *Process) Wall() time.Time { return withMonotonic(Epoch.Add(p.world.now+p.Skew), p.Now()) }
 
 // Uint64 implements loop.Process.
 func (p *Process) Uint64() uint64 { return p.world.Uint64() }
@@ -75,17 +83,30 @@ func (p *Process) Pause(d time.Duration) {
 	p.lostTo, p.busyUntil = max(p.lostTo, now+d), max(p.busyUntil, now+d)
 }
 
+// Leap makes the process find that a long time has passed, as after its machine was suspended, while
+// the world's clock stands still. Its timeouts come sooner by as much, and Awake leaves it out.
+func (p *Process) Leap(d time.Duration) {
+	p.leapt, p.Skew = p.leapt+d, p.Skew+d
+	w := p.world
+	for _, e := range w.agenda {
+		if e.process == p && e.timeout {
+			e.at = max(w.now, e.at-d)
+		}
+	}
+	heap.Init(&w.agenda)
+}
+
 // Paused reports whether a Pause still lasts.
 func (p *Process) Paused() bool { return p.world.now < p.lostTo }
 
 // After calls f in the process, later, and once any pause is over. f must not wait.
 func (p *Process) After(d time.Duration, f func()) {
-	p.world.schedule(event{at: p.world.now + d, process: p, run: f})
+	p.world.schedule(&event{at: p.world.now + d, process: p, run: f})
 }
 
 // Go implements loop.Process. It may also be called from outside the process.
 func (p *Process) Go(f func()) {
-	t := &task{}
+	t := &task{timeout: event{index: -1}}
 	p.world.tasks++
 	t.resume, _ = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
@@ -107,29 +128,23 @@ func (p *Process) Wait(ctx context.Context, c <-chan struct{}, timeout time.Dura
 	if t == nil {
 		panic("virtual: a wait outside any task")
 	}
-	t.c, t.done, t.timeout, t.expired = c, ctx.Done(), nil, false
-	if timeout > 0 && (t.rung() || t.ended()) {
+	done := ctx.Done()
+	if t.received = timeout > 0 && c != nil && loop.Try(c); t.received || timeout > 0 && done != nil && loop.Try(done) {
 		return t.received
 	}
 	if timeout != loop.Forever {
-		t.timeout = w.schedule(event{at: w.now + max(timeout, 0), process: p, task: t})
+		t.timeout = event{at: w.now + max(timeout, 0), process: p, task: t, timeout: true}
+		w.schedule(&t.timeout)
 	}
-	p.waiting = append(p.waiting, t)
+	p.waiting = append(p.waiting, waiter{t, c, done})
 	t.yield(struct{}{})
 	return t.received
 }
 
-func (t *task) rung() bool {
-	t.received = t.c != nil && loop.Try(t.c)
-	return t.received || t.expired
-}
-
-func (t *task) ended() bool { return t.done != nil && loop.Try(t.done) }
-
 // WithTimeout implements loop.Process. The context's error is Canceled, and its cause DeadlineExceeded.
 func (p *Process) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	expiry := p.world.schedule(event{at: p.world.now + max(timeout, 0), process: p, run: func() { cancel(context.DeadlineExceeded) }})
+	expiry := p.world.schedule(&event{at: p.world.now + max(timeout, 0), process: p, timeout: true, run: func() { cancel(context.DeadlineExceeded) }})
 	return ctx, func() {
 		p.world.cancel(expiry)
 		cancel(nil)
@@ -145,7 +160,7 @@ func (p *Process) handle(e *event) {
 		return
 	}
 	if e.task != nil {
-		e.task.expired = true
+		p.expired = e.task
 	} else {
 		e.run()
 	}
@@ -162,17 +177,28 @@ func (p *Process) handle(e *event) {
 	}
 }
 
-// wake looks at the oldest waiter first, so that a loop.Lock is fair.
+// wake looks at the oldest waiter first, so that a loop.Lock is fair. It takes more of a run's time than
+// any other function, so it reads nothing but the list, and writes only once some task has left it.
 func (p *Process) wake(contexts bool) (runnable bool) {
-	still := p.waiting[:0]
-	for _, t := range p.waiting {
-		if contexts && t.ended() || !contexts && t.rung() {
-			p.world.cancel(t.timeout)
-			p.runnable = append(p.runnable, t)
-		} else {
-			still = append(still, t)
+	var living <-chan struct{} // many tasks share a context
+	kept := 0
+	for i := range p.waiting {
+		w := &p.waiting[i]
+		switch {
+		case !contexts && w.c != nil && loop.Try(w.c):
+			w.task.received = true
+		case !contexts && w.task == p.expired:
+		case contexts && w.done != nil && w.done != living && loop.Try(w.done):
+		default:
+			if living = w.done; kept < i {
+				p.waiting[kept] = *w
+			}
+			kept++
+			continue
 		}
+		p.world.cancel(&w.task.timeout)
+		p.runnable = append(p.runnable, w.task)
 	}
-	p.waiting = still
+	p.waiting, p.expired = p.waiting[:kept], nil
 	return len(p.runnable) > 0
 }

@@ -66,3 +66,32 @@ func TestALockIsHeldAcrossWaitsAndGivenInOrder(t *testing.T) {
 		t.Errorf("after %v the order is %v", w.Now(), order)
 	}
 }
+
+func TestAStepOfTheClockChangesNoInterval(t *testing.T) {
+	w := NewWorld(1)
+	p := w.NewProcess()
+	before := p.Wall()
+	w.Run(time.Second, nil)
+	p.Skew = -time.Hour
+	if after := p.Wall(); after.Sub(before) != time.Second || !after.Round(0).Equal(Epoch.Add(time.Second-time.Hour)) {
+		t.Errorf("%v came after %v", after, before)
+	}
+}
+
+func TestALeapEndsTimeoutsAndIsLeftOutOfAwakeTime(t *testing.T) {
+	w := NewWorld(1)
+	p := w.NewProcess()
+	var woke []time.Duration
+	for _, d := range []time.Duration{time.Hour, 24*time.Hour + 5*time.Second} {
+		p.Go(func() {
+			loop.Sleep(context.Background(), p, d)
+			woke = append(woke, w.Now())
+		})
+	}
+	w.Run(time.Second, nil)
+	p.Leap(24 * time.Hour)
+	w.Run(time.Minute, nil)
+	if !slices.Equal(woke, []time.Duration{time.Second, 5 * time.Second}) || p.Now()-p.Awake() != 24*time.Hour {
+		t.Errorf("they woke at %v, and %v were lost", woke, p.Now()-p.Awake())
+	}
+}

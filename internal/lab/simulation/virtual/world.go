@@ -35,7 +35,7 @@ func (w *World) Tasks() int { return w.tasks }
 func (w *World) Events() uint64 { return w.seq }
 
 // After calls f later, outside any process. f must not wait, and reaches a process only through its After.
-func (w *World) After(d time.Duration, f func()) { w.schedule(event{at: w.now + d, run: f}) }
+func (w *World) After(d time.Duration, f func()) { w.schedule(&event{at: w.now + d, run: f}) }
 
 // Run lets time pass until done holds, which it reports, or the limit has passed. done may be nil.
 func (w *World) Run(limit time.Duration, done func() bool) bool {
@@ -63,18 +63,19 @@ type event struct {
 	process *Process
 	run     func()
 	task    *task
-	index   int // in the agenda, or -1
+	timeout bool // it is set by the process's own clock
+	index   int  // in the agenda, or -1
 }
 
-func (w *World) schedule(e event) *event {
+func (w *World) schedule(e *event) *event {
 	w.seq++
 	e.seq = w.seq
-	heap.Push(&w.agenda, &e)
-	return &e
+	heap.Push(&w.agenda, e)
+	return e
 }
 
 func (w *World) cancel(e *event) {
-	if e != nil && e.index >= 0 {
+	if e.index >= 0 {
 		heap.Remove(&w.agenda, e.index)
 	}
 }

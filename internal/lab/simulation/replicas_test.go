@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/store/feed"
+)
+
+// The audit sees a fault only once it has harmed a consumer, which may take more luck than a run
+// has. The checks here look inside the replicas, and fail at the entry that causes it.
+
+const (
+	// compareEvery is the number of entries from one look at a whole state to the next.
+	compareEvery  = 16
+	readKeptEvery = 2 * time.Second
+)
+
+// replicas is what the first replica of each shard had at each index of its log.
+type replicas struct {
+	at map[position]*applied
+	// latest is, by shard, the furthest at which a whole state has been looked at.
+	latest map[int]*applied
+	// forked says that a loss has been accepted, after which an index may be used again.
+	forked bool
+}
+
+type position struct {
+	shard int
+	index uint64
+}
+
+type applied struct {
+	node         uint32
+	index, entry uint64
+	// These are set at every compareEvery entries.
+	totals            *api.ShardTotals
+	digest, forgotten uint64
+}
+
+var entrySeed = maphash.MakeSeed()
+
+func (l *life) inspect(in hosted.Inspection) {
+	c := l.c
+	if l.gone || in.Index == 0 { // one that is gone runs on a disk of its own, and tells nobody
+		return
+	}
+	if !slices.Contains(l.shards, in.Replica) {
+		l.shards = append(l.shards, in.Replica)
+	}
+	now, at := &applied{node: l.id, index: in.Index, entry: maphash.Bytes(entrySeed, in.Entry)}, position{in.Shard, in.Index}
+	if in.Index%compareEvery == 0 {
+		now.totals, now.digest, now.forgotten = in.State.Totals(), digestOf(in), 0
+		if latest := c.replicas.latest[in.Shard]; latest == nil || latest.index < in.Index {
+			c.replicas.latest[in.Shard] = now
+		}
+	}
+	switch first := c.replicas.at[at]; {
+	case first == nil || first.entry != now.entry && c.replicas.forked:
+		c.replicas.at[at] = now
+	case first.entry != now.entry:
+		c.fail("diverged: node %d applies another entry than node %d did at index %d of shard %d", l.id, first.node, in.Index, in.Shard)
+	case first.digest != now.digest || !proto.Equal(first.totals, now.totals):
+		c.fail("diverged: node %d has another state than node %d had at index %d of shard %d\nit has %v\nand not %v", l.id, first.node, in.Index, in.Shard, now.totals, first.totals)
+	}
+}
+
+func digestOf(in hosted.Inspection) uint64 {
+	var h maphash.Hash
+	h.SetSeed(entrySeed)
+	for _, lag := range in.State.Lags() {
+		_, _ = h.Write(must(lag.MarshalVT()))
+	}
+	return h.Sum64()
+}
+
+// readKept requires every frame that waits to be on the node's disk, unless something has befallen that.
+func (l *life) readKept(ctx context.Context) {
+	for loop.Sleep(ctx, l, readKeptEvery) {
+		for _, s := range l.shards {
+			if err := s.ReadKept(); err != nil && !errors.Is(err, feed.ErrClosed) && !l.gone && ctx.Err() == nil && !l.c.machine(l.id).spoilt {
+				l.c.fail("lost: node %d cannot read a frame that waits: %v", l.id, err)
+			}
+		}
+	}
+}
+
+// givenUp returns the kept frames that found no room, and the open counters that did.
+func (r *replicas) givenUp() (dropped, forgotten uint64) {
+	for _, latest := range r.latest {
+		dropped, forgotten = dropped+latest.totals.KeptDropped, forgotten+latest.forgotten
+	}
+	return dropped, forgotten
+}
+
+// seeTotals counts what only the shards can tell of.
+func (c *cluster) seeTotals() {
+	for _, latest := range c.replicas.latest {
+		t := latest.totals
+		for event, n := range map[string]uint64{
+			"kept frame: is delivered": t.KeptDelivered, "kept frame: expires": t.KeptExpired, "kept frame: finds no room": t.KeptDropped,
+			"counter: loses its place": latest.forgotten,
+		} {
+			if n > 0 {
+				c.seen[event] += int(n)
+			}
+		}
+	}
+}

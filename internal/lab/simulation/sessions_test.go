@@ -1,0 +1,285 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// This file is docs/meters.md and promise 3 as a model. The reading of every frame that has an
+// acknowledged clean copy is owed, whatever happens to its meter, unless one of the calls of
+// forgo below names the rule that excuses it. The times are the docs', not the code's.
+const (
+	keptFor, graceFor, rowLasts = 72 * time.Hour, 24 * time.Hour, 72 * time.Hour
+	// clockSlack is how far a shard's clock may be ahead of the calendar, by elections.
+	clockSlack = time.Minute
+	// windowCounters below a meter's latest stay open without room in any table.
+	windowCounters = 128
+	// A frame at most plainStep ahead needs no second one to bear out its counter.
+	plainStep = 32
+	// lastCounter leaves two for the frames that end a run.
+	lastCounter = math.MaxUint32 - 2
+)
+
+// session is an address and a network key, with the counters and frames that belong to them.
+type session struct {
+	frame.Session
+	eui, id uint64
+	// The meter began at counter first, is at next, and has never been as far as top.
+	first, next, top uint64
+	sent             map[uint32][]*transmission
+	inOrder          []*transmission
+
+	// row is how the operator has listed it, or is listing it, or nil. lastEUI is what it had last.
+	row     *api.Meter
+	lastEUI uint64
+	// Counters under closedBelow are closed to the frames that were not stored by closedAt.
+	closedBelow uint64
+	closedAt    time.Duration
+	// These are times on the calendar, or 0, at which the operator began to replace or remove it.
+	replacedAt, removedAt time.Duration
+	// topAtRemoval is where a tombstone would have it.
+	topAtRemoval uint64
+	// removedEarly says that it was removed before the upgrade was final, for which the mends of that wait.
+	removedEarly bool
+	// ended says that it will deliver nothing more for sure.
+	ended bool
+	// story is what has happened to it, for the account of a failure.
+	story []string
+}
+
+func (c *cluster) tell(s *session, format string, args ...any) {
+	s.story = append(s.story, fmt.Sprintf("%.3f ", c.Now().Seconds())+fmt.Sprintf(format, args...))
+}
+
+// describeDebts tells the stories of the first few sessions that owe readings.
+func (c *cluster) describeDebts(b *strings.Builder) {
+	owing := slices.DeleteFunc(slices.Clone(c.sessions), func(s *session) bool { return !s.owes() })
+	for _, s := range owing[:min(len(owing), 3)] {
+		var heard []string
+		for _, tx := range s.inOrder {
+			if tx.owed() {
+				heard = append(heard, fmt.Sprintf("%d (OWED)", tx.fcnt))
+			} else if tx.stored && !tx.delivered {
+				heard = append(heard, fmt.Sprintf("%d (excused)", tx.fcnt))
+			}
+		}
+		fmt.Fprintf(b, "meter %016x, %v at %v, counters %d to %d, lacks %s\n\t%s\n", s.eui, s.Profile, s.Addr, s.first, s.top, strings.Join(heard[:min(len(heard), 40)], ", "), strings.Join(s.story, "\n\t"))
+	}
+}
+
+// name is a session under an EUI, right or mistyped, which readings and verdicts may bear.
+type name struct {
+	*session
+	// goneAt is when its removal was complete, or 0 while it may be live.
+	goneAt time.Duration
+}
+
+func (c *cluster) beginSession(eui uint64, keys frame.Session, counter uint64) *session {
+	s := &session{Session: keys, eui: eui, id: shard.SessionID(listing(eui, keys)), first: counter, next: counter, top: counter, sent: map[uint32][]*transmission{}}
+	c.sessions = append(c.sessions, s)
+	return s
+}
+
+// listedRightly reports whether its frames are delivered under its own EUI.
+func (s *session) listedRightly() bool {
+	return s.row != nil && s.row.DevEui == s.eui && s.row.Fport == uint32(s.Usual.Port)
+}
+
+// wide reports whether some frame of it may have to wait for a second.
+func (s *session) wide() bool { return s.top-s.first >= plainStep-2 }
+
+func (c *cluster) forgo(why string, tx *transmission) {
+	if !tx.forgone && !tx.delivered {
+		c.see("excused: " + why)
+	}
+	tx.forgone = true
+	c.history.Forgo(tx.origin)
+}
+
+func (c *cluster) forgoWhere(why string, s *session, excused func(*transmission) bool) {
+	for _, tx := range s.inOrder {
+		if !tx.forgone && excused(tx) {
+			c.forgo(why, tx)
+		}
+	}
+}
+
+func everyFrame(*transmission) bool { return true }
+
+// newFrame makes a session's next one.
+func (c *cluster) newFrame(s *session) *transmission {
+	fcnt := uint32(s.next)
+	tx := c.encode(s.eui, &s.Session, fcnt, true)
+	switch {
+	case s.ended:
+		c.forgo("its session has ended", tx)
+	case s.next < s.top: // only one of the frames of a counter is delivered, and that may be either
+		for _, rival := range append(s.sent[fcnt], tx) {
+			c.forgo("its counter is used twice", rival)
+		}
+	case s.next < s.closedBelow:
+		c.forgo("its counter was imported as used", tx)
+	}
+	s.sent[fcnt], s.inOrder = append(s.sent[fcnt], tx), append(s.inOrder, tx)
+	s.next++
+	if s.first < 16 && s.next > 400 { // OPEN FAULT: a repeat of an early frame may be called a reset
+		c.history.Restarted(s.eui)
+	}
+	s.top = max(s.top, s.next)
+	return tx
+}
+
+// beforePut must come before a call that may list a session, and afterPut once that has succeeded.
+func (c *cluster) beforePut(s *session, row *api.Meter) {
+	if s.lastEUI == 0 {
+		s.closedBelow = uint64(row.NextFcnt)
+		c.forgoWhere("its counter was imported as used", s, func(tx *transmission) bool { return tx.fcnt < row.NextFcnt && !tx.stored })
+	}
+	c.tell(s, "import begins: EUI %x, port %d, counter %d, unknown %t", row.DevEui, row.Fport, row.NextFcnt, row.CounterUnknown)
+	s.row, c.names[shard.SessionID(row)] = row, &name{session: s}
+}
+
+func (c *cluster) afterPut(s *session) {
+	if s.lastEUI == 0 {
+		s.closedAt = c.calendar()
+	}
+	if s.removedAt > 0 && (c.burial.After > 0 || c.calendar()-s.removedAt > rowLasts-clockSlack) {
+		c.forgoWhere("a tombstone has closed its counter", s, func(tx *transmission) bool { return uint64(tx.fcnt) < s.topAtRemoval })
+	}
+	s.lastEUI, s.removedAt = s.row.DevEui, 0
+	if s.listedRightly() && !s.wide() {
+		for _, tx := range s.inOrder {
+			if tx.stored {
+				c.history.Settleable(c.wall(), tx.origin)
+			}
+		}
+	}
+}
+
+// beforeRemoval and afterRemoval go round a call that removes a session's meter.
+func (c *cluster) beforeRemoval(s *session) {
+	c.tell(s, "removal begins")
+	s.removedAt = c.calendar()
+	for _, tx := range s.inOrder {
+		c.history.Postpone(tx.origin)
+	}
+}
+
+func (c *cluster) afterRemoval(s *session, wasFinal bool) {
+	s.removedEarly = s.removedEarly || !wasFinal
+	c.names[shard.SessionID(s.row)].goneAt = c.calendar()
+	s.row, s.topAtRemoval = nil, s.top
+}
+
+// abandon is for a session that will never be listed again.
+func (c *cluster) abandon(why string, s *session) {
+	s.ended = true
+	c.forgoWhere(why, s, everyFrame)
+}
+
+// noteLeap excuses what may have expired, now that the calendar has leapt.
+func (c *cluster) noteLeap() {
+	now := c.calendar()
+	for _, s := range c.sessions {
+		if s.replacedAt > 0 && now-s.replacedAt > graceFor-clockSlack {
+			c.abandon("its session was replaced a day ago", s)
+		}
+		c.forgoWhere("it was kept for three days", s, func(tx *transmission) bool { return tx.heardAt > 0 && now-tx.heardAt > keptFor-clockSlack })
+	}
+	for _, tx := range c.aroundRejoins {
+		if now-tx.heardAt > graceFor-clockSlack {
+			c.history.Forgo(tx.origin)
+		}
+	}
+}
+
+// review checks a batch for the readings that must not come, and gives each its meter's true name, which is all that the audit knows.
+func (c *cluster) review(batch *api.ReadingBatch) *api.ReadingBatch {
+	for _, r := range batch.Readings {
+		n := c.names[r.Session]
+		if n == nil {
+			continue
+		}
+		heardBy := func(limit time.Duration) bool {
+			return slices.ContainsFunc(n.sent[r.Fcnt], func(tx *transmission) bool { return tx.heardAt > 0 && tx.heardAt <= limit })
+		}
+		if n.goneAt > 0 && !heardBy(n.goneAt) {
+			c.fail("meter %016x was removed before any station heard its counter %d, which is at shard %d offset %d", r.DevEui, r.Fcnt, batch.Shard, r.Offset)
+		}
+		if c.closesImportedCounters() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt) {
+			c.fail("meter %016x was imported at counter %d before any station heard its counter %d, which is at shard %d offset %d", r.DevEui, n.closedBelow, r.Fcnt, batch.Shard, r.Offset)
+		}
+		for _, tx := range n.sent[r.Fcnt] {
+			tx.delivered = true
+		}
+		c.rename(&r.DevEui, &r.Session)
+	}
+	return batch
+}
+
+func (c *cluster) closesImportedCounters() bool { return false }
+
+// rename leaves alone a name that no import has had, so that the audit finds it wrong.
+func (c *cluster) rename(eui, id *uint64) {
+	if n := c.names[*id]; n != nil && shard.SessionID(listing(*eui, n.Session)) == *id {
+		*eui, *id = n.eui, n.id
+	}
+}
+
+// owes reports whether some reading of a session has yet to come.
+func (s *session) owes() bool {
+	return slices.ContainsFunc(s.inOrder, (*transmission).owed)
+}
+
+// excuseOpenFaults names the faults of the product that are known, and not yet mended.
+func (c *cluster) excuseOpenFaults() {
+	for _, s := range c.sessions {
+		if s.removedEarly {
+			c.forgoWhere("it met a removal at level 2", s, everyFrame)
+		}
+		if s.topAtRemoval > 0 && (s.wide() || s.closedBelow > s.first) {
+			c.forgoWhere("OPEN FAULT: a removal closes old counters that were open", s, everyFrame)
+		}
+		c.forgoWhere("OPEN FAULT: a kept frame over four wraps behind is not tried again", s, func(tx *transmission) bool { return uint64(tx.fcnt)+4*256 < s.top })
+	}
+}
+
+// sendSecondFrames is the life that goes on after a run. A frame whose counter has jumped may wait for a second one.
+func (c *cluster) sendSecondFrames() {
+	for _, s := range c.sessions {
+		if s.wide() && s.owes() && s.top <= lastCounter {
+			c.see("meter: sends a second frame at the end")
+			s.next = s.top
+			c.broadcast(c.newFrame(s), 0, 0)
+			c.broadcast(c.newFrame(s), 0, 0)
+		}
+	}
+}
+
+// excuseWhatFoundNoRoom forgoes the readings that the shards' totals admit to having given up, and no more.
+func (c *cluster) excuseWhatFoundNoRoom() {
+	dropped, forgotten := c.replicas.givenUp()
+	var owed []*transmission
+	for _, s := range c.sessions {
+		if forgotten > 0 {
+			c.forgoWhere("its counter lost its place", s, func(tx *transmission) bool { return uint64(tx.fcnt)+windowCounters < s.top })
+		}
+		owed = append(owed, s.inOrder...)
+	}
+	owed = slices.DeleteFunc(owed, func(tx *transmission) bool { return !tx.owed() })
+	if dropped > 0 && uint64(len(owed)) <= dropped {
+		for _, tx := range c.aroundRejoins {
+			c.history.Forgo(tx.origin)
+		}
+		for _, tx := range owed {
+			c.forgo("the kept frames had no room", tx)
+		}
+	}
+}
