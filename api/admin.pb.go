@@ -465,6 +465,8 @@ type PutMetersResponse struct {
 	Superseded uint32 `protobuf:"varint,4,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// New pending sessions.
 	Pending uint32 `protobuf:"varint,5,opt,name=pending,proto3" json:"pending,omitempty"`
+	// Live sessions that were given another AppSKey. They are not counted as known.
+	AppKeysChanged uint32 `protobuf:"varint,20,opt,name=app_keys_changed,json=appKeysChanged,proto3" json:"app_keys_changed,omitempty"`
 	// Meters that were refused. A call with any fails as ALREADY_EXISTS, after
 	// storing the rest, and has its response in the status's details.
 	Conflicts []*KeyConflict `protobuf:"bytes,15,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
@@ -535,6 +537,13 @@ func (x *PutMetersResponse) GetSuperseded() uint32 {
 func (x *PutMetersResponse) GetPending() uint32 {
 	if x != nil {
 		return x.Pending
+	}
+	return 0
+}
+
+func (x *PutMetersResponse) GetAppKeysChanged() uint32 {
+	if x != nil {
+		return x.AppKeysChanged
 	}
 	return 0
 }
@@ -2076,7 +2085,8 @@ type ReplicaStatus struct {
 	// The group waits, though a majority is in reach, and this replica would take a Vouch.
 	Vouchable bool `protobuf:"varint,14,opt,name=vouchable,proto3" json:"vouchable,omitempty"`
 	// Absent for metadata, and while the replica is not ready.
-	Trend         *Trend `protobuf:"bytes,20,opt,name=trend,proto3" json:"trend,omitempty"`
+	Trend         *Trend          `protobuf:"bytes,20,opt,name=trend,proto3" json:"trend,omitempty"`
+	PayloadLooks  []*PayloadLooks `protobuf:"bytes,60,rep,name=payload_looks,json=payloadLooks,proto3" json:"payload_looks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2216,6 +2226,13 @@ func (x *ReplicaStatus) GetTrend() *Trend {
 	return nil
 }
 
+func (x *ReplicaStatus) GetPayloadLooks() []*PayloadLooks {
+	if x != nil {
+		return x.PayloadLooks
+	}
+	return nil
+}
+
 // Trend is what a replica has lately seen of its shard.
 type Trend struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2344,8 +2361,10 @@ type ShardTotals struct {
 	LossesTakenBack uint64 `protobuf:"varint,43,opt,name=losses_taken_back,json=lossesTakenBack,proto3" json:"losses_taken_back,omitempty"`
 	// Air time of the rescued readings as plain frames: the retries that were not needed.
 	AirtimeRetriesUs uint64 `protobuf:"varint,44,opt,name=airtime_retries_us,json=airtimeRetriesUs,proto3" json:"airtime_retries_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How often a live session has been given another AppSKey.
+	AppKeyChanges uint64 `protobuf:"varint,60,opt,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
@@ -2535,6 +2554,13 @@ func (x *ShardTotals) GetLossesTakenBack() uint64 {
 func (x *ShardTotals) GetAirtimeRetriesUs() uint64 {
 	if x != nil {
 		return x.AirtimeRetriesUs
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetAppKeyChanges() uint64 {
+	if x != nil {
+		return x.AppKeyChanges
 	}
 	return 0
 }
@@ -3160,7 +3186,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
-	"feed.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x80\x04\n" +
+	"feed.proto\x1a\n" +
+	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x80\x04\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -3189,7 +3216,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\x80\x02\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xaa\x02\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -3197,7 +3224,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x04 \x01(\rR\n" +
 	"superseded\x12\x18\n" +
-	"\apending\x18\x05 \x01(\rR\apending\x125\n" +
+	"\apending\x18\x05 \x01(\rR\apending\x12(\n" +
+	"\x10app_keys_changed\x18\x14 \x01(\rR\x0eappKeysChanged\x125\n" +
 	"\tconflicts\x18\x0f \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x124\n" +
 	"\n" +
 	"mixed_keys\x18\x10 \x03(\v2\x15.reweave.v1.MixedKeysR\tmixedKeys\"G\n" +
@@ -3323,7 +3351,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12\x1c\n" +
 	"\tconnected\x18\x04 \x01(\bR\tconnected\x12)\n" +
-	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\"\xd4\x03\n" +
+	"\x11last_seen_unix_ms\x18\x05 \x01(\x03R\x0elastSeenUnixMs\"\x93\x04\n" +
 	"\rReplicaStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -3341,7 +3369,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tconsumers\x18\f \x03(\v2\x17.reweave.v1.ConsumerLagR\tconsumers\x12\x18\n" +
 	"\adamaged\x18\r \x01(\bR\adamaged\x12\x1c\n" +
 	"\tvouchable\x18\x0e \x01(\bR\tvouchable\x12'\n" +
-	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\"\x90\x02\n" +
+	"\x05trend\x18\x14 \x01(\v2\x11.reweave.v1.TrendR\x05trend\x12=\n" +
+	"\rpayload_looks\x18< \x03(\v2\x18.reweave.v1.PayloadLooksR\fpayloadLooks\"\x90\x02\n" +
 	"\x05Trend\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\x12$\n" +
@@ -3351,7 +3380,7 @@ const file_admin_proto_rawDesc = "" +
 	"\tstalled_s\x18\x06 \x03(\v2\x1f.reweave.v1.Trend.StalledSEntryR\bstalledS\x1a;\n" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xef\x06\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x97\a\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -3376,7 +3405,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x12rescues_taken_back\x18) \x01(\x04R\x10rescuesTakenBack\x12\x16\n" +
 	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +
 	"\x11losses_taken_back\x18+ \x01(\x04R\x0flossesTakenBack\x12,\n" +
-	"\x12airtime_retries_us\x18, \x01(\x04R\x10airtimeRetriesUs\"d\n" +
+	"\x12airtime_retries_us\x18, \x01(\x04R\x10airtimeRetriesUs\x12&\n" +
+	"\x0fapp_key_changes\x18< \x01(\x04R\rappKeyChanges\"d\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +
@@ -3419,14 +3449,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
-	"\x15SESSION_STATE_PENDING\x10\x042\xc9\x06\n" +
+	"\x15SESSION_STATE_PENDING\x10\x042\x99\a\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
 	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +
 	"\fRemoveMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12>\n" +
 	"\bGetMeter\x12\x1b.reweave.v1.GetMeterRequest\x1a\x15.reweave.v1.MeterInfo\x12>\n" +
 	"\aExplain\x12\x1a.reweave.v1.ExplainRequest\x1a\x17.reweave.v1.Explanation\x12L\n" +
-	"\x0fGetMeterHistory\x12\x1f.reweave.v1.MeterHistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12B\n" +
+	"\x0fGetMeterHistory\x12\x1f.reweave.v1.MeterHistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12N\n" +
+	"\x0fCorrectReadings\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12B\n" +
 	"\n" +
 	"ListMeters\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12@\n" +
 	"\vGetAccounts\x12\x1b.reweave.v1.AccountsRequest\x1a\x14.reweave.v1.Accounts\x12A\n" +
@@ -3451,54 +3482,57 @@ func file_admin_proto_rawDescGZIP() []byte {
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_admin_proto_goTypes = []any{
-	(SessionState)(0),            // 0: reweave.v1.SessionState
-	(*Meter)(nil),                // 1: reweave.v1.Meter
-	(*UplinkFormat)(nil),         // 2: reweave.v1.UplinkFormat
-	(*GetTicketRequest)(nil),     // 3: reweave.v1.GetTicketRequest
-	(*Ticket)(nil),               // 4: reweave.v1.Ticket
-	(*PutMetersRequest)(nil),     // 5: reweave.v1.PutMetersRequest
-	(*PutMetersResponse)(nil),    // 6: reweave.v1.PutMetersResponse
-	(*MixedKeys)(nil),            // 7: reweave.v1.MixedKeys
-	(*KeyConflict)(nil),          // 8: reweave.v1.KeyConflict
-	(*RemoveMetersRequest)(nil),  // 9: reweave.v1.RemoveMetersRequest
-	(*RemoveMetersResponse)(nil), // 10: reweave.v1.RemoveMetersResponse
-	(*GetMeterRequest)(nil),      // 11: reweave.v1.GetMeterRequest
-	(*MeterInfo)(nil),            // 12: reweave.v1.MeterInfo
-	(*SessionInfo)(nil),          // 13: reweave.v1.SessionInfo
-	(*ExplainRequest)(nil),       // 14: reweave.v1.ExplainRequest
-	(*Explanation)(nil),          // 15: reweave.v1.Explanation
-	(*MeterHistoryRequest)(nil),  // 16: reweave.v1.MeterHistoryRequest
-	(*MeterHistory)(nil),         // 17: reweave.v1.MeterHistory
-	(*ListMetersRequest)(nil),    // 18: reweave.v1.ListMetersRequest
-	(*MeterPage)(nil),            // 19: reweave.v1.MeterPage
-	(*ListedSession)(nil),        // 20: reweave.v1.ListedSession
-	(*StatusRequest)(nil),        // 21: reweave.v1.StatusRequest
-	(*ClusterStatus)(nil),        // 22: reweave.v1.ClusterStatus
-	(*NodeStatus)(nil),           // 23: reweave.v1.NodeStatus
-	(*Credentials)(nil),          // 24: reweave.v1.Credentials
-	(*Holder)(nil),               // 25: reweave.v1.Holder
-	(*ReplicaStatus)(nil),        // 26: reweave.v1.ReplicaStatus
-	(*Trend)(nil),                // 27: reweave.v1.Trend
-	(*ShardTotals)(nil),          // 28: reweave.v1.ShardTotals
-	(*ConsumerLag)(nil),          // 29: reweave.v1.ConsumerLag
-	(*StationStatus)(nil),        // 30: reweave.v1.StationStatus
-	(*MeterTrouble)(nil),         // 31: reweave.v1.MeterTrouble
-	(*TopologyChange)(nil),       // 32: reweave.v1.TopologyChange
-	(*Replacement)(nil),          // 33: reweave.v1.Replacement
-	(*VouchRequest)(nil),         // 34: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),        // 35: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),    // 36: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),   // 37: reweave.v1.AcceptLossResponse
-	nil,                          // 38: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                 // 39: reweave.v1.Profile
-	(*Reading)(nil),              // 40: reweave.v1.Reading
-	(*Verdict)(nil),              // 41: reweave.v1.Verdict
-	(*Topology)(nil),             // 42: reweave.v1.Topology
-	(*Position)(nil),             // 43: reweave.v1.Position
-	(*Node)(nil),                 // 44: reweave.v1.Node
-	(*Revocation)(nil),           // 45: reweave.v1.Revocation
-	(*AccountsRequest)(nil),      // 46: reweave.v1.AccountsRequest
-	(*Accounts)(nil),             // 47: reweave.v1.Accounts
+	(SessionState)(0),              // 0: reweave.v1.SessionState
+	(*Meter)(nil),                  // 1: reweave.v1.Meter
+	(*UplinkFormat)(nil),           // 2: reweave.v1.UplinkFormat
+	(*GetTicketRequest)(nil),       // 3: reweave.v1.GetTicketRequest
+	(*Ticket)(nil),                 // 4: reweave.v1.Ticket
+	(*PutMetersRequest)(nil),       // 5: reweave.v1.PutMetersRequest
+	(*PutMetersResponse)(nil),      // 6: reweave.v1.PutMetersResponse
+	(*MixedKeys)(nil),              // 7: reweave.v1.MixedKeys
+	(*KeyConflict)(nil),            // 8: reweave.v1.KeyConflict
+	(*RemoveMetersRequest)(nil),    // 9: reweave.v1.RemoveMetersRequest
+	(*RemoveMetersResponse)(nil),   // 10: reweave.v1.RemoveMetersResponse
+	(*GetMeterRequest)(nil),        // 11: reweave.v1.GetMeterRequest
+	(*MeterInfo)(nil),              // 12: reweave.v1.MeterInfo
+	(*SessionInfo)(nil),            // 13: reweave.v1.SessionInfo
+	(*ExplainRequest)(nil),         // 14: reweave.v1.ExplainRequest
+	(*Explanation)(nil),            // 15: reweave.v1.Explanation
+	(*MeterHistoryRequest)(nil),    // 16: reweave.v1.MeterHistoryRequest
+	(*MeterHistory)(nil),           // 17: reweave.v1.MeterHistory
+	(*ListMetersRequest)(nil),      // 18: reweave.v1.ListMetersRequest
+	(*MeterPage)(nil),              // 19: reweave.v1.MeterPage
+	(*ListedSession)(nil),          // 20: reweave.v1.ListedSession
+	(*StatusRequest)(nil),          // 21: reweave.v1.StatusRequest
+	(*ClusterStatus)(nil),          // 22: reweave.v1.ClusterStatus
+	(*NodeStatus)(nil),             // 23: reweave.v1.NodeStatus
+	(*Credentials)(nil),            // 24: reweave.v1.Credentials
+	(*Holder)(nil),                 // 25: reweave.v1.Holder
+	(*ReplicaStatus)(nil),          // 26: reweave.v1.ReplicaStatus
+	(*Trend)(nil),                  // 27: reweave.v1.Trend
+	(*ShardTotals)(nil),            // 28: reweave.v1.ShardTotals
+	(*ConsumerLag)(nil),            // 29: reweave.v1.ConsumerLag
+	(*StationStatus)(nil),          // 30: reweave.v1.StationStatus
+	(*MeterTrouble)(nil),           // 31: reweave.v1.MeterTrouble
+	(*TopologyChange)(nil),         // 32: reweave.v1.TopologyChange
+	(*Replacement)(nil),            // 33: reweave.v1.Replacement
+	(*VouchRequest)(nil),           // 34: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),          // 35: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),      // 36: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 37: reweave.v1.AcceptLossResponse
+	nil,                            // 38: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                   // 39: reweave.v1.Profile
+	(*Reading)(nil),                // 40: reweave.v1.Reading
+	(*Verdict)(nil),                // 41: reweave.v1.Verdict
+	(*Topology)(nil),               // 42: reweave.v1.Topology
+	(*PayloadLooks)(nil),           // 43: reweave.v1.PayloadLooks
+	(*Position)(nil),               // 44: reweave.v1.Position
+	(*Node)(nil),                   // 45: reweave.v1.Node
+	(*Revocation)(nil),             // 46: reweave.v1.Revocation
+	(*CorrectReadingsRequest)(nil), // 47: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),        // 48: reweave.v1.AccountsRequest
+	(*Corrections)(nil),            // 49: reweave.v1.Corrections
+	(*Accounts)(nil),               // 50: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
 	39, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
@@ -3533,43 +3567,46 @@ var file_admin_proto_depIdxs = []int32{
 	28, // 29: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
 	29, // 30: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
 	27, // 31: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	38, // 32: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
-	8,  // 33: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	43, // 34: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	39, // 35: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	44, // 36: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	33, // 37: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	45, // 38: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	44, // 39: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 40: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 41: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 42: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 43: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	14, // 44: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	16, // 45: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	18, // 46: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	46, // 47: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	21, // 48: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	32, // 49: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	36, // 50: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	34, // 51: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 52: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 53: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 54: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 55: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	15, // 56: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	17, // 57: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	19, // 58: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	47, // 59: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	22, // 60: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	42, // 61: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	37, // 62: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	35, // 63: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	52, // [52:64] is the sub-list for method output_type
-	40, // [40:52] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	43, // 32: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	38, // 33: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	8,  // 34: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
+	44, // 35: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	39, // 36: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	45, // 37: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	33, // 38: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	46, // 39: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	45, // 40: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 41: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 42: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 43: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 44: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	14, // 45: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	16, // 46: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	47, // 47: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	18, // 48: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	48, // 49: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	21, // 50: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	32, // 51: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	36, // 52: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	34, // 53: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 54: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 55: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 56: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 57: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	15, // 58: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	17, // 59: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	49, // 60: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	19, // 61: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	50, // 62: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	22, // 63: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	42, // 64: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	37, // 65: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	35, // 66: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	54, // [54:67] is the sub-list for method output_type
+	41, // [41:54] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3578,6 +3615,7 @@ func file_admin_proto_init() {
 		return
 	}
 	file_feed_proto_init()
+	file_keys_proto_init()
 	file_report_proto_init()
 	file_station_proto_init()
 	file_topology_proto_init()

@@ -25,6 +25,7 @@ const (
 	Admin_GetMeter_FullMethodName        = "/reweave.v1.Admin/GetMeter"
 	Admin_Explain_FullMethodName         = "/reweave.v1.Admin/Explain"
 	Admin_GetMeterHistory_FullMethodName = "/reweave.v1.Admin/GetMeterHistory"
+	Admin_CorrectReadings_FullMethodName = "/reweave.v1.Admin/CorrectReadings"
 	Admin_ListMeters_FullMethodName      = "/reweave.v1.Admin/ListMeters"
 	Admin_GetAccounts_FullMethodName     = "/reweave.v1.Admin/GetAccounts"
 	Admin_GetStatus_FullMethodName       = "/reweave.v1.Admin/GetStatus"
@@ -54,6 +55,9 @@ type AdminClient interface {
 	GetMeter(ctx context.Context, in *GetMeterRequest, opts ...grpc.CallOption) (*MeterInfo, error)
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*Explanation, error)
 	GetMeterHistory(ctx context.Context, in *MeterHistoryRequest, opts ...grpc.CallOption) (*MeterHistory, error)
+	// CorrectReadings decrypts readings again, with their sessions' present AppSKeys.
+	// It changes nothing in the cluster.
+	CorrectReadings(ctx context.Context, in *CorrectReadingsRequest, opts ...grpc.CallOption) (*Corrections, error)
 	// ListMeters returns a page of one shard's live sessions, without their keys.
 	ListMeters(ctx context.Context, in *ListMetersRequest, opts ...grpc.CallOption) (*MeterPage, error)
 	// GetAccounts fails with UNAVAILABLE unless every shard answers.
@@ -131,6 +135,16 @@ func (c *adminClient) GetMeterHistory(ctx context.Context, in *MeterHistoryReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MeterHistory)
 	err := c.cc.Invoke(ctx, Admin_GetMeterHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) CorrectReadings(ctx context.Context, in *CorrectReadingsRequest, opts ...grpc.CallOption) (*Corrections, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Corrections)
+	err := c.cc.Invoke(ctx, Admin_CorrectReadings_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -218,6 +232,9 @@ type AdminServer interface {
 	GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error)
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
 	GetMeterHistory(context.Context, *MeterHistoryRequest) (*MeterHistory, error)
+	// CorrectReadings decrypts readings again, with their sessions' present AppSKeys.
+	// It changes nothing in the cluster.
+	CorrectReadings(context.Context, *CorrectReadingsRequest) (*Corrections, error)
 	// ListMeters returns a page of one shard's live sessions, without their keys.
 	ListMeters(context.Context, *ListMetersRequest) (*MeterPage, error)
 	// GetAccounts fails with UNAVAILABLE unless every shard answers.
@@ -258,6 +275,9 @@ func (UnimplementedAdminServer) Explain(context.Context, *ExplainRequest) (*Expl
 }
 func (UnimplementedAdminServer) GetMeterHistory(context.Context, *MeterHistoryRequest) (*MeterHistory, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMeterHistory not implemented")
+}
+func (UnimplementedAdminServer) CorrectReadings(context.Context, *CorrectReadingsRequest) (*Corrections, error) {
+	return nil, status.Error(codes.Unimplemented, "method CorrectReadings not implemented")
 }
 func (UnimplementedAdminServer) ListMeters(context.Context, *ListMetersRequest) (*MeterPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListMeters not implemented")
@@ -406,6 +426,24 @@ func _Admin_GetMeterHistory_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_CorrectReadings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CorrectReadingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CorrectReadings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CorrectReadings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CorrectReadings(ctx, req.(*CorrectReadingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListMeters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListMetersRequest)
 	if err := dec(in); err != nil {
@@ -544,6 +582,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetMeterHistory",
 			Handler:    _Admin_GetMeterHistory_Handler,
+		},
+		{
+			MethodName: "CorrectReadings",
+			Handler:    _Admin_CorrectReadings_Handler,
 		},
 		{
 			MethodName: "ListMeters",

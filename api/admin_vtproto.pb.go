@@ -386,6 +386,13 @@ func (m *PutMetersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppKeysChanged != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppKeysChanged))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.MixedKeys) > 0 {
 		for iNdEx := len(m.MixedKeys) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.MixedKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1837,6 +1844,20 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PayloadLooks) > 0 {
+		for iNdEx := len(m.PayloadLooks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PayloadLooks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.Trend != nil {
 		size, err := m.Trend.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2102,6 +2123,13 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppKeyChanges != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppKeyChanges))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.AirtimeRetriesUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AirtimeRetriesUs))
@@ -3016,6 +3044,9 @@ func (m *PutMetersResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AppKeysChanged != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppKeysChanged))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3619,6 +3650,12 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 		l = m.Trend.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.PayloadLooks) > 0 {
+		for _, e := range m.PayloadLooks {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3739,6 +3776,9 @@ func (m *ShardTotals) SizeVT() (n int) {
 	}
 	if m.AirtimeRetriesUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AirtimeRetriesUs))
+	}
+	if m.AppKeyChanges != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppKeyChanges))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4942,6 +4982,25 @@ func (m *PutMetersResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppKeysChanged", wireType)
+			}
+			m.AppKeysChanged = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppKeysChanged |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8583,6 +8642,40 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadLooks", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadLooks = append(m.PayloadLooks, &PayloadLooks{})
+			if err := m.PayloadLooks[len(m.PayloadLooks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9426,6 +9519,25 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AirtimeRetriesUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppKeyChanges", wireType)
+			}
+			m.AppKeyChanges = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppKeyChanges |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

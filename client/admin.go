@@ -85,6 +85,7 @@ func (c *Client) LoadMeters(ctx context.Context, meters iter.Seq[*api.Meter], pr
 			conflict = cmp.Or(conflict, err)
 			total.Conflicts = append(total.Conflicts, r.Conflicts...)
 			total.MixedKeys = append(total.MixedKeys, r.MixedKeys...)
+			total.AppKeysChanged += r.AppKeysChanged
 			total.Added += r.Added
 			total.Rekeyed += r.Rekeyed
 			total.Known += r.Known
@@ -139,6 +140,7 @@ func recount(r *api.PutMetersResponse, aborted []*api.PutMetersResponse) {
 		move(&r.Added, earlier.GetAdded())
 		move(&r.Rekeyed, earlier.GetRekeyed())
 		move(&r.Pending, earlier.GetPending())
+		move(&r.AppKeysChanged, earlier.GetAppKeysChanged())
 	}
 }
 

@@ -25,6 +25,7 @@ type metersCmd struct {
 	Remove metersRemoveCmd `cmd:"" help:"End every session of some meters."`
 	Show   metersShowCmd   `cmd:"" help:"List a meter's sessions, without their keys."`
 
+	Correct metersCorrectCmd `cmd:"" help:"Decrypt readings again after a wrong AppSKey has been replaced, and print the corrections."`
 	History metersHistoryCmd `cmd:"" help:"List a meter's readings, gaps, failed copies and sessions."`
 	Export  metersExportCmd  `cmd:"" help:"Print every live session as CSV, without keys."`
 	Worst   metersWorstCmd   `cmd:"" help:"List the meters that lost the most of their last 128 readings."`
@@ -130,6 +131,8 @@ func (c *metersPutCmd) put(ctx context.Context, mustExist bool) error {
 			fmt.Println("added", eui)
 		case done.Pending > 0:
 			fmt.Println("added a pending session to", eui)
+		case done.AppKeysChanged > 0:
+			fmt.Printf("changed the AppSKey of %s. %s\n", eui, correctAdvice)
 		case done.Rekeyed > 0:
 			fmt.Println("re-keyed", eui)
 		default:

@@ -89,6 +89,9 @@ func (c *metersImportCmd) run(ctx context.Context, admin *client.Client) error {
 	if done.Pending > 0 {
 		fmt.Printf("Added %s.\n", english.Plural(int(done.Pending), "pending session", ""))
 	}
+	if done.AppKeysChanged > 0 {
+		fmt.Printf("Changed the AppSKey of %s. %s\n", english.Plural(int(done.AppKeysChanged), "meter", ""), correctAdvice)
+	}
 	nameTwins(done.Conflicts)
 	if status.Code(err) == codes.AlreadyExists {
 		err = nil

@@ -15,6 +15,7 @@ import (
 type tailCmd struct {
 	connection
 	Audit        bool          `xor:"feed" help:"Print every report with its verdict, in place of readings."`
+	Relayed      bool          `help:"Also print the frames on port 226, in which LoRaWAN relays pass on other devices' uplinks."`
 	From         string        `enum:"oldest,newest," default:"" placeholder:"oldest|newest" help:"Where to begin. The default is newest, or oldest with --cursors or --no-follow."`
 	Follow       bool          `default:"true" negatable:"" help:"Wait for more at the end of the feed."`
 	Cursors      string        `xor:"place" type:"path" placeholder:"FILE" help:"Keep the place in this file, and resume from it."`
@@ -32,7 +33,7 @@ func (c *tailCmd) Run(ctx context.Context) error {
 		return err
 	}
 	options := tail.Options{
-		Audit: c.Audit, Share: c.Share, Follow: c.Follow, Subscription: c.Subscription,
+		Audit: c.Audit, Relayed: c.Relayed, Share: c.Share, Follow: c.Follow, Subscription: c.Subscription,
 		CursorsFile: c.Cursors, Cluster: credential.Cluster(),
 		OnDoubt: func(span *api.Span) {
 			fmt.Fprintf(os.Stderr, "in doubt: %s (see 'reweave consumers replay %s')\n", tail.FormatSpan(span), c.Subscription)

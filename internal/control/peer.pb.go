@@ -1078,7 +1078,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\freport.proto\x1a\x0etopology.proto\"9\n" +
+	"feed.proto\x1a\n" +
+	"keys.proto\x1a\freport.proto\x1a\x0etopology.proto\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\alineage\x18\x02 \x01(\x04R\alineage\"\xa0\x01\n" +
@@ -1152,12 +1153,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
-	"\x06sender\x18\x04 \x01(\rR\x06sender2\xb8\a\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender2\x85\b\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12M\n" +
-	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12D\n" +
+	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12K\n" +
+	"\fDecryptAgain\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12D\n" +
 	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12R\n" +
 	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12F\n" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
@@ -1182,39 +1184,41 @@ func file_peer_proto_rawDescGZIP() []byte {
 
 var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
-	(*Replica)(nil),                 // 0: reweave.control.v1.Replica
-	(*BlocksRequest)(nil),           // 1: reweave.control.v1.BlocksRequest
-	(*TombstonesRequest)(nil),       // 2: reweave.control.v1.TombstonesRequest
-	(*Blocks)(nil),                  // 3: reweave.control.v1.Blocks
-	(*Needed)(nil),                  // 4: reweave.control.v1.Needed
-	(*GetModelsRequest)(nil),        // 5: reweave.control.v1.GetModelsRequest
-	(*Models)(nil),                  // 6: reweave.control.v1.Models
-	(*Clock)(nil),                   // 7: reweave.control.v1.Clock
-	(*TraceRequest)(nil),            // 8: reweave.control.v1.TraceRequest
-	(*HistoryRequest)(nil),          // 9: reweave.control.v1.HistoryRequest
-	(*ShardAccountsRequest)(nil),    // 10: reweave.control.v1.ShardAccountsRequest
-	(*Beacon)(nil),                  // 11: reweave.control.v1.Beacon
-	(*Lead)(nil),                    // 12: reweave.control.v1.Lead
-	(*Candidates)(nil),              // 13: reweave.control.v1.Candidates
-	(*Candidate)(nil),               // 14: reweave.control.v1.Candidate
-	(*Resolution)(nil),              // 15: reweave.control.v1.Resolution
-	(*Stray)(nil),                   // 16: reweave.control.v1.Stray
-	(*api.SessionInfo)(nil),         // 17: reweave.v1.SessionInfo
-	(*api.MeterHistoryRequest)(nil), // 18: reweave.v1.MeterHistoryRequest
-	(*api.GetTopologyRequest)(nil),  // 19: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),       // 20: reweave.v1.StatusRequest
-	(*api.ListMetersRequest)(nil),   // 21: reweave.v1.ListMetersRequest
-	(*api.AcceptLossRequest)(nil),   // 22: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),        // 23: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),    // 24: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),            // 25: reweave.v1.Topology
-	(*api.NodeStatus)(nil),          // 26: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),         // 27: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),        // 28: reweave.v1.MeterHistory
-	(*api.MeterPage)(nil),           // 29: reweave.v1.MeterPage
-	(*api.Accounts)(nil),            // 30: reweave.v1.Accounts
-	(*api.AcceptLossResponse)(nil),  // 31: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),       // 32: reweave.v1.VouchResponse
+	(*Replica)(nil),                    // 0: reweave.control.v1.Replica
+	(*BlocksRequest)(nil),              // 1: reweave.control.v1.BlocksRequest
+	(*TombstonesRequest)(nil),          // 2: reweave.control.v1.TombstonesRequest
+	(*Blocks)(nil),                     // 3: reweave.control.v1.Blocks
+	(*Needed)(nil),                     // 4: reweave.control.v1.Needed
+	(*GetModelsRequest)(nil),           // 5: reweave.control.v1.GetModelsRequest
+	(*Models)(nil),                     // 6: reweave.control.v1.Models
+	(*Clock)(nil),                      // 7: reweave.control.v1.Clock
+	(*TraceRequest)(nil),               // 8: reweave.control.v1.TraceRequest
+	(*HistoryRequest)(nil),             // 9: reweave.control.v1.HistoryRequest
+	(*ShardAccountsRequest)(nil),       // 10: reweave.control.v1.ShardAccountsRequest
+	(*Beacon)(nil),                     // 11: reweave.control.v1.Beacon
+	(*Lead)(nil),                       // 12: reweave.control.v1.Lead
+	(*Candidates)(nil),                 // 13: reweave.control.v1.Candidates
+	(*Candidate)(nil),                  // 14: reweave.control.v1.Candidate
+	(*Resolution)(nil),                 // 15: reweave.control.v1.Resolution
+	(*Stray)(nil),                      // 16: reweave.control.v1.Stray
+	(*api.SessionInfo)(nil),            // 17: reweave.v1.SessionInfo
+	(*api.MeterHistoryRequest)(nil),    // 18: reweave.v1.MeterHistoryRequest
+	(*api.GetTopologyRequest)(nil),     // 19: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),          // 20: reweave.v1.StatusRequest
+	(*api.CorrectReadingsRequest)(nil), // 21: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),      // 22: reweave.v1.ListMetersRequest
+	(*api.AcceptLossRequest)(nil),      // 23: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),           // 24: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),       // 25: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),               // 26: reweave.v1.Topology
+	(*api.NodeStatus)(nil),             // 27: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),            // 28: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),           // 29: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),            // 30: reweave.v1.Corrections
+	(*api.MeterPage)(nil),              // 31: reweave.v1.MeterPage
+	(*api.Accounts)(nil),               // 32: reweave.v1.Accounts
+	(*api.AcceptLossResponse)(nil),     // 33: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),          // 34: reweave.v1.VouchResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
@@ -1227,30 +1231,32 @@ var file_peer_proto_depIdxs = []int32{
 	20, // 7: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
 	8,  // 8: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
 	9,  // 9: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	21, // 10: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	10, // 11: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	22, // 12: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	23, // 13: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	24, // 14: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 15: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 16: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 17: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 18: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	25, // 19: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	26, // 20: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	27, // 21: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	28, // 22: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	29, // 23: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	30, // 24: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	31, // 25: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	32, // 26: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	7,  // 27: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 28: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 29: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	4,  // 30: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 31: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	19, // [19:32] is the sub-list for method output_type
-	6,  // [6:19] is the sub-list for method input_type
+	21, // 10: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	22, // 11: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	10, // 12: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	23, // 13: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	24, // 14: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	25, // 15: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 16: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 17: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 18: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 19: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	26, // 20: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	27, // 21: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	28, // 22: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	29, // 23: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	30, // 24: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	31, // 25: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	32, // 26: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	33, // 27: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	34, // 28: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	7,  // 29: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 30: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 31: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	4,  // 32: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 33: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	20, // [20:34] is the sub-list for method output_type
+	6,  // [6:20] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name

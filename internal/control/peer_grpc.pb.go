@@ -24,6 +24,7 @@ const (
 	Peer_GetStatus_FullMethodName        = "/reweave.control.v1.Peer/GetStatus"
 	Peer_Trace_FullMethodName            = "/reweave.control.v1.Peer/Trace"
 	Peer_SearchHistory_FullMethodName    = "/reweave.control.v1.Peer/SearchHistory"
+	Peer_DecryptAgain_FullMethodName     = "/reweave.control.v1.Peer/DecryptAgain"
 	Peer_ListSessions_FullMethodName     = "/reweave.control.v1.Peer/ListSessions"
 	Peer_GetShardAccounts_FullMethodName = "/reweave.control.v1.Peer/GetShardAccounts"
 	Peer_Force_FullMethodName            = "/reweave.control.v1.Peer/Force"
@@ -45,6 +46,7 @@ type PeerClient interface {
 	GetStatus(ctx context.Context, in *api.StatusRequest, opts ...grpc.CallOption) (*api.NodeStatus, error)
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
 	SearchHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*api.MeterHistory, error)
+	DecryptAgain(ctx context.Context, in *api.CorrectReadingsRequest, opts ...grpc.CallOption) (*api.Corrections, error)
 	ListSessions(ctx context.Context, in *api.ListMetersRequest, opts ...grpc.CallOption) (*api.MeterPage, error)
 	GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
@@ -101,6 +103,16 @@ func (c *peerClient) SearchHistory(ctx context.Context, in *HistoryRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.MeterHistory)
 	err := c.cc.Invoke(ctx, Peer_SearchHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) DecryptAgain(ctx context.Context, in *api.CorrectReadingsRequest, opts ...grpc.CallOption) (*api.Corrections, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(api.Corrections)
+	err := c.cc.Invoke(ctx, Peer_DecryptAgain_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -207,6 +219,7 @@ type PeerServer interface {
 	GetStatus(context.Context, *api.StatusRequest) (*api.NodeStatus, error)
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
 	SearchHistory(context.Context, *HistoryRequest) (*api.MeterHistory, error)
+	DecryptAgain(context.Context, *api.CorrectReadingsRequest) (*api.Corrections, error)
 	ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
 	GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
@@ -240,6 +253,9 @@ func (UnimplementedPeerServer) Trace(context.Context, *TraceRequest) (*api.Expla
 }
 func (UnimplementedPeerServer) SearchHistory(context.Context, *HistoryRequest) (*api.MeterHistory, error) {
 	return nil, status.Error(codes.Unimplemented, "method SearchHistory not implemented")
+}
+func (UnimplementedPeerServer) DecryptAgain(context.Context, *api.CorrectReadingsRequest) (*api.Corrections, error) {
+	return nil, status.Error(codes.Unimplemented, "method DecryptAgain not implemented")
 }
 func (UnimplementedPeerServer) ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSessions not implemented")
@@ -357,6 +373,24 @@ func _Peer_SearchHistory_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).SearchHistory(ctx, req.(*HistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_DecryptAgain_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(api.CorrectReadingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).DecryptAgain(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_DecryptAgain_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).DecryptAgain(ctx, req.(*api.CorrectReadingsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -545,6 +579,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SearchHistory",
 			Handler:    _Peer_SearchHistory_Handler,
+		},
+		{
+			MethodName: "DecryptAgain",
+			Handler:    _Peer_DecryptAgain_Handler,
 		},
 		{
 			MethodName: "ListSessions",

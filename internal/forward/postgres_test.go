@@ -152,6 +152,7 @@ func TestPostgresTablesOfEarlierReleasesGainTheNewColumns(t *testing.T) {
 		db.awaitCount(t, 3, table+late+" AND type IS NULL")
 		db.awaitCount(t, 1, table+late+fmt.Sprintf(" AND type = 'acme/w''1' AND dev_eui = '%s'", fleet.EUI(1)))
 	}
-	db.awaitCount(t, 6, "reweave_readings WHERE inserted_at IS NULL")
+	db.awaitCount(t, 6, "reweave_readings WHERE inserted_at IS NULL AND ciphertext IS NULL")
+	db.awaitCount(t, 5, "reweave_readings"+late+" AND length(ciphertext) = length(payload) AND length(app_s_key_fingerprint) = 6 AND NOT relayed")
 	db.awaitCount(t, 5, "first"+late+" AND type = 7") // which is its owner's column
 }

@@ -101,6 +101,8 @@ func subjectOf(request any) []any {
 		return meters(len(r.Meters), func(i int) uint64 { return r.Meters[i].GetDevEui() })
 	case *api.RemoveMetersRequest:
 		return meters(len(r.DevEuis), func(i int) uint64 { return r.DevEuis[i] })
+	case *api.CorrectReadingsRequest:
+		return meters(len(r.Readings), func(i int) uint64 { return r.Readings[i].GetDevEui() })
 	case interface{ GetDevEui() uint64 }:
 		return meters(1, func(int) uint64 { return r.GetDevEui() })
 	case interface{ GetName() string }:

@@ -78,11 +78,16 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	}
 	response := listed.count(stored)
 	response.MixedKeys = mixed
+	if g.OnAppKeyChange != nil {
+		for _, change := range stored.appKeys {
+			g.OnAppKeyChange(change)
+		}
+	}
 	if err == nil {
 		err = g.tidy(ctx, listed, stored)
 	}
 	if err != nil {
-		return nil, withProgress(err, &api.PutMetersResponse{Added: response.Added, Rekeyed: response.Rekeyed, Pending: response.Pending})
+		return nil, withProgress(err, &api.PutMetersResponse{Added: response.Added, Rekeyed: response.Rekeyed, Pending: response.Pending, AppKeysChanged: response.AppKeysChanged})
 	}
 	if len(response.Conflicts) > 0 {
 		return nil, conflictError(response)
@@ -154,18 +159,25 @@ func (g Registry) enrol(ctx context.Context, refs []*control.SessionRef) (enrolm
 }
 
 func (e enrolment) count(s storing) *api.PutMetersResponse {
+	changed := map[name]bool{}
+	for _, c := range s.appKeys {
+		changed[nameOf(c.Ref)] = true
+	}
 	var counts [control.Standing_STANDING_PENDING + 1]uint32
 	for i, ref := range e.refs {
 		if outdated, refused := s.refused[nameOf(ref)]; outdated {
 			counts[control.Standing_STANDING_SUPERSEDED]++
 		} else if !refused {
-			counts[e.standings[i]]++
+			standing := e.standings[i]
+			if standing != control.Standing_STANDING_KNOWN || !changed[nameOf(ref)] {
+				counts[standing]++
+			}
 		}
 	}
 	return &api.PutMetersResponse{
 		Added: counts[control.Standing_STANDING_ADDED], Rekeyed: counts[control.Standing_STANDING_REKEYED],
 		Known: counts[control.Standing_STANDING_KNOWN], Superseded: counts[control.Standing_STANDING_SUPERSEDED],
-		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts,
+		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts, AppKeysChanged: uint32(len(s.appKeys)),
 	}
 }
 
@@ -173,6 +185,7 @@ func (e enrolment) count(s storing) *api.PutMetersResponse {
 type storing struct {
 	refused   map[name]bool // true if it is outdated, and false if it has a twin
 	conflicts []*api.KeyConflict
+	appKeys   []*control.AppKeyChange
 	unlist    []*control.SessionRef
 }
 
@@ -216,6 +229,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	s := storing{refused: map[name]bool{}, unlist: buried}
 	for _, result := range results {
 		s.conflicts, s.unlist = append(s.conflicts, result.GetConflicts()...), slices.Concat(s.unlist, result.GetRefs(), result.GetOutdated())
+		s.appKeys = append(s.appKeys, result.GetAppKeyChanges()...)
 		for _, ref := range result.GetRefs() {
 			s.refused[nameOf(ref)] = false
 		}

@@ -27,6 +27,8 @@ type Registry struct {
 	NotFinal bool
 	// AddLengths, if set, is told of meters' reading lengths before they are stored.
 	AddLengths func(context.Context, []uint32) error
+	// OnAppKeyChange, if set, is told of each live session that is given another AppSKey, even by a call that then fails.
+	OnAppKeyChange func(*control.AppKeyChange)
 }
 
 func (g Registry) homeOf(eui uint64) int { return shard.Home(eui, g.Shards.Count) }

@@ -9,6 +9,7 @@ package kafka
 import (
 	"context"
 	"crypto/tls"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -157,13 +158,20 @@ type reading struct {
 	Stations  []frame.EUI64 `json:"stations"`
 	Type      *string       `json:"type"`
 	Profile   string        `json:"profile"`
+
+	Ciphertext  []byte  `json:"ciphertext"`
+	Fingerprint *string `json:"app_s_key_fingerprint"`
+	Relayed     bool    `json:"relayed"`
 }
 
 func (c *connection) record(shard uint32, r *api.Reading, meterType string) *kgo.Record {
 	value := reading{
 		Shard: shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(), DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr),
 		Session: frame.EUI64(r.Session), FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Recovered: r.Recovered, Payload: append([]byte{}, r.Payload...),
-		Profile: r.Profile.Name(),
+		Profile: r.Profile.Name(), Ciphertext: append([]byte{}, r.Ciphertext()...), Relayed: r.Relayed,
+	}
+	if len(r.AppSKeyFingerprint) > 0 {
+		value.Fingerprint = new(hex.EncodeToString(r.AppSKeyFingerprint))
 	}
 	if meterType != "" {
 		value.Type = &meterType

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"strconv"
 	"time"
@@ -40,6 +41,10 @@ type tags struct {
 	Session   string `json:"reweaveSession"`
 	Recovered string `json:"reweaveRecovered"`
 	Replay    string `json:"reweaveReplay,omitempty"`
+	Relayed   string `json:"reweaveRelayed,omitempty"`
+	// These two are for a payload that the AppSKey decrypted.
+	Ciphertext  []byte `json:"reweaveCiphertext,omitempty"`
+	Fingerprint string `json:"reweaveAppSKeyFingerprint,omitempty"`
 }
 
 type rxInfo struct {
@@ -111,8 +116,13 @@ func message(application string, r *api.Reading, replay bool) (topic string, pay
 		ADR:     r.Adr, FCnt: r.Fcnt, FPort: r.GetFport(), Confirmed: r.Confirmed,
 		Data: append([]byte{}, r.Payload...), // "" rather than null
 	}
-	if e.FPort == 0 { // the payload is MAC commands, which ChirpStack keeps from applications
+	switch own := &e.DeviceInfo.Tags; {
+	case e.FPort == 0: // the payload is MAC commands, which ChirpStack keeps from applications
 		e.Data = []byte{}
+	case r.Relayed:
+		own.Relayed = "true"
+	default:
+		own.Ciphertext, own.Fingerprint = r.Ciphertext(), hex.EncodeToString(r.AppSKeyFingerprint)
 	}
 	if replay {
 		e.DeviceInfo.Tags.Replay = "true"

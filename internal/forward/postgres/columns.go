@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,6 +54,12 @@ var laterColumns = []column{
 	{"profile", "text", "", func(r row) any { return r.Profile.Name() }},
 	// Rows are inserted while the cursors are locked, so this grows in the order of commits, as now() would not.
 	{"inserted_at", "timestamp with time zone", "DEFAULT statement_timestamp()", nil},
+	{"ciphertext", "bytea", "", func(r row) any { return append([]byte{}, r.Ciphertext()...) }},
+	{"app_s_key_fingerprint", "text", "", func(r row) any {
+		return nullUnless(len(r.AppSKeyFingerprint) > 0, hex.EncodeToString(r.AppSKeyFingerprint))
+	}},
+	// A relayed frame has its row, with no payload, because a restore learns from the rows which counters were used.
+	{"relayed", "boolean", "", func(r row) any { return r.Relayed }},
 }
 
 func nullUnless(present bool, value any) any {

@@ -27,6 +27,10 @@ type Packet struct {
 	Session string    `json:"session,omitempty"`
 	Time    time.Time `json:"time,omitzero"`
 	Payload Hex       `json:"payload,omitempty"`
+	// Fingerprint names the AppSKey that decrypted the payload.
+	Fingerprint Hex `json:"app_s_key_fingerprint,omitempty"`
+	// Relayed says that the frame carries another device's uplink, and so has no payload.
+	Relayed bool `json:"relayed,omitempty"`
 	// Expected is the payload that the meter's history predicted, if that helped to rebuild it.
 	Expected Hex `json:"expected_payload,omitempty"`
 	// Sent is the frame as the meter sent it, if that is known.
@@ -69,7 +73,8 @@ func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), ni
 // Delivered describes a reading, with the verdicts that belong to it.
 func Delivered(lengths frame.Lengths, r *api.Reading, verdicts []*api.Verdict) Packet {
 	p := Packet{DevEUI: frame.EUI64(r.DevEui), FCnt: r.Fcnt, Outcome: "clean", Profile: ProfileName(r.Profile),
-		Session: sessionName(r.Session), Time: time.UnixMilli(r.TimeUnixMs).UTC(), Payload: r.Payload, Expected: r.ExpectedPayload, Sent: r.RebuiltFrame}
+		Session: sessionName(r.Session), Time: time.UnixMilli(r.TimeUnixMs).UTC(), Payload: r.Payload, Expected: r.ExpectedPayload, Sent: r.RebuiltFrame,
+		Fingerprint: r.AppSKeyFingerprint, Relayed: r.Relayed}
 	for _, reception := range r.Receptions {
 		if c := p.add(lengths, reception.Station, reception.Report); c != nil {
 			c.Used = true

@@ -40,7 +40,15 @@ func (p Packet) writeFacts(b *strings.Builder) {
 		fmt.Fprintf(b, "\nMeter %s, counter %d, at %s\n", p.DevEUI, p.FCnt, p.Time.Format(time.RFC3339))
 	}
 	if p.Session != "" {
-		fmt.Fprintf(b, "Session %s, profile %s\nPayload %x\n", p.Session, p.Profile, []byte(p.Payload))
+		fmt.Fprintf(b, "Session %s, profile %s\n", p.Session, p.Profile)
+	}
+	switch {
+	case p.Relayed:
+		fmt.Fprintln(b, "The meter is a relay, and this frame passes on another device's uplink")
+	case len(p.Fingerprint) > 0:
+		fmt.Fprintf(b, "Payload %x\nDecrypted with the AppSKey whose fingerprint is %x\n", []byte(p.Payload), []byte(p.Fingerprint))
+	case p.Session != "":
+		fmt.Fprintf(b, "Payload %x\n", []byte(p.Payload))
 	}
 	if len(p.Expected) > 0 {
 		fmt.Fprintf(b, "History expected %x\n", []byte(p.Expected))

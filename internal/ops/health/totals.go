@@ -21,6 +21,8 @@ type Totals struct {
 	Held      uint64 `json:"held_copies"`
 	Clean     uint64 `json:"readings_clean"`
 	Recovered uint64 `json:"readings_recovered"`
+	// AppKeyChanges counts how often a live session has been given another AppSKey.
+	AppKeyChanges uint64 `json:"app_key_changes"`
 	// Kept counts the intact frames that wait for their keys or a second frame, and those that did.
 	Kept struct {
 		Waiting   uint64 `json:"waiting"`
@@ -41,6 +43,7 @@ func (t *Totals) add(shard *api.ShardTotals) {
 	t.Figures = report.FiguresOf(t.tally)
 	t.verdicts += shard.GetVerdicts()
 	t.Sessions += shard.GetSessions()
+	t.AppKeyChanges += shard.GetAppKeyChanges()
 	t.Held += shard.GetHeld()
 	t.Kept.Waiting += shard.GetKeptWaiting()
 	t.Kept.Delivered += shard.GetKeptDelivered()

@@ -41,7 +41,7 @@ func trafficProblems(status *api.ClusterStatus, totals Totals, now time.Time) (p
 	if misregistered { // or else the kept frames are likely a neighbour's
 		overdue += totals.Kept.Waiting
 	}
-	problems = slices.Concat(silent, stationsGone(status, now), missed, consumersStalled(trends))
+	problems = slices.Concat(silent, stationsGone(status, now), missed, payloadsGarbled(status), consumersStalled(trends))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
 	}

@@ -178,10 +178,10 @@ func (m *monitor) count(found *tally, by cause, answers []answer, r *api.PutMete
 		found.devices[i] += n
 		m.devices.WithLabelValues(string(by), outcomeNames[i]).Add(float64(n))
 	}
-	for change, n := range map[string]uint32{"added": r.Added, "rekeyed": r.Rekeyed, "pending": r.Pending, "superseded": r.Superseded} {
+	for change, n := range map[string]uint32{"added": r.Added, "rekeyed": r.Rekeyed, "pending": r.Pending, "superseded": r.Superseded, "app_key_changed": r.AppKeysChanged} {
 		m.sessions.WithLabelValues(string(by), change).Add(float64(n))
 	}
-	found.changed += int(r.Added + r.Rekeyed + r.Pending)
+	found.changed += int(r.Added + r.Rekeyed + r.Pending + r.AppKeysChanged)
 }
 
 func (m *monitor) finished(found *tally, took time.Duration) {

@@ -17,13 +17,20 @@ import (
 // Printer writes each batch in one call, so a batch that has been confirmed is
 // never left in a buffer.
 type Printer struct {
-	Out    io.Writer
-	buffer bytes.Buffer
+	Out io.Writer
+	// Relayed also prints the frames in which relays pass on other devices' uplinks. They are no readings.
+	Relayed bool
+	buffer  bytes.Buffer
 }
 
 type hexBytes []byte
 
 func (b hexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
+
+func (b *hexBytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.AppendDecode(hexBytes{}, text)
+	return err
+}
 
 type reading struct {
 	Shard     uint32        `json:"shard"`
@@ -40,6 +47,12 @@ type reading struct {
 	Profile   string        `json:"profile"`
 	Stations  []frame.EUI64 `json:"stations"`
 	Replay    bool          `json:"replay,omitempty"`
+
+	Ciphertext     hexBytes `json:"ciphertext"`
+	Fingerprint    hexBytes `json:"app_s_key_fingerprint,omitempty"`
+	Correction     bool     `json:"correction,omitempty"`
+	Relayed        bool     `json:"relayed,omitempty"`
+	RelayedPayload hexBytes `json:"relayed_payload,omitempty"`
 }
 
 type verdict struct {
@@ -69,12 +82,17 @@ func word(enum fmt.Stringer, prefix string) string {
 
 // Readings prints a line for each reading.
 func (p *Printer) Readings(b *api.ReadingBatch) error {
-	return printAll(p, b.Readings, func(r *api.Reading) any {
+	readings := b.Readings
+	if !p.Relayed {
+		readings = api.OwnReadings(readings)
+	}
+	return printAll(p, readings, func(r *api.Reading) any {
 		line := &reading{
 			Shard: b.Shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(),
 			DevEUI: frame.EUI64(r.DevEui), DevAddr: frame.DevAddr(r.DevAddr), Session: frame.EUI64(r.Session),
 			FCnt: r.Fcnt, FPort: r.Fport, Confirmed: r.Confirmed, Payload: r.Payload,
 			Outcome: "clean", Profile: word(r.Profile, "PROFILE_"), Replay: b.Replay,
+			Ciphertext: r.Ciphertext(), Fingerprint: r.AppSKeyFingerprint, Correction: r.Correction, Relayed: r.Relayed, RelayedPayload: r.RelayedPayload,
 		}
 		if r.Recovered {
 			line.Outcome = "recovered"

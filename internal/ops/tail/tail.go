@@ -20,8 +20,10 @@ import (
 // Options says what to print.
 type Options struct {
 	Audit bool
-	Start client.Start
-	Share client.Share
+	// Relayed is as in Printer.
+	Relayed bool
+	Start   client.Start
+	Share   client.Share
 	// Stations filters as in client.ReadOptions.
 	Stations []uint64
 	// Follow waits for more. Without it, each shard is printed to its end as
@@ -63,7 +65,7 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	var saver sync.WaitGroup
 	saver.Go(func() { stop(p.keepSaving(reading)) })
 
-	printer := &Printer{Out: out}
+	printer := &Printer{Out: out, Relayed: o.Relayed}
 	// passed stops by way of the context, since a handler's error would leave
 	// its own batch unconfirmed.
 	passed := func(printErr error, shard uint32, next, end uint64) error {

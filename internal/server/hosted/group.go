@@ -202,6 +202,7 @@ func (h *Group) Status() *api.ReplicaStatus {
 	if h.Shard != nil {
 		sum := h.Shard.summary.Load()
 		s.Totals, s.Consumers, s.Damaged = sum.totals, sum.lags, h.Shard.mender.damaged()
+		s.PayloadLooks = sum.looks
 		s.Trend = h.trend.Observe(h.env.Process.Now(), s)
 	}
 	return s

@@ -26,6 +26,7 @@ type summary struct {
 	totals    *api.ShardTotals
 	lags      []*api.ConsumerLag
 	worst     []*api.MeterTrouble
+	looks     []*api.PayloadLooks
 	needed    uint64 // it never falls, and may be ahead of the state
 	current   bool
 	prefixes  repair.Prefixes
@@ -73,6 +74,7 @@ func (s *Shard) summarize() {
 	if now.showsImport(s.summary.Load()) {
 		env.importingUntil.Store(int64(now.at + importLingers))
 	}
+	now.looks, now.totals.AppKeyChanges = s.state.PayloadLooks(), s.state.AppKeyChanges()
 	s.summarizeKept(now)
 	s.expire(now)
 	s.summary.Store(now)

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/ops/tail"
+)
+
+const correctAdvice = "If the old key was wrong, 'reweave meters correct' decrypts the readings again."
+
+type metersCorrectCmd struct {
+	connection
+	DevEUIs  []frame.EUI64 `arg:"" optional:"" name:"dev-eui" help:"The meters whose AppSKeys were wrong. Without any, every meter is checked."`
+	Since    time.Duration `placeholder:"DURATION" help:"Check only the readings of this last stretch of time, such as 6h."`
+	Readings *os.File      `placeholder:"FILE" help:"Check the readings in this file, in the form that tail prints, and not those that the cluster still holds. Use - for standard input."`
+}
+
+func (c *metersCorrectCmd) Run(ctx context.Context) error {
+	return c.with(func(admin *client.Client) (err error) {
+		corrector := &tail.Corrector{Cluster: admin, Printer: tail.Printer{Out: os.Stdout}, Meters: map[frame.EUI64]bool{}}
+		for _, eui := range c.DevEUIs {
+			corrector.Meters[eui] = true
+		}
+		if c.Since > 0 {
+			corrector.Since = time.Now().Add(-c.Since)
+		}
+		if c.Readings != nil {
+			err = corrector.Lines(ctx, c.Readings)
+		} else {
+			err = corrector.Feeds(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(os.Stderr, "Corrected %d of %s.\n", corrector.Corrected, english.Plural(corrector.Checked, "reading", ""))
+		if corrector.Keyless > 0 {
+			fmt.Fprintf(os.Stderr, "%d could not be checked, because their sessions have ended and the cluster no longer has their keys.\n", corrector.Keyless)
+		}
+		return nil
+	})
+}

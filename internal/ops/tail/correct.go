@@ -1,0 +1,171 @@
+package tail
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// A Corrector prints the readings that their meters' present AppSKeys decrypt otherwise than they
+// were delivered. Corrections go to its output alone, so the feeds still have each counter once.
+type Corrector struct {
+	Cluster *client.Client
+	Printer Printer
+	// Meters, if there are any, are the only ones to check.
+	Meters map[frame.EUI64]bool
+	Since  time.Time
+
+	mu sync.Mutex
+	// Of the readings that were checked, some were corrected, and some are of sessions whose keys are erased.
+	Checked, Corrected, Keyless int
+}
+
+// fewMeters are looked up one by one, in the feeds' index. For more, one pass over the feeds is quicker.
+const fewMeters = 16
+
+// Feeds checks the readings that the cluster still holds.
+func (c *Corrector) Feeds(ctx context.Context) error {
+	if len(c.Meters) > 0 && len(c.Meters) <= fewMeters {
+		readings, complete, err := c.lookUp(ctx)
+		if err != nil {
+			return err
+		}
+		if complete {
+			return c.checkAll(ctx, readings)
+		}
+	}
+	t, err := c.Cluster.Topology(ctx)
+	if err != nil {
+		return err
+	}
+	p := &place{shards: len(t.Shards), mark: bookmark{Cursors: client.Cursors{}}, ends: map[uint32]uint64{}}
+	err = c.Cluster.ReadReadings(ctx, client.ReadOptions{Concurrent: true}, func(b *api.ReadingBatch) error {
+		// The other shards have been checked to their ends by then, since they advance only afterwards.
+		err := c.check(ctx, b.Shard, b.Readings)
+		if err == nil && p.advance(b.Shard, b.NextOffset, b.EndOffset) {
+			return errAtEnd
+		}
+		return err
+	})
+	if errors.Is(err, errAtEnd) {
+		return nil
+	}
+	return err
+}
+
+func (c *Corrector) lookUp(ctx context.Context) (readings []*api.Reading, complete bool, err error) {
+	for eui := range c.Meters {
+		history, err := c.Cluster.GetMeterHistory(ctx, &api.MeterHistoryRequest{DevEui: uint64(eui), SinceUnixMs: max(0, c.Since.UnixMilli())})
+		if err != nil || !history.Complete {
+			return nil, false, err
+		}
+		readings = append(readings, history.Readings...)
+	}
+	return readings, true, nil
+}
+
+// Lines checks readings that were printed earlier, and that the cluster may have deleted since.
+func (c *Corrector) Lines(ctx context.Context, text io.Reader) error {
+	var readings []*api.Reading
+	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(unicode.UTF8.NewDecoder())))
+	for number := 1; lines.Scan(); number++ {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			continue
+		}
+		r, err := parseReading(lines.Bytes())
+		if err != nil {
+			return fmt.Errorf("line %d: %w", number, err)
+		}
+		readings = append(readings, r)
+		if len(readings) == 16*api.MaxCorrected {
+			if err := c.checkAll(ctx, readings); err != nil {
+				return err
+			}
+			readings = nil
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return fmt.Errorf("the readings must be one JSON object a line: %w", err)
+	}
+	return c.checkAll(ctx, readings)
+}
+
+// parseReading reads a line of a Printer's. Its standard frame is a stand-in that carries only the ciphertext.
+func parseReading(text []byte) (*api.Reading, error) {
+	var line reading
+	var fields map[string]any
+	if err := cmp.Or(json.Unmarshal(text, &fields), json.Unmarshal(text, &line)); err != nil {
+		return nil, err
+	}
+	// A default for any of these would give garbage, and call it a correction.
+	for _, name := range []string{"dev_eui", "dev_addr", "session", "fcnt", "ciphertext", "fport"} {
+		if fields[name] == nil && (name != "fport" || len(line.Ciphertext) > 0) {
+			return nil, fmt.Errorf("the reading has no %s", name)
+		}
+	}
+	if len(line.Ciphertext) > frame.MaxSize || line.FPort != nil && *line.FPort > math.MaxUint8 {
+		return nil, errors.New("the ciphertext or the port does not fit a frame")
+	}
+	const header, mic = 9, 4
+	r := &api.Reading{
+		Offset: line.Offset, TimeUnixMs: line.Time.UnixMilli(), DevEui: uint64(line.DevEUI), DevAddr: uint32(line.DevAddr), Session: uint64(line.Session),
+		Fcnt: line.FCnt, Fport: line.FPort, Confirmed: line.Confirmed, Payload: line.Payload, Recovered: line.Outcome == "recovered",
+		PhyPayload: slices.Concat(make([]byte, header), line.Ciphertext, make([]byte, mic)),
+		Profile:    api.Profile(api.Profile_value["PROFILE_"+strings.ToUpper(line.Profile)]),
+	}
+	for _, station := range line.Stations {
+		r.Receptions = append(r.Receptions, &api.Reception{Station: uint64(station)})
+	}
+	return r, nil
+}
+
+// checkAll checks readings of any shards.
+func (c *Corrector) checkAll(ctx context.Context, readings []*api.Reading) error {
+	t, err := c.Cluster.Topology(ctx)
+	if err != nil {
+		return err
+	}
+	byShard := make([][]*api.Reading, len(t.Shards))
+	for _, r := range readings {
+		number := shard.OfAddr(frame.DevAddr(r.DevAddr).NwkAddr(), len(byShard))
+		byShard[number] = append(byShard[number], r)
+	}
+	for number, readings := range byShard {
+		if err := c.check(ctx, uint32(number), readings); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Corrector) check(ctx context.Context, number uint32, readings []*api.Reading) error {
+	readings = slices.DeleteFunc(readings, func(r *api.Reading) bool {
+		return len(c.Meters) > 0 && !c.Meters[frame.EUI64(r.DevEui)] || r.TimeUnixMs < c.Since.UnixMilli()
+	})
+	found, err := c.Cluster.CorrectReadings(ctx, number, readings)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Checked, c.Corrected, c.Keyless = c.Checked+len(readings), c.Corrected+len(found.Readings), c.Keyless+int(found.Keyless)
+	return c.Printer.Readings(&api.ReadingBatch{Shard: number, Readings: found.Readings})
+}
