@@ -1,0 +1,78 @@
+// Package arrivals remembers the frames that a node's replicas have lately delivered.
+package arrivals
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/hugepage"
+)
+
+var le = binary.LittleEndian
+
+// Table says whose frame a damaged copy is of, if a node's replicas have lately
+// delivered it. Most copies with a damaged address have a sibling that came whole, and
+// lie in another shard than that. It is a hint, on which no state depends. It is safe
+// for concurrent use, and the nil one knows nothing.
+type Table struct {
+	// A cell holds an address below the hash of a few bytes of its frame.
+	cells []uint64
+}
+
+const (
+	// cells keep most frames for 4 s at 90,000 a second.
+	cells       = 1 << 20
+	bandBytes   = 5 // bytes
+	nwkAddrBits = 32 - frame.PrefixBits
+)
+
+// New returns an empty table, which takes 8 MB.
+func New() *Table { return &Table{hugepage.Make[uint64](cells)} }
+
+// AppendHashes appends those of two places that are far from the address, the frame's end and each other.
+func AppendHashes(hashes []uint64, data []byte) []uint64 {
+	if len(data) < 15 {
+		return hashes
+	}
+	for _, at := range [...]int{len(data) / 2, len(data) - 11} {
+		band := le.Uint64(data[at:]) & (1<<(8*bandBytes) - 1)
+		hashes = append(hashes, uint64(codec.Spread(band<<8|uint64(len(data)), int64(1)<<62)))
+	}
+	return hashes
+}
+
+// Warm reads the cells of some hashes, so that their misses overlap. An atomic store would wait for each.
+func (a *Table) Warm(hashes []uint64) (sum byte) {
+	if a == nil {
+		return 0
+	}
+	for _, hash := range hashes {
+		sum += byte(atomic.LoadUint64(&a.cells[hash>>42]))
+	}
+	return sum
+}
+
+// Add notes a frame that has been delivered.
+func (a *Table) Add(layout *frame.Layout, data []byte) {
+	if a == nil || layout.Profile() == frame.Plain {
+		return
+	}
+	for _, hash := range AppendHashes(make([]uint64, 0, 2), data) {
+		atomic.StoreUint64(&a.cells[hash>>42], hash<<nwkAddrBits|uint64(layout.NwkAddr(data)))
+	}
+}
+
+// Sender returns the address of the frame that a copy is of, if the copy shows another.
+func (a *Table) Sender(layout *frame.Layout, data []byte) (frame.NwkAddr, bool) {
+	if a == nil || layout.Profile() == frame.Plain {
+		return 0, false
+	}
+	for _, hash := range AppendHashes(make([]uint64, 0, 2), data) {
+		if addr := atomic.LoadUint64(&a.cells[hash>>42]) ^ hash<<nwkAddrBits; addr>>nwkAddrBits == 0 {
+			return frame.NwkAddr(addr), frame.NwkAddr(addr) != layout.NwkAddr(data)
+		}
+	}
+	return 0, false
+}

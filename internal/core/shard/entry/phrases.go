@@ -1,0 +1,171 @@
+package entry
+
+import (
+	"bytes"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+)
+
+// phrases is a ring of the byte strings that the log has spelled out lately, so that
+// it can name one by its place. Each lies after its length (1), at a multiple of phraseAlign.
+//
+// An entry has where the ring ends (4), the names of its phrases (2 each), and those
+// that it spells out, each after its length (1). Both lists follow their size (4). A name is
+// a place over phraseAlign, plus one, or else 0 for the next that is spelled out.
+type phrases struct {
+	ring   []byte // grows to size
+	size   int
+	end    int
+	usual  int // bytes of a phrase
+	warmed byte
+}
+
+const (
+	phraseAlign = 4
+	// mostPhraseBytes is the largest ring whose places can be named.
+	mostPhraseBytes = (1<<16 - 1) * phraseAlign
+)
+
+// phraseAt returns nil for one that lies outside data.
+func phraseAt(data []byte, at int) []byte {
+	if at < 0 || at >= len(data) || at+1+int(data[at]) > len(data) {
+		return nil
+	}
+	return data[at+1:][:data[at]]
+}
+
+// named returns what a name stands for now.
+func (p *phrases) named(name uint16) []byte { return phraseAt(p.ring, (int(name)-1)*phraseAlign) }
+
+func (p *phrases) add(phrase []byte) (name uint16) {
+	size := (len(phrase) + phraseAlign) &^ (phraseAlign - 1)
+	if p.end+size > p.size {
+		p.end = 0
+	}
+	if short := p.end + size - len(p.ring); short > 0 {
+		p.ring = append(p.ring, codec.Zeros(short)...)
+	}
+	codec.AppendSmall(p.ring[:p.end], phrase)
+	p.end += size
+	return uint16((p.end-size)/phraseAlign + 1)
+}
+
+func (p *phrases) appendImage(head []byte) []byte {
+	return codec.AppendLarge(le.AppendUint32(head, uint32(p.end)), p.ring)
+}
+
+func (p *phrases) readImage(c *codec.Cursor) {
+	end := c.U32()
+	p.ring = bytes.Clone(c.Large())
+	p.end = int(min(end, uint32(len(p.ring))))
+}
+
+// warm reads the places that some names stand for, as package table does. One by
+// one, their cache misses were most of the cost of writing and reading.
+func (p *phrases) warm(names []byte) {
+	var sum byte
+	for i := 0; i+1 < len(names); i += 2 {
+		if at := (int(le.Uint16(names[i:])) - 1) * phraseAlign; at >= 0 && at+p.usual < len(p.ring) {
+			sum += p.ring[at] + p.ring[at+p.usual]
+		}
+	}
+	p.warmed += sum
+}
+
+// phraseReader reads one entry's phrases.
+type phraseReader struct {
+	*phrases
+	names, spelled []byte
+	namesAt, at    int
+	failed         bool
+}
+
+func (p *phrases) newReader(c *codec.Cursor) phraseReader {
+	end := c.U32()
+	r := phraseReader{phrases: p, names: c.Large(), spelled: c.Large(), failed: int64(end) != int64(p.end)}
+	p.warm(r.names)
+	return r
+}
+
+// next returns a phrase that is valid until the next call.
+func (r *phraseReader) next() []byte {
+	if r.namesAt+2 > len(r.names) {
+		r.failed = true
+		return nil
+	}
+	name := le.Uint16(r.names[r.namesAt:])
+	r.namesAt += 2
+	phrase := r.named(name)
+	if name == 0 {
+		phrase = phraseAt(r.spelled, r.at)
+		r.at += 1 + len(phrase)
+		r.add(phrase)
+	}
+	r.failed = r.failed || phrase == nil
+	return phrase
+}
+
+// phraseWriter keeps its ring as the readers' will be.
+type phraseWriter struct {
+	phrases
+	// guesses are names by a phrase's hash. The ring itself says whether one is still right.
+	// They come in pairs, so that two phrases in steady use seldom evict each other.
+	guesses [][2]uint16
+
+	// The entry's phrases so far, each after its length, and their hashes.
+	text    []byte
+	hashes  []uint32
+	guessed []byte // scratch
+}
+
+func (p *phrases) newWriter() phraseWriter {
+	w := phraseWriter{phrases: *p, guesses: make([][2]uint16, max(1, p.size/16))}
+	w.ring = bytes.Clone(p.ring)
+	return w
+}
+
+// put adds a phrase to the entry.
+func (w *phraseWriter) put(phrase []byte) {
+	var hash uint64
+	if len(phrase) >= 8 { // both ends of each kind tell it from others
+		hash = codec.Mix(le.Uint64(phrase) + le.Uint64(phrase[len(phrase)-8:])<<1)
+	} else {
+		hash = codec.Mix(codec.Join(phrase...))
+	}
+	w.text, w.hashes = codec.AppendSmall(w.text, phrase), append(w.hashes, uint32(hash>>32*uint64(len(w.guesses))>>32))
+}
+
+// appendPhrases ends the entry.
+func (w *phraseWriter) appendPhrases(dst []byte) []byte {
+	guessed := w.guessed[:0]
+	for _, hash := range w.hashes {
+		guessed = le.AppendUint16(guessed, w.guesses[hash][0])
+	}
+	w.warm(guessed)
+	dst = codec.AppendLarge(le.AppendUint32(dst, uint32(w.end)), guessed)
+	names := len(dst) - len(guessed)
+	dst = append(dst, 0, 0, 0, 0)
+	spelled, text := len(dst), w.text
+	for i, hash := range w.hashes {
+		phrase, guess := phraseAt(text, 0), &w.guesses[hash]
+		text = text[1+len(phrase):]
+		name := guess[0]
+		if !w.standsFor(name, phrase) {
+			name = guess[1]
+			if w.standsFor(name, phrase) {
+				*guess = [2]uint16{name, guess[0]}
+			} else {
+				name, dst, *guess = 0, codec.AppendSmall(dst, phrase), [2]uint16{w.add(phrase), guess[0]}
+			}
+		}
+		le.PutUint16(dst[names+2*i:], name)
+	}
+	le.PutUint32(dst[spelled-4:], uint32(len(dst)-spelled))
+	w.text, w.hashes, w.guessed = w.text[:0], w.hashes[:0], guessed
+	return dst
+}
+
+func (p *phrases) standsFor(name uint16, phrase []byte) bool {
+	found := p.named(name)
+	return found != nil && bytes.Equal(found, phrase)
+}

@@ -1,0 +1,127 @@
+package entry
+
+import (
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// StepCode says what a Kept operation does.
+type StepCode uint8
+
+// Each step is its code (1) and the fields of Step that are named here.
+const (
+	// KeepFrame adds one: Follows (1) | Changes (4) | Report.
+	KeepFrame StepCode = iota + 1
+	// DropFrame says that one found no room.
+	DropFrame
+	// MoveFrame takes one to the feed's end: Number, its offset (8) | Report.
+	MoveFrame
+	// DeliverFrame offers one: Number, its offset (8) | Proof (10) | Report.
+	DeliverFrame
+	// MarkDue adds an address: Number, a kept.Due (8).
+	MarkDue
+	// Tried removes due addresses: Number, the position before which they are done (8).
+	Tried
+	// SetPlainRisk stores the budget's buckets for plain frames: Data.
+	SetPlainRisk
+	// PlainDelivered says that kept plain frames were: Number, their address (4).
+	PlainDelivered
+	// AddPlainRisk stores what has been charged since SetPlainRisk: Data.
+	AddPlainRisk
+	// NoteUnconfirmed says that a plain frame waits for a second: the Proof's row (4) and counter (4).
+	NoteUnconfirmed
+	// LegacyProlong keeps a session's counters open to kept frames, at the second level: the Proof's row (4).
+	LegacyProlong
+	// Surveyed lists the frames that waited at some addresses, from the third level on: Number, the
+	// feed's end at that time (8) | Data, for each | address (4) | count (8) | offsets (8 each) |.
+	Surveyed
+)
+
+// Follows is what is due once a frame has been kept.
+type Follows uint8
+
+// Nothing is, or a search that the leader has in hand, or a retry.
+const (
+	FollowsNothing Follows = iota
+	FollowsSearch
+	FollowsRetry
+)
+
+// Step is one step of the kept frames.
+type Step struct {
+	Code    StepCode
+	Follows Follows
+	Changes uint32 // at the frame's address, as the leader saw them
+	Number  uint64
+	Proof   Proof
+	Report  record.Report
+	Data    []byte
+}
+
+func (s *Step) append(dst []byte) []byte {
+	dst = append(dst, byte(s.Code))
+	switch s.Code {
+	case KeepFrame:
+		dst = le.AppendUint32(append(dst, byte(s.Follows)), s.Changes)
+	case MoveFrame, MarkDue, Tried, Surveyed:
+		dst = le.AppendUint64(dst, s.Number)
+	case DeliverFrame:
+		dst = s.Proof.appendPlain(le.AppendUint64(dst, s.Number))
+	case PlainDelivered:
+		dst = le.AppendUint32(dst, uint32(s.Number))
+	case NoteUnconfirmed:
+		dst = le.AppendUint32(le.AppendUint32(dst, uint32(s.Proof.Session)), s.Proof.FCnt)
+	case LegacyProlong:
+		dst = le.AppendUint32(dst, uint32(s.Proof.Session))
+	default:
+	}
+	return append(append(dst, s.Report...), s.Data...)
+}
+
+// ReadStep reads the data of a Kept operation, and shares it.
+func ReadStep(data []byte) (Step, error) {
+	c := &codec.Cursor{Data: data}
+	s := Step{Code: StepCode(c.U8())}
+	switch s.Code {
+	case KeepFrame:
+		s.Follows, s.Changes, s.Report = Follows(c.U8()), c.U32(), record.NextReport(c)
+	case MoveFrame:
+		s.Number, s.Report = c.U64(), record.NextReport(c)
+	case DeliverFrame:
+		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)
+	case MarkDue, Tried, Surveyed:
+		s.Number = c.U64()
+	case PlainDelivered:
+		s.Number = uint64(c.U32())
+	case NoteUnconfirmed:
+		s.Proof = Proof{Session: table.Row(c.U32()), FCnt: c.U32()}
+	case LegacyProlong:
+		s.Proof.Session = table.Row(c.U32())
+	case DropFrame, SetPlainRisk, AddPlainRisk:
+	default:
+		c.Fail()
+	}
+	s.Data = c.Data
+	return s, c.Err()
+}
+
+// AppendSurvey adds an address to the data of a Surveyed step.
+func AppendSurvey(data []byte, addr frame.DevAddr, offsets ...uint64) []byte {
+	return codec.AppendWords(codec.AppendWords(le.AppendUint32(data, uint32(addr)), uint64(len(offsets))), offsets...)
+}
+
+// EachSurvey visits each address of a Surveyed step, with offsets that are valid during the call.
+func EachSurvey(data []byte, visit func(addr frame.DevAddr, offsets []uint64)) error {
+	c := codec.Cursor{Data: data}
+	var offsets []uint64
+	for len(c.Data) > 0 {
+		addr := frame.DevAddr(c.U32())
+		offsets = offsets[:0]
+		if c.Counted(func() { offsets = append(offsets, c.U64()) }); !c.Short {
+			visit(addr, offsets)
+		}
+	}
+	return c.Err()
+}

@@ -1,0 +1,102 @@
+package record
+
+import (
+	"bytes"
+	"math"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+)
+
+func drawBytes(t *rapid.T, least int) []byte {
+	return bytes.Repeat([]byte{rapid.Byte().Draw(t, "byte")}, rapid.IntRange(least, 255).Draw(t, "length"))
+}
+
+func drawReception(t *rapid.T) *api.Reception {
+	return &api.Reception{Station: rapid.Uint64().Draw(t, "station"), Report: &api.Report{
+		Id: rapid.Uint64().Draw(t, "id"), Frame: drawBytes(t, 1), Marks: uint32(rapid.Uint16().Draw(t, "marks")),
+		Crc: api.RadioCRC(rapid.IntRange(0, 2).Draw(t, "crc")), FrequencyHz: rapid.Uint32().Draw(t, "frequency"),
+		DataRate: uint32(rapid.Byte().Draw(t, "rate")), Tmst: rapid.Uint32().Draw(t, "tmst"),
+		RssiDbm: int32(rapid.Int16().Draw(t, "rssi")), SnrQuarterDb: int32(rapid.Int16().Draw(t, "snr")), Radio: drawBytes(t, 0),
+	}}
+}
+
+func wantEncoded(t *rapid.T, got []byte, want interface{ MarshalVT() ([]byte, error) }) {
+	if encoded, err := want.MarshalVT(); err != nil || !bytes.Equal(got, encoded) {
+		t.Fatalf("got  %x\nwant %x, %v", got, encoded, err)
+	}
+}
+
+func TestVerdictsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var got []byte
+		want := &api.VerdictBatch{}
+		for range 2 {
+			heard := drawReception(t)
+			v := &api.Verdict{
+				Offset: rapid.Uint64().Draw(t, "offset"), Station: heard.Station, Report: heard.Report, TimeUnixMs: rapid.Int64().Draw(t, "time"),
+				Outcome: api.Outcome(rapid.IntRange(1, 3).Draw(t, "outcome")), PhyPayload: drawBytes(t, 0),
+				DevEui: rapid.Uint64().Draw(t, "eui"), Session: rapid.Uint64().Draw(t, "session"), Fcnt: rapid.Uint32().Draw(t, "counter"),
+			}
+			switch v.Outcome {
+			case api.Outcome_OUTCOME_RECOVERED:
+				v.RebuiltFrame = drawBytes(t, 1)
+			case api.Outcome_OUTCOME_UNRECOVERABLE:
+				v.Reason, v.RebuiltFrame = api.Reason(rapid.IntRange(1, 16-1).Draw(t, "reason")), drawBytes(t, 0)
+			}
+			finding := Finding{v.Reason, v.DevEui, v.Session, v.Fcnt, v.RebuiltFrame, v.PhyPayload}
+			got = AppendVerdict(got, v.Offset, AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &finding)
+			want.Verdicts = append(want.Verdicts, v)
+		}
+		wantEncoded(t, got, want)
+	})
+}
+
+func TestReadingsAreEncodedAsTheGeneratedCodeWould(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		profile := frame.Profile(rapid.IntRange(0, 2).Draw(t, "profile"))
+		r := &api.Reading{
+			Offset: rapid.Uint64().Draw(t, "offset"), DevEui: rapid.Uint64().Draw(t, "eui"), DevAddr: rapid.Uint32().Draw(t, "address"),
+			Session: rapid.Uint64().Draw(t, "session"), Fcnt: rapid.Uint32().Draw(t, "counter"), Profile: APIProfile(profile),
+			Fport: rapid.Ptr(rapid.OneOf(rapid.Uint32Range(0, math.MaxUint8), rapid.Just[uint32](frame.RelayPort)), true).Draw(t, "port"), TimeUnixMs: rapid.Int64().Draw(t, "time"),
+			Confirmed: rapid.Bool().Draw(t, "confirmed"), Adr: rapid.Bool().Draw(t, "adr"), Recovered: rapid.Bool().Draw(t, "recovered"),
+			Payload: drawBytes(t, 0), PhyPayload: drawBytes(t, 1), Receptions: []*api.Reception{drawReception(t)},
+		}
+		if r.Recovered {
+			r.RebuiltFrame, r.ExpectedPayload = drawBytes(t, 1), drawBytes(t, 0)
+			r.Receptions = append(r.Receptions, rapid.SliceOfN(rapid.Custom(drawReception), 0, 80).Draw(t, "more")...)
+		}
+		var reports []byte
+		for _, heard := range r.Receptions {
+			reports = AppendReport(reports, heard.Report, heard.Station, r.TimeUnixMs)
+			if !r.Recovered {
+				heard.Report.Frame = nil
+			}
+		}
+		m := make(Session, SessionBytes)
+		le.PutUint32(m, r.DevAddr)
+		le.PutUint64(m[EUIAt:], r.DevEui)
+		le.PutUint64(m[SessionIDAt:], r.Session)
+		uplink := frame.Uplink{
+			FCnt: r.Fcnt, Payload: r.Payload, NoPort: r.Fport == nil,
+			Header: frame.Header{Confirmed: r.Confirmed, ADR: r.Adr, Port: uint8(r.GetFport())},
+		}
+		fingerprint := rapid.SampledFrom([][]byte{nil, {0, 0, 0}, {1, 2, 3}}).Draw(t, "fingerprint")
+		got, err := AppendReading(nil, r.Offset, (&Reading{m, profile, &uplink, r.PhyPayload, r.RebuiltFrame, r.ExpectedPayload, fingerprint, reports}).Append(nil))
+		switch {
+		case r.GetFport() == frame.RelayPort && fingerprint != nil:
+			r.Relayed, r.RelayedPayload, r.Payload, r.ExpectedPayload = true, r.Payload, nil, nil
+		case r.GetFport() == frame.RelayPort:
+			r.Relayed, r.Payload, r.ExpectedPayload = true, nil, nil
+		case r.GetFport() != 0:
+			r.AppSKeyFingerprint = fingerprint
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantEncoded(t, got, &api.ReadingBatch{Readings: []*api.Reading{r}})
+	})
+}

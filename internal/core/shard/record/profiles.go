@@ -1,0 +1,127 @@
+package record
+
+import (
+	"cmp"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// Lean, spread and full frames share one code, so only the tag tells which of them
+// a frame is. Firmware reaches meters over weeks, and may be taken back, so at the
+// third level a meter may send any profile at any time. Its row remembers the one that
+// it was last heard in, which is tried first. So a change costs a trial or two, once.
+
+// Usual is a header that frames leave out, and how they are read: flags, then port.
+// It goes into a proof, so that a frame is read as it was verified, even if the
+// meter's settings change on the way.
+//
+//	flags: | confirmed | ADR | frame.Form (3 bits) | unused | full | spread |
+type Usual [2]byte
+
+// The flags of a Usual.
+const (
+	UsualConfirmed         = 1
+	UsualADR               = 2
+	usualFull, usualSpread = 0x40, 0x80
+	usualFormShift         = 2
+)
+
+// UsualOf returns a bare header in its stored form.
+func UsualOf(confirmed, adr bool, port uint8) (u Usual) {
+	if confirmed {
+		u[0] |= UsualConfirmed
+	}
+	if adr {
+		u[0] |= UsualADR
+	}
+	u[1] = port
+	return u
+}
+
+// Header undoes UsualOf.
+func (u Usual) Header() frame.Header {
+	return frame.Header{Confirmed: u[0]&UsualConfirmed != 0, ADR: u[0]&UsualADR != 0, Port: u[1]}
+}
+
+// In returns a bare header as a profile sends it. Only Full has a form.
+func (u Usual) In(p frame.Profile, form frame.Form) Usual {
+	switch p {
+	case frame.Spread:
+		u[0] |= usualSpread
+	case frame.Full:
+		u[0] |= usualFull | byte(form)<<usualFormShift
+	default:
+	}
+	return u
+}
+
+// Keys returns the session as package frame wants it, for frames that are read as u says.
+func (s Session) Keys(u Usual) frame.Session {
+	profile := s.Sending()
+	switch {
+	case u[0]&usualSpread != 0:
+		profile = frame.Spread
+	case u[0]&usualFull != 0:
+		profile = frame.Full
+	case HasLeanCode(profile):
+		profile = frame.Lean
+	}
+	return frame.Session{
+		Addr: s.Addr(), NwkSKey: frame.Key(s[NwkSKeyAt:]), AppSKey: s.AppSKey(), Profile: profile, Form: frame.Form(u[0] >> usualFormShift & 7),
+		Usual: u.Header(),
+	}
+}
+
+// HasLeanCode reports whether only the tag tells a profile's frames from lean ones.
+func HasLeanCode(p frame.Profile) bool { return p != frame.Plain && p != frame.Strong }
+
+// In a session's row, the flags of the usual header share their byte with what it has been heard to send:
+//
+//	| confirmed | ADR | last profile other than plain, or 0 (3 bits) | plain readings since (3 bits) |
+const (
+	headerMask                = UsualConfirmed | UsualADR
+	heardShift, plainRunShift = 2, 5
+	// PlainRun readings in a row show that a meter has gone back to plain. Fewer may be uplinks that its profile cannot carry.
+	PlainRun = 7
+)
+
+// Usual returns the session's bare header.
+func (s Session) Usual() Usual { return Usual{s[UsualAt] & headerMask, s[UsualAt+1]} }
+
+// HeardIn returns the profile of a meter's latest readings, if any is known.
+func (s Session) HeardIn() (_ frame.Profile, known bool) {
+	return min(frame.Profile(s[UsualAt]>>heardShift&7), frame.Full), s[UsualAt]&^headerMask != 0
+}
+
+// Sending returns the profile to expect of a frame that is not plain.
+func (s Session) Sending() frame.Profile {
+	heard, _ := s.HeardIn()
+	return cmp.Or(heard, s.Profile())
+}
+
+// SendsOnlyPlain reports whether a meter is registered as plain, or still or again has such firmware.
+func (s Session) SendsOnlyPlain() bool {
+	heard, known := s.HeardIn()
+	return s.Profile() == frame.Plain || known && heard == frame.Plain
+}
+
+// NoteProfile takes that of a meter's newest reading.
+func (s Session) NoteProfile(p frame.Profile) {
+	heard, _ := s.HeardIn()
+	run := min(s[UsualAt]>>plainRunShift+1, PlainRun)
+	if p != frame.Plain {
+		heard, run = p, 0
+	} else if run == PlainRun {
+		heard = frame.Plain
+	}
+	s[UsualAt] = s[UsualAt]&headerMask | byte(heard)<<heardShift | run<<plainRunShift
+}
+
+// Uses reports whether a meter sends a profile, or is registered with it.
+func (s Session) Uses(p frame.Profile) bool { return s.Sending() == p || s.Profile() == p }
+
+// Configure sets what a session is registered with, and leaves what it has been heard to send.
+func (s Session) Configure(p frame.Profile, u Usual) {
+	s[ProfileAt] = s[ProfileAt]&suspendedBit | byte(p)
+	s[UsualAt], s[UsualAt+1] = s[UsualAt]&^headerMask|u[0], u[1]
+}

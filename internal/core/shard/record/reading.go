@@ -1,0 +1,106 @@
+package record
+
+import (
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+)
+
+// Reading is what goes into a record of the reading feed:
+//
+//	| EUI (8) | session (8) | counter (4) | address (4) | profile (1) | flags (1) | port (1) |
+//	| payload | standard frame | rebuilt frame | expected payload, if flagged |
+//	| the AppSKey's fingerprint (3), if flagged | reports, to the end |
+//
+// The fields of bytes each follow their length (1). A clean reading has
+// no rebuilt frame, and one report, whose own frame is left out.
+// Every record of the third level has a fingerprint, which is zero if the network key was used.
+type Reading struct {
+	Session Session
+	Profile frame.Profile
+	Uplink  *frame.Uplink // decrypted
+
+	PHY, Rebuilt, Expected, Fingerprint, Reports []byte
+}
+
+// The flags of a reading, beside those of a usual header.
+const (
+	readingNoPort      = 4
+	ReadingExpected    = 8
+	ReadingFingerprint = 16
+)
+
+// FingerprintBytes is the size of a reading's.
+const FingerprintBytes = len(frame.Fingerprint{})
+
+// Append appends the record.
+func (r *Reading) Append(dst []byte) []byte {
+	m, u := r.Session, r.Uplink
+	dst = le.AppendUint64(le.AppendUint64(dst, m.EUI()), m.ID())
+	dst = le.AppendUint32(le.AppendUint32(dst, u.FCnt), uint32(m.Addr()))
+	flags := UsualOf(u.Header.Confirmed, u.Header.ADR, 0)[0]
+	if u.NoPort {
+		flags |= readingNoPort
+	}
+	if len(r.Expected) > 0 {
+		flags |= ReadingExpected
+	}
+	if len(r.Fingerprint) > 0 {
+		flags |= ReadingFingerprint
+	}
+	dst = append(dst, byte(r.Profile), flags, u.Header.Port)
+	dst = codec.AppendSmall(codec.AppendSmall(codec.AppendSmall(dst, u.Payload), r.PHY), r.Rebuilt)
+	if len(r.Expected) > 0 {
+		dst = codec.AppendSmall(dst, r.Expected)
+	}
+	dst = append(dst, r.Fingerprint...)
+	if r.Rebuilt == nil {
+		return Report(r.Reports).appendWithoutFrame(dst)
+	}
+	return append(dst, r.Reports...)
+}
+
+// FlaggedFields reads those fields of a reading that only some have.
+func FlaggedFields(c *codec.Cursor, flags byte) (expected, fingerprint []byte) {
+	if flags&ReadingExpected != 0 {
+		expected = c.Small()
+	}
+	if flags&ReadingFingerprint != 0 {
+		fingerprint = c.Take(FingerprintBytes)
+	}
+	return expected, fingerprint
+}
+
+// OriginOf returns that of a record of the reading feed.
+func OriginOf(record []byte) Origin {
+	c := codec.Cursor{Data: record}
+	eui, session, _, addr := c.U64(), c.U64(), c.U32(), c.U32()
+	return Origin{eui, session, frame.DevAddr(addr)}
+}
+
+// ReadingEUI returns the meter in a record of the reading feed.
+func ReadingEUI(record []byte) uint64 {
+	c := codec.Cursor{Data: record}
+	return c.U64()
+}
+
+// ReadingTime returns when a record of the reading feed was heard, in Unix ms.
+func ReadingTime(record []byte) int64 { return VerdictTime(ReadingReports(record)) }
+
+// ReadingIs reports whether a record of the reading feed is a given one.
+func ReadingIs(record []byte, session uint64, fcnt uint32) bool {
+	c := codec.Cursor{Data: record}
+	c.U64()
+	return c.U64() == session && c.U32() == fcnt
+}
+
+// ReadingReports returns the reports in a record of the reading feed, for Reports.
+func ReadingReports(record []byte) []byte {
+	const flagsAt, fixed = 25, 27
+	c := codec.Cursor{Data: record}
+	flags := c.Take(fixed)[flagsAt]
+	c.Small()
+	c.Small()
+	c.Small()
+	FlaggedFields(&c, flags)
+	return c.Data
+}

@@ -1,0 +1,177 @@
+package table
+
+import (
+	"io"
+	"math/bits"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+)
+
+// change says that a row has changed. It is the row times two, plus one if only
+// its volatile bytes have.
+type change uint32
+
+func (c change) row() Row { return Row(c >> 1) }
+
+// Stretch is some bytes of a row.
+type Stretch struct{ From, To int }
+
+// Shape is what is stored of a row. Bytes past its width are zero when they are read back.
+type Shape struct {
+	width int
+	// volatile is the bytes that a reading changes, and entire is all.
+	volatile, entire []Stretch
+}
+
+// NewShape takes the whole row for volatile, unless some stretches are given.
+func NewShape(width int, volatile ...Stretch) Shape {
+	entire := []Stretch{{0, width}}
+	if volatile == nil {
+		volatile = entire
+	}
+	return Shape{width, volatile, entire}
+}
+
+// stretchesOf returns the bytes that are stored for a change.
+func (sh *Shape) stretchesOf(c change) []Stretch {
+	if c&1 == 1 {
+		return sh.volatile
+	}
+	return sh.entire
+}
+
+// storedBytes returns the size of a change with its bytes.
+func (sh *Shape) storedBytes(c change) int {
+	bytes := 4
+	for _, s := range sh.stretchesOf(c) {
+		bytes += s.To - s.From
+	}
+	return bytes
+}
+
+// changes is a set, with a bit for each. It covers the rows that a table had at
+// its last image, and later ones will be saved whole anyway.
+type changes []uint64
+
+func newChanges(rows int) changes { return make(changes, (2*rows+63)/64) }
+
+func (set changes) add(c change) {
+	if int(c/64) < len(set) {
+		set[c/64] |= 1 << (c % 64)
+	}
+}
+
+// unsaved is how a table's last image differs from the ledger: by some changes,
+// and by the rows after those that the ledger has. It belongs to the image until
+// that is released, and then passes to the next, saved or not.
+type unsaved struct {
+	width     int // of the rows there; 0 if the ledger is empty or another state's
+	savedRows int
+	changes   changes
+}
+
+// add takes over a later set of changes.
+func (u *unsaved) add(later changes) {
+	for i, word := range u.changes {
+		later[i] |= word
+	}
+	u.changes = later
+}
+
+// part is what is added to a ledger for one table: the rows from one on, and
+// changes to earlier ones. The zero part is the whole table.
+type part struct {
+	firstRow int
+	changes  []change
+	// compressed asks for a whole table in half the room, at three times the CPU.
+	compressed bool
+}
+
+// unsavedPart returns what the ledger lacks, and about its size.
+func (im *image) unsavedPart() (p part, bytes int64) {
+	const even = 0x5555555555555555
+	p.firstRow = im.unsaved.savedRows
+	for i, word := range im.unsaved.changes {
+		for word &^= word & even << 1; word != 0; word &= word - 1 { // a row's fuller change stands for both
+			c := change(64*i + bits.TrailingZeros64(word))
+			if int(c.row()) >= p.firstRow {
+				break
+			}
+			p.changes, bytes = append(p.changes, c), bytes+int64(im.stored.storedBytes(c))
+		}
+	}
+	return p, bytes + int64(im.rows-p.firstRow)*int64(im.stored.width)
+}
+
+// appendChanged appends the bytes of a row that are stored for a change. It needs im.mu.
+func (im *image) appendChanged(dst, data []byte, c change) []byte {
+	for _, s := range im.stored.stretchesOf(c) {
+		dst = append(dst, data[s.From:s.To]...)
+	}
+	return dst
+}
+
+// restore puts back what appendChanged gave.
+func (t *Table) restore(c change, stored []byte) {
+	data := t.At(c.row())
+	for _, s := range t.stored.stretchesOf(c) {
+		stored = stored[copy(data[s.From:s.To], stored):]
+	}
+}
+
+func (im *image) writePart(w io.Writer, p part, packed bool) error {
+	if packed && p.compressed {
+		p = part{firstRow: im.rows, changes: make([]change, im.rows)}
+		for r := range p.changes {
+			p.changes[r] = change(r << 1)
+		}
+	}
+	if err := im.writeRows(w, p.firstRow); err != nil {
+		return err
+	}
+	if packed {
+		return im.writePackedChanges(w, p.changes)
+	}
+	return im.writeCounted(w, len(p.changes), func(dst []byte, done int) ([]byte, int) {
+		c := p.changes[done]
+		return im.appendChanged(le.AppendUint32(dst, uint32(c)), im.from(int(c.row())), c), done + 1
+	})
+}
+
+func (t *Table) readPart(r io.Reader, packed bool) error {
+	if err := t.readRows(r); err != nil {
+		return err
+	}
+	count, err := readCount(r, MaxRows)
+	if err != nil {
+		return err
+	}
+	if packed {
+		return t.readPackedChanges(r, count)
+	}
+	buf, least := make([]byte, t.stored.storedBytes(0)), t.stored.storedBytes(1)
+	for range count {
+		if _, err := io.ReadFull(r, buf[:least]); err != nil {
+			return err
+		}
+		c := change(le.Uint32(buf))
+		if int(c.row()) >= t.rows {
+			return codec.ErrMalformed
+		}
+		if c&1 == 0 {
+			if _, err := io.ReadFull(r, buf[least:]); err != nil {
+				return err
+			}
+		}
+		t.restore(c, buf[4:])
+	}
+	return nil
+}
+
+// loaded says that the table is just as its ledger has it.
+func (t *Table) loaded() {
+	t.unsaved, t.changes = unsaved{width: t.stored.width, savedRows: t.rows}, newChanges(t.rows)
+}
+
+// saved says that the ledger has the image.
+func (im *image) saved() { *im.unsaved = unsaved{width: im.stored.width, savedRows: im.rows} }

@@ -1,0 +1,170 @@
+package table
+
+import (
+	"fmt"
+	"io"
+
+	"fernmoor.example/reweave/internal/store/ledger"
+)
+
+// Ledger is where checkpoints keep the tables, which are nearly all of a state
+// and change little from one to the next. Package ledger describes the methods.
+type Ledger interface {
+	Bytes() int64
+	Limit(whole int64) int64
+	Begin(write func(io.Writer) error) (ledger.Mark, error)
+	Append(write func(io.Writer) error) (ledger.Mark, error)
+	Read(mark ledger.Mark, read func(io.Reader) error) error
+}
+
+// Tables are all of a shard's, in the order in which they are stored.
+type Tables []*Table
+
+// Images are Tables at one moment. They may be written from any goroutine.
+type Images []*image
+
+// Capture shares the tables' memory with the images until Release. A table may have one at a time.
+func (ts Tables) Capture() (images Images) {
+	for _, t := range ts {
+		images = append(images, t.capture())
+	}
+	return images
+}
+
+// Release ends the images' use.
+func (ims Images) Release() {
+	for _, im := range ims {
+		im.release()
+	}
+}
+
+// Write writes every row.
+func (ims Images) Write(w io.Writer) error {
+	for _, im := range ims {
+		if err := im.writeRows(w, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Write writes what Images.Write would, without an image.
+func (ts Tables) Write(w io.Writer) error {
+	var views Images
+	for _, t := range ts {
+		views = append(views, &image{of: t, stored: t.stored, rows: t.rows, chunks: t.chunks})
+	}
+	return views.Write(w)
+}
+
+// Save brings a ledger up to date, by a part that has one of its own for each table. Each
+// write goes through wrap's writer. Changes are compressed if packed, as from the second level on.
+func (ims Images) Save(to Ledger, wrap func(io.Writer) io.Writer, packed bool) (ledger.Mark, error) {
+	parts := make([]part, len(ims))
+	var whole int64
+	grown := to.Bytes()
+	extends := grown > 0
+	for i, im := range ims {
+		var bytes int64
+		parts[i], bytes = im.unsavedPart()
+		grown, whole = grown+bytes, whole+int64(im.rows)*int64(im.stored.width)
+		extends = extends && im.unsaved.width == im.stored.width
+	}
+	store := to.Append
+	if !extends || grown > to.Limit(whole) {
+		store = to.Begin
+		for i := range parts {
+			parts[i] = part{compressed: extends} // a growing fleet's copies are soon replaced
+		}
+	}
+	mark, err := store(func(file io.Writer) error {
+		for i, im := range ims {
+			if err := im.writePart(wrap(file), parts[i], packed); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return mark, err
+	}
+	for _, im := range ims {
+		im.saved() // even if this checkpoint fails, the next can build on them
+	}
+	return mark, nil
+}
+
+// Read fills empty tables from what Write wrote.
+func (ts Tables) Read(r io.Reader) error {
+	if err := ts.each(func(t *Table) error { return t.readRows(r) }); err != nil {
+		return err
+	}
+	ts.reindex()
+	return nil
+}
+
+// Load fills them from what Save wrote, up to its mark.
+func (ts Tables) Load(from Ledger, mark ledger.Mark, packed bool) error {
+	if err := from.Read(mark, func(file io.Reader) error {
+		return ts.each(func(t *Table) error { return t.readPart(file, packed) })
+	}); err != nil {
+		return err
+	}
+	for _, t := range ts {
+		t.loaded()
+	}
+	ts.reindex()
+	return nil
+}
+
+func (ts Tables) each(do func(*Table) error) error {
+	for _, t := range ts {
+		if err := do(t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (ts Tables) reindex() {
+	for _, t := range ts {
+		if t.key != nil {
+			t.reindex()
+		}
+	}
+}
+
+// Check returns an error unless the index leads to just the rows that are in use.
+func (t *Table) Check() error {
+	if t.key == nil {
+		return nil
+	}
+	free, cells := 0, 0
+	for r := range Row(t.rows) {
+		data := t.At(r)
+		if IsFree(data) != t.free.has(r) {
+			return fmt.Errorf("row %d is %x, and is listed as free: %t", r, data[:min(len(data), 24)], t.free.has(r))
+		}
+		if t.free.has(r) {
+			free++
+		} else if !t.indexes(r) {
+			return fmt.Errorf("the index lacks row %d", r)
+		}
+	}
+	for _, cell := range t.index {
+		cells += int(min(cell, 1))
+	}
+	if free != t.free.count || cells != t.Used() {
+		return fmt.Errorf("of %d rows %d are free, %d are counted so, and %d are in the index", t.rows, free, t.free.count, cells)
+	}
+	return nil
+}
+
+func (t *Table) indexes(r Row) bool {
+	for found := range t.Find(t.key(t.At(r))) {
+		if found == r {
+			return true
+		}
+	}
+	return false
+}

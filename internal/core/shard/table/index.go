@@ -1,0 +1,119 @@
+package table
+
+import (
+	"iter"
+	"math/bits"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/hugepage"
+)
+
+func (t *Table) reindex() {
+	t.index, t.free = hugepage.Make[uint32](64+t.rows/4*7), freeRows{}
+	t.rowMask = 1<<bits.Len(uint(len(t.index))) - 1
+	var cells [WarmBatch]int
+	var entries [WarmBatch]uint32
+	for r := Row(0); int(r) < t.rows; {
+		n := 0
+		for ; n < WarmBatch && int(r) < t.rows; r++ {
+			if data := t.At(r); IsFree(data) {
+				t.free.add(r)
+			} else {
+				cell, tag := t.probe(t.key(data))
+				cells[n], entries[n] = cell, tag|uint32(r+1)
+				n++
+			}
+		}
+		for _, cell := range cells[:n] { // as warm does
+			t.warmed += t.index[cell]
+		}
+		for i, cell := range cells[:n] {
+			t.place(cell, entries[i])
+		}
+	}
+}
+
+// probe returns where a key's cells start, and their top bits. It uses the
+// hash's low half, since the high one chose the shard.
+func (t *Table) probe(key uint64) (cell int, tag uint32) {
+	h := codec.Mix(key)
+	return int(uint64(uint32(h)) * uint64(len(t.index)) >> 32), bits.Reverse32(uint32(h>>32)) &^ t.rowMask
+}
+
+func (t *Table) link(r Row) {
+	cell, tag := t.probe(t.key(t.At(r)))
+	t.place(cell, tag|uint32(r+1))
+}
+
+// place fills the first empty cell from one on.
+func (t *Table) place(cell int, entry uint32) {
+	for t.index[cell] != 0 {
+		cell++
+		if cell == len(t.index) {
+			cell = 0
+		}
+	}
+	t.index[cell] = entry
+}
+
+// unlink empties a row's cell, and moves back the cells that a probe would then miss.
+func (t *Table) unlink(r Row) {
+	size := len(t.index)
+	hole, _ := t.probe(t.key(t.At(r)))
+	for t.index[hole]&t.rowMask != uint32(r+1) {
+		hole = (hole + 1) % size
+	}
+	for cell := (hole + 1) % size; t.index[cell] != 0; cell = (cell + 1) % size {
+		home, _ := t.probe(t.key(t.At(Row(t.index[cell]&t.rowMask - 1))))
+		if (cell-home+size)%size >= (cell-hole+size)%size {
+			t.index[hole], hole = t.index[cell], cell
+		}
+	}
+	t.index[hole] = 0
+}
+
+// Find yields the rows with a key. Their order may differ between replicas.
+func (t *Table) Find(key uint64) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		if t.rows == 0 {
+			return
+		}
+		for cell, tag := t.probe(key); t.index[cell] != 0; {
+			r := Row(t.index[cell]&t.rowMask - 1)
+			if t.index[cell]&^t.rowMask == tag && t.key(t.At(r)) == key && !yield(r) {
+				return
+			}
+			cell++
+			if cell == len(t.index) {
+				cell = 0
+			}
+		}
+	}
+}
+
+// First returns the row in the cell where Find would begin, if there is one. It may have
+// another key. Most rows lie there, so a caller that can tell spares itself the rest.
+func (t *Table) First(key uint64) (Row, bool) {
+	if t.rows == 0 {
+		return 0, false
+	}
+	cell, _ := t.probe(key)
+	return Row(t.index[cell]&t.rowMask - 1), t.index[cell] != 0
+}
+
+// Between yields the rows for which the low half of the key's hash is at least from, and less than to.
+func (t *Table) Between(from, to uint64) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		size := uint64(len(t.index))
+		first, last := from*size>>32, (to-1)*size>>32
+		for cell := first; cell < first+size && (cell <= last || t.index[cell%size] != 0); cell++ {
+			if t.index[cell%size] == 0 {
+				continue
+			}
+			r := Row(t.index[cell%size]&t.rowMask - 1)
+			if hash := uint64(uint32(codec.Mix(t.key(t.At(r))))); from <= hash && hash < to && !yield(r) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package table
+
+// Most of a shard's time would go in waiting for memory: a session's row, a
+// recent frame and a held copy each lie at random in megabytes. So before a run
+// of work, the places that it will need are read in tight loops, where the
+// misses overlap. Nothing here decides anything.
+
+// WarmBatch is how many reports or operations are prefetched at once.
+const WarmBatch = 64
+
+// places gathers what is to be read. With nothing else between the reads, far more of them overlap.
+type places[T byte | uint64] struct {
+	at    [2 * WarmBatch]*T
+	count uint
+	sum   T // keeps the compiler from dropping the reads
+}
+
+func (p *places[T]) add(place *T) {
+	if p.count >= uint(len(p.at)) {
+		p.read()
+	}
+	p.at[p.count] = place
+	p.count++
+}
+
+func (p *places[T]) read() {
+	sum := p.sum
+	for _, place := range p.at[:p.count] {
+		sum += *place
+	}
+	p.count, p.sum = 0, sum
+}
+
+// Prefetch gathers places, and brings them into the cache together.
+type Prefetch struct {
+	bytes places[byte]
+	words places[uint64]
+}
+
+// AddEnds adds the first and last of some bytes.
+func (p *Prefetch) AddEnds(data []byte) {
+	p.bytes.add(&data[0])
+	p.bytes.add(&data[len(data)-1])
+}
+
+// AddWord adds a word.
+func (p *Prefetch) AddWord(word *uint64) { p.words.add(word) }
+
+// AddRow adds a row, if there is one, and its bits among the changes.
+func (p *Prefetch) AddRow(t *Table, r Row) {
+	if int64(r) < int64(t.rows) {
+		p.AddEnds(t.At(r))
+	}
+	if int(r/32) < len(t.changes) {
+		p.words.add(&t.changes[r/32])
+	}
+}
+
+// Read reads all that has been added.
+func (p *Prefetch) Read() {
+	p.bytes.read()
+	p.words.read()
+}
+
+// Warm reads the index's cells for each key, and then the start of the rows that they name.
+func (t *Table) Warm(keys []uint64) {
+	if t.rows == 0 {
+		return
+	}
+	var sum uint32
+	for _, key := range keys {
+		cell, _ := t.probe(key)
+		sum += t.index[cell]
+	}
+	var scratch [256]Row
+	rows := scratch[:0]
+	for _, key := range keys {
+		for cell, tag := t.probe(key); cell < len(t.index) && t.index[cell] != 0; cell++ {
+			if t.index[cell]&^t.rowMask == tag {
+				rows = append(rows, Row(t.index[cell]&t.rowMask-1))
+			}
+		}
+	}
+	for _, r := range rows {
+		sum += uint32(t.At(r)[0])
+	}
+	t.warmed += sum
+}
+
+// WarmAhead is for a loop that looks items up in a table, and has come to the i-th.
+func WarmAhead[Item any](t *Table, items []Item, i int, key func(Item) uint64) {
+	if i%WarmBatch != 0 {
+		return
+	}
+	keys := make([]uint64, 0, WarmBatch)
+	for _, item := range items[i:min(i+WarmBatch, len(items))] {
+		keys = append(keys, key(item))
+	}
+	t.Warm(keys)
+}
