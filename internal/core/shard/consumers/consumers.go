@@ -1,0 +1,290 @@
+// Package consumers has the places of a shard's registered readers in its reading feed,
+// and so the position from which readings must stay.
+package consumers
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/invariant"
+)
+
+const (
+	// A credential may have namesOfOneOwner consumers. Once a shard has crowdedAt, it
+	// may have only ownersFirstNames, so that a few owners cannot lock the rest out.
+	namesOfOneOwner  = 256
+	ownersFirstNames = 4
+	crowdedAt        = 1024
+	maxConsumers     = 4096
+
+	maxInDoubt = 1024 // spans, for each consumer
+)
+
+type span struct{ from, to uint64 }
+
+// consumer is a registered reader's place in this shard's readings.
+//
+// Invariant: inDoubt is sorted and lies below confirmed <= sent <= the feed's
+// end, and sent never falls. A stream may send an offset only if its own
+// advance carried sent past it, so no offset is sent twice.
+type consumer struct {
+	name            string
+	confirmed, sent uint64
+	holder, stream  uint64
+	// began is sent as of the stream's claim. If a claim is applied again after
+	// another's, this shows the stream that it did not send all since.
+	began   uint64
+	inDoubt []span
+}
+
+// Registry has a shard's consumers.
+type Registry struct {
+	end       func() uint64 // of the reading feed
+	consumers []*consumer
+	needed    uint64 // readings before it are confirmed by all, for good
+	holders   uint64 // how many holder numbers have been given out
+}
+
+// New returns an empty registry for a feed.
+func New(end func() uint64) *Registry { return &Registry{end: end} }
+
+func (c *consumer) oldestNeeded() uint64 {
+	if len(c.inDoubt) > 0 {
+		return c.inDoubt[0].from
+	}
+	return c.confirmed
+}
+
+func (s *Registry) consumer(name string) *consumer {
+	if i := slices.IndexFunc(s.consumers, func(c *consumer) bool { return c.name == name }); i >= 0 {
+		return s.consumers[i]
+	}
+	return nil
+}
+
+// withConsumer runs change on a consumer, and returns its failure or else the
+// consumer's new state.
+func (s *Registry) withConsumer(name string, change func(*consumer) *control.Result) *control.Result {
+	c := s.consumer(name)
+	if c == nil {
+		return control.Failure(codes.NotFound, fmt.Sprintf("no consumer %q is registered", name))
+	}
+	if change != nil {
+		if failed := change(c); failed != nil {
+			return failed
+		}
+	}
+	invariant.Assert(c.confirmed <= c.sent, "a consumer has confirmed more than it was sent")
+	s.raiseNeeded()
+	result := &control.Result{Confirmed: c.confirmed, Sent: c.sent, End: s.end()}
+	for _, doubt := range c.inDoubt {
+		result.InDoubt = append(result.InDoubt, &api.Span{From: doubt.from, To: doubt.to})
+	}
+	return result
+}
+
+// raiseNeeded lets go of what all consumers have confirmed, if there are any.
+func (s *Registry) raiseNeeded() {
+	if len(s.consumers) == 0 {
+		return
+	}
+	s.needed = s.end()
+	for _, c := range s.consumers {
+		s.needed = min(s.needed, c.oldestNeeded())
+	}
+}
+
+// HolderTieBits are the low bits of a holder number. A node fills them at
+// random, since two registrations at once may draw the same holder number.
+const HolderTieBits = 24
+
+// Register adds a consumer if it is new, and draws a holder number. Holder numbers are the
+// shard's and not the consumer's, so they go on rising if it is removed and
+// registered again.
+func (s *Registry) Register(name string) *control.Result { return s.register(name, maxConsumers) }
+
+func (s *Registry) register(name string, most int) *control.Result {
+	if s.consumer(name) == nil {
+		if why := s.noRoomFor(name, most); why != "" {
+			return control.Failure(codes.ResourceExhausted, why)
+		}
+		s.consumers = append(s.consumers, &consumer{name: name, confirmed: s.needed, sent: s.needed})
+	}
+	s.holders++
+	result := s.withConsumer(name, nil)
+	// The present holder's number may be another shard's, which has since lost data.
+	result.Holder = max(s.holders, s.consumer(name).holder>>HolderTieBits+1) << HolderTieBits
+	return result
+}
+
+// ownerOf returns the name of the consumer credential that may use a consumer's name.
+func ownerOf(name string) string {
+	owner, _, _ := strings.Cut(name, "/")
+	return owner
+}
+
+// noRoomFor says why a new consumer cannot be registered, if it cannot.
+func (s *Registry) noRoomFor(name string, most int) string {
+	owner, owned := ownerOf(name), 0
+	for _, c := range s.consumers {
+		if ownerOf(c.name) == owner {
+			owned++
+		}
+	}
+	switch {
+	case len(s.consumers) >= most:
+		return fmt.Sprintf("at most %d consumers may be registered", most)
+	case owned >= namesOfOneOwner, owned >= ownersFirstNames && len(s.consumers) >= crowdedAt:
+		return fmt.Sprintf("%q has %d consumers, which is its quota: unregister some", owner, owned)
+	}
+	return ""
+}
+
+// Unregister removes a consumer, if there is one.
+func (s *Registry) Unregister(name string) *control.Result {
+	s.consumers = slices.DeleteFunc(s.consumers, func(c *consumer) bool { return c.name == name })
+	s.raiseNeeded()
+	return &control.Result{}
+}
+
+// Confirm says that a consumer has handled all before a position.
+func (s *Registry) Confirm(p *control.Position) *control.Result {
+	return s.withConsumer(p.GetName(), func(c *consumer) *control.Result {
+		if p.GetOffset() > s.end() {
+			return control.Failure(codes.InvalidArgument, fmt.Sprintf("offset %d is past the feed's end, %d", p.Offset, s.end()))
+		}
+		c.confirmed = max(c.confirmed, p.GetOffset())
+		c.sent = max(c.sent, c.confirmed)
+		return nil
+	})
+}
+
+var errFenced = control.Failure(codes.Aborted, "another holder has taken this subscription")
+
+// Claim gives the shard to a stream. Holders are ordered, so a claim that was
+// held up on its way cannot undo a later holder's.
+func (s *Registry) Claim(claim *control.Claim) *control.Result {
+	resumes := claim.Handled != nil
+	return s.withConsumer(claim.Name, func(c *consumer) *control.Result {
+		switch {
+		case claim.Holder < c.holder, resumes && claim.Holder != c.holder:
+			return errFenced
+		case c.stream == claim.Stream:
+			return nil
+		case resumes:
+			c.confirmed = max(c.confirmed, min(*claim.Handled, c.sent))
+		}
+		c.holder, c.stream, c.began = claim.Holder, claim.Stream, c.sent
+		if c.confirmed < c.sent {
+			c.doubt(span{c.confirmed, c.sent})
+			c.confirmed = c.sent
+		}
+		return nil
+	})
+}
+
+// doubt lists a span. At the limit it joins the last one, which puts more in
+// doubt than need be, and never less.
+func (c *consumer) doubt(sp span) {
+	if n := len(c.inDoubt); n >= maxInDoubt || n > 0 && c.inDoubt[n-1].to == sp.from {
+		c.inDoubt[n-1].to = sp.to
+		return
+	}
+	c.inDoubt = append(c.inDoubt, sp)
+}
+
+// Advance lets a stream send more.
+func (s *Registry) Advance(a *control.Advance) *control.Result {
+	return s.withConsumer(a.Name, func(c *consumer) *control.Result {
+		switch {
+		case c.holder != a.Holder:
+			return errFenced
+		case c.stream != a.Stream, c.began != a.Began:
+			return control.Failure(codes.Unavailable, "the same holder has opened another stream")
+		}
+		c.sent = max(c.sent, min(a.To, c.confirmed+api.SubscriptionAhead, s.end()))
+		return nil
+	})
+}
+
+// Settle takes spans off the list of those in doubt.
+func (s *Registry) Settle(settle *control.Settle) *control.Result {
+	return s.withConsumer(settle.Name, func(c *consumer) *control.Result {
+		left := c.inDoubt
+		for _, done := range settle.Spans {
+			var rest []span
+			for _, doubt := range left {
+				if before := min(doubt.to, done.From); doubt.from < before {
+					rest = append(rest, span{doubt.from, before})
+				}
+				if after := max(doubt.from, done.To, done.From); after < doubt.to {
+					rest = append(rest, span{after, doubt.to})
+				}
+			}
+			left = rest
+			if len(left) > 2*maxInDoubt {
+				return control.Failure(codes.ResourceExhausted, "too many separate spans would be in doubt: settle whole ones")
+			}
+		}
+		c.inDoubt = left
+		return nil
+	})
+}
+
+// Needed returns the offset from which readings must be kept.
+func (s *Registry) Needed() uint64 { return s.needed }
+
+// Lags returns the first offset that each consumer needs.
+func (s *Registry) Lags() []*api.ConsumerLag {
+	lags := make([]*api.ConsumerLag, len(s.consumers))
+	for i, c := range s.consumers {
+		lags[i] = &api.ConsumerLag{Name: c.name, OldestNeeded: c.oldestNeeded(), Confirmed: c.confirmed}
+	}
+	return lags
+}
+
+// Release is the one case in which a consumer's sent falls: its holder has
+// stopped for good, and vouches that it used nothing from some offset on.
+//
+// The holder's own reconnections may have listed those readings as in doubt.
+// Any that have been settled since may be gone, so it goes back no further than
+// the span that reaches up to confirmed.
+func (s *Registry) Release(r *control.Release) *control.Result {
+	return s.withConsumer(r.GetName(), func(c *consumer) *control.Result {
+		if c.holder != r.GetHolder() {
+			return errFenced
+		}
+		if last := len(c.inDoubt) - 1; last >= 0 && c.inDoubt[last].to == c.confirmed && r.From < c.confirmed {
+			c.confirmed = max(r.From, c.inDoubt[last].from)
+			c.inDoubt[last].to = c.confirmed
+			if c.inDoubt[last].from == c.confirmed {
+				c.inDoubt = c.inDoubt[:last]
+			}
+		}
+		c.sent, c.stream = min(c.sent, max(r.GetFrom(), c.confirmed)), 0
+		return nil
+	})
+}
+
+// Get returns how a consumer stands.
+func (s *Registry) Get(name string) *control.Result { return s.withConsumer(name, nil) }
+
+// AssumeSent must come before a claim in a shard that has accepted a loss, in which
+// the record of what the claim's holder was sent may be among what was lost.
+func (s *Registry) AssumeSent(claim *control.Claim) {
+	if c := s.consumer(claim.Name); claim.Handled != nil && c != nil && c.holder == claim.Holder && c.stream != claim.Stream {
+		c.sent = max(c.sent, *claim.Handled)
+	}
+}
+
+// AssumeAllSent is for a restored backup, after which subscriptions may have been sent all that it has.
+func (s *Registry) AssumeAllSent() {
+	for _, c := range s.consumers {
+		c.sent = s.end()
+	}
+}

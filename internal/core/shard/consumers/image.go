@@ -1,0 +1,52 @@
+package consumers
+
+import (
+	"fmt"
+	"slices"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+)
+
+// Fields are the position from which readings must stay, and the count of holders, as an image has them.
+func (s *Registry) Fields() []*uint64 { return []*uint64{&s.needed, &s.holders} }
+
+func (c *consumer) fields() []*uint64 {
+	return []*uint64{&c.confirmed, &c.sent, &c.holder, &c.stream, &c.began}
+}
+
+// AppendHead appends a counted list. Each is a name after its length (1), the words of
+// consumer.fields, and a counted list of the spans in doubt.
+func (s *Registry) AppendHead(head []byte) []byte {
+	head = codec.AppendWords(head, uint64(len(s.consumers)))
+	for _, c := range s.consumers {
+		head = codec.AppendWords(codec.AppendFields(codec.AppendSmall(head, []byte(c.name)), c.fields()...), uint64(len(c.inDoubt)))
+		for _, doubt := range c.inDoubt {
+			head = codec.AppendWords(head, doubt.from, doubt.to)
+		}
+	}
+	return head
+}
+
+// ReadHead reads what AppendHead wrote.
+func (s *Registry) ReadHead(c *codec.Cursor) {
+	c.Counted(func() {
+		one := &consumer{name: string(c.Small())}
+		c.Words(one.fields()...)
+		c.Counted(func() { one.inDoubt = append(one.inDoubt, span{c.U64(), c.U64()}) })
+		s.consumers = append(s.consumers, one)
+	})
+}
+
+// Check returns the first broken invariant that it finds.
+func (s *Registry) Check() error {
+	for _, c := range s.consumers {
+		places := []uint64{s.needed}
+		for _, doubt := range c.inDoubt {
+			places = append(places, doubt.from, doubt.to)
+		}
+		if places = append(places, c.confirmed, c.sent, s.end()); !slices.IsSorted(places) {
+			return fmt.Errorf("the needed position, and consumer %q's spans in doubt, confirmed, sent and end are out of order: %v", c.name, places)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,260 @@
+package counters
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// gap is a row of the gap table: some counters of one session that have left
+// its window unused, and so may still be delivered.
+//
+//	| session row (4) | first (4) | end (4) | wanted until, minutes (4) | page (16) |
+//
+// Bit i of the page is set if counter first+i is open. So is every counter of
+// the tail, from first+128 up to end. first is a multiple of 128, end is at least
+// first+128, and one session's gaps do not overlap. Dropping a gap only closes counters.
+type gap []byte
+
+const (
+	gapBytes     = 32
+	pageCounters = 128
+)
+
+func (g gap) session() table.Row  { return table.Row(le.Uint32(g)) }
+func (g gap) first() uint32       { return le.Uint32(g[4:]) }
+func (g gap) end() uint32         { return le.Uint32(g[8:]) }
+func (g gap) wantedUntil() uint32 { return le.Uint32(g[12:]) }
+func (g gap) tail() uint32        { return g.end() - g.first() - pageCounters }
+func (g gap) setEnd(end uint32)   { le.PutUint32(g[8:], end) }
+
+func (g gap) want(until time.Duration) {
+	le.PutUint32(g[12:], max(g.wantedUntil(), minutes(until)))
+}
+
+func minutes(clock time.Duration) uint32 { return uint32(clock / time.Minute) }
+
+func (g gap) isOpen(fcnt uint32) bool {
+	i := fcnt - g.first()
+	return fcnt >= g.first() && fcnt < g.end() && (i >= pageCounters || g[16+i/8]>>(i%8)&1 == 1)
+}
+
+// open opens counters that begin in the page.
+func (g gap) open(r run) {
+	for i := r.from - g.first(); i < min(r.to-g.first(), pageCounters); i++ {
+		g[16+i/8] |= 1 << (i % 8)
+	}
+	g.setEnd(max(g.end(), r.to))
+}
+
+func (g gap) size() int64 {
+	return int64(bits.OnesCount64(le.Uint64(g[16:]))+bits.OnesCount64(le.Uint64(g[24:]))) + int64(g.tail())
+}
+
+// Every meter loses a few frames for good, and a large fleet's would fill any
+// table. So past the usual size, only the gaps that a backlog is likely to fill are kept.
+const (
+	// An outage leaves at least outageCounters unused, in a gap and the window together.
+	outageCounters = 16
+	outageWanted   = 7 * 24 * time.Hour
+	// A gap that a frame has lately filled in part is wanted for fillingWanted.
+	fillingWanted = 24 * time.Hour
+
+	gapsOfOneSession = 128
+)
+
+// gapLimits gives each session four beyond the usual, which hold three days of frames that come in any order.
+func (s *Sets) gapLimits() (usual, most int) {
+	sessions := int(s.live())
+	usual = cmp.Or(s.limits.UsualGaps, 1<<14+sessions/8)
+	return usual, cmp.Or(s.limits.MostGaps, usual+4*sessions)
+}
+
+type gaps struct {
+	*table.Table
+	hand table.Row // where trimGaps looks next
+}
+
+func newGaps() gaps { return gaps{Table: table.New(gapBytes, table.First4Bytes)} }
+
+// below returns the gap of a session that starts last, at or before a counter.
+func (gs *gaps) below(of table.Row, fcnt uint32) (at table.Row, g gap) {
+	for r := range gs.Find(uint64(of)) {
+		if one := gap(gs.At(r)); one.first() <= fcnt && (g == nil || one.first() > g.first()) {
+			at, g = r, one
+		}
+	}
+	return at, g
+}
+
+func (gs *gaps) isOpen(of table.Row, fcnt uint32) bool {
+	_, g := gs.below(of, fcnt)
+	return g != nil && g.isOpen(fcnt)
+}
+
+// inOrder returns a session's gaps, lowest first.
+func (gs *gaps) inOrder(of table.Row) (all []gap) {
+	for r := range gs.Find(uint64(of)) {
+		all = append(all, gs.At(r))
+	}
+	slices.SortFunc(all, func(a, b gap) int { return cmp.Compare(a.first(), b.first()) })
+	return all
+}
+
+// runs returns the counters in a session's gaps.
+func (gs *gaps) runs(of table.Row) (open runs) {
+	for _, g := range gs.inOrder(of) {
+		for i := range uint32(pageCounters) {
+			if g.isOpen(g.first() + i) {
+				open = open.with(run{g.first() + i, g.first() + i + 1})
+			}
+		}
+		if g.tail() > 0 {
+			open = open.with(run{g.end() - g.tail(), g.end()})
+		}
+	}
+	return open
+}
+
+// pageOf returns the gap whose page has a counter. It is new, or cut off a tail, if need be.
+func (gs *gaps) pageOf(of table.Row, fcnt uint32) table.Row {
+	first := fcnt - fcnt%pageCounters
+	at, before := gs.below(of, fcnt)
+	if before != nil && before.first() == first {
+		return at
+	}
+	var space [gapBytes]byte
+	g := gap(space[:])
+	le.PutUint32(g, uint32(of))
+	le.PutUint32(g[4:], first)
+	g.setEnd(first + pageCounters)
+	if before != nil && before.end() > first {
+		g.open(run{first, before.end()})
+		le.PutUint32(g[12:], before.wantedUntil())
+		gap(gs.Edit(at)).setEnd(first)
+		gs.removeIfEmpty(at)
+	}
+	return gs.Add(g)
+}
+
+func (gs *gaps) removeIfEmpty(r table.Row) {
+	if gap(gs.At(r)).size() == 0 {
+		gs.Remove(r)
+	}
+}
+
+// open adds counters that lie above all of a session's gaps.
+func (gs *gaps) open(of table.Row, counters run, unusedInWindow int, now time.Duration) {
+	at, g := gs.below(of, counters.from)
+	if g == nil || g.end() != counters.from {
+		at = gs.pageOf(of, counters.from)
+	}
+	g = gs.Edit(at)
+	g.open(counters)
+	if g.size()+int64(unusedInWindow) >= outageCounters {
+		g.want(now + outageWanted)
+	}
+}
+
+// fill closes an open counter.
+func (gs *gaps) fill(of table.Row, fcnt uint32, now time.Duration) {
+	at := gs.pageOf(of, fcnt)
+	g, i := gap(gs.Edit(at)), fcnt%pageCounters
+	g[16+i/8] &^= 1 << (i % 8)
+	if g.size() < outageCounters {
+		le.PutUint32(g[12:], 0)
+	}
+	g.want(now + fillingWanted)
+	gs.removeIfEmpty(at)
+}
+
+// drop closes all of a session's gaps.
+func (gs *gaps) drop(of table.Row) {
+	for _, r := range slices.Collect(gs.Find(uint64(of))) {
+		gs.Remove(r)
+	}
+}
+
+func (gs *gaps) byWorth(a, b table.Row) int {
+	x, y := gap(gs.At(a)), gap(gs.At(b))
+	return cmp.Or(cmp.Compare(x.wantedUntil(), y.wantedUntil()), cmp.Compare(x.first(), y.first()))
+}
+
+// matching returns up to limit of a session's open counters that are low modulo wrap, newest first.
+func (gs *gaps) matching(of table.Row, low, wrap uint32, limit int) (open []uint32) {
+	for _, g := range slices.Backward(gs.inOrder(of)) {
+		for fcnt := highestMatching(g.end(), low, wrap); fcnt >= int64(g.first()) && len(open) < limit; fcnt -= int64(wrap) {
+			if g.isOpen(uint32(fcnt)) {
+				open = append(open, uint32(fcnt))
+			}
+		}
+	}
+	return open
+}
+
+// keepGaps must come before a session's next counter is raised. It keeps open the
+// unused counters that this pushes out of the window, or passes over.
+func (s *Sets) keepGaps(r table.Row, next uint32, clock time.Duration) {
+	w := s.at(r)
+	if next <= max(w.Next(), record.WindowBits) {
+		return
+	}
+	bottom, accountedFrom := next-record.WindowBits, w.accountedFrom()
+	w.openRuns(bottom, func(leaving run) {
+		s.gaps.open(r, leaving, w.Tracked()-w.DeliveredInWindow(), clock)
+		s.trimGaps(r, clock, func(of table.Row, end uint32) {
+			if of == r { // whose window has yet to move
+				accountedFrom = max(accountedFrom, end)
+			} else {
+				s.forgetBelow(of, end)
+			}
+		})
+	})
+	s.edit(r).account(accountedFrom, max(bottom, w.bottom()))
+}
+
+// forgetBelow notes that a session's counters before end may have been closed unused.
+func (s *Sets) forgetBelow(r table.Row, end uint32) {
+	w := s.edit(r)
+	w.account(max(w.accountedFrom(), end), w.bottom())
+}
+
+// trimGaps keeps a session that has just gained a gap, and the table, within their limits.
+func (s *Sets) trimGaps(of table.Row, now time.Duration, dropped func(of table.Row, end uint32)) {
+	gs := &s.gaps
+	drop := func(r table.Row) {
+		g := gap(gs.At(r))
+		s.forgotten += uint64(g.size())
+		dropped(g.session(), g.end())
+		gs.Remove(r)
+	}
+	var space [gapsOfOneSession + 1]table.Row
+	own := space[:0]
+	for r := range gs.Find(uint64(of)) {
+		own = append(own, r)
+	}
+	if len(own) > s.limits.GapsOfOneSession {
+		drop(slices.MinFunc(own, gs.byWorth))
+	}
+
+	const looks = 8
+	usual, most := s.gapLimits()
+	wanted := space[:0]
+	for i := 0; i < looks && gs.Used() > usual; i++ {
+		gs.hand = (gs.hand + 1) % table.Row(gs.Rows())
+		switch g := gap(gs.At(gs.hand)); {
+		case table.IsFree(g):
+		case g.wantedUntil() <= minutes(now):
+			drop(gs.hand)
+		default:
+			wanted = append(wanted, gs.hand)
+		}
+	}
+	if gs.Used() > most && len(wanted) > 0 {
+		drop(slices.MinFunc(wanted, gs.byWorth))
+	}
+}

@@ -1,0 +1,124 @@
+package counters
+
+import (
+	"maps"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// This file is frozen: it has the rules of earlier levels, by which their logs must be applied for ever.
+
+// Legacy has those rules.
+type Legacy struct{ *Sets }
+
+// Legacy returns them.
+func (s *Sets) Legacy() Legacy { return Legacy{s} }
+
+// The first level knew only the window.
+
+// TakeInWindow is Take and WhyNot at the first level.
+func (s Legacy) TakeInWindow(r table.Row, f *Frame) (Receipt, api.Reason) {
+	const small = 16
+	w := s.at(r)
+	state, _ := w.state(f.FCnt)
+	reset := w.Is(record.Reset) || f.FCnt < 2 || f.FCnt < small && w.Next()-f.FCnt > record.WindowBits
+	if state == Delivered {
+		reset = f.FCnt < 2 && w.micEnds()[f.FCnt] != f.micEnd() || f.FCnt >= 2 && f.FCnt < record.WindowBits && w.Is(record.Reset)
+	}
+	switch {
+	case state == Open:
+		s.edit(r).deliver(f)
+		return Receipt{valid: true, first: true}, api.Reason_REASON_UNSPECIFIED
+	case reset:
+		s.edit(r).Set(record.Reset, true)
+		return Receipt{}, api.Reason_REASON_COUNTER_RESET
+	case state == Delivered:
+		return Receipt{}, api.Reason_REASON_UNSPECIFIED
+	}
+	return Receipt{}, api.Reason_REASON_COUNTER_TOO_OLD
+}
+
+// SetNext is Begin for a new row, and otherwise Raise, at the first level.
+func (s Legacy) SetNext(r table.Row, next uint32, isNew bool) {
+	if isNew {
+		le.PutUint32(s.edit(r).Session[record.NextAt:], next)
+	}
+	s.edit(r).advance(next)
+}
+
+// The second level joined only windows, and closed all that lay below them.
+
+// Join is Sets.Join at the second level.
+func (s Legacy) Join(r, other table.Row) { s.joinWindows(r, s.copyOf(other).window) }
+
+// CloseBelow is Sets.CloseBelow at the second level. With ifOpen, it does nothing unless some such counter is open.
+func (s Legacy) CloseBelow(r table.Row, next uint32, lastUsed, ifOpen bool) {
+	w, gaps := s.at(r), s.gaps.runs(r)
+	if !ifOpen || w.bottom() < next || len(gaps) > 0 && gaps[0].from < next || lastUsed && !w.Is(record.LastUsed) {
+		s.joinWindows(r, closedBelow(next, lastUsed).window)
+	}
+}
+
+func (s Legacy) joinWindows(r table.Row, other window) {
+	w := window{s.rows.Edit(r)}
+	w.closeAs(other)
+	w.account(0, 0)
+	s.gaps.drop(r)
+	clear(s.digests.Edit(r))
+}
+
+// At the second level counters were open to kept frames only until the due addresses had been retried past
+// a position, which stood in `before`, unless the leader asked for longer. They left no trace when they closed.
+
+// OpenToKept is Sets.OpenToKept at the second level.
+func (s Legacy) OpenToKept(r table.Row, position uint64) { s.Sets.OpenToKept(r, position, 0) }
+
+// LegacyNeedsProlonging reports whether a session's counters close to kept frames once its address has been retried.
+func (v *View) LegacyNeedsProlonging(r table.Row) bool {
+	k, ok := v.keptOnly[r]
+	return ok && k.until == 0
+}
+
+// Prolong keeps them open.
+func (s Legacy) Prolong(r table.Row, until time.Duration) {
+	if k, ok := s.keptOnly[r]; ok {
+		k.until = until
+		s.keptOnly[r] = k
+	}
+}
+
+// CloseToKept is CloseToKeptAt at the second level.
+func (s Legacy) CloseToKept(retriedBefore uint64, clock time.Duration) {
+	maps.DeleteFunc(s.keptOnly, func(_ table.Row, k keptOnly) bool { return k.before < retriedBefore && k.until <= clock })
+}
+
+// TakeKept gives a kept frame its counter, if that is open to kept frames alone.
+func (s Legacy) TakeKept(r table.Row, fcnt uint32) (taken bool) {
+	state, _ := s.keptOnlyOf(r).state(fcnt)
+	if state == OpenToKept {
+		s.takeKeptOnly(r, fcnt)
+	}
+	return state == OpenToKept
+}
+
+// WhyNot is Sets.WhyNot at the second level, which did not ask whether a kept frame had taken a counter,
+// and could take a repeat of one of its own readings for a restart.
+func (s Legacy) WhyNot(r table.Row, f *Frame) api.Reason {
+	w := s.at(r)
+	return s.whyNot(r, f, w.wasDelivered(f.FCnt) || f.FCnt >= w.accountedFrom(), true)
+}
+
+// Upgrade takes the counters from the second level to the third. The arguments are those of OpenToKept.
+func (s Legacy) Upgrade(before uint64, until time.Duration) {
+	s.forgotten = 0 // it was not stored, so replicas differ
+	for r, k := range s.keptOnly {
+		k.before, k.until = before, until
+		s.keptOnly[r] = k
+		if int(r) >= s.rows.Rows() || k.session != s.at(r).ID() || k.to > s.at(r).bottom() {
+			delete(s.keptOnly, r)
+		}
+	}
+}

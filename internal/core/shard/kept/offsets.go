@@ -1,0 +1,47 @@
+package kept
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// Offsets is a set of them, with a bit for each from some base on.
+type Offsets struct {
+	base  uint64 // a multiple of 64
+	words []uint64
+}
+
+// Has is false for an offset below the base.
+func (o *Offsets) Has(offset uint64) bool {
+	i := (offset - o.base) / 64
+	return i < uint64(len(o.words)) && o.words[i]>>(offset%64)&1 == 1
+}
+
+func (o *Offsets) clone() Offsets { return Offsets{o.base, slices.Clone(o.words)} }
+
+func (o *Offsets) add(offset uint64) {
+	i := (offset - o.base) / 64
+	for i >= uint64(len(o.words)) {
+		o.words = append(o.words, 0)
+	}
+	o.words[i] |= 1 << (offset % 64)
+}
+
+func (o *Offsets) forgetBefore(offset uint64) {
+	o.words, o.base = o.words[min((offset-o.base)/64, uint64(len(o.words))):], offset&^63
+}
+
+// count returns how many offsets it has from one, which is in its first word, up to another.
+func (o *Offsets) count(from, to uint64) (n uint64) {
+	for i, word := range o.words {
+		start := o.base + 64*uint64(i)
+		if start >= to {
+			break
+		}
+		if to-start < 64 {
+			word &= 1<<(to-start) - 1
+		}
+		n += uint64(bits.OnesCount64(word >> (max(from, start) - start)))
+	}
+	return n
+}

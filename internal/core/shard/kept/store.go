@@ -1,0 +1,256 @@
+// Package kept has the intact frames that no session has verified, and the addresses to try again.
+//
+// A kept frame was acknowledged, so it must not be lost. These must stay true:
+//
+//  1. A frame stops waiting only by Resolve, which needs a receipt for that very frame, or by Expire.
+//     So an attempt that fails, or that is never made, changes nothing.
+//  2. Added = Waiting + Delivered + Duplicates + Expired. Every change asserts it.
+//  3. Every frame that waits lies in the feed, from Floor on.
+//  4. An address stays due until an entry says that its frames have been tried.
+package kept
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"sort"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/invariant"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+var le = binary.LittleEndian
+
+const (
+	// For is how long a frame waits for a session that verifies it.
+	For = 72 * time.Hour
+	// StretchTime and stretchFrames bound a stretch, whose frames expire, and count against the disk, together.
+	StretchTime   = 5 * time.Minute
+	stretchFrames = 4096
+	// AtMost is how long one can wait, unless it is moved.
+	AtMost = For + StretchTime
+)
+
+// Counts says what has become of a shard's kept frames. Copies of one that come close together count once.
+type Counts struct {
+	Added      uint64
+	Waiting    uint64
+	Delivered  uint64 // became readings
+	Duplicates uint64 // had counters that got their readings from other frames
+	Expired    uint64 // waited for all of their time
+	Dropped    uint64 // found no room, and so were never added
+}
+
+// View reads a shard's kept frames.
+//
+// They lie in a feed of their own, each as | address (4) | report |, and take one
+// bit of memory each. The Store only appends to that feed. Its leader reads it.
+type View struct {
+	counts     Counts
+	first, end uint64  // the oldest frame that waits, and the feed's end
+	gone       Offsets // the frames from first on that wait no more
+	movedEnd   uint64  // the offset after the last frame that was moved
+	stretches  []stretch
+	appended   uint64            // bytes, ever
+	byStation  map[uint64]uint64 // about each one's part of the bytes that the stretches take
+	expired    hourly
+
+	// due[0] has the position firstDue. A leader removes addresses once it has
+	// tried them, so a new one goes on from there.
+	due      []Due
+	firstDue uint64
+	// changes counts the changes to sessions, by a hash of the address. It shows
+	// that a frame was tried with a session that changed before the frame was stored.
+	changes     [256]uint32
+	unconfirmed map[table.Row]unconfirmed
+
+	// plainRisk is what verify.Budget.AppendPlain last gave, at plainRiskAt, and then AppendCharges.
+	plainRisk   []byte
+	plainRiskAt time.Duration
+}
+
+// Store holds them.
+type Store struct {
+	View
+	// Feed takes the frames. A Store that will never be read can do without.
+	Feed record.Feed
+	// StretchFrames, unless it is 0, stands for stretchFrames.
+	StretchFrames int
+	record        []byte // scratch
+}
+
+// New returns an empty store.
+func New() *Store {
+	return &Store{View: View{byStation: map[uint64]uint64{}, unconfirmed: map[table.Row]unconfirmed{}}}
+}
+
+// stretch is the frames from an offset up to the next stretch.
+type stretch struct {
+	offset, appended uint64
+	at               time.Duration
+}
+
+// Counts returns the totals.
+func (v *View) Counts() Counts { return v.counts }
+
+// Floor returns the offset before which the feed may be trimmed.
+func (v *View) Floor() uint64 { return v.first }
+
+// End returns the offset of the next frame to be added.
+func (v *View) End() uint64 { return v.end }
+
+// Waits reports whether a frame does.
+func (v *View) Waits(offset uint64) bool {
+	return offset >= v.first && offset < v.end && !v.gone.Has(offset)
+}
+
+// Gone returns a copy of the offsets from Floor on that wait no more.
+func (v *View) Gone() Offsets { return v.gone.clone() }
+
+// MovedSince reports whether any frame has changed its offset since End returned end.
+func (v *View) MovedSince(end uint64) bool { return v.movedEnd > end }
+
+// Bytes returns the size of the feed from Floor on.
+func (v *View) Bytes() uint64 {
+	if len(v.stretches) == 0 {
+		return 0
+	}
+	return v.appended - v.stretches[0].appended
+}
+
+// BytesOf returns about one station's part of Bytes.
+func (v *View) BytesOf(station uint64) uint64 { return v.byStation[station] }
+
+// SizeOf returns what a frame adds to Bytes.
+func SizeOf(r record.Report) uint64 {
+	const lengthAndAddress = 2 + 4
+	return lengthAndAddress + uint64(len(r))
+}
+
+// Parse reads a record of the feed.
+func Parse(stored []byte) (frame.DevAddr, record.Report) {
+	return frame.DevAddr(le.Uint32(stored)), stored[4:]
+}
+
+// AddedAt returns a time at most StretchTime before a frame that waits was added.
+func (v *View) AddedAt(offset uint64) time.Duration {
+	after := sort.Search(len(v.stretches), func(i int) bool { return v.stretches[i].offset > offset })
+	if after == 0 {
+		return 0
+	}
+	return v.stretches[after-1].at
+}
+
+// ExpiresBy reports whether Expire has work.
+func (v *View) ExpiresBy(clock time.Duration) bool {
+	return len(v.stretches) > 0 && v.stretches[0].at+AtMost <= clock
+}
+
+// Add keeps a frame. Whether there is room must be asked before, since it never refuses.
+func (s *Store) Add(addr frame.DevAddr, r record.Report, clock time.Duration) {
+	s.append(addr, r, clock)
+	s.counts.Added++
+	s.assertSum()
+}
+
+// CountDropped notes that a frame found no room.
+func (s *Store) CountDropped() { s.counts.Dropped++ }
+
+// Resolve ends the wait of a frame whose counter has a reading.
+func (s *Store) Resolve(offset uint64, receipt counters.Receipt) {
+	invariant.Assert(receipt.IsFor(offset), "a kept frame is removed without its receipt")
+	s.remove(offset)
+	if receipt.First() {
+		s.counts.Delivered++
+	} else {
+		s.counts.Duplicates++
+	}
+	s.assertSum()
+}
+
+// Move takes a frame to the feed's end, if it waits, so that the room before it can be given back.
+func (s *Store) Move(offset uint64, addr frame.DevAddr, r record.Report, clock time.Duration) {
+	if s.Waits(offset) {
+		s.remove(offset)
+		s.append(addr, r, clock)
+		s.movedEnd = s.end
+		s.assertSum()
+	}
+}
+
+// Expire ends the wait of the frames whose time is up.
+func (s *Store) Expire(clock time.Duration) {
+	for s.ExpiresBy(clock) {
+		for offset, end := s.first, s.endOfFirstStretch(); offset < end; offset++ {
+			if s.Waits(offset) {
+				s.remove(offset)
+				s.counts.Expired++
+				s.expired.add(clock)
+			}
+		}
+	}
+	s.assertSum()
+}
+
+func (c Counts) addUp() bool { return c.Added == c.Waiting+c.Delivered+c.Duplicates+c.Expired }
+
+func (s *Store) assertSum() {
+	invariant.Assert(s.counts.addUp(), "the totals of kept frames do not add up")
+}
+
+func (s *Store) append(addr frame.DevAddr, r record.Report, clock time.Duration) {
+	n, most := len(s.stretches), uint64(cmp.Or(s.StretchFrames, stretchFrames))
+	if n == 0 || clock-s.stretches[n-1].at >= StretchTime || s.end-s.stretches[n-1].offset >= most {
+		s.stretches = append(s.stretches, stretch{s.end, s.appended, clock})
+	}
+	if s.Feed != nil {
+		s.record = append(le.AppendUint32(s.record[:0], uint32(addr)), r...)
+		s.Feed.Append(s.record)
+	}
+	s.end, s.counts.Waiting, s.appended = s.end+1, s.counts.Waiting+1, s.appended+SizeOf(r)
+	s.byStation[r.Station()] += SizeOf(r)
+}
+
+func (s *Store) remove(offset uint64) {
+	invariant.Assert(s.Waits(offset), "a kept frame is removed twice")
+	s.gone.add(offset)
+	s.counts.Waiting--
+	if offset == s.first {
+		s.raiseFloor()
+	}
+}
+
+// endOfFirstStretch needs there to be one.
+func (v *View) endOfFirstStretch() uint64 {
+	if len(v.stretches) > 1 {
+		return v.stretches[1].offset
+	}
+	return v.end
+}
+
+// raiseFloor moves first to the next frame that waits. Whose frames it has passed is
+// not known here, so all stations' parts shrink alike.
+func (s *Store) raiseFloor() {
+	for s.first < s.end && s.gone.Has(s.first) {
+		s.first++
+	}
+	s.gone.forgetBefore(s.first)
+	before := s.Bytes()
+	for len(s.stretches) > 0 && s.endOfFirstStretch() <= s.first {
+		s.stretches = s.stretches[1:]
+	}
+	if s.Bytes() == before {
+		return
+	}
+	for station, bytes := range s.byStation {
+		hi, lo := bits.Mul64(bytes, s.Bytes())
+		s.byStation[station], _ = bits.Div64(hi, lo, before)
+		if s.byStation[station] == 0 {
+			delete(s.byStation, station)
+		}
+	}
+}

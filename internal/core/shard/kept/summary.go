@@ -1,0 +1,87 @@
+package kept
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Summary describes a shard's kept frames.
+type Summary struct {
+	Counts
+	Expiry     Expiry
+	First, End uint64 // offsets in their feed; First is the Floor
+	Bytes      uint64 // from First on
+	// Oldest is how long the first has waited.
+	Oldest time.Duration
+	// Heaviest is the station with the largest part of Bytes, which is HeaviestBytes.
+	Heaviest, HeaviestBytes uint64
+}
+
+// Claimed returns the least room in which the heaviest station may keep more.
+func (s Summary) Claimed() uint64 { return s.Bytes + s.HeaviestBytes }
+
+// Summary returns how the kept frames stand.
+func (v *View) Summary(clock time.Duration) Summary {
+	all := Summary{Counts: v.counts, Expiry: v.expiry(clock), First: v.Floor(), End: v.end, Bytes: v.Bytes()}
+	if len(v.stretches) > 0 {
+		all.Oldest = clock - v.stretches[0].at
+	}
+	for station, bytes := range v.byStation {
+		if bytes > all.HeaviestBytes || bytes == all.HeaviestBytes && station < all.Heaviest {
+			all.Heaviest, all.HeaviestBytes = station, bytes
+		}
+	}
+	return all
+}
+
+// WarnBefore is how long before its end a kept frame is Expiring.
+const WarnBefore = 24 * time.Hour
+
+// Expiry compares the kept frames that are about to expire with those that just have.
+type Expiry struct {
+	Expiring uint64 // within WarnBefore
+	Expired  uint64 // in the last WarnBefore
+}
+
+// Plus returns the sum of two shards'.
+func (e Expiry) Plus(other Expiry) Expiry {
+	return Expiry{e.Expiring + other.Expiring, e.Expired + other.Expired}
+}
+
+// IsNews reports whether more are about to expire than other networks' frames usually explain.
+// Another network's meters under the fleet's prefix lose about as many each day, and no import helps.
+func (e Expiry) IsNews() bool {
+	const growth, deviations = 1.125, 4
+	return float64(e.Expiring) > growth*float64(e.Expired)+deviations*math.Sqrt(float64(e.Expired))
+}
+
+// hourly counts events by the hour of the shard's clock, for WarnBefore and the present hour.
+type hourly [WarnBefore/time.Hour + 1]struct{ hour, count uint32 }
+
+func (h *hourly) add(clock time.Duration) {
+	hour := uint32(clock / time.Hour)
+	cell := &h[int(hour)%len(h)]
+	if cell.hour != hour {
+		cell.hour, cell.count = hour, 0
+	}
+	cell.count++
+}
+
+func (h *hourly) sum(clock time.Duration) (sum uint64) {
+	for _, cell := range h {
+		if int(clock/time.Hour)-int(cell.hour) < len(h) {
+			sum += uint64(cell.count)
+		}
+	}
+	return sum
+}
+
+func (v *View) expiry(clock time.Duration) Expiry {
+	young, _ := slices.BinarySearchFunc(v.stretches, clock-For+WarnBefore, func(s stretch, at time.Duration) int { return int((s.at - at) / time.Second) })
+	end := v.end
+	if young < len(v.stretches) {
+		end = max(v.first, v.stretches[young].offset)
+	}
+	return Expiry{end - v.first - v.gone.count(v.first, end), v.expired.sum(clock)}
+}

@@ -1,0 +1,262 @@
+package sessions
+
+import (
+	"fmt"
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// listing is a row of the directory, which lists each session of a meter in
+// the meter's home shard, since the sessions themselves lie wherever their
+// addresses put them. A meter's listings make up its roll.
+//
+//	| meter EUI (8) | address (4) | short session id (31 bits), struck (1 bit) |
+type listing [listingBytes]byte
+
+const (
+	listingBytes = 16
+	struckBit    = ^record.ShortIDBits
+)
+
+// Directory lists the sessions of the meters whose home a shard is.
+type Directory struct {
+	rows *table.Table
+	// firstLevel says that there are no pending sessions, and that all struck ones stay listed.
+	firstLevel bool
+	listed     []listing   // scratch
+	listedRows []table.Row // scratch
+}
+
+// NewDirectory returns an empty one, at the first level.
+func NewDirectory() *Directory {
+	return &Directory{rows: table.New(listingBytes, table.First8Bytes), firstLevel: true}
+}
+
+// Table returns the one that an image holds.
+func (s *Directory) Table() *table.Table { return s.rows }
+
+// Check returns an error unless each meter's struck listings come first, and it has at most one divider.
+func (s *Directory) Check() error {
+	for r := range table.Row(s.rows.Rows()) {
+		if table.IsFree(s.rows.At(r)) {
+			continue
+		}
+		eui := table.First8Bytes(s.rows.At(r))
+		roll := s.rollOf(eui)
+		if slices.ContainsFunc(slices.Concat(roll.confirmed, roll.pending), func(l listing) bool { return l.struck() || !s.firstLevel && l == dividerOf(eui) }) {
+			return fmt.Errorf("the listings of meter %s are out of order", frame.EUI64(eui))
+		}
+	}
+	return s.rows.Check()
+}
+
+// listings returns a meter's listings, oldest first, in memory that lasts until the next call.
+func (s *Directory) listings(eui uint64) []listing {
+	s.listed = s.listed[:0]
+	for _, r := range s.listingRows(eui) {
+		s.listed = append(s.listed, listing(s.rows.At(r)))
+	}
+	return s.listed
+}
+
+func listingOf(ref *control.SessionRef) (l listing) {
+	le.AppendUint32(le.AppendUint32(le.AppendUint64(l[:0], ref.DevEui), ref.DevAddr), ref.ShortId)
+	return l
+}
+
+func (l listing) struck() bool { return le.Uint32(l[12:])&struckBit != 0 }
+
+func (l listing) ref() *control.SessionRef {
+	return &control.SessionRef{DevEui: le.Uint64(l[:]), DevAddr: le.Uint32(l[8:]), ShortId: le.Uint32(l[12:]) &^ struckBit}
+}
+
+// listingRows returns a meter's rows in the order of their numbers, which is that of its listings.
+func (s *Directory) listingRows(eui uint64) []table.Row {
+	s.listedRows = slices.AppendSeq(s.listedRows[:0], s.rows.Find(eui))
+	slices.Sort(s.listedRows)
+	return s.listedRows
+}
+
+// roll is a meter's listings, each part oldest first. They are stored in this order,
+// with a divider, a listing of no address and id 1, before any that are pending.
+//
+// A pending session is one that a network server has offered in a join, and has yet
+// to see used. The meter may send under it or under the current one, so neither
+// replaces the other. Only a later pending session, or its own promotion, ends that.
+type roll struct {
+	struck    []listing // of a meter that was removed
+	confirmed []listing // the last is the current one
+	pending   []listing // the last has replaced the others
+}
+
+// dividerOf is never all zeros, which is a free row.
+func dividerOf(eui uint64) listing { return listingOf(&control.SessionRef{DevEui: eui, ShortId: 1}) }
+
+// rollOf returns a roll whose memory lasts until the next call.
+func (s *Directory) rollOf(eui uint64) (r roll) {
+	all, struck := s.listings(eui), 0
+	for struck < len(all) && all[struck].struck() {
+		struck++
+	}
+	r.struck, r.confirmed = all[:struck], all[struck:]
+	if at := slices.Index(r.confirmed, dividerOf(eui)); at >= 0 && !s.firstLevel {
+		r.confirmed, r.pending = r.confirmed[:at], slices.Clone(r.confirmed[at+1:])
+	}
+	return r
+}
+
+func (s *Directory) setRoll(eui uint64, r roll) {
+	all := append(r.struck, r.confirmed...)
+	if len(r.pending) > 0 {
+		all = append(append(all, dividerOf(eui)), r.pending...)
+	}
+	rows := s.listingRows(eui)
+	if len(all) > len(rows) {
+		for _, l := range all[len(rows):] {
+			s.rows.Add(l[:])
+		}
+		rows = s.listingRows(eui)
+	}
+	for i, r := range rows {
+		if i >= len(all) {
+			s.rows.Remove(r)
+		} else if listing(s.rows.At(r)) != all[i] {
+			copy(s.rows.Edit(r), all[i][:])
+		}
+	}
+}
+
+const (
+	// maxReplaced bounds the answer for a meter that has joined thousands of times.
+	// Each of its older sessions has been named that many times already.
+	maxReplaced = 16
+	// maxStruck is how many of a removed meter's sessions stay listed when it is added again.
+	maxStruck = 4
+)
+
+// Enrol lists sessions. It names the newest of those that they replace even when
+// it has listed them before, because the caller may have failed before it acted.
+func (s *Directory) Enrol(refs []*control.SessionRef) *control.Result {
+	if s.rows.Used()+len(refs) > Most {
+		return ErrFull
+	}
+	result := &control.Result{Standings: make([]control.Standing, len(refs))}
+	for i, ref := range refs {
+		table.WarmAhead(s.rows, refs, i, (*control.SessionRef).GetDevEui)
+		r := s.rollOf(ref.DevEui)
+		standing, replaced := r.enter(listingOf(ref), ref.Pending && !s.firstLevel)
+		result.Standings[i] = standing
+		if standing == control.Standing_STANDING_SUPERSEDED {
+			continue
+		}
+		for _, l := range replaced[max(0, len(replaced)-maxReplaced):] {
+			result.Refs = append(result.Refs, l.ref())
+		}
+		if len(r.confirmed) > 0 && len(r.pending) > 0 {
+			result.Beside = append(result.Beside, r.beside(listingOf(ref)).ref())
+		}
+		if standing != control.Standing_STANDING_KNOWN {
+			if !s.firstLevel {
+				r.struck = r.struck[max(0, len(r.struck)-maxStruck):]
+			}
+			s.setRoll(ref.DevEui, r)
+		}
+	}
+	return result
+}
+
+// enter lists a session, and returns those that it replaces.
+func (r *roll) enter(l listing, pending bool) (_ control.Standing, replaced []listing) {
+	confirmedAt, pendingAt := slices.Index(r.confirmed, l), slices.Index(r.pending, l)
+	switch {
+	case confirmedAt >= 0:
+		return standingAt(r.confirmed, confirmedAt), r.confirmed[:confirmedAt]
+	case pending && pendingAt >= 0:
+		return standingAt(r.pending, pendingAt), r.pending[:pendingAt]
+	case pending:
+		r.pending = append(r.pending, l)
+		return control.Standing_STANDING_PENDING, r.pending[:len(r.pending)-1]
+	case pendingAt >= 0:
+		r.confirmed, r.pending = append(r.confirmed, r.pending[:pendingAt]...), r.pending[pendingAt+1:]
+	case len(r.confirmed) == 0:
+		r.confirmed = append(r.confirmed, l)
+		return control.Standing_STANDING_ADDED, nil
+	}
+	r.confirmed = append(r.confirmed, l)
+	return control.Standing_STANDING_REKEYED, r.confirmed[:len(r.confirmed)-1]
+}
+
+func standingAt(listings []listing, at int) control.Standing {
+	if at == len(listings)-1 {
+		return control.Standing_STANDING_KNOWN
+	}
+	return control.Standing_STANDING_SUPERSEDED
+}
+
+// beside returns the other one of a roll's current and pending sessions.
+func (r *roll) beside(l listing) listing {
+	if current := r.confirmed[len(r.confirmed)-1]; l != current {
+		return current
+	}
+	return r.pending[len(r.pending)-1]
+}
+
+// Unlist forgets sessions that were refused, or whose rows have been freed.
+func (s *Directory) Unlist(refs []*control.SessionRef) *control.Result {
+	for _, ref := range refs {
+		r, gone := s.rollOf(ref.DevEui), func(l listing) bool { return l == listingOf(ref) }
+		r.confirmed, r.pending = slices.DeleteFunc(r.confirmed, gone), slices.DeleteFunc(r.pending, gone)
+		s.setRoll(ref.DevEui, r)
+	}
+	return &control.Result{}
+}
+
+// Forget unlists sessions where they are struck. One that has been added again stays listed.
+func (s *Directory) Forget(refs []*control.SessionRef) *control.Result {
+	for _, ref := range refs {
+		r := s.rollOf(ref.DevEui)
+		r.struck = slices.DeleteFunc(r.struck, func(l listing) bool { return listingOf(l.ref()) == listingOf(ref) })
+		s.setRoll(ref.DevEui, r)
+	}
+	return &control.Result{}
+}
+
+// Struck returns the sessions of removed meters in one of so many parts of the directory.
+func (s *Directory) Struck(part, parts int) (refs []*control.SessionRef) {
+	if s.firstLevel {
+		return nil
+	}
+	const stripe = 64 // rows, so that a part does not change as the directory grows
+	for first := part * stripe; first < s.rows.Rows(); first += parts * stripe {
+		for r := first; r < min(first+stripe, s.rows.Rows()); r++ {
+			if l := listing(s.rows.At(table.Row(r))); l.struck() {
+				refs = append(refs, l.ref())
+			}
+		}
+	}
+	return refs
+}
+
+// List returns the meters' sessions, and may strike them.
+func (s *Directory) List(euis []uint64, strike bool) *control.Result {
+	result := &control.Result{}
+	for _, eui := range euis {
+		r := s.rollOf(eui)
+		all := slices.Concat(r.struck, r.confirmed, r.pending)
+		for i, l := range all {
+			ref := l.ref()
+			ref.Pending = i >= len(all)-len(r.pending)
+			result.Refs = append(result.Refs, ref)
+			le.PutUint32(all[i][12:], le.Uint32(l[12:])|struckBit)
+		}
+		if strike && len(all) > len(r.struck) {
+			s.setRoll(eui, roll{struck: all})
+			result.Struck = append(result.Struck, eui)
+		}
+	}
+	return result
+}

@@ -1,0 +1,95 @@
+package sessions
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/store/archive"
+)
+
+// Inquiry is what a command must know of the archive.
+type Inquiry struct {
+	command []byte
+	batches uint64
+	sought  []sought
+}
+
+// sought is a session that is not live.
+type sought struct {
+	addr, shortID uint32
+	print         keyPrint // only of a put
+	found         Tombstone
+}
+
+// AsksAboutTombstones reports whether a command's result may depend on the archive.
+func AsksAboutTombstones(c *control.Command) bool { return c.GetPut() != nil || c.GetDescribe() != nil }
+
+// Inquire returns nil if an encoded command is ready for the log of a shard that has archived so many batches.
+func (v *View) Inquire(encoded []byte, batches uint64) *Inquiry {
+	var command control.Command
+	if batches == 0 || command.UnmarshalVT(encoded) != nil || !AsksAboutTombstones(&command) || command.Exhumed != nil {
+		return nil
+	}
+	q := &Inquiry{command: encoded, batches: batches}
+	for _, m := range command.GetPut().GetMeters() {
+		o := record.OriginOfMeter(m)
+		if r, stored := v.RowOf(o); !stored || v.At(r).Is(record.Ended) {
+			q.sought = append(q.sought, sought{addr: m.DevAddr, shortID: record.ShortID(o.Session), print: printOf(o.Addr, m.NwkSKey)})
+		}
+	}
+	for _, ref := range command.GetDescribe().GetRefs() {
+		if _, stored := v.LookUp(ref); !stored {
+			q.sought = append(q.sought, sought{addr: ref.DevAddr, shortID: ref.ShortId})
+		}
+	}
+	return q
+}
+
+// Finder reads an archive: see archive.Archive.Find.
+type Finder interface {
+	Find(batches uint64, keys []uint32, visit func(*archive.Record)) error
+}
+
+// Answer returns the command, ready for the log. It may run on any goroutine.
+func (q *Inquiry) Answer(from Finder) ([]byte, error) {
+	slices.SortFunc(q.sought, func(a, b sought) int { return cmp.Compare(a.addr, b.addr) })
+	addrs := make([]uint32, len(q.sought))
+	for i, one := range q.sought {
+		addrs[i] = one.addr
+	}
+	first := 0 // of those at the last Tombstone's address
+	err := from.Find(q.batches, slices.Compact(slices.Clone(addrs)), func(r *archive.Record) {
+		addr := le.Uint32(r[:])
+		if addrs[first] != addr {
+			first, _ = slices.BinarySearch(addrs, addr)
+		}
+		for i := first; i < len(addrs) && addrs[i] == addr; i++ {
+			q.sought[i].consider(r[:])
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	found := &control.Exhumed{Spills: q.batches}
+	for _, one := range q.sought {
+		found.Tombstones = append(found.Tombstones, one.found...)
+	}
+	// Two encoded messages, one after the other, are read as one.
+	return slices.Concat(q.command, control.Encode(&control.Command{Exhumed: found})), nil
+}
+
+// consider joins the tombstones of a key that was archived more than once. They keep the session's own id, if one has it.
+func (one *sought) consider(t Tombstone) {
+	own := t.shortID() == one.shortID
+	if t.print() != one.print && (one.print != keyPrint{} || !own) {
+		return
+	}
+	if one.found == nil || own {
+		one.found, t = slices.Clone(t), one.found
+	}
+	if t != nil {
+		one.found.absorb(t)
+	}
+}

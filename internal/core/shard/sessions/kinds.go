@@ -1,0 +1,171 @@
+package sessions
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+const (
+	// MaxTypeBytes is the length of the longest device type.
+	MaxTypeBytes = 64
+	// MaxOtherFormats is how many formats a meter may have beside its usual one.
+	MaxOtherFormats = 3
+
+	maxKinds = 4096
+)
+
+// ErrTooManyKinds is the result of a put for whose settings there is no room.
+var ErrTooManyKinds = control.Failure(codes.ResourceExhausted,
+	fmt.Sprintf("meters may have at most %d combinations of type, reading length and other formats", maxKinds))
+
+// kind is the settings that whole fleets have in common. A session's row has only its number.
+type kind struct {
+	deviceType string
+	readingLen uint8 // 0 stands for the cluster's
+	others     [MaxOtherFormats]otherFormat
+}
+
+// otherFormat is a further uplink that a meter sends in its profile. The zero one is none.
+type otherFormat struct {
+	readingLen uint8
+	usual      record.Usual
+}
+
+// otherFormats returns the formats beside the usual one.
+func (k *kind) otherFormats() []otherFormat {
+	if end := slices.Index(k.others[:], otherFormat{}); end >= 0 {
+		return k.others[:end]
+	}
+	return k.others[:]
+}
+
+func (k *kind) describe(info *api.SessionInfo) {
+	info.Type, info.ReadingBytes = k.deviceType, uint32(k.readingLen)
+	for _, f := range k.otherFormats() {
+		header := f.usual.Header()
+		info.OtherFormats = append(info.OtherFormats, &api.UplinkFormat{
+			ReadingBytes: uint32(f.readingLen), Fport: uint32(header.Port), Confirmed: header.Confirmed, Adr: header.ADR,
+		})
+	}
+}
+
+// kinds numbers the kinds in use. Number 0 is the zero kind, and any other zero kind is a free number.
+type kinds struct {
+	byNumber []kind
+	numbers  map[kind]uint16
+}
+
+func newKinds() kinds { return kinds{[]kind{{}}, map[kind]uint16{{}: 0}} }
+
+// number returns a kind's number, or false if it has none and none is free.
+func (ks *kinds) number(k kind) (uint16, bool) {
+	if n, known := ks.numbers[k]; known {
+		return n, true
+	}
+	n := 1 + slices.Index(ks.byNumber[1:], kind{})
+	if n == 0 {
+		n = len(ks.byNumber)
+		if n == maxKinds {
+			return 0, false
+		}
+		ks.byNumber = append(ks.byNumber, kind{})
+	}
+	ks.byNumber[n], ks.numbers[k] = k, uint16(n)
+	return uint16(n), true
+}
+
+// append appends a count (8), then each kind from number 1:
+//
+//	| type, after its length (1) | reading length (1) | 3 times: reading length (1), usual header (2) |
+func (ks *kinds) append(dst []byte) []byte {
+	dst = codec.AppendWords(dst, uint64(len(ks.byNumber)-1))
+	for _, k := range ks.byNumber[1:] {
+		dst = append(codec.AppendSmall(dst, []byte(k.deviceType)), k.readingLen)
+		for _, f := range k.others {
+			dst = append(dst, f.readingLen, f.usual[0], f.usual[1])
+		}
+	}
+	return dst
+}
+
+func (ks *kinds) read(c *codec.Cursor) {
+	for n := min(c.U64(), maxKinds-1); n > 0 && !c.Short; n-- {
+		k := kind{deviceType: string(c.Small()), readingLen: c.U8()}
+		for i := range k.others {
+			k.others[i] = otherFormat{c.U8(), record.Usual(c.Take(2))}
+		}
+		if k != (kind{}) {
+			ks.numbers[k] = uint16(len(ks.byNumber))
+		}
+		ks.byNumber = append(ks.byNumber, k)
+	}
+}
+
+// kindOf returns a session's kind, which is valid until the next command.
+func (v *View) kindOf(m record.Session) *kind {
+	if n := int(m.Kind()); n < len(v.kinds.byNumber) {
+		return &v.kinds.byNumber[n]
+	}
+	return &v.kinds.byNumber[0]
+}
+
+// Keeps says which of a live session's settings a put leaves as they are.
+type Keeps struct{ Header, Type, Length bool }
+
+// with returns the kind with m's settings, but for those that it keeps.
+func (k kind) with(m *api.Meter, keep Keeps) kind {
+	if !keep.Type {
+		k.deviceType = m.GetType()[:min(len(m.GetType()), MaxTypeBytes)]
+	}
+	if !keep.Length {
+		k.readingLen = uint8(m.ReadingBytes)
+	}
+	if !keep.Header {
+		clear(k.others[:])
+		for i, f := range m.OtherFormats[:min(len(m.OtherFormats), MaxOtherFormats)] {
+			k.others[i] = otherFormat{uint8(f.ReadingBytes), record.UsualOf(f.Confirmed, f.Adr, byte(f.Fport))}
+		}
+	}
+	return k
+}
+
+// KindFor returns the number of the kind that a put gives a session, or false if there is no room for it.
+// was is the session if it is live, and otherwise nil.
+func (s *Store) KindFor(was record.Session, m *api.Meter, keep Keeps) (uint16, bool) {
+	var k kind
+	if was != nil {
+		k = *s.kindOf(was)
+	}
+	k = k.with(m, keep)
+	if n, ok := s.kinds.number(k); ok {
+		return n, true
+	}
+	s.freeUnusedKinds()
+	return s.kinds.number(k)
+}
+
+// freeUnusedKinds frees the numbers that no live session has. Ended ones lose their kinds.
+func (s *Store) freeUnusedKinds() {
+	used := map[uint16]bool{0: true}
+	for r := range table.Row(s.rows.Rows()) {
+		if m := s.At(r); m.Kind() != 0 && m.Is(record.Ended) {
+			le.PutUint16(s.edit(r)[record.KindAt:], 0)
+		} else if m.Kind() != 0 {
+			used[m.Kind()] = true
+		}
+	}
+	for k, n := range s.kinds.numbers {
+		if !used[n] {
+			s.kinds.byNumber[n] = kind{}
+			delete(s.kinds.numbers, k)
+		}
+	}
+}

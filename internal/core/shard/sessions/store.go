@@ -1,0 +1,219 @@
+package sessions
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/invariant"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+const (
+	// Grace is how long a session is accepted after a newer one replaces it, for
+	// the frames that stations still hold.
+	Grace = 24 * time.Hour
+	// KeepEnded is how long a session's row outlives it. Then the row is freed, and a tombstone is all that is left.
+	KeepEnded = 72 * time.Hour
+	// Most is how many sessions a shard may hold, and list.
+	Most = 1<<24 - 1
+)
+
+// ErrFull is the result of a command that would pass that.
+var ErrFull = control.Failure(codes.ResourceExhausted, "a shard holds at most 16,777,215 sessions, and this one is full")
+
+// In place of its keys, an ended session's row has | key print (6) | when it may be freed (8) |. One that ended
+// at the first level has neither, and stays for good. One that has moved has | its new row (4) | for a print.
+const keyPrintAt, movedToAt, freeAt = record.NwkSKeyAt, record.NwkSKeyAt, record.NwkSKeyAt + len(keyPrint{})
+
+// A reading changes the next counter, the window, and the bytes from the flags on.
+func shapeOf(width int) table.Shape {
+	return table.NewShape(width,
+		table.Stretch{From: record.NextAt, To: record.EUIAt}, table.Stretch{From: record.WindowAt, To: record.NwkSKeyAt}, table.Stretch{From: record.FlagsAt, To: width})
+}
+
+// Store holds a shard's sessions.
+type Store struct {
+	View
+	expiries []expiry // of just the superseded sessions, by time
+}
+
+// expiry is a superseded session's end, on the shard's clock.
+type expiry struct {
+	session table.Row
+	at      time.Duration
+}
+
+// New returns an empty store, at the first level. format is of the cluster's own reading length.
+func New(format *frame.Format) *Store {
+	s := &Store{View: View{format: format, rows: table.New(record.SessionBytes, table.First4Bytes), kinds: newKinds(), conflicts: map[table.Row]bool{}}}
+	s.rows.StoreAs(shapeOf(firstSessionBytes))
+	return s
+}
+
+func (s *Store) edit(r table.Row) record.Session { return s.rows.Edit(r) }
+
+// Add adds a session that has ended, until Start revives it.
+func (s *Store) Add(o record.Origin) table.Row {
+	var fresh [record.SessionBytes]byte
+	le.PutUint32(fresh[:], uint32(o.Addr))
+	le.PutUint64(fresh[record.EUIAt:], o.EUI)
+	le.PutUint64(fresh[record.SessionIDAt:], o.Session)
+	record.Session(fresh[:]).Set(record.Ended, true)
+	return s.rows.Add(fresh[:])
+}
+
+// Start makes a session live and current, with a meter's keys and settings. It reports whether it had ended.
+func (s *Store) Start(r table.Row, meter *api.Meter, kind uint16, keepHeader bool) (revived bool) {
+	revived = s.revive(r, meter, keepHeader)
+	m := s.edit(r)
+	le.PutUint16(m[record.KindAt:], kind)
+	m.SetSuspended(false)
+	if m.Is(record.Superseded) { // by a session that was listed for a moment, and then refused
+		m.Set(record.Superseded, false)
+		s.expiries = slices.DeleteFunc(s.expiries, func(e expiry) bool { return e.session == r })
+	}
+	return revived
+}
+
+func (s *Store) revive(r table.Row, meter *api.Meter, keepHeader bool) (wasEnded bool) {
+	m := s.edit(r)
+	if !keepHeader {
+		m.Configure(frame.Profile(meter.Profile-api.Profile_PROFILE_PLAIN), record.UsualOf(meter.Confirmed, meter.Adr, byte(meter.Fport)))
+	}
+	copy(m[record.NwkSKeyAt:record.AppSKeyAt], meter.NwkSKey)
+	copy(m[record.AppSKeyAt:record.ProfileAt], meter.AppSKey)
+	if wasEnded = m.Is(record.Ended); wasEnded {
+		m.Set(record.Ended, false)
+		s.live++
+		s.prefixes[m.Addr().Prefix()]++
+	}
+	return wasEnded
+}
+
+// NoteProfile takes that of a session's newest reading.
+func (s *Store) NoteProfile(r table.Row, p frame.Profile) {
+	record.Session(s.rows.EditVolatile(r)).NoteProfile(p)
+}
+
+// Supersede has a session end after Grace, unless it is to end sooner. It reports whether that ends a suspension.
+func (s *Store) Supersede(r table.Row, clock time.Duration) (resumed bool) {
+	if !IsCurrent(s.At(r)) {
+		return false
+	}
+	m := s.edit(r)
+	resumed = m.Suspended()
+	m.SetSuspended(false)
+	m.Set(record.Superseded, true)
+	s.expiries = append(s.expiries, expiry{r, clock + Grace})
+	return resumed
+}
+
+// Suspend is for a current session of which it is not known which of two AppSKeys its meter uses. It keeps its keys,
+// but verifies nothing, so its frames are kept. That ends once it is put again, which settles the key,
+// or is superseded, which shows that the other key was its successor's.
+func (s *Store) Suspend(r table.Row) {
+	if IsCurrent(s.At(r)) {
+		s.edit(r).SetSuspended(true)
+	}
+}
+
+// NextExpired takes a session whose Grace is over, which the caller must end.
+func (s *Store) NextExpired(clock time.Duration) (table.Row, bool) {
+	if len(s.expiries) == 0 {
+		s.expiries = nil // or a whole fleet's would stay in memory
+		return 0, false
+	}
+	first := s.expiries[0]
+	if first.at <= clock {
+		s.expiries = s.expiries[1:]
+	}
+	return first.session, first.at <= clock
+}
+
+// DropExpiries must follow the early end of superseded sessions. If added again, they must not meet their old expiry.
+func (s *Store) DropExpiries(ended map[table.Row]bool) {
+	if len(ended) > 0 {
+		s.expiries = slices.DeleteFunc(s.expiries, func(e expiry) bool { return ended[e.session] })
+	}
+}
+
+// EndSession erases a live session's keys. It returns those that had a key conflict with it.
+func (s *Store) EndSession(r table.Row, clock time.Duration) (conflicting []table.Row) {
+	sum := printOf(s.At(r).Addr(), s.At(r).NwkSKey())
+	conflicting = s.end(r)
+	m := s.edit(r)
+	copy(m[keyPrintAt:], sum[:])
+	le.PutUint64(m[freeAt:], uint64(clock+KeepEnded))
+	return conflicting
+}
+
+func (s *Store) end(r table.Row) (conflicting []table.Row) {
+	m := s.edit(r)
+	invariant.Assert(!m.Is(record.Ended), "a session ends twice")
+	if m.Is(record.KeyConflict) {
+		conflicting, _ = s.sharingKeysWith(r)
+	}
+	clear(m[record.NwkSKeyAt:record.ProfileAt])
+	m.SetSuspended(false)
+	m.Set(^(record.LastUsed | record.HeardEarlier), false)
+	m.Set(record.Ended, true)
+	s.live--
+	s.prefixes[m.Addr().Prefix()]--
+	delete(s.conflicts, r)
+	for _, other := range conflicting {
+		s.noteConflicts(other)
+	}
+	return conflicting
+}
+
+// MayBeFreed reports whether a row has outlived its session for long enough.
+func MayBeFreed(m record.Session, clock time.Duration) bool {
+	at := time.Duration(le.Uint64(m[freeAt:]))
+	return m.Is(record.Ended) && at != 0 && at <= clock
+}
+
+// Free gives up a row, and leaves a tombstone unless its session lives on in another.
+func (s *Store) Free(r table.Row, tombstones *Tombstones) {
+	m := s.At(r)
+	invariant.Assert(m.Is(record.Ended), "a live session's row is freed")
+	if !m.Is(record.Moved) {
+		tombstones.add(m)
+	}
+	s.rows.Remove(r)
+}
+
+// When a fleet rejoins, its new sessions lie above the old ones. Once those rows are free, the
+// leader moves the new ones down into them, and then has the tables cut short.
+//
+// A proof that is on its way names the row that its session has left. So that row stays, as an ended
+// session that points to the new one. It is freed as any other is, and for the same reason no proof can follow that.
+
+// IsCurrent reports whether a session is live, and not superseded. Only such a one moves, since expiries name rows.
+func IsCurrent(m record.Session) bool { return m.Live() && !m.Is(record.Superseded) }
+
+// MoveDown gives a session the lowest free row, if that is below its own.
+func (s *Store) MoveDown(from table.Row, clock time.Duration) (to table.Row, moved bool) {
+	if int(from) >= s.Rows() || !IsCurrent(s.At(from)) || !s.rows.AnyFreeBelow(from) {
+		return 0, false
+	}
+	to = s.rows.Add(s.At(from))
+	table.MoveKey(s.conflicts, from, to)
+	left := s.edit(from)
+	clear(left[record.NextAt:])
+	left.Set(record.Ended|record.Moved, true)
+	le.PutUint32(left[movedToAt:], uint32(to))
+	le.PutUint64(left[freeAt:], uint64(max(1, clock)))
+	return to, true
+}
+
+// Shrink drops the free rows at the end.
+func (s *Store) Shrink() { s.rows.Truncate(s.End()) }
+
+// Between returns the rows for which a hash of the address is at least from, and less than to, in order.
+func (s *Store) Between(from, to uint64) []table.Row { return slices.Sorted(s.rows.Between(from, to)) }

@@ -1,0 +1,208 @@
+// Package stats has a shard's totals, its daily accounts, and what its meters last
+// sent. It observes, and decides nothing: no delivery or verdict depends on it.
+package stats
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+var le = binary.LittleEndian
+
+// rescueAfter is how long a rebuilt reading waits for a clean copy.
+const rescueAfter = timing.Hold
+
+// Sessions is what the accounts must know of a shard's.
+type Sessions struct {
+	Rows   *table.Table
+	TypeOf func(record.Session) string
+	IsOpen func(r table.Row, fcnt uint32) bool
+}
+
+// Accounts count a shard's readings, from the second level on.
+//
+// A rebuilt reading is rescued once rescueAfter has passed with no clean copy. A counter is lost
+// while it is unused, and lies between its session's lowest delivered one and its next.
+// Both are taken back if a clean copy, or the reading, comes after all.
+//
+// The sum of each book is the shard's total, for each figure.
+type Accounts struct {
+	sessions        Sessions
+	types, stations book
+	typeNames       []string // by owner, less one
+	typeOfKind      []namedType
+
+	rescues notes
+	counted uint64 // rescues before this number have waited long enough
+	rebuilt hints
+	losses  notes
+	// unheard has the counters below a session's lowest delivered one, which are not
+	// lost, for as long as that has left the window.
+	unheard notes
+
+	rescued, lost takenBack
+	retryAirtime  uint64 // µs
+}
+
+// takenBack is a count, with how much of it turned out to be wrong.
+type takenBack struct{ counted, back uint64 }
+
+type namedType struct {
+	name   string
+	number uint16
+}
+
+// NewAccounts returns empty ones.
+func NewAccounts(sessions Sessions) *Accounts {
+	return &Accounts{sessions: sessions, types: newBook(), stations: newBook(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
+}
+
+// open returns an origin's account in each book.
+func (as *Accounts) open(o origin) [2]account {
+	return [2]account{as.types.open(uint64(o.deviceType), o.day), as.stations.open(o.station, o.day)}
+}
+
+// typeOf numbers a session's type. Numbers are never used again, and 0 is for no type, or one too many.
+func (as *Accounts) typeOf(m record.Session) uint16 {
+	const mostTypes = 4096
+	if m.Kind() == 0 {
+		return 0
+	}
+	name := as.sessions.TypeOf(m)
+	if name == "" {
+		return 0
+	}
+	for int(m.Kind()) >= len(as.typeOfKind) {
+		as.typeOfKind = append(as.typeOfKind, namedType{})
+	}
+	known := &as.typeOfKind[m.Kind()]
+	if known.name != name {
+		if len(as.typeNames) < mostTypes && !slices.Contains(as.typeNames, name) {
+			as.typeNames = append(as.typeNames, name)
+		}
+		*known = namedType{name, uint16(1 + slices.Index(as.typeNames, name))}
+	}
+	return known.number
+}
+
+func (as *Accounts) originOf(m record.Session, first record.Report) origin {
+	return origin{first.Station(), as.typeOf(m), dayOf(first.UnixMs())}
+}
+
+// CountReading enters one that has been delivered.
+func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, air Airtime, rebuilt bool, clock time.Duration) {
+	m := record.Session(as.sessions.Rows.At(r))
+	o := as.originOf(m, first)
+	if uint16(o.day) > m.LastDay() {
+		le.PutUint16(as.sessions.Rows.EditVolatile(r)[record.LastDayAt:], uint16(o.day))
+	}
+	for _, a := range as.open(o) {
+		a.add(deliveredAt, 1)
+		a.add(airtimeAt, air.spent)
+		a.add(airtimeWithoutAt, air.asPlain)
+		a.see(uint32(first.UnixMs() / 1000))
+	}
+	if !rebuilt {
+		return
+	}
+	if as.rescues.added-as.counted == mostNotes {
+		as.countNextRescue()
+	}
+	as.rescues.push(m.ID(), fcnt, fcnt, o).setRescue(r, air.asPlain, clock)
+	as.rebuilt.add(m.ID(), fcnt)
+	if as.rescues.added%(mostNotes/2) == 0 {
+		as.rebuilt.fill(&as.rescues)
+	}
+}
+
+// RescueDue reports whether a rebuilt reading has waited long enough for a clean copy.
+func (as *Accounts) RescueDue(clock time.Duration) bool {
+	return as.counted < as.rescues.added && note(as.rescues.At(rowOfNote(as.counted))).clock()+rescueAfter <= clock
+}
+
+// CountRescues counts all that have.
+func (as *Accounts) CountRescues(clock time.Duration) {
+	for as.RescueDue(clock) {
+		as.countNextRescue()
+	}
+}
+
+func (as *Accounts) countNextRescue() {
+	n := note(as.rescues.Edit(rowOfNote(as.counted)))
+	as.counted++
+	if n[noteStateAt] != noteNew {
+		return
+	}
+	n[noteStateAt] = noteCounted
+	as.rescued.counted++
+	as.retryAirtime += n.airtime()
+	for _, a := range as.open(n.origin()) {
+		a.add(rescuedAt, 1)
+		a.add(airtimeWithoutAt, n.airtime())
+	}
+}
+
+// HeardClean notes a clean copy of a reading that has been delivered. If that
+// had been taken for a rescue, it returns the row that its session had then.
+func (as *Accounts) HeardClean(session uint64, fcnt uint32) (_ table.Row, wasRescue bool) {
+	if !as.rebuilt.mayHave(session, fcnt) {
+		return 0, false
+	}
+	n := as.rescues.about(session, fcnt)
+	if n == nil || n[noteStateAt] == noteTakenBack {
+		return 0, false
+	}
+	if n[noteStateAt] == noteCounted {
+		as.rescued.back++
+		as.retryAirtime -= n.airtime()
+		for _, a := range as.open(n.origin()) {
+			a.sub(rescuedAt, 1)
+			a.sub(airtimeWithoutAt, n.airtime())
+		}
+	}
+	n[noteStateAt] = noteTakenBack
+	return n.session(), true
+}
+
+// Between returns the readings of some days. A day, type or station may come more than once.
+func (as *Accounts) Between(r *api.AccountsRequest) *api.Accounts {
+	all := &api.Accounts{DaysFrom: as.types.from(), StationsFrom: as.stations.from(), UntilDay: r.UntilDay}
+	as.types.between(r.SinceDay, r.UntilDay, func(a account) {
+		var name string
+		if n := a.owner(); n > 0 && n <= uint64(len(as.typeNames)) {
+			name = as.typeNames[n-1]
+		}
+		all.Days = append(all.Days, &api.DayAccount{Day: uint32(a.day()), Tally: a.tally()})
+		all.Types = append(all.Types, &api.TypeAccount{Type: name, Tally: a.tally()})
+	})
+	as.stations.between(r.SinceDay, r.UntilDay, func(a account) {
+		all.Stations = append(all.Stations, &api.StationAccount{Station: a.owner(), Tally: a.tally(), LastReadingUnix: int64(a.lastReading())})
+	})
+	return all
+}
+
+// Describe fills in what the accounts know of a shard's totals.
+func (as *Accounts) Describe(t *api.ShardTotals) {
+	t.AirtimeRetriesUs = as.retryAirtime
+	t.Rescues, t.RescuesTakenBack, t.Losses, t.LossesTakenBack = as.rescued.counted, as.rescued.back, as.lost.counted, as.lost.back
+}
+
+// StationKey names the account of a reading's first report, for WarmStations.
+func StationKey(first record.Report) uint64 {
+	return keyOfAccount(first.Station(), dayOf(first.UnixMs()))
+}
+
+// Prefetch adds the place that HeardClean reads first.
+func (as *Accounts) Prefetch(p *table.Prefetch, session uint64, fcnt uint32) {
+	word, _ := as.rebuilt.of(session, fcnt)
+	p.AddWord(word)
+}
+
+// WarmStations brings some accounts into the cache.
+func (as *Accounts) WarmStations(keys []uint64) { as.stations.Warm(keys) }

@@ -1,0 +1,72 @@
+package stats
+
+import (
+	"fmt"
+	"math"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// Tables returns those that an image holds.
+func (as *Accounts) Tables() []*table.Table {
+	return []*table.Table{as.types.Table, as.stations.Table, as.rescues.Table, as.losses.Table, as.unheard.Table}
+}
+
+func (as *Accounts) fields() []*uint64 {
+	return []*uint64{
+		&as.rescued.counted, &as.rescued.back, &as.lost.counted, &as.lost.back, &as.retryAirtime,
+		&as.counted, &as.rescues.added, &as.losses.added, &as.unheard.added,
+	}
+}
+
+// AppendHead appends the words of Accounts.fields, each book's merged day and hand (8 each), and a counted list of the types.
+func (as *Accounts) AppendHead(head []byte) []byte {
+	head = codec.AppendFields(head, as.fields()...)
+	for _, b := range []*book{&as.types, &as.stations} {
+		head = codec.AppendWords(head, uint64(b.merged), uint64(b.hand))
+	}
+	head = codec.AppendWords(head, uint64(len(as.typeNames)))
+	for _, name := range as.typeNames {
+		head = codec.AppendSmall(head, []byte(name))
+	}
+	return head
+}
+
+// ReadHead reads what AppendHead wrote.
+func (as *Accounts) ReadHead(c *codec.Cursor) {
+	c.Words(as.fields()...)
+	for _, b := range []*book{&as.types, &as.stations} {
+		b.merged, b.hand = day(min(c.U64(), math.MaxUint16)), table.Row(c.U64())
+	}
+	c.Counted(func() { as.typeNames = append(as.typeNames, string(c.Small())) })
+}
+
+// Loaded works out what follows from tables that have just been read.
+func (as *Accounts) Loaded() {
+	as.types.survey()
+	as.stations.survey()
+	as.rebuilt.fill(&as.rescues)
+}
+
+// Check returns an error unless each book adds up to the totals.
+func (as *Accounts) Check(t *Totals) error {
+	want := [...]uint64{t.Readings(), as.rescued.counted - as.rescued.back, as.lost.counted - as.lost.back, t.airtime, t.airtimePlain + as.retryAirtime}
+	for _, b := range []*book{&as.types, &as.stations} {
+		var sums [len(want)]uint64
+		b.between(0, 0, func(a account) {
+			for i := range sums {
+				sums[i] += a.get(deliveredAt + figure(8*i))
+			}
+		})
+		if sums != want {
+			return fmt.Errorf("a book of accounts adds up to %v, and the totals are %v", sums, want)
+		}
+	}
+	for _, one := range as.Tables() {
+		if err := one.Check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package stats
+
+import (
+	"math/bits"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// lowestDelivered looks only in the window.
+func lowestDelivered(m record.Session) (fcnt uint32, found bool) {
+	lo, hi := m.Window()
+	span := bits.Len64(lo)
+	if hi != 0 {
+		span = 64 + bits.Len64(hi)
+	}
+	return m.Next() - uint32(span), span > 0
+}
+
+// Trouble fills in how well a session is served, by the counters in its window.
+func Trouble(m record.Session, t *api.MeterTrouble) *api.MeterTrouble {
+	lowest, _ := lowestDelivered(m)
+	lost := int(m.Next()-lowest) - m.DeliveredInWindow()
+	if m.Is(record.HeardEarlier) {
+		lost = max(0, m.Tracked()-m.DeliveredInWindow())
+	}
+	t.DevEui, t.DevAddr, t.Profile = m.EUI(), uint32(m.Addr()), record.APIProfile(m.Profile())
+	t.Recovered, t.Lost = uint32(m.Recoveries()), uint32(lost)
+	return t
+}
+
+// BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
+func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
+	if m := record.Session(as.sessions.Rows.At(r)); fcnt != m.Next() {
+		as.countGap(r, m, fcnt, as.originOf(m, first))
+	}
+	as.BeforeSlide(r, fcnt+1)
+}
+
+func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origin) {
+	lowest, inWindow := lowestDelivered(m)
+	switch earlier := m.Is(record.HeardEarlier); {
+	case !inWindow && !earlier:
+		if fcnt < m.Next() && m.Next()-fcnt > record.WindowBits {
+			as.noteHeardEarlier(r, fcnt)
+		}
+		if fcnt < m.Next() { // a put has passed it
+			as.lose(m, fcnt+1, m.Next(), o)
+		}
+	case fcnt > m.Next():
+		as.lose(m, m.Next(), fcnt, o)
+	case !earlier && fcnt < lowest:
+		as.lose(m, fcnt+1, lowest, o)
+		if m.Next()-fcnt > record.WindowBits {
+			as.noteHeardEarlier(r, fcnt)
+		}
+	default:
+		if n := as.unheard.about(m.ID(), fcnt); n != nil {
+			as.lose(m, fcnt+1, n.last()+1, o)
+			n.setLast(max(fcnt, 1) - 1)
+		} else {
+			as.takeLossBack(m, fcnt, o)
+		}
+	}
+}
+
+// CountPassed must come before a session's next counter is raised with no reading, as by a put.
+func (as *Accounts) CountPassed(r table.Row, next uint32) {
+	m := record.Session(as.sessions.Rows.At(r))
+	if _, inWindow := lowestDelivered(m); inWindow || m.Is(record.HeardEarlier) {
+		o := origin{deviceType: as.typeOf(m)}
+		if days := as.types.days; len(days) > 0 {
+			o.day = days[len(days)-1]
+		}
+		as.lose(m, m.Next(), next, o)
+	}
+}
+
+// BeforeSlide must come before a session's next counter is raised for any reason.
+func (as *Accounts) BeforeSlide(r table.Row, next uint32) {
+	if m := record.Session(as.sessions.Rows.At(r)); !m.Is(record.HeardEarlier) && next > m.Next() {
+		if lowest, found := lowestDelivered(m); found && next-lowest > record.WindowBits {
+			as.noteHeardEarlier(r, lowest)
+		}
+	}
+}
+
+func (as *Accounts) noteHeardEarlier(r table.Row, lowest uint32) {
+	m := record.Session(as.sessions.Rows.EditVolatile(r))
+	m.Set(record.HeardEarlier, true)
+	if lowest > 0 && as.sessions.IsOpen(r, lowest-1) {
+		as.unheard.push(m.ID(), 0, lowest-1, origin{})
+	}
+}
+
+func (as *Accounts) lose(m record.Session, from, to uint32, o origin) {
+	if to <= from {
+		return
+	}
+	as.lost.counted += uint64(to - from)
+	for _, a := range as.open(o) {
+		a.add(lostAt, uint64(to-from))
+	}
+	as.losses.push(m.ID(), from, to-1, o)
+}
+
+func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
+	if as.lost.back == as.lost.counted { // the gap is from before the accounts began
+		return
+	}
+	if n := as.losses.about(m.ID(), fcnt); n != nil {
+		o = n.origin()
+	}
+	as.lost.back++
+	as.types.findLoss(uint64(o.deviceType), o.day).sub(lostAt, 1)
+	as.stations.findLoss(o.station, o.day).sub(lostAt, 1)
+}

@@ -1,0 +1,114 @@
+package stats
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// note remembers some counters of a session, and the accounts that they went into.
+//
+//	 0 session id (8)     16 station (8)    28 air time as a plain frame, µs (4)
+//	 8 first counter (4)  24 type (2)       32 the shard's clock (8)
+//	12 last counter (4)   26 day (2)        40 session row (4)    44 state (4)
+type note []byte
+
+const (
+	noteBytes = 48
+	// mostNotes of rescues are a minute of a shard's in a fleet of 27M, and days in a small one.
+	mostNotes = 2048
+
+	noteStateAt                         = 44
+	noteNew, noteCounted, noteTakenBack = 1, 2, 3
+)
+
+// origin names the accounts that a reading goes into.
+type origin struct {
+	station    uint64
+	deviceType uint16
+	day        day
+}
+
+func (n note) first() uint32 { return le.Uint32(n[8:]) }
+func (n note) last() uint32  { return le.Uint32(n[12:]) }
+func (n note) origin() origin {
+	return origin{le.Uint64(n[16:]), le.Uint16(n[24:]), day(le.Uint16(n[26:]))}
+}
+func (n note) airtime() uint64      { return uint64(le.Uint32(n[28:])) }
+func (n note) clock() time.Duration { return time.Duration(le.Uint64(n[32:])) }
+func (n note) session() table.Row   { return table.Row(le.Uint32(n[40:])) }
+
+func (n note) setLast(fcnt uint32) { le.PutUint32(n[12:], fcnt) }
+
+func (n note) setRescue(session table.Row, airtime uint64, clock time.Duration) {
+	le.PutUint32(n[28:], uint32(airtime))
+	le.PutUint64(n[32:], uint64(clock))
+	le.PutUint32(n[40:], uint32(session))
+}
+
+// notes is a ring: each new note takes the row of the oldest.
+type notes struct {
+	*table.Table
+	added uint64
+}
+
+func newNotes() notes { return notes{Table: table.New(noteBytes, table.First8Bytes)} }
+
+func rowOfNote(number uint64) table.Row { return table.Row(number % mostNotes) }
+
+// push adds a note, and returns it for editing.
+func (ns *notes) push(session uint64, first, last uint32, o origin) note {
+	var fresh [noteBytes]byte
+	le.PutUint64(fresh[:], session)
+	le.PutUint32(fresh[8:], first)
+	le.PutUint32(fresh[12:], last)
+	le.PutUint64(fresh[16:], o.station)
+	le.PutUint16(fresh[24:], o.deviceType)
+	le.PutUint16(fresh[26:], uint16(o.day))
+	fresh[noteStateAt] = noteNew
+	if ns.added >= mostNotes {
+		ns.Remove(rowOfNote(ns.added))
+	}
+	ns.added++
+	return ns.Edit(ns.Add(fresh[:]))
+}
+
+// about returns the note that has a session's counter, for editing, or nil.
+func (ns *notes) about(session uint64, fcnt uint32) note {
+	found := table.Row(mostNotes)
+	for r := range ns.Find(session) {
+		if n := note(ns.At(r)); n.first() <= fcnt && fcnt <= n.last() {
+			found = min(found, r) // the same on every replica
+		}
+	}
+	if found == mostNotes {
+		return nil
+	}
+	return ns.Edit(found)
+}
+
+// hints has three bits of one word set for each note's first counter, which spares nearly all clean copies a look-up.
+type hints [16 * mostNotes / 64]uint64
+
+func (h *hints) of(session uint64, fcnt uint32) (word *uint64, bits uint64) {
+	hash := codec.Mix(session + uint64(fcnt))
+	return &h[hash>>32%uint64(len(h))], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64)
+}
+
+func (h *hints) add(session uint64, fcnt uint32) {
+	word, bits := h.of(session, fcnt)
+	*word |= bits
+}
+
+func (h *hints) mayHave(session uint64, fcnt uint32) bool {
+	word, bits := h.of(session, fcnt)
+	return *word&bits == bits
+}
+
+func (h *hints) fill(ns *notes) {
+	clear(h[:])
+	for r := range table.Row(ns.Rows()) {
+		h.add(table.First8Bytes(ns.At(r)), note(ns.At(r)).first())
+	}
+}
