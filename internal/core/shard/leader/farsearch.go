@@ -1,0 +1,221 @@
+package leader
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// farSearch looks for the counters of one station's kept frames at one address,
+// which no Window had. It goes on where it stopped. Stations take turns, and so
+// do each one's searches, so a hopeless one holds up no other.
+type farSearch struct {
+	addr     frame.DevAddr
+	station  uint64
+	frames   []farFrame // none once it is over
+	turns    int
+	position uint64 // its address is not due before it
+	ofRetry  bool
+}
+
+type farFrame struct {
+	verify.FarSearch
+	report record.Report
+	name   uint64
+}
+
+// nameOf is the same for the copies of a frame.
+func nameOf(r record.Report) uint64 { return xxhash.Sum64(r.Frame()) }
+
+// farSearches see to it that each frame that waits at an address gets one whole search for each change
+// of the sessions there. Only a few of them are in memory at a time, and a further Retry fetches the next.
+type farSearches struct {
+	byAddr    map[frame.DevAddr]*addrSearches
+	byStation map[uint64]*stationSearches
+	turns     []uint64 // the stations that have any
+	// Counts of frames: all, and those of searches that a Retry began.
+	count, ofRetries int
+}
+
+type addrSearches struct {
+	running []*farSearch
+	// done names the frames that have had theirs. So each Retry that a search calls for gets further than the last.
+	done     map[uint64]bool
+	leftOut  bool // some frame found its station's search full
+	idleFrom time.Duration
+}
+
+type stationSearches struct {
+	queue []*farSearch
+	count int
+}
+
+const (
+	// mostInASearch frames are seldom too few, since the one that is found proves all of its run.
+	mostInASearch = 16
+	// A search's turn is so many trials. It goes on to another frame after a few.
+	searchTurn, turnsAFrame = 256, 4
+)
+
+func newFarSearches() farSearches {
+	return farSearches{byAddr: map[frame.DevAddr]*addrSearches{}, byStation: map[uint64]*stationSearches{}}
+}
+
+func (k *retries) searchFar(addr frame.DevAddr, r record.Report, ofRetry bool) {
+	s, station, name := &k.far, r.Station(), nameOf(r)
+	here := s.byAddr[addr]
+	if here == nil {
+		here = &addrSearches{}
+		s.byAddr[addr] = here
+	}
+	if here.idleFrom = k.workedAt; ofRetry && here.done[name] {
+		return
+	}
+	own := s.byStation[station]
+	if own == nil {
+		own = &stationSearches{}
+		s.byStation[station], s.turns = own, append(s.turns, station)
+	}
+	at := slices.IndexFunc(here.running, func(other *farSearch) bool { return other.station == station })
+	switch room := (admit.Quota[int]{Limit: k.limits.MostFarFrames, Used: s.count}); {
+	case at >= 0 && slices.ContainsFunc(here.running[at].frames, func(f farFrame) bool { return f.name == name }):
+		return
+	case at >= 0 && (len(here.running[at].frames) == mostInASearch || !room.Allows(own.count)):
+		here.leftOut = true
+		return
+	case !room.Allows(own.count):
+		k.postpone(addr)
+		return
+	case at < 0:
+		fresh := &farSearch{addr: addr, station: station, position: k.dueEnd(), ofRetry: ofRetry}
+		if ofRetry { // a new frame's own step makes it due
+			k.markDue(addr, kept.InHand)
+		}
+		at, here.running, own.queue = len(here.running), append(here.running, fresh), append(own.queue, fresh)
+	}
+	one := here.running[at]
+	one.frames = append(one.frames, farFrame{report: slices.Clone(r), name: name})
+	s.recount(one, 1)
+}
+
+func (s *farSearches) recount(one *farSearch, by int) {
+	s.count += by
+	s.byStation[one.station].count += by
+	if one.ofRetry {
+		s.ofRetries += by
+	}
+}
+
+// runningAt reports whether an address has any.
+func (s *farSearches) runningAt(addr frame.DevAddr) bool {
+	here := s.byAddr[addr]
+	return here != nil && len(here.running) > 0
+}
+
+// drop ends the searches for some frames at an address.
+func (s *farSearches) drop(here *addrSearches, which func(farFrame) bool) {
+	here.running = slices.DeleteFunc(here.running, func(one *farSearch) bool {
+		before := len(one.frames)
+		one.frames = slices.DeleteFunc(one.frames, which)
+		s.recount(one, len(one.frames)-before)
+		return len(one.frames) == 0
+	})
+}
+
+// restart is for an address whose sessions have changed.
+func (s *farSearches) restart(addr frame.DevAddr) {
+	if here := s.byAddr[addr]; here != nil {
+		here.done = nil
+		for _, one := range here.running {
+			for i := range one.frames {
+				one.frames[i].FarSearch = verify.FarSearch{}
+			}
+		}
+	}
+}
+
+// from returns a position that is not after that of any address with a search.
+func (s *farSearches) from() uint64 {
+	first := uint64(math.MaxUint64)
+	for _, own := range s.byStation {
+		for _, one := range own.queue {
+			if len(one.frames) > 0 {
+				first = min(first, one.position)
+			}
+		}
+	}
+	return first
+}
+
+// forgetIdle drops what is known of the addresses whose searches have long been over.
+func (k *retries) forgetIdle(now time.Duration) {
+	maps.DeleteFunc(k.far.byAddr, func(addr frame.DevAddr, here *addrSearches) bool {
+		return len(here.running) == 0 && now-here.idleFrom > time.Minute && !k.later.addrs[addr] && (k.retry == nil || k.retry.why[addr] == 0)
+	})
+}
+
+// stepFarSearches returns how much of the work it has used. A trial counts twice,
+// so that searches without end take less than a backlog may.
+func (k *retries) stepFarSearches(work int) (used int) {
+	s := &k.far
+	for used < work && len(s.turns) > 0 {
+		station := pop(&s.turns)
+		own := s.byStation[station]
+		if len(own.queue) == 0 {
+			delete(s.byStation, station)
+			continue
+		}
+		one := pop(&own.queue)
+		if len(one.frames) > 0 {
+			used += 2 * k.stepFarSearch(one)
+		}
+		if len(one.frames) > 0 {
+			own.queue = append(own.queue, one)
+		}
+		s.turns = append(s.turns, station)
+	}
+	return used
+}
+
+func (k *retries) stepFarSearch(one *farSearch) (trials int) {
+	f, here := &one.frames[one.turns/turnsAFrame%len(one.frames)], k.far.byAddr[one.addr]
+	one.turns++
+	layout, name := k.layoutOf(f.report), f.name
+	meters := k.keptMetersAt(layout, one.addr)
+	result := f.Step(layout, f.report.Frame(), meters, searchTurn)
+	if result.Starved {
+		return result.Failed + 1
+	}
+	if here.done == nil {
+		here.done = map[uint64]bool{}
+	}
+	here.done[name], here.idleFrom = true, k.workedAt
+	if result.OK { // the Retry begins the others again, if they are still needed
+		k.hints[one.addr] = append(k.hints[one.addr], verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt})
+		k.hinted.Add(f.report.Frame(), 0, 0)
+	}
+	k.far.drop(here, func(other farFrame) bool { return result.OK || other.name == name })
+	k.afterFarSearches(one.addr, result.OK)
+	return result.Failed + 1
+}
+
+// afterFarSearches calls for the next Retry of an address, if its searches are over and have found a counter or left a frame out.
+func (k *retries) afterFarSearches(addr frame.DevAddr, found bool) {
+	switch here := k.far.byAddr[addr]; {
+	case k.far.runningAt(addr):
+	case found || here != nil && here.leftOut:
+		here.leftOut = false
+		k.markDue(addr, kept.Changed)
+	default:
+		delete(k.hints, addr)
+	}
+}

@@ -1,0 +1,162 @@
+package leader
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+)
+
+// KeptReader returns some records of the feed of kept frames, from an offset on.
+// They are valid until the next call.
+type KeptReader func(offset uint64) (iter.Seq2[uint64, []byte], error)
+
+// KeptIndex finds kept frames by their address. It takes 4 bytes for each, and
+// only a leader has one, from its first Retry on. The zero value is empty.
+type KeptIndex struct {
+	first uint64
+	addrs []frame.DevAddr
+}
+
+// Gather reads the frames that a Retry wants, and gives it back to its leader.
+// After an error the leader asks again later. No replica has the frames before lostBefore.
+func (x *KeptIndex) Gather(r *Retry, read KeptReader, lostBefore uint64) error {
+	defer r.gathered.Store(true)
+	r.first = min(max(r.first, lostBefore), r.end)
+	err := x.cover(r.first, r.end, read)
+	if err == nil {
+		err = r.fetch(x.choose(r), read)
+	}
+	if err != nil {
+		r.failed, r.frames, r.vacant, r.rest = true, nil, nil, nil
+	}
+	return err
+}
+
+// cover makes the index that of some offsets, which only ever move forward.
+func (x *KeptIndex) cover(first, end uint64, read KeptReader) error {
+	x.first, x.addrs = first, x.addrs[min(first-x.first, uint64(len(x.addrs))):]
+	if len(x.addrs) < cap(x.addrs)/4 || len(x.addrs) == 0 {
+		x.addrs = append([]frame.DevAddr(nil), x.addrs...)
+	}
+	for next := first + uint64(len(x.addrs)); next < end; next = first + uint64(len(x.addrs)) {
+		records, err := read(next)
+		if err != nil {
+			return err
+		}
+		for _, stored := range records {
+			addr, _ := kept.Parse(stored)
+			x.addrs = append(x.addrs, addr)
+		}
+		if first+uint64(len(x.addrs)) == next {
+			return codec.ErrMalformed
+		}
+	}
+	return nil
+}
+
+// choose returns the offsets of the waiting frames at as many of a Retry's
+// addresses as fit, and leaves it the others.
+func (x *KeptIndex) choose(r *Retry) (offsets []uint64) {
+	if r.tidy {
+		for offset := r.first; offset < r.end && len(offsets) < max(1, r.limits.MostGathered/4); offset++ {
+			if !r.gone.Has(offset) {
+				offsets = append(offsets, offset)
+			}
+		}
+		return offsets
+	}
+	counts := make(map[frame.DevAddr]int, len(r.addrs))
+	for _, addr := range r.addrs {
+		counts[addr] = 0
+	}
+	for _, addr := range x.waitingAt(r, counts) {
+		counts[addr]++
+	}
+	r.waiting = map[frame.DevAddr]int{}
+	total := 0
+	for _, addr := range r.addrs {
+		count, first := counts[addr]
+		delete(counts, addr)
+		switch {
+		case !first:
+		case count == 0:
+			r.vacant = append(r.vacant, addr)
+		case total > 0 && total+count > r.limits.MostGathered:
+			r.rest = append(r.rest, addr)
+		default:
+			r.waiting[addr], total = count, total+count
+		}
+	}
+	for offset := range x.waitingAt(r, r.waiting) {
+		offsets = append(offsets, offset)
+	}
+	return offsets
+}
+
+// waitingAt yields the waiting frames at some addresses. A sieve spares most others the visit to the map.
+func (x *KeptIndex) waitingAt(r *Retry, addrs map[frame.DevAddr]int) iter.Seq2[uint64, frame.DevAddr] {
+	return func(yield func(uint64, frame.DevAddr) bool) {
+		if len(addrs) == 0 {
+			return
+		}
+		sieve := make([]bool, 1024+16*len(addrs))
+		for addr := range addrs {
+			sieve[codec.Spread(uint64(addr)|3<<32, len(sieve))] = true
+		}
+		for i, addr := range x.addrs[:r.end-r.first] {
+			offset := r.first + uint64(i)
+			if !sieve[codec.Spread(uint64(addr)|3<<32, len(sieve))] || r.gone.Has(offset) {
+				continue
+			}
+			if _, wanted := addrs[addr]; wanted && !yield(offset, addr) {
+				return
+			}
+		}
+	}
+}
+
+// fetch reads the frames at some rising offsets.
+func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
+	type source struct {
+		addr    frame.DevAddr
+		station uint64
+	}
+	var piled map[source]int
+	if len(offsets) > r.limits.MostGathered {
+		piled = map[source]int{}
+	}
+	for len(offsets) > 0 {
+		records, err := read(offsets[0])
+		if err != nil {
+			return err
+		}
+		left := len(offsets)
+		for offset, stored := range records {
+			if len(offsets) == 0 || offset != offsets[0] {
+				continue
+			}
+			offsets = offsets[1:]
+			f := keptFrame{offset: offset}
+			f.addr, f.report = kept.Parse(stored)
+			if from := (source{f.addr, f.report.Station()}); piled != nil {
+				piled[from]++
+				if piled[from] > 2*r.limits.MostSettled { // what one station can pile up at one address
+					continue
+				}
+			}
+			f.report = slices.Clone(f.report)
+			r.frames = append(r.frames, f)
+		}
+		if len(offsets) == left {
+			return codec.ErrMalformed
+		}
+	}
+	if !r.tidy {
+		slices.SortFunc(r.frames, func(a, b keptFrame) int { return cmp.Or(cmp.Compare(a.addr, b.addr), cmp.Compare(a.offset, b.offset)) })
+	}
+	return nil
+}

@@ -1,0 +1,270 @@
+// Package leader turns requests into a shard's log entries, for one term of leadership.
+//
+// All that it has is soft state, which a new leader does without or rebuilds from the shard. It reads
+// the shard through a View, and changes it only by entries. So what it sees is always behind
+// its own entries that are on their way, and every entry must be right whatever those do.
+//
+// Four types share the work: checks tries tags, searches looks after the held
+// copies, retries after the kept frames, and sweeps goes round the sessions.
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/invariant"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// View is what a Leader may read of its shard, as of the last entry that was applied.
+type View struct {
+	Format   *frame.Format
+	Sessions *sessions.View
+	Counters *counters.View
+	Kept     *kept.View
+	Held     *held.View
+	Traces   *stats.TraceView
+	Arrivals *arrivals.Table // may be nil
+
+	Level func() entry.Level
+	Clock func() time.Duration
+	// RescueDue reports whether the accounts wait for an entry.
+	RescueDue func(clock time.Duration) bool
+	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
+	Archived, ForkBase func() uint64
+}
+
+// Settings are what a Leader needs from its node.
+type Settings struct {
+	// Budget outlives the leadership, so that elections cannot renew it.
+	Budget *verify.Budget
+	// MaxHeld is how many copies may wait before damaged reports are refused.
+	MaxHeld int
+	// RecentBytes is the memory for frames that were verified lately.
+	RecentBytes int
+	// With fewer sessions than SparseBelow, a foreign frame seldom shows a
+	// registered address, so such an address outweighs Noise.
+	SparseBelow uint64
+	// Noise tells a foreign frame from a damaged one.
+	Noise func(record.Report, *frame.Layout) bool
+	// Models predict readings. Without them, no SearchRequest has Senders.
+	Models *history.Models
+	// Pace, if it is set, returns what the search asks for now.
+	Pace   func() Pace
+	Burial Burial
+	KeepSettings
+}
+
+// Limits bound a leader's memory. A zero stands for the usual limit.
+type Limits struct {
+	// MostGathered kept frames are read for one Retry, and MostSettled of one address are looked at together.
+	MostGathered, MostSettled int
+	// MostFarFrames are searched for their counters at a time.
+	MostFarFrames int
+	// EntryBytes is the size at which an entry is closed.
+	EntryBytes int
+}
+
+func (l Limits) orUsual() Limits {
+	return Limits{cmp.Or(l.MostGathered, 1<<17), cmp.Or(l.MostSettled, 4096), cmp.Or(l.MostFarFrames, 1<<16), cmp.Or(l.EntryBytes, entry.UsualBytes)}
+}
+
+// MaxCommand is the size of the largest command.
+const MaxCommand = 2 << 20
+
+// Leader runs beside one of a shard's replicas. The caller calls Tick often, and proposes each entry
+// that Flush returns, in order. Once one commits, it passes the events of applying it to Applied.
+// After these steps it does what Output says. Times are readings of the node's monotonic clock.
+type Leader struct {
+	*term
+	checks   checks
+	searches searches
+	retries  retries
+	sweeps   sweeps
+
+	// Requests wait in the order of their operations.
+	waiting    []Answer   // on the open entry
+	inFlight   [][]Answer // on each entry that Flush returned
+	recoveries []RequestID
+	given      Output
+}
+
+// New takes over a shard that has applied every earlier entry, the last of them at appliedAt,
+// and has read them with log. It resumes the search for each held copy.
+func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings Settings, limits Limits) *Leader {
+	limits = limits.orUsual()
+	t := &term{
+		Settings: settings, shard: shard, limits: limits, skew: shard.Clock() - appliedAt,
+		log: log.NewWriter(limits.EntryBytes), room: admit.NewWindow(now, timing.Hold), recent: newRecent(settings.RecentBytes),
+	}
+	l := &Leader{term: t, sweeps: sweeps{term: t, at: now + t.skew}}
+	l.retries.resume(t, now)
+	l.checks = checks{term: t, retries: &l.retries}
+	l.searches.resume(t, &l.retries, now)
+	return l
+}
+
+// Finalize says that no node will go back to the last release. All entries that
+// Flush returns from now on are of the third level, and there is one even if the shard is idle.
+func (l *Leader) Finalize() {
+	if !l.final() {
+		l.finalizing = true
+		l.nudge()
+	}
+}
+
+// Fork returns an entry that makes both feeds' offsets go on from base, or nil
+// if they are past it. It must be the term's first.
+func (l *Leader) Fork(base uint64) []byte {
+	if base <= l.shard.ForkBase() {
+		return nil
+	}
+	l.inFlight = append(l.inFlight, nil)
+	return entry.Fork(base)
+}
+
+// Admit takes reports that lie end to end. It answers once those that it did not refuse are stored.
+func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
+	if refused, count := l.checks.admit(now, reports); len(refused) == count {
+		l.answer(Answer{To: id, Refused: refused})
+	} else {
+		invariant.Assert(!l.log.Empty(), "reports were taken, and no entry has them")
+		l.waiting = append(l.waiting, Answer{To: id, Refused: refused})
+	}
+}
+
+// Try checks repair's candidates in order, and delivers the first whose tag
+// holds. It reports false at once if none does. Otherwise it answers when
+// the outcome is stored.
+func (l *Leader) Try(now time.Duration, id RequestID, request *control.Candidates) bool {
+	found := l.checks.try(now, request)
+	if found {
+		l.recoveries = append(l.recoveries, id)
+	}
+	return found
+}
+
+// Inquire returns nil if an encoded command is ready for Execute.
+func (l *Leader) Inquire(command []byte) *sessions.Inquiry {
+	return l.shard.Sessions.Inquire(command, l.shard.Archived())
+}
+
+// Execute runs an encoded control.Command.
+func (l *Leader) Execute(id RequestID, command []byte) { l.execute(id, command) }
+
+// Resolve gives a held copy the verdict of the transmission that it is of, and ends its search.
+func (l *Leader) Resolve(number uint64, f *record.Finding) { l.searches.found(number, f) }
+
+// Consider is for a copy that another shard holds, and that may be from a meter
+// at addr although it shows another address. It returns the copy's finding if
+// that transmission is known, and otherwise the meters that may have sent it.
+func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding, []infer.Sender) {
+	layout := l.layoutOf(r)
+	if layout == nil || layout.Profile() == frame.Plain {
+		return nil, nil
+	}
+	if f, ok := l.sibling(addr, layout, r.Frame()); ok {
+		return &f, nil
+	}
+	return nil, l.searches.sendersAt(addr, len(r.Frame()))
+}
+
+// Worst surveys some more sessions, and returns the worst-served that it knows of, in order.
+func (l *Leader) Worst() []*api.MeterTrouble { return l.sweeps.worstServed() }
+
+// Retrying reports whether kept frames need Tick to be called soon.
+func (l *Leader) Retrying() bool { return l.retries.busy() }
+
+// Postponing reports whether some copies wait for a later Tick to be searched.
+func (l *Leader) Postponing() bool { return len(l.searches.postponed) > 0 }
+
+// Tick does what the passing of time calls for, such as giving up on held copies.
+// It is due every timing.ShardTick, and sooner while Retrying or Postponing.
+func (l *Leader) Tick(now time.Duration) {
+	clock := now + l.skew
+	l.retries.tick(now)
+	l.searches.passOn(clock)
+	l.searches.giveUp(clock)
+	l.sweeps.freeRows(clock)
+	if l.log.Empty() && len(l.inFlight) == 0 && l.shard.RescueDue(clock) {
+		l.nudge()
+	}
+}
+
+// Full returns how many entries are closed, and wait for Flush.
+func (l *Leader) Full() int { return l.log.Closed() }
+
+// Flush returns the next entry, or nil if there is none. Call it until then.
+func (l *Leader) Flush(now time.Duration) []byte {
+	level := entry.Second
+	if l.final() {
+		level = entry.Third
+	}
+	next := l.log.Flush(level, now+l.skew)
+	switch {
+	case next == nil:
+	case l.log.Empty(): // it is the last, so all that waits is stored with it
+		l.inFlight, l.waiting = append(l.inFlight, l.waiting), nil
+	default:
+		l.inFlight = append(l.inFlight, nil)
+	}
+	return next
+}
+
+// Recycle takes back an entry that the caller no longer needs.
+func (l *Leader) Recycle(entry []byte) { l.log.Recycle(entry) }
+
+// Applied tells the leader what the oldest of its entries under way has done.
+func (l *Leader) Applied(events *Events) {
+	invariant.Assert(len(l.inFlight) > 0, "a leader hears of an entry that it did not write")
+	for batch := range slices.Chunk(events.list, table.WarmBatch) {
+		l.searches.warmEvents(batch)
+		for i := range batch {
+			l.hear(&batch[i])
+		}
+	}
+	l.stepBytes -= events.stepBytes
+	l.retries.unapplied -= events.keptBytes
+	for _, a := range pop(&l.inFlight) {
+		l.answer(a)
+	}
+}
+
+func (l *Leader) hear(e *event) {
+	switch e.kind {
+	case eventVerified:
+		l.searches.verified(e.addr, e.finding, e.confirmed, e.delivered)
+	case eventRecovered:
+		l.answer(Answer{To: pop(&l.recoveries), Finding: e.finding.Append(nil)})
+	case eventHeld:
+		l.searches.watch(e.held)
+	case eventReleased:
+		l.searches.released(e.held)
+	case eventExecuted:
+		l.answer(Answer{To: pop(&l.commands), Result: e.result})
+	}
+}
+
+func pop[T any](queue *[]T) T {
+	var zero T
+	first := (*queue)[0]
+	(*queue)[0], *queue = zero, (*queue)[1:]
+	return first
+}

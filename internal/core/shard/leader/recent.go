@@ -1,0 +1,141 @@
+package leader
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/hugepage"
+)
+
+var le = binary.LittleEndian
+
+// recent remembers the frames that were verified last. Two reports in three
+// are further copies of one of them, and get their verdict from here with no
+// tag check, no search and no visit to the meter table. It has a fixed size.
+type recent struct {
+	// The ring holds findings, each after the position of the one before at its
+	// address (8). Positions count every byte ever written, from 1.
+	ring []byte
+	end  uint64
+	// A cell holds an address above the position of its newest finding. An
+	// address may be in any cell of its bucket.
+	cells []uint64
+	// Findings from position `lately` on are seconds old. mark was the end at markedAt.
+	lately, mark uint64
+	markedAt     time.Duration
+}
+
+const (
+	bucketCells   = 4
+	positionBits  = 64 - (32 - frame.PrefixBits)
+	positionMask  = 1<<positionBits - 1
+	maxRemembered = 8 + 23 + 2*frame.MaxSize
+)
+
+func newRecent(bytes int) recent {
+	bytes = max(bytes, 16*maxRemembered)
+	return recent{ring: hugepage.Make[byte](bytes), cells: make([]uint64, bytes/128*bucketCells), end: 1}
+}
+
+func (r *recent) bucket(addr frame.NwkAddr) *[bucketCells]uint64 {
+	return (*[bucketCells]uint64)(r.cells[codec.Spread(uint64(addr)|1<<32, len(r.cells)/bucketCells)*bucketCells:])
+}
+
+// warm reads the buckets of at most warmBatch addresses, and then their newest
+// findings, so that their misses overlap.
+func (r *recent) warm(addrs []frame.NwkAddr) (sum byte) {
+	for _, addr := range addrs {
+		sum += byte(r.bucket(addr)[0])
+	}
+	var scratch [table.WarmBatch]uint64
+	newest, size := scratch[:0], uint64(len(r.ring))
+	for _, addr := range addrs {
+		if cell, found := r.cell(addr); found && r.end-*cell&positionMask <= size {
+			newest = append(newest, *cell&positionMask%size)
+		}
+	}
+	const usual = 8 + 23 + 64 // bytes, with a strong frame
+	for _, at := range newest {
+		sum += r.ring[at] + r.ring[at+usual/2] + r.ring[at+usual]
+	}
+	return sum
+}
+
+// cell returns an address's cell, or else the oldest of its bucket.
+func (r *recent) cell(addr frame.NwkAddr) (cell *uint64, found bool) {
+	bucket := r.bucket(addr)
+	cell = &bucket[0]
+	for i := range bucket {
+		if bucket[i]>>positionBits == uint64(addr) {
+			return &bucket[i], true
+		}
+		if bucket[i]&positionMask < *cell&positionMask {
+			cell = &bucket[i]
+		}
+	}
+	return cell, false
+}
+
+func (r *recent) add(addr frame.NwkAddr, f *record.Finding) {
+	size := uint64(len(r.ring))
+	if r.end > positionMask-size {
+		*r = newRecent(len(r.ring))
+	}
+	if left := size - r.end%size; left < maxRemembered {
+		r.end += left
+	}
+	cell, found := r.cell(addr)
+	var before uint64
+	if found {
+		before = *cell & positionMask
+	}
+	*cell = uint64(addr)<<positionBits | r.end
+	r.end += uint64(len(f.Append(le.AppendUint64(r.ring[r.end%size:][:0], before))))
+}
+
+// match returns the newest finding at an address that has just some frame. It is valid until the next add.
+func (r *recent) match(addr frame.NwkAddr, data []byte) (record.Finding, bool) {
+	return r.matchAged(addr, func(verified []byte, _ bool) bool { return bytes.Equal(verified, data) })
+}
+
+// markEvery is longer than a transmission's copies are apart.
+const markEvery = timing.Hold
+
+// age tells the time.
+func (r *recent) age(now time.Duration) {
+	switch since := now - r.markedAt; {
+	case since >= 4*markEvery:
+		r.lately, r.mark, r.markedAt = r.end, r.end, now
+	case since >= markEvery:
+		r.lately, r.mark, r.markedAt = r.mark, r.end, now
+	}
+}
+
+// matchAged is match for a frame that passes a test. It tells the test whether a frame was verified in the last seconds, and is its session's latest.
+func (r *recent) matchAged(addr frame.NwkAddr, test func(verified []byte, lately bool) bool) (record.Finding, bool) {
+	const depth = 32 // bounds the cost at a crowded address
+	cell, found := r.cell(addr)
+	size := uint64(len(r.ring))
+	var space [4]record.Finding
+	newer := space[:0]
+	for at, left := *cell&positionMask, depth; found && at != 0 && r.end-at <= size && left > 0; left-- {
+		c, lately := codec.Cursor{Data: r.ring[at%size:]}, at >= r.lately
+		at = c.U64()
+		f := record.NextFinding(&c)
+		if test(f.Frame, lately && !slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session })) {
+			if len(f.Repeat) > 0 && slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session && other.FCnt > f.FCnt }) {
+				f.Repeat = nil // its meter has moved on
+			}
+			return f, true
+		}
+		newer = append(newer, f)
+	}
+	return record.Finding{}, false
+}

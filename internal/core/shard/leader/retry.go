@@ -1,0 +1,339 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// Retry is one round of trying kept frames again. The leader names addresses,
+// a KeptIndex gathers their frames from the disk, and the leader then tries
+// one address after another, a little at each Tick.
+type Retry struct {
+	addrs  []frame.DevAddr
+	tidy   bool // it wants the oldest frames, whatever their addresses, to move them
+	limits Limits
+	// The frames that waited when it began.
+	first, end uint64
+	gone       kept.Offsets
+
+	gathered atomic.Bool // from then on all belongs to the leader
+	failed   bool
+	frames   []keptFrame           // by address, and then by offset
+	waiting  map[frame.DevAddr]int // how many frames did, at each of their addresses
+	vacant   []frame.DevAddr       // at which none did
+	rest     []frame.DevAddr       // whose frames did not fit
+
+	why     map[frame.DevAddr]kept.Due // its flags
+	covers  uint64                     // the due addresses before this position
+	current *attempt
+	// overtaken has the addresses of sessions that were put after it began, as far as position scanned.
+	overtaken map[frame.DevAddr]bool
+	scanned   uint64
+}
+
+type keptFrame struct {
+	addr   frame.DevAddr
+	offset uint64
+	report record.Report
+}
+
+// attempt is the frames of one address, or a part of them.
+type attempt struct {
+	frames  []keptFrame
+	more    bool // another part follows
+	settler *verify.Settler
+	meters  []metersCopy // by frame
+}
+
+// metersCopy is a copy of what metersAt gave for one layout.
+type metersCopy struct {
+	meters []verify.Meter
+	proofs []entry.Proof
+	ids    []uint64 // of the sessions
+}
+
+// deliveryWork is what a kept frame costs beside its trials, counted in trials.
+const deliveryWork = 8
+
+// stepRetry returns how much of the work it has used.
+func (k *retries) stepRetry(now time.Duration, work int) (used int) {
+	if k.retry == nil {
+		k.beginRetry(now)
+	}
+	for r := k.retry; r != nil && r.gathered.Load() && used < work; r = k.retry {
+		switch {
+		case r.current != nil && k.hasMoved(r.current):
+			r.frames, r.current = append(r.current.frames, r.frames...), nil
+		case r.current != nil:
+			result, trials := r.current.settler.Step(now, work-used)
+			used += trials
+			if result != nil {
+				used += deliveryWork * len(r.current.frames)
+				k.saveRisk(now)
+				k.conclude(r, result)
+				r.current = nil
+			}
+		case len(r.frames) == 0 && len(r.vacant) > 0:
+			used += k.reportVacant(r)
+		case len(r.frames) == 0:
+			k.endRetry(now)
+		case r.tidy:
+			f := pop(&r.frames)
+			k.step(entry.Step{Code: entry.MoveFrame, Number: f.offset, Report: f.report})
+			used += deliveryWork
+		case k.isOvertaken(r, r.frames[0].addr):
+			k.legacyProlong(pop(&r.frames).addr)
+			used++
+		default:
+			r.current = k.newAttempt(r, now+k.skew)
+		}
+	}
+	return used
+}
+
+func (k *retries) beginRetry(now time.Duration) {
+	if now < k.retryFrom {
+		return
+	}
+	store := k.shard.Kept
+	addrs, covers := k.later.take(now)
+	why := make(map[frame.DevAddr]kept.Due, len(addrs))
+	for _, addr := range addrs {
+		why[addr] = kept.Changed
+	}
+	for end := k.dueEnd(); k.taken < end; k.taken++ {
+		due := store.DueAt(k.taken)
+		if k.taken < k.ownFrom { // how far the last leader came with it is not known
+			due = due&^kept.InHand | kept.Changed
+		}
+		if due&kept.Put != 0 {
+			k.far.restart(due.Addr())
+		}
+		if due&kept.InHand == 0 {
+			addrs, why[due.Addr()] = append(addrs, due.Addr()), why[due.Addr()]|due
+		}
+	}
+	// Frames that wait no more give back their room only when none before them waits.
+	sparse := store.Bytes() > k.KeptRoom/8 && store.Counts().Waiting < (store.End()-store.Floor())/2
+	switch {
+	case len(addrs) > 0:
+		k.retried = min(k.retried, covers)
+		k.gather(&Retry{addrs: addrs, why: why, covers: k.taken})
+	case sparse && k.stepsWritten-k.stepBytes >= k.writtenByRetry:
+		k.gather(&Retry{tidy: true, covers: k.taken})
+	default:
+		k.retried = k.taken
+	}
+}
+
+func (k *retries) gather(r *Retry) {
+	r.first, r.end, r.gone, r.limits = k.shard.Kept.Floor(), k.shard.Kept.End(), k.shard.Kept.Gone(), k.limits
+	k.retry, k.out.Retry = r, r
+}
+
+func (k *retries) endRetry(now time.Duration) {
+	// The pause keeps the search of the index, at about 5 ns a frame, to a small part of a core.
+	const pause, pausePerFrame = 50 * time.Millisecond, 100 * time.Nanosecond
+	r := k.retry
+	if len(r.rest) > 0 {
+		k.gather(&Retry{addrs: r.rest, why: r.why, covers: r.covers})
+		return
+	}
+	if r.failed {
+		k.later.patience = 0
+		for _, addr := range r.addrs {
+			k.legacyProlong(addr)
+			k.postpone(addr)
+		}
+	}
+	k.writtenByRetry = k.stepsWritten
+	k.retry, k.retried, k.retryFrom = nil, r.covers, now+pause+time.Duration(r.end-r.first)*pausePerFrame
+}
+
+// isOvertaken reports whether a session was put at an address after a Retry began. The Retry may then
+// lack the lowest of that session's frames, which should go first. The next one has them all.
+func (k *retries) isOvertaken(r *Retry, addr frame.DevAddr) bool {
+	if r.overtaken == nil {
+		r.overtaken, r.scanned = map[frame.DevAddr]bool{}, r.covers
+	}
+	for end := k.dueEnd(); r.scanned < end; r.scanned++ {
+		if due := k.shard.Kept.DueAt(r.scanned); due&kept.Put != 0 {
+			r.overtaken[due.Addr()] = true
+		}
+	}
+	return r.overtaken[addr]
+}
+
+// newAttempt takes the next address's frames off a Retry.
+func (k *retries) newAttempt(r *Retry, clock time.Duration) *attempt {
+	addr, count := r.frames[0].addr, 1
+	for count < len(r.frames) && r.frames[count].addr == addr {
+		count++
+	}
+	a := &attempt{more: count > k.limits.MostSettled}
+	if a.more { // so that no station can come between another's frames
+		slices.SortStableFunc(r.frames[:count], func(a, b keptFrame) int { return cmp.Compare(a.report.Station(), b.report.Station()) })
+		count = k.limits.MostSettled
+	}
+	a.frames, r.frames = r.frames[:count], r.frames[count:]
+	frames := make([]verify.Frame, count)
+	a.meters = make([]metersCopy, count)
+	for i, f := range a.frames {
+		frames[i] = verify.Frame{Layout: k.layoutOf(f.report), Data: f.report.Frame(), Station: f.report.Station()}
+		if alike := slices.IndexFunc(frames[:i], func(other verify.Frame) bool { return other.Layout == frames[i].Layout }); alike >= 0 {
+			a.meters[i] = a.meters[alike]
+		} else {
+			a.meters[i] = k.copyMetersAt(frames[i].Layout, addr, r.why[addr]&(kept.Changed|kept.Advanced) != 0)
+		}
+		frames[i].Meters = k.withSilences(a.meters[i].meters, f.offset, clock)
+	}
+	a.settler = k.Budget.NewSettler(frames, k.hints[addr])
+	a.settler.Unprompted = r.why[addr]&kept.Put != 0
+	return a
+}
+
+// hasMoved reports whether some session has left the row by which an attempt knows it.
+func (k *retries) hasMoved(a *attempt) bool {
+	return slices.ContainsFunc(a.meters, func(c metersCopy) bool {
+		for i, p := range c.proofs {
+			if !k.shard.Sessions.Holds(p.Session, c.ids[i]) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// keptMetersAt is metersAt for a kept frame.
+func (k *retries) keptMetersAt(layout *frame.Layout, addr frame.DevAddr) []verify.Meter {
+	meters := k.metersAt(layout, addr, anyMeter)
+	for i := range meters {
+		meters[i].Gaps = openToKept{openCounters{&k.shard}}
+	}
+	return meters
+}
+
+func (k *retries) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed bool) metersCopy {
+	c := metersCopy{meters: slices.Clone(k.keptMetersAt(layout, addr))}
+	keys := slices.Clone(k.keys)
+	c.proofs = slices.Clone(k.proofs)
+	for i := range c.meters {
+		c.meters[i].Session, c.meters[i].Unproven = &keys[i], c.meters[i].Unproven || changed
+		c.ids = append(c.ids, k.shard.Sessions.At(c.proofs[i].Session).ID())
+	}
+	return c
+}
+
+// conclude offers what is proven at an address, and goes on with the rest.
+func (k *retries) conclude(r *Retry, result *verify.Settlement) {
+	a, addr := r.current, r.current.frames[0].addr
+	progress, plain := false, false
+	for _, proven := range result.Proven {
+		f, p := a.frames[proven.Frame], a.meters[proven.Frame].proofs[proven.Meter]
+		p.FCnt = proven.FCnt
+		if !k.shard.Sessions.At(p.Session).Usable() {
+			continue
+		}
+		k.step(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report})
+		// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
+		if !k.final() || k.shard.Counters.State(p.Session, p.FCnt) != counters.Forgotten {
+			progress, plain = true, plain || k.layoutOf(f.report).Profile() == frame.Plain
+		}
+	}
+	if plain {
+		k.step(entry.Step{Code: entry.PlainDelivered, Number: uint64(addr)})
+	}
+	k.noteUnconfirmed(result.Doubted)
+	if len(result.Proven) < r.waiting[addr] {
+		k.legacyProlong(addr)
+	} else {
+		k.reportEmptied(r, a.frames)
+	}
+	switch {
+	case result.Starved:
+		k.postpone(addr)
+		return
+	case a.more && progress:
+		k.markDue(addr, kept.Changed)
+		return
+	}
+	k.later.patience = 0
+	k.searchUnknown(r, result)
+}
+
+// searchUnknown ends the far searches for the frames of an attempt that are proven, and
+// begins them for those that are not, unless each frame has had its own as it came.
+func (k *retries) searchUnknown(r *Retry, result *verify.Settlement) {
+	a, addr := r.current, r.current.frames[0].addr
+	if k.far.runningAt(addr) && len(result.Proven) > 0 {
+		proven := map[uint64]bool{}
+		for _, p := range result.Proven {
+			proven[nameOf(a.frames[p.Frame].report)] = true
+		}
+		k.far.drop(k.far.byAddr[addr], func(f farFrame) bool { return proven[f.name] })
+	}
+	for _, i := range slices.Backward(result.Unknown) {
+		if r.why[addr]&kept.Changed != 0 && len(a.meters[i].meters) > 0 {
+			k.searchFar(addr, a.frames[i].report, true)
+		}
+	}
+	if a.more {
+		return
+	}
+	k.afterFarSearches(addr, false)
+	if len(result.Proven) == r.waiting[addr] && !k.far.runningAt(addr) { // as in a large import, whose addresses must not pile up
+		delete(k.far.byAddr, addr)
+	}
+}
+
+// isOpenToKept reports whether the shard should hear that no frame waits at an address.
+func (k *retries) isOpenToKept(addr frame.DevAddr) bool {
+	if !k.final() {
+		return false
+	}
+	for r := range k.shard.Sessions.Find(addr) {
+		if k.shard.Counters.OpenToKeptBelow(r) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// reportEmptied lists all the frames of an address, which have just been offered. The shard
+// sees for itself whether they have gone, and only then closes counters to kept frames.
+func (k *retries) reportEmptied(r *Retry, frames []keptFrame) {
+	if !k.isOpenToKept(frames[0].addr) {
+		return
+	}
+	offsets := make([]uint64, len(frames))
+	for i, f := range frames {
+		offsets[i] = f.offset
+	}
+	k.step(entry.Step{Code: entry.Surveyed, Number: r.end, Data: entry.AppendSurvey(nil, frames[0].addr, offsets...)})
+}
+
+// reportVacant does the same for some addresses that had none, and returns its work.
+func (k *retries) reportVacant(r *Retry) (work int) {
+	const atOnce, eachTrial = 1024, 4
+	some := r.vacant[:min(atOnce, len(r.vacant))]
+	r.vacant = r.vacant[len(some):]
+	var survey []byte
+	for _, addr := range some {
+		if k.isOpenToKept(addr) {
+			survey = entry.AppendSurvey(survey, addr)
+		}
+	}
+	if survey != nil {
+		k.step(entry.Step{Code: entry.Surveyed, Number: r.end, Data: survey})
+	}
+	return len(some)/eachTrial + 1
+}

@@ -1,0 +1,191 @@
+package leader
+
+import (
+	"bytes"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/infer"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// SearchRequest is a held copy that the leader wants explained.
+type SearchRequest struct {
+	*held.Copy
+	// Foreign says that it is too unlike the fleet's frames to be searched alone.
+	Foreign bool
+	// Spare says that the risk budget could afford the least likely candidates when it came,
+	// and Solvent that it was at least not low.
+	Spare, Solvent bool
+	// Counters are those of the meters at the address that it shows, unless it is Foreign.
+	Counters repair.Counters
+	// Senders are the meters there whose next reading can be predicted.
+	Senders []infer.Sender
+	finding atomic.Pointer[[]byte]
+
+	addr             frame.NwkAddr
+	postponed, faint bool
+	next             *SearchRequest // in its requestIndex
+}
+
+// Finding returns the encoded finding once the leader has found the copy's
+// transmission, and nil until then. It is safe to call from any goroutine.
+func (r *SearchRequest) Finding() []byte {
+	if f := r.finding.Load(); f != nil {
+		return *f
+	}
+	return nil
+}
+
+// Explain sets what Finding returns.
+func (r *SearchRequest) Explain(f *record.Finding) { r.finding.Store(new(f.Append(nil))) }
+
+// searches sees to it that each held copy gets its verdict in time: that of a sibling, of
+// the search, or at last the one that it was stored with.
+type searches struct {
+	*term
+	retries   *retries
+	since     time.Duration // when the term began, on the shard's clock
+	givenUp   uint64        // the copies before this number have been
+	requests  requestIndex
+	postponed []*SearchRequest // oldest first
+}
+
+func (s *searches) resume(t *term, retries *retries, now time.Duration) {
+	*s = searches{term: t, retries: retries, since: now + t.skew, requests: newRequestIndex(t.MaxHeld)}
+	for h := range t.shard.Held.From(0) {
+		t.holding++
+		t.room.Charge(h.Report.Station())
+		s.watch(h)
+	}
+}
+
+// watch explains a copy that has just been stored, or starts looking.
+func (s *searches) watch(h *held.Copy) {
+	s.holding--
+	layout, data := s.layoutOf(h.Report), h.Report.Frame()
+	addr := layout.NwkAddr(data)
+	if f, ok := s.sibling(addr, layout, data); ok && s.isOf(h, &f) {
+		s.resolve(h, &f)
+		return
+	}
+	repairable := layout.Profile() != frame.Plain && !h.Intact()
+	faint := repairable && s.pressed() && s.isFaint(h, layout)
+	if faint && !s.shard.Sessions.AnyAtNwkAddr(addr) {
+		return
+	}
+	r := &SearchRequest{Copy: h, addr: addr, faint: faint}
+	s.requests.add(r)
+	if repairable {
+		s.want(r)
+	}
+}
+
+// verified explains the copies that wait for a frame, and remembers it for
+// those to come. For them, a confirmed frame's standard form is a repeat.
+func (s *searches) verified(addr frame.NwkAddr, f record.Finding, confirmed []byte, delivered bool) {
+	for r := *s.requests.chain(addr); r != nil; r = r.next {
+		if r.addr != addr || r.Finding() != nil || r.Intact() && !s.isOf(r.Copy, &f) {
+			continue
+		}
+		if isCopy(s.layoutOf(r.Report), r.Report.Frame(), f.Frame, true) {
+			r.Explain(&f)
+			s.resolve(r.Copy, &f)
+		}
+	}
+	if !delivered {
+		if _, known := s.recent.match(addr, f.Frame); known {
+			return
+		}
+	}
+	f.Repeat = confirmed
+	s.recent.add(addr, &f)
+}
+
+// found takes the search's word on a copy. Only the search knows which copies a frame was
+// rebuilt from, so it is the one that leaves out those which may be of another reading.
+func (s *searches) found(number uint64, f *record.Finding) {
+	h := s.shard.Held.Get(number)
+	if h == nil || !s.isOf(h, f) {
+		return
+	}
+	if r := *s.requests.link(s.addrOf(h), h); r != nil {
+		if r.Finding() != nil {
+			return
+		}
+		r.Explain(f)
+	}
+	s.resolve(h, f)
+}
+
+func (s *searches) addrOf(h *held.Copy) frame.NwkAddr {
+	return s.layoutOf(h.Report).NwkAddr(h.Report.Frame())
+}
+
+func (s *searches) isOf(h *held.Copy, f *record.Finding) bool {
+	if h.Intact() {
+		return bytes.Equal(h.Report.Frame(), f.Frame)
+	}
+	return repair.CopyOf(s.layoutOf(h.Report), h.Report.Frame(), f.Frame)
+}
+
+func (s *searches) released(h *held.Copy) {
+	s.out.Waits = append(s.out.Waits, s.shard.Clock()-h.Since)
+	s.requests.remove(s.addrOf(h), h)
+}
+
+// giveUp ends the wait of the copies whose time has run out. A new leader searches for
+// a while before it gives up on any, unless the copy would miss its deadline.
+func (s *searches) giveUp(clock time.Duration) {
+	heldBy := clock - timing.Hold
+	if clock < s.since+timing.Resume {
+		heldBy = clock - timing.HoldAtMost
+	}
+	before := s.givenUp
+	for h := range s.shard.Held.From(before) {
+		if h.Since > heldBy {
+			break
+		}
+		if h.Intact() {
+			s.retries.lastChance(clock-s.skew, h)
+		}
+		before = h.Number + 1
+	}
+	if before > s.givenUp {
+		s.log.GiveUp(before)
+		s.givenUp = before
+	}
+}
+
+// warmEvents takes at most table.WarmBatch.
+func (s *searches) warmEvents(events []event) {
+	var space [table.WarmBatch]frame.NwkAddr
+	addrs := space[:0]
+	for i := range events {
+		switch e := &events[i]; e.kind {
+		case eventVerified:
+			addrs = append(addrs, e.addr)
+		case eventHeld:
+			addrs = append(addrs, s.addrOf(e.held))
+		default:
+		}
+	}
+	var sum byte
+	for _, addr := range addrs {
+		sum += byte(s.recent.bucket(addr)[0])
+		if *s.requests.chain(addr) != nil {
+			sum++
+		}
+	}
+	for _, addr := range addrs {
+		if first := *s.requests.chain(addr); first != nil {
+			sum += byte(first.addr)
+		}
+	}
+	s.warmed += sum
+}

@@ -1,0 +1,74 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// A plain frame's MIC is short, so one whose counter has jumped waits for a second, unless its meter is overdue.
+//
+// A meter that is heard, jumps and falls silent was not overdue when its last frame came, and sends
+// no second. So its address gets another look once it has been silent for silentUnits. That look is set
+// off by the silence and not by a match, so the frames that fail pay for the ones that are believed.
+const (
+	overdueUnits, silentUnits = 2, 3
+	// silenceRound passes each session twice in a unit, so that an election may skip some.
+	silenceRound = record.HeardUnit / 2
+)
+
+// isOverdue reports whether a plain meter has been silent for 4 to 8 hours, in which it may have sent
+// verify.PlainStep frames, or has lately been heard at most one time in four.
+func isOverdue(m record.Session, clock time.Duration) bool {
+	heard, sent := m.DeliveredInWindow(), m.Tracked()
+	seldom := heard > 0 && sent >= verify.PlainStep && 4*heard <= sent
+	return m.SendsOnlyPlain() && (seldom || m.UnitsSinceHeard(clock) >= overdueUnits)
+}
+
+// seekSilent goes on round the sessions, to a place that the clock gives.
+func (k *retries) seekSilent(clock time.Duration) {
+	rows := int64(k.shard.Sessions.Rows())
+	place := func(clock time.Duration) int64 {
+		return int64(clock/time.Second) * rows / int64(silenceRound/time.Second)
+	}
+	from, to := place(max(k.soughtAt, clock-silenceRound)), place(clock)
+	k.soughtAt = clock
+	for at := from; at < to && k.shard.Kept.Counts().Waiting > 0; at++ {
+		if m := k.shard.Sessions.At(table.Row(at % rows)); m.UnitsSinceHeard(clock) == silentUnits && m.SendsOnlyPlain() && m.Live() {
+			k.markDue(m.Addr(), 0)
+		}
+	}
+}
+
+// withSilences returns the meters for one kept frame. It marks those that were
+// last heard shortly before the frame came, and have been silent since.
+func (k *retries) withSilences(meters []verify.Meter, offset uint64, clock time.Duration) []verify.Meter {
+	shared := true
+	for i := range meters {
+		m := k.shard.Sessions.At(table.Row(meters[i].ID))
+		if !m.SendsOnlyPlain() || m.UnitsSinceHeard(clock) < silentUnits {
+			continue
+		}
+		if came := k.shard.Kept.AddedAt(offset); m.UnitsSinceHeard(came) < overdueUnits || m.UnitsSinceHeard(came+kept.StretchTime) == 0 {
+			if shared {
+				meters, shared = slices.Clone(meters), false
+			}
+			meters[i].FellSilent = true
+		}
+	}
+	return meters
+}
+
+// noteUnconfirmed stores the matches that must wait for a second frame.
+func (k *retries) noteUnconfirmed(matches []verify.Match) {
+	for _, m := range matches {
+		if known, ok := k.shard.Kept.Unconfirmed(table.Row(m.Meter)); !ok || known != m.FCnt {
+			k.step(entry.Step{Code: entry.NoteUnconfirmed, Proof: entry.Proof{Session: table.Row(m.Meter), FCnt: m.FCnt}})
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// Burial is how a leader clears ended sessions out of memory. The zero value is right, but in a test that cannot wait for days.
+type Burial struct {
+	// After stands for sessions.KeepEnded, and Sweep is the time for one round.
+	After, Sweep time.Duration
+	// SpillAt is how many tombstones go to the archive at once.
+	SpillAt uint32
+	// Spare is how many free rows are worth giving back. If it is 0, that depends on the table.
+	Spare int
+}
+
+// OrUsual fills in what is not set.
+func (r Burial) OrUsual() Burial {
+	return Burial{cmp.Or(r.After, sessions.KeepEnded), cmp.Or(r.Sweep, 10*time.Minute), cmp.Or(r.SpillAt, 1<<15), r.Spare}
+}
+
+// sweeps goes round the session table twice: for rows to give back, and for the worst-served meters.
+type sweeps struct {
+	*term
+	next table.Row
+	at   time.Duration // when it last moved, on the shard's clock
+
+	worst []table.Row
+	hand  table.Row
+}
+
+// freeRows is the leader's work, and not Apply's, because a proof names a row. The leader
+// proves nothing for a row that it sees ended, so no proof can follow the freeing of the row in the log.
+func (s *sweeps) freeRows(clock time.Duration) {
+	all, burial := s.shard.Sessions, s.Burial.OrUsual()
+	spare := cmp.Or(burial.Spare, max(4096, all.Rows()/16))
+	sparse := all.Rows()-all.Used() >= spare
+	if s.shard.Level() == entry.First || uint64(all.Used()) == all.Live() && !sparse {
+		s.at = clock
+		return
+	}
+	rows := int64(all.Rows()) * min(clock-s.at, burial.Sweep).Milliseconds() / burial.Sweep.Milliseconds()
+	if rows <= 0 {
+		return
+	}
+	const perCommand, movesPerCommand = 1 << 16, 1 << 12
+	work := &control.Rows{Early: int64(sessions.KeepEnded - burial.After), SpillAt: burial.SpillAt}
+	for ; rows > 0 && len(work.Rows) < perCommand && len(work.Moves) < movesPerCommand; rows-- {
+		s.next = (s.next + 1) % table.Row(all.Rows())
+		switch m := all.At(s.next); {
+		case sessions.MayBeFreed(m, clock+time.Duration(work.Early)):
+			work.Rows = append(work.Rows, uint32(s.next))
+		case sparse && int(s.next) >= all.Used() && sessions.IsCurrent(m): // so some row below it is free
+			work.Moves = append(work.Moves, uint32(s.next))
+		}
+		if sparse && s.next == 0 {
+			work.Shrink = all.Rows()-all.End() >= spare
+		}
+	}
+	s.at = clock
+	if len(work.Rows)+len(work.Moves) > 0 || work.Shrink {
+		s.execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: work}}))
+	}
+}
+
+const (
+	// WorstListed is how many of the worst-served meters a shard or a node names. Each
+	// cuts by api.WorstFirst, so as many of the cluster's worst are among them.
+	WorstListed = 20
+	// surveyedAtOnce sessions take about 20 µs. At five times a second, a fleet of 27M takes a minute.
+	surveyedAtOnce = 2048
+)
+
+func (s *sweeps) worstServed() (meters []*api.MeterTrouble) {
+	all, one, known := s.shard.Sessions, new(api.MeterTrouble), s.worst
+	s.worst = nil
+	consider := func(r table.Row) {
+		m := all.At(r)
+		stats.Trouble(m, one)
+		if one.Lost+one.Recovered == 0 || !sessions.IsCurrent(m) || len(meters) == WorstListed && api.WorstFirst(one, meters[WorstListed-1]) > 0 {
+			return
+		}
+		if i, _ := slices.BinarySearchFunc(meters, one, api.WorstFirst); !slices.Contains(s.worst, r) {
+			listed := min(len(meters)+1, WorstListed)
+			meters, s.worst = slices.Insert(meters, i, stats.Trouble(m, new(api.MeterTrouble)))[:listed], slices.Insert(s.worst, i, r)[:listed]
+		}
+	}
+	for _, r := range known {
+		if int(r) < all.Rows() {
+			consider(r)
+		}
+	}
+	for range min(surveyedAtOnce, all.Rows()) {
+		s.hand = (s.hand + 1) % table.Row(all.Rows())
+		consider(s.hand)
+	}
+	return meters
+}

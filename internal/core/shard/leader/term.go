@@ -1,0 +1,205 @@
+package leader
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/core/verify"
+)
+
+// term is what a Leader's parts have in common.
+type term struct {
+	Settings
+	shard  View
+	limits Limits
+	skew   time.Duration // the shard's clock less the node's
+	// finalizing is set once the upgrade is final, which the log may have yet to say.
+	finalizing bool
+
+	log      *entry.Writer
+	out      Output
+	commands []RequestID // that are not applied yet, in order
+	holding  int         // copies that are not applied yet
+	// stepBytes is the size of the kept frames' steps that are not applied yet, and stepsWritten of all.
+	stepBytes, stepsWritten uint64
+	riskSavedAt             time.Duration
+
+	// room charges a damaged copy for as long as it could be held, however soon it is explained.
+	// Otherwise a station could tell from what is refused whether its copies had matched their meters' history.
+	room   admit.Window
+	recent recent
+
+	// Scratch for one address's meters.
+	proofs []entry.Proof // with no counter
+	keys   []frame.Session
+	meters []verify.Meter
+	addrs  []uint64 // scratch
+	warmed byte     // keeps the compiler from dropping the reads that only warm the cache
+}
+
+// final reports whether what is written now is applied at the third level.
+func (t *term) final() bool { return t.finalizing || t.shard.Level() == entry.Third }
+
+// nudge writes an operation that does nothing, so that an idle shard gets an entry, and its clock moves.
+func (t *term) nudge() { t.log.GiveUp(0) }
+
+func (t *term) answer(a Answer) {
+	if a.To != Nobody {
+		t.out.Answers = append(t.out.Answers, a)
+	}
+}
+
+func (t *term) execute(id RequestID, command []byte) {
+	if len(command) > MaxCommand {
+		t.answer(Answer{To: id, Result: control.Failure(codes.InvalidArgument, "the request is too large")})
+		return
+	}
+	t.log.Command(command)
+	t.commands = append(t.commands, id)
+}
+
+// hold stores a report whose verdict has the given reason if nothing explains it.
+func (t *term) hold(r record.Report, reason api.Reason) {
+	t.log.Hold(r, reason)
+	t.holding++
+}
+
+// resolve gives a held copy its verdict.
+func (t *term) resolve(h *held.Copy, f *record.Finding) {
+	verdict := *f
+	if h.Intact() {
+		verdict.Frame = nil // it was not rebuilt
+	}
+	t.log.Resolve(h.Number, &verdict)
+}
+
+// step writes one of the kept frames.
+func (t *term) step(s entry.Step) {
+	size := uint64(t.log.Step(&s))
+	t.stepBytes, t.stepsWritten = t.stepBytes+size, t.stepsWritten+size
+}
+
+func (t *term) layoutOf(r record.Report) *frame.Layout { return r.Layout(t.shard.Format) }
+
+// sibling returns the finding for the recent frame at an address that data is a copy of.
+func (t *term) sibling(addr frame.NwkAddr, layout *frame.Layout, data []byte) (record.Finding, bool) {
+	return t.recent.matchAged(addr, func(verified []byte, lately bool) bool { return isCopy(layout, data, verified, lately) })
+}
+
+// isCopy reports whether a damaged copy may share a verified frame's verdict.
+func isCopy(layout *frame.Layout, heard, verified []byte, lately bool) bool {
+	return repair.CopyOf(layout, heard, verified) && !repair.MayBeRival(layout, heard, verified, lately)
+}
+
+// warmMeters reads the sessions at some addresses, under every prefix in use.
+func (t *term) warmMeters(count int, addr func(int) frame.NwkAddr) {
+	t.addrs = t.addrs[:0]
+	for prefix, sessions := range t.shard.Sessions.Prefixes() {
+		for i := 0; sessions > 0 && i < count; i++ {
+			t.addrs = append(t.addrs, uint64(addr(i).WithPrefix(prefix)))
+		}
+	}
+	t.shard.Sessions.Warm(t.addrs)
+}
+
+func anyMeter(uint32) bool { return true }
+
+// metersAt returns the usable sessions at an address that are wanted, by their next counter: once for each
+// way in which they may have sent a frame of some layout. A meter's ID is its row. They are valid until the next call.
+func (t *term) metersAt(layout *frame.Layout, addr frame.DevAddr, wanted func(next uint32) bool) []verify.Meter {
+	t.proofs, t.keys, t.meters = t.proofs[:0], t.keys[:0], t.meters[:0]
+	for r := range t.shard.Sessions.Find(addr) {
+		m := t.shard.Sessions.At(r)
+		if !wanted(m.Next()) || !m.Usable() {
+			continue
+		}
+		var space [sessions.MostWays]sessions.Way
+		meter := verify.Meter{
+			ID: uint32(r), Next: m.Next(), Gaps: openCounters{&t.shard},
+			Unproven: !t.shard.Counters.IsProven(r), CounterUnknown: m.Is(record.CounterUnknown),
+		}
+		for _, w := range t.shard.Sessions.Ways().Append(space[:0], m, layout) {
+			meter.Odds = w.Odds
+			t.proofs, t.keys = append(t.proofs, entry.Proof{Session: r, Usual: w.Usual}), append(t.keys, m.Keys(w.Usual))
+			t.meters = append(t.meters, meter)
+		}
+	}
+	for i := range t.meters {
+		t.meters[i].Session = &t.keys[i]
+	}
+	return t.meters
+}
+
+// proof records a trial that succeeded on the meters of the last metersAt.
+func (t *term) proof(result verify.Result) entry.Proof {
+	p := t.proofs[result.Meter]
+	p.FCnt = result.FCnt
+	return p
+}
+
+// tryIntact tries a frame with the meters at its address.
+func (t *term) tryIntact(now time.Duration, r record.Report, layout *frame.Layout, addr frame.DevAddr) verify.Result {
+	meters := t.metersAt(layout, addr, anyMeter)
+	if len(meters) == 0 {
+		return verify.Result{}
+	}
+	if layout.Profile() == frame.Plain && t.shard.Level() > entry.First { // which kept no time of hearing
+		for i := range meters {
+			meters[i].Overdue = isOverdue(t.shard.Sessions.At(table.Row(meters[i].ID)), now+t.skew)
+		}
+	}
+	result := t.Budget.Clean(now, r.Station(), layout, r.Frame(), meters)
+	t.saveRisk(now)
+	return result
+}
+
+// saveRisk must follow plain's trials at once. Their price then stands in the log
+// where a match's delivery would have, and no election loses the one and keeps the other.
+func (t *term) saveRisk(now time.Duration) {
+	switch {
+	case !t.Budget.PlainChanged():
+	case now-t.riskSavedAt < time.Second:
+		t.step(entry.Step{Code: entry.AddPlainRisk, Data: t.Budget.AppendCharges(nil)})
+	default:
+		t.step(entry.Step{Code: entry.SetPlainRisk, Data: t.Budget.AppendPlain(nil, now)})
+		t.riskSavedAt = now
+	}
+}
+
+// openCounters tells package verify which counters a frame may have.
+type openCounters struct{ shard *View }
+
+func (o openCounters) Open(meter, fcnt uint32) bool {
+	return o.shard.Counters.State(table.Row(meter), fcnt) == counters.Open
+}
+
+func (o openCounters) Matching(meter uint32, l *frame.Layout, data []byte, limit int) []uint32 {
+	return o.shard.Counters.Matching(table.Row(meter), l.Counter(data), 1<<l.CounterBits(), limit, false)
+}
+
+func (o openCounters) Doubted(meter uint32) (uint32, bool) {
+	return o.shard.Kept.Unconfirmed(table.Row(meter))
+}
+
+// openToKept is openCounters for a kept frame.
+type openToKept struct{ openCounters }
+
+func (o openToKept) Open(meter, fcnt uint32) bool {
+	return o.shard.Counters.State(table.Row(meter), fcnt) <= counters.OpenToKept
+}
+
+func (o openToKept) Matching(meter uint32, l *frame.Layout, data []byte, limit int) []uint32 {
+	return o.shard.Counters.Matching(table.Row(meter), l.Counter(data), 1<<l.CounterBits(), limit, true)
+}
