@@ -60,7 +60,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 			}
 			data[0] = byte(n / transmissions)
 			report := slices.Clone(shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, uint64(n), 0))
-			batch[i] = &shard.Suspect{Held: &shard.Held{Report: report}, Foreign: true}
+			batch[i] = &shard.Suspect{Copy: &shard.Held{Report: report}, Foreign: true}
 			pool.Add(&search.Copy{Report: report, Origin: 1, Suspect: batch[i]})
 		}
 		pool.Pulse()

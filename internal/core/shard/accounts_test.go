@@ -125,7 +125,7 @@ func TestALateReadingIsTakenFromTheAccountsThatLostIt(t *testing.T) {
 }
 
 func TestOldDaysAreMergedAndNothingIsDropped(t *testing.T) {
-	const stations, days = 1000, 12
+	const stations, days, bookRows = 1000, 12, 8192
 	r, m := newRig(t), newMeter(1, frame.Strong, 0)
 	r.put(m)
 	for i := range uint32(stations * days) {
@@ -140,7 +140,7 @@ func TestOldDaysAreMergedAndNothingIsDropped(t *testing.T) {
 	}
 	r.wait(HoldFor)
 	r.expectTally(stations*days, stations*days/4, stations*days-1)
-	if a := r.state.Accounts(&api.AccountsRequest{SinceDay: 110}); r.state.accounts.stations.rows > bookRows || a.StationsFrom != 105 || a.DaysFrom != 0 || len(a.Stations) != 2*stations || len(a.Days) != 2 {
+	if a := r.state.Accounts(&api.AccountsRequest{SinceDay: 110}); r.state.accounts.Tables()[1].Rows() > bookRows || a.StationsFrom != 105 || a.DaysFrom != 0 || len(a.Stations) != 2*stations || len(a.Days) != 2 {
 		t.Errorf("stations from day %d and days from %d, with %d and %d accounts", a.StationsFrom, a.DaysFrom, len(a.Stations), len(a.Days))
 	}
 }

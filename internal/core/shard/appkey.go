@@ -7,39 +7,41 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/garble"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // No frame can prove an AppSKey right, since tags depend on the network key alone. So a shard makes
 // a wrong one visible and repairable: each reading names the key that decrypted it and keeps its
 // ciphertext, a change of key is reported, and payloads that look random are noticed.
 
-// decrypt returns the uplink in s.phy, with its payload in s.payload. From the third
+// decrypt returns the uplink in d.phy, with its payload in d.payload. From the third
 // level on, it also returns the fingerprint that the reading's record must have.
-func (s *State) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fingerprint []byte) {
-	u, _ = frame.SplitPHYPayload(s.phy, fcnt) // it has been verified
+func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fingerprint []byte) {
+	u, _ = frame.SplitPHYPayload(d.phy, fcnt) // it has been verified
 	// Before the third level a relay's frame takes the AppSKey, which is wrong. But that is
 	// what the last release stores, and replicas must store the same bytes. They are never served.
 	port := u.Header.Port
-	if port == frame.RelayPort && !s.final() {
+	if port == frame.RelayPort && !d.final() {
 		port = 1
 	}
 	stream := keys.KeyStream(port)
-	s.payload = append(s.payload[:0], u.Payload...)
-	stream.XOR(s.payload, fcnt)
-	u.Payload = s.payload
-	if !s.final() {
+	d.payload = append(d.payload[:0], u.Payload...)
+	stream.XOR(d.payload, fcnt)
+	u.Payload = d.payload
+	if !d.final() {
 		return u, nil
 	}
-	s.fingerprint = frame.Fingerprint{}
+	d.fingerprint = frame.Fingerprint{}
 	if !frame.UsesNwkSKey(port) {
-		s.fingerprint = stream.Fingerprint()
+		d.fingerprint = stream.Fingerprint()
 	}
-	return u, s.fingerprint[:]
+	return u, d.fingerprint[:]
 }
 
-func (s *State) watchPayload(m session, u *frame.Uplink) {
+func (d *delivery) watchPayload(m record.Session, u *frame.Uplink) {
 	if !frame.UsesNwkSKey(u.Header.Port) {
-		s.garbled.Observe(s.clock, &garble.Reading{Type: s.kindOf(m).deviceType, EUI: m.eui(), Session: m.id(), Port: u.Header.Port, Payload: u.Payload})
+		d.garbled.Observe(d.clock, &garble.Reading{Type: d.sessions.TypeOf(m), EUI: m.EUI(), Session: m.ID(), Port: u.Header.Port, Payload: u.Payload})
 	}
 }
 
@@ -47,25 +49,25 @@ func (s *State) watchPayload(m session, u *frame.Uplink) {
 func (s *State) PayloadLooks() []*api.PayloadLooks { return s.garbled.Looks() }
 
 // appendAppKeyChange takes note if a put is about to give a live session another AppSKey.
-func (s *State) appendAppKeyChange(changes []*control.AppKeyChange, r row, put *api.Meter) []*control.AppKeyChange {
-	m := session(s.sessions.at(r))
-	old := m.appKey()
+func (l *lifecycle) appendAppKeyChange(changes []*control.AppKeyChange, r table.Row, put *api.Meter) []*control.AppKeyChange {
+	m := l.sessions.At(r)
+	old := m.AppSKey()
 	key := old
 	copy(key[:], put.AppSKey)
 	if key == old {
 		return changes
 	}
-	s.garbled.Forget(m.id())
-	if s.final() {
-		s.totals.appKeyChanges++
-		s.traces.forget(r) // or repair would expect more of the same garbage
+	l.garbled.Forget(m.ID())
+	if l.final() {
+		l.totals.AppKeyChanges++
+		l.traces.Forget(r) // or repair would expect more of the same garbage
 	}
 	was, is := old.Fingerprint(), key.Fingerprint()
-	return append(changes, &control.AppKeyChange{Ref: RefOf(put), Session: m.id(), OldFingerprint: was[:], NewFingerprint: is[:]})
+	return append(changes, &control.AppKeyChange{Ref: record.RefOf(put), Session: m.ID(), OldFingerprint: was[:], NewFingerprint: is[:]})
 }
 
 // AppKeyChanges returns how often a live session has been given another AppSKey, since the third level began.
-func (s *State) AppKeyChanges() uint64 { return s.totals.appKeyChanges }
+func (s *State) AppKeyChanges() uint64 { return s.totals.AppKeyChanges }
 
 // AppKeys are the present AppSKeys of some live sessions, by their ids.
 type AppKeys map[uint64]frame.Key
@@ -74,9 +76,9 @@ type AppKeys map[uint64]frame.Key
 func (s *State) AppKeysFor(readings []*api.Reading) AppKeys {
 	keys := AppKeys{}
 	for _, reading := range readings {
-		r, stored := s.rowOf(&api.Meter{DevEui: reading.GetDevEui(), DevAddr: reading.GetDevAddr()}, reading.GetSession())
-		if stored && session(s.sessions.at(r)).live() {
-			keys[reading.Session] = session(s.sessions.at(r)).appKey()
+		r, stored := s.sessions.RowOf(record.Origin{EUI: reading.GetDevEui(), Session: reading.GetSession(), Addr: frame.DevAddr(reading.GetDevAddr())})
+		if stored && s.sessions.At(r).Live() {
+			keys[reading.Session] = s.sessions.At(r).AppSKey()
 		}
 	}
 	return keys

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 func TestAnOwedFrameIsDeliveredAfterAHigherOne(t *testing.T) {
@@ -18,15 +17,15 @@ func TestAnOwedFrameIsDeliveredAfterAHigherOne(t *testing.T) {
 			r.offer(r.heard(m, 100, 0))
 			r.offer(r.heard(other, 101, 0))
 			r.offer(r.heard(m, 102, 0))
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			r.elect() // so that the next copies are kept too
 		}
 		r.put(m)
-		r.run(holdAtMost)
+		r.run(timing.HoldAtMost)
 		r.wantCounters(m, 100, 102)
 		r.elect()
 		r.put(other)
-		r.run(holdAtMost)
+		r.run(timing.HoldAtMost)
 		r.wantCounters(m, 100, 102, 101)
 		r.checkFollower()
 	}
@@ -39,36 +38,9 @@ func TestOwedRunsThatLieFarApartAreAllFound(t *testing.T) {
 			r.offer(r.heard(m, fcnt, 0))
 		}
 		r.put(m)
-		r.run(2 * holdAtMost)
+		r.run(2 * timing.HoldAtMost)
 		if got := slices.Sorted(slices.Values(r.countersOf(m))); !slices.Equal(got, want) || r.leader.Retrying() {
 			t.Errorf("%v: %v were delivered", p, got)
 		}
 	}
-}
-
-// The model is the set of paid counters.
-func TestACounterIsOwedUntilItIsPaid(t *testing.T) {
-	const next = 30
-	rapid.Check(t, func(t *rapid.T) {
-		s, paid := raisedState(1, next), map[uint32]bool{}
-		s.kept.Waiting = 1
-		s.owe(0)
-		for _, fcnt := range rapid.SliceOfDistinct(rapid.Uint32Range(0, next-1), rapid.ID).Draw(t, "paid") {
-			s.kept.paid(0, fcnt)
-			paid[fcnt] = true
-		}
-		s.kept.readArrears(&cursor{data: s.kept.appendArrears(nil)})
-		runs := 0
-		for fcnt := range uint32(next + 1) {
-			if s.owes(0, fcnt) != (fcnt < next && !paid[fcnt]) {
-				t.Fatalf("counter %d, in %v", fcnt, s.kept.arrears)
-			}
-			if paid[fcnt] && !paid[fcnt+1] {
-				runs++
-			}
-		}
-		if got := s.kept.arrears[0].paid; len(got) != runs {
-			t.Fatalf("%v, for %d runs", got, runs)
-		}
-	})
 }

@@ -10,6 +10,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -27,7 +31,7 @@ func BenchmarkCleanReports(b *testing.B) {
 		b.Run(fmt.Sprintf("%d-at-an-address", crowd), func(b *testing.B) {
 			format, random := frame.Default(), rand.New(rand.NewPCG(1, 2))
 			meterAt := func(i int) meter {
-				m := newMeter(uint64(i), frame.Lean, uint32(mix(uint64(i))%10_000))
+				m := newMeter(uint64(i), frame.Lean, uint32(codec.Mix(uint64(i))%10_000))
 				m.session.Addr = 0x26000000 + frame.DevAddr(i%(meters/crowd))
 				le.PutUint64(m.session.NwkSKey[8:], uint64(i))
 				m.DevAddr, m.NwkSKey = uint32(m.session.Addr), m.session.NwkSKey[:]
@@ -36,13 +40,13 @@ func BenchmarkCleanReports(b *testing.B) {
 			var delivered, judged countingFeed
 			replicas := []*State{New(format, &delivered, &judged), New(format, &delivered, &judged), New(format, &delivered, &judged)}
 			for _, s := range replicas {
-				s.raise()
+				s.raiseTo(entry.Third)
 				s.SetArrivals(NewArrivals())
 			}
 			for i := range meters {
 				put := &control.Put{Meters: []*api.Meter{meterAt(i).Meter}}
 				for _, s := range replicas {
-					s.put(put)
+					s.lifecycle.put(put, sessions.NewTombstones())
 				}
 			}
 			leader := NewLeader(replicas[0], 0, 0, Settings{Budget: verify.NewBudget(0, 1e6), MaxHeld: 1000, RecentBytes: 32 << 20})
@@ -67,14 +71,14 @@ func BenchmarkCleanReports(b *testing.B) {
 					now += time.Millisecond
 					leader.Admit(now, Nobody, reports)
 					leader.Tick(now)
-					entry := leader.Flush(now)
-					events, err := replicas[0].Apply(entry)
+					next := leader.Flush(now)
+					events, err := replicas[0].Apply(next)
 					rig.must(err)
 					leader.Applied(events)
 					leader.Output()
-					rig.must(applyAsFollower(replicas[1], entry))
-					rig.must(applyAsFollower(replicas[2], entry))
-					leader.Recycle(entry)
+					rig.must(applyAsFollower(replicas[1], next))
+					rig.must(applyAsFollower(replicas[2], next))
+					leader.Recycle(next)
 				}
 			}
 			if want := countingFeed(len(replicas) * rounds * readings); delivered != want || judged != 3*want {
@@ -105,7 +109,7 @@ func BenchmarkLoad(b *testing.B) {
 	b.Run("whole", load)
 	for tables.Bytes()+32*readings < whole*3/2 {
 		for range readings {
-			r.state.sessions.editVolatile(row(random.IntN(meters)))
+			r.state.sessions.Table().EditVolatile(table.Row(random.IntN(meters)))
 		}
 		checkpoint = r.save(tables)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -159,41 +158,6 @@ func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
 	})
 }
 
-func TestChangesToWideRowsComeBackInManyBatches(t *testing.T) {
-	const rows, width = 3 * changesInBatch, 355
-	saved, loaded, random := newTable(width, nil), newTable(width, nil), rand.New(rand.NewPCG(1, 2))
-	for range rows {
-		saved.grow()
-		loaded.grow()
-	}
-	saved.loaded()
-	for range 2 * rows {
-		r := row(random.IntN(rows))
-		[]func(row) []byte{saved.edit, saved.editVolatile}[random.IntN(2)](r)[random.IntN(width)]++
-	}
-	var stored bytes.Buffer
-	image := saved.capture()
-	part, plain := image.unsavedPart()
-	if err := image.writePart(&stored, part, true); err != nil || int64(stored.Len()) > plain/4 {
-		t.Fatalf("%d bytes of changes took %d: %v", plain, stored.Len(), err)
-	}
-	if err := loaded.readPart(&stored, true); err != nil || !bytes.Equal(loaded.chunks[0], saved.chunks[0]) {
-		t.Errorf("the rows differ: %v", err)
-	}
-}
-
-func FuzzPart(f *testing.F) {
-	f.Add(append(le.AppendUint32(append(le.AppendUint32(nil, 1), make([]byte, sessionBytes)...), 1), make([]byte, 4+sessionBytes)...))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, packed := range []bool{false, true} {
-			sessions := New(frame.Default(), nil, nil).sessions
-			if sessions.readPart(bytes.NewReader(data), packed) == nil && sessions.rows*sessions.stored.width > len(data) {
-				t.Fatal("it has more rows than were stored")
-			}
-		}
-	})
-}
-
 var freezeInto = flag.String("freeze", "", "write a checkpoint with changes in its ledger to a new `directory`")
 
 // A small cluster's ledgers are always whole, so test/formats has no changes in any.
@@ -223,7 +187,7 @@ func TestTheGoldenChangesLoad(t *testing.T) {
 	got, want := New(frame.Default(), nil, nil), New(frame.Default(), nil, nil)
 	r.must(got.Load(bytes.NewReader(read("checkpoint")), ledger.New(vfs.System, "testdata/v2/tables")))
 	r.must(want.Read(bytes.NewReader(read("whole"))))
-	if got.totals.sessions != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
+	if got.sessions.Live() != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
 		t.Fatal("the checkpoint does not give the state that was saved")
 	}
 }

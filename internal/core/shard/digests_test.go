@@ -2,14 +2,19 @@ package shard
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/timing"
 )
+
+// newForgetfulRig knows only its very last delivery beyond each session's digests, as other meters' readings would see to.
+func newForgetfulRig(t rapid.TB) *rig { return (&rig{t: t, limits: Limits{LatestDigests: 1}}).start() }
 
 func TestAVerdictNamesAReadingOnlyForItsCopy(t *testing.T) {
 	const last = 192
@@ -23,7 +28,7 @@ func TestAVerdictNamesAReadingOnlyForItsCopy(t *testing.T) {
 			want := func(what string, report *api.Report, reason api.Reason) {
 				t.Helper()
 				r.offer(report)
-				r.wait(holdAtMost)
+				r.wait(timing.HoldAtMost)
 				if v := r.verdictOf(report); v == nil || v.Reason != reason {
 					t.Errorf("%v, back to %d, %s: got %v, want %v", profile, saved, what, v, reason)
 				}
@@ -60,7 +65,7 @@ func TestALostTailIsNotTakenForAFrameThatItsMeterHasPassed(t *testing.T) {
 		latest, passed := cut(92), cut(90)
 		r.offer(latest)
 		r.offer(passed)
-		r.wait(holdAtMost)
+		r.wait(timing.HoldAtMost)
 		if a, b := r.verdictOf(latest), r.verdictOf(passed); a.Fcnt != 92 || b.Reason != api.Reason_REASON_TOO_DAMAGED {
 			t.Errorf("%v: %v, and %v", profile, a, b)
 		}
@@ -68,15 +73,14 @@ func TestALostTailIsNotTakenForAFrameThatItsMeterHasPassed(t *testing.T) {
 }
 
 func TestALargeShardKeepsFewerDigestsAndSaysWhenItCannotTell(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r, m := newForgetfulRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	for fcnt := range uint32(101) {
 		r.offer(r.heard(m, fcnt, 0))
 	}
-	for from := uint64(2); r.state.digests.depth() > 32; from += 1000 {
+	for from := uint64(2); r.state.counters.Tables()[1].Width() > 32*8; from += 1000 {
 		r.register(from, from+1000)
 	}
-	clear(r.state.digests.latest) // as other meters' readings would
 	r.elect()
 	for _, c := range []struct {
 		fcnt uint32
@@ -96,17 +100,16 @@ func TestALargeShardKeepsFewerDigestsAndSaysWhenItCannotTell(t *testing.T) {
 }
 
 func TestAnOldCopyOfAFirstFrameIsNoReset(t *testing.T) {
-	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r, m := newForgetfulRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	for fcnt := range uint32(200) {
 		r.offer(r.heard(m, fcnt, 0))
 	}
-	clear(r.state.digests.latest)
 	r.elect()
 	for fcnt := range uint32(4) {
 		report := r.heard(m, fcnt, 0)
 		r.offer(report)
-		r.wait(holdAtMost)
+		r.wait(timing.HoldAtMost)
 		if r.verdictOf(report).GetReason() != api.Reason_REASON_COUNTER_USED {
 			t.Errorf("counter %d: got %v", fcnt, r.verdictOf(report))
 		}
@@ -147,67 +150,5 @@ func TestMinutesLaterOnlyAWholeTagShowsACopy(t *testing.T) {
 		if r.verdictOf(report).GetOutcome() != want {
 			t.Errorf("got %v, want %v", r.verdictOf(report), want)
 		}
-	}
-}
-
-// phyWith returns a standard frame that has 40 random bytes of payload.
-func phyWith(random *rand.ChaCha8) []byte {
-	phy := make([]byte, standardHeader+40+micBytes)
-	_, _ = random.Read(phy[standardHeader:])
-	return phy
-}
-
-func TestNoneOfAMillionNewFramesIsTakenForTheDeliveredOne(t *testing.T) {
-	s, random := raisedState(1, 0), rand.NewChaCha8([32]byte{})
-	delivered := phyWith(random)
-	s.useCounter(0, 5, delivered, false)
-	for range 1 << 20 {
-		if phy := phyWith(random); s.whyUndelivered(0, 5, phy) != api.Reason_REASON_COUNTER_RESET {
-			t.Fatalf("%x is taken for %x", phy, delivered)
-		}
-	}
-	if reason := s.whyUndelivered(0, 5, delivered); reason != api.Reason_REASON_UNSPECIFIED {
-		t.Errorf("a copy is %v", reason)
-	}
-}
-
-// They make 2^39 pairs, so digests of 32 bits would fail.
-func TestAMillionFramesHaveAMillionDigests(t *testing.T) {
-	random, all := rand.NewChaCha8([32]byte{}), make([]uint64, 1<<20)
-	for i := range all {
-		all[i] = digestOf(phyWith(random))
-	}
-	slices.Sort(all)
-	if lost := len(all) - len(slices.Compact(all)); lost > 0 {
-		t.Errorf("%d digests are repeated", lost)
-	}
-}
-
-func TestARetransmissionMayChangeItsOptionsButNotItsPort(t *testing.T) {
-	m := newMeter(1, frame.Plain, 0)
-	digest := func(port uint8, options ...byte) uint64 {
-		phy, err := frame.AppendPHYPayload(nil, &m.session, frame.Uplink{Header: frame.Header{Port: port}, FOpts: options, Payload: []byte("reading")})
-		if err != nil {
-			t.Fatal(err)
-		}
-		return digestOf(phy)
-	}
-	if first, withOptions, elsewhere := digest(1), digest(1, 2), digest(2); first != withOptions || first == elsewhere {
-		t.Errorf("%x, with options %x, and on another port %x", first, withOptions, elsewhere)
-	}
-}
-
-func TestTheLargestShardsKnowEachSessionsLastFrameInEightBytes(t *testing.T) {
-	s, random := raisedState(1, 0), rand.NewChaCha8([32]byte{})
-	earlier, last := phyWith(random), phyWith(random)
-	s.useCounter(0, 20, earlier, false)
-	s.useCounter(0, 21, last, false)
-	s.sessions.extend(27_000_000 / 48)
-	s.digests.follow(s.sessions)
-	clear(s.digests.latest)
-	got := []api.Reason{s.whyUndelivered(0, 21, last), s.whyUndelivered(0, 20, last), s.whyUndelivered(0, 21, earlier)}
-	want := []api.Reason{api.Reason_REASON_UNSPECIFIED, api.Reason_REASON_COUNTER_USED, api.Reason_REASON_COUNTER_RESET}
-	if s.digests.width != 8 || !slices.Equal(got, want) {
-		t.Errorf("%d bytes a session, and %v", s.digests.width, got)
 	}
 }

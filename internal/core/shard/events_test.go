@@ -6,11 +6,12 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
 // The State builds each frame in the same scratch, and the leader hears of them only after the last.
 func TestEachRequestOfOneEntryGetsItsOwnAnswer(t *testing.T) {
-	const first, count = mustTake + 1, 2*warmBatch + 1
+	const first, count = mustTake + 1, 2*table.WarmBatch + 1
 	r, sent := newRig(t), map[RequestID][]byte{}
 	for eui := range uint64(count) {
 		r.put(newMeter(eui+1, frame.Lean, 0))
@@ -33,18 +34,5 @@ func TestEachRequestOfOneEntryGetsItsOwnAnswer(t *testing.T) {
 		if err != nil || !bytes.Equal(f.Frame, sent[a.To]) {
 			t.Errorf("request %d was answered with %x: %v", a.To, f.Frame, err)
 		}
-	}
-}
-
-func TestEventsUseTheirMemoryAgain(t *testing.T) {
-	var e Events
-	f := &Finding{Frame: make([]byte, 55), Repeat: make([]byte, 53)}
-	if allocations := testing.AllocsPerRun(10, func() {
-		e.reset()
-		for range 1000 {
-			e.addFinding(eventVerified, f)
-		}
-	}); allocations > 0 {
-		t.Errorf("an entry takes %v allocations", allocations)
 	}
 }

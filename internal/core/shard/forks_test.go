@@ -32,7 +32,7 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 	}
 
 	var checkpoint bytes.Buffer
-	tables, image, loaded := ledger.New(vfs.System, t.TempDir()), r.state.Capture(), commandState()
+	tables, image, loaded := ledger.New(vfs.System, t.TempDir()), r.state.Capture(), New(frame.Default(), nil, nil)
 	r.must(image.Save(&checkpoint, tables))
 	image.Release()
 	if whole, saved := imageBytes(t, r.state)[0], checkpoint.Bytes()[0]; whole != 3 || saved != 4 {
@@ -47,14 +47,14 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 }
 
 func TestOffsetsOfLostReadingsReleaseNoNewOnes(t *testing.T) {
-	s, base := commandState(), numbering.Base(1, 1<<19)
-	s.totals.clean = 100
-	holder := s.register("c").Holder
+	s, base := New(frame.Default(), nil, nil), numbering.Base(1, 1<<19)
+	*s.totals.Fields(0)[0] = 100 // clean readings
+	holder := s.consumers.Register("c").Holder
 	s.addFork(base, 100, 0)
-	s.totals.clean = 200
+	*s.totals.Fields(0)[0] = 200
 	expect := func(command *control.Command, code codes.Code, want string) {
 		t.Helper()
-		r := s.executeInOffsets(command)
+		r := s.lifecycle.executeInOffsets(command)
 		got := fmt.Sprint("needs ", s.Needed(), ", unconfirmed ", r.End-r.Confirmed-r.Gap)
 		for _, span := range r.InDoubt {
 			got += fmt.Sprint(", ", span.From, "+", span.To-span.From)

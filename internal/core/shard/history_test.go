@@ -2,11 +2,8 @@ package shard
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
@@ -77,56 +74,20 @@ func TestTracesTravelInImagesAndEndWithTheirMeters(t *testing.T) {
 	}
 }
 
-func TestTracesAreAMapFromSessionAndLength(t *testing.T) {
-	type key struct {
-		session row
-		length  int
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		var ts traces
-		want := map[key][]byte{}
-		for step := range rapid.IntRange(1, 60).Draw(t, "steps") {
-			k := key{row(rapid.IntRange(0, 5).Draw(t, "session")), rapid.SampledFrom([]int{1, 24, 40, 49}).Draw(t, "length")}
-			if rapid.IntRange(0, 4).Draw(t, "action") == 0 {
-				ts.forget(k.session)
-				maps.DeleteFunc(want, func(other key, _ []byte) bool { return other.session == k.session })
-				continue
-			}
-			place, found := ts.find(k.session, k.length)
-			if !found {
-				place = ts.add(k.session, byte(k.length), 40)
-			}
-			want[k] = bytes.Repeat([]byte{byte(step)}, k.length)
-			ts.edit(place).Push(uint32(step), want[k])
-		}
-		got := map[key][]byte{}
-		for i, table := range ts.tables {
-			for r := range row(table.rows) {
-				if trace, session, length := ts.at(TracePlace{i, r}); length > 0 {
-					got[key{session, length}] = trace.Last()
-				}
-			}
-		}
-		if ts.count != len(want) || !maps.EqualFunc(got, want, bytes.Equal) {
-			t.Fatalf("%d traces: %v, want %v", ts.count, got, want)
-		}
-	})
-}
-
 func TestAFirstReadingMakesNoTable(t *testing.T) {
 	r := newRig(t)
 	r.put(newMeter(1, frame.Plain, 0))
-	if len(r.state.traces.tables) > 0 {
+	if len(r.state.traces.Tables()) > 0 {
 		t.Error("a fleet that cannot be repaired has room for traces")
 	}
 	last := newMeter(3, frame.Lean, 0)
 	r.put(newMeter(2, frame.Lean, 0))
 	r.put(last)
-	if tables := r.state.traces.tables; len(tables) != 1 || tables[0].rows != r.state.sessions.rows || r.state.Traces() != 0 {
+	if tables := r.state.traces.Tables(); len(tables) != 1 || tables[0].Rows() != r.state.sessions.Rows() || r.state.Traces() != 0 {
 		t.Fatal("registering made no room for traces")
 	}
 	r.offer(r.heard(last, 5, 0))
-	if len(r.state.traces.tables) != 1 || r.state.Traces() != 1 {
-		t.Errorf("%d traces are in %d tables", r.state.Traces(), len(r.state.traces.tables))
+	if len(r.state.traces.Tables()) != 1 || r.state.Traces() != 1 {
+		t.Errorf("%d traces are in %d tables", r.state.Traces(), len(r.state.traces.Tables()))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -30,7 +31,7 @@ func (f *memoryFeed) read(offset uint64) (iter.Seq2[uint64, []byte], error) {
 func (r *rig) keepSettings() KeepSettings {
 	return KeepSettings{
 		KeptRoom: 1 << 30, RetryRate: 60_000,
-		InFleet: func(frame.DevAddr) bool { return r.state.totals.sessions == 0 },
+		InFleet: func(frame.DevAddr) bool { return r.state.sessions.Live() == 0 },
 	}
 }
 
@@ -110,7 +111,7 @@ func TestAFrameThatOutrunsItsRekeyHasACleanVerdict(t *testing.T) {
 			r.admit(reports[0])
 			r.admit(reports[1])
 			rekey(r, m)
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			for _, report := range reports {
 				if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || len(r.verdicts) != 2 {
 					t.Errorf("%s, case %d: the verdict is %v", name, i, v)
@@ -167,8 +168,8 @@ func TestKeptFramesAreDeliveredOnceWhatWasMissingArrives(t *testing.T) {
 				r.put(m)
 				r.run(3 * time.Second)
 				r.wantCounters(m, count(1000, 1280)...)
-				if k := r.state.Kept(); k.Waiting != 0 || k.Delivered != 280 || k.Bytes != 0 || len(r.verdicts) != 560 || len(r.state.kept.due) != 0 {
-					t.Errorf("%+v, with %d verdicts and %d addresses due", k, len(r.verdicts), len(r.state.kept.due))
+				if k := r.state.Kept(); k.Waiting != 0 || k.Delivered != 280 || k.Bytes != 0 || len(r.verdicts) != 560 || r.due() != 0 {
+					t.Errorf("%+v, with %d verdicts and %d addresses due", k, len(r.verdicts), r.due())
 				}
 				r.checkFollower()
 			})
@@ -230,7 +231,7 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 			}
 		}
 		r.commit()
-		for limit := r.now + time.Minute; len(r.state.kept.due) > 0 && r.now < limit; {
+		for limit := r.now + time.Minute; r.due() > 0 && r.now < limit; {
 			r.run(time.Second)
 		}
 		r.wantCounters(fleet[0])
@@ -239,8 +240,8 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 				t.Fatalf("meter %d delivered %v, want %v", m.DevEui, got, want)
 			}
 		}
-		if r.leader.Retrying() || len(r.state.kept.due) > 0 {
-			t.Fatalf("the leader is still at work, with %d addresses due", len(r.state.kept.due))
+		if r.leader.Retrying() || r.due() > 0 {
+			t.Fatalf("the leader is still at work, with %d addresses due", r.due())
 		}
 		r.checkFollower()
 	})
@@ -263,13 +264,13 @@ func TestAnExportsCounterClosesNoKeptFrame(t *testing.T) {
 			send()
 			again()
 			r.elect()
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			r.wantCounters(m, want...)
 			r.remove(m)
 			send()
 			again()
 			send()
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			r.wantCounters(m, want...)
 			r.checkFollower()
 		}
@@ -282,7 +283,7 @@ func TestARetryThatAnImportOvertakesLeavesItsAddressToTheNext(t *testing.T) {
 	gather := r.gather
 	var slow *Retry
 	r.gather = func(retry *Retry) { slow = retry }
-	r.leader.markDue(dueAddr(m.DevAddr))
+	r.put(neighbourOf(m, 2)) // which makes the address due
 	r.run(time.Second)
 	r.offer(r.heard(m, 10, 0))
 	r.put(m)
@@ -292,18 +293,18 @@ func TestARetryThatAnImportOvertakesLeavesItsAddressToTheNext(t *testing.T) {
 	r.wantCounters(m, 10, 11)
 }
 
-func TestKeptFramesStayOwedUntilTheyAreSettled(t *testing.T) {
+func TestKeptFramesKeepTheirCountersUntilTheyAreDelivered(t *testing.T) {
 	r, m, idle := newRig(t), newMeter(1, frame.Lean, 400), newMeter(2, frame.Lean, 400)
 	r.offer(r.heard(m, 100, 0))
 	wrong := m.clone()
 	wrong.Fport++
 	r.put(wrong)
 	r.put(idle)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.wait(48 * time.Hour)
 	r.elect()
-	if len(r.state.kept.arrears) != 1 {
-		t.Errorf("the arrears are %v", r.state.kept.arrears)
+	if got := [2]uint32{r.state.counters.OpenToKeptBelow(0), r.state.counters.OpenToKeptBelow(1)}; got != [2]uint32{400, 0} {
+		t.Errorf("the counters below %v are open to kept frames", got)
 	}
 	r.put(m)
 	r.run(time.Second)
@@ -326,16 +327,17 @@ func TestALoneOldFrameIsDeliveredWhenFarGuessesCannotBePaidFor(t *testing.T) {
 	}
 	old, jump := r.heard(m, 10, 0), r.heard(m, 5000, 0)
 	r.offer(old)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.offer(jump)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	if got := r.countersOf(m); len(got) != 400 || r.verdictOf(old).Outcome != api.Outcome_OUTCOME_CLEAN {
 		t.Errorf("%d readings, and the verdict %v", len(got), r.verdictOf(old))
 	}
 	if v := r.verdictOf(jump); v.Reason != api.Reason_REASON_UNCONFIRMED {
 		t.Errorf("a frame that waits for a second got %v", v)
 	}
-	r.leader.recent = newRecent(0)
+	r.elect() // which forgets the recent frames
+	r.leader.Budget = verify.NewBudget(r.now, 0)
 	if v := r.offer(r.heard(m, 11, 0)); v.GetFcnt() != 11 {
 		t.Errorf("an old copy got %v", v)
 	}
@@ -346,7 +348,7 @@ func TestKeptFramesAreDeliveredBehindSlowCommits(t *testing.T) {
 	r, live, late := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.put(live)
 	r.offer(r.heard(late, 0, 0))
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	command, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{late.Meter}}}}).MarshalVT()
 	r.must(err)
 	r.leader.Execute(Nobody, command)
@@ -409,7 +411,7 @@ func TestOnlyTheFleetsRangesAreKept(t *testing.T) {
 	r.offer(r.heard(early, 0, 0))
 	r.run(time.Second)
 	r.put(early) // the first of a new range
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.wantCounters(early, 0)
 	if k := r.state.Kept(); k.Waiting != 0 || k.End != 1 {
 		t.Errorf("%+v", k)
@@ -426,7 +428,7 @@ func TestOneStationCannotTakeAnothersRoom(t *testing.T) {
 	if k := r.state.Kept(); k.Bytes > room/2 || k.Bytes < room/2-200 || k.Waiting+k.Dropped != flood || k.Heaviest != 1 || k.Claimed() < room-400 {
 		t.Fatalf("%+v", k)
 	}
-	if held := int(r.state.totals.held); held != r.leader.MaxHeld/4 || held+len(r.verdicts) != flood {
+	if held := r.state.held.Count(); held != r.leader.MaxHeld/4 || held+len(r.verdicts) != flood {
 		t.Errorf("%d are held beside damaged copies, and %d judged", held, len(r.verdicts))
 	}
 	for fcnt := range uint32(200) {
@@ -440,6 +442,7 @@ func TestOneStationCannotTakeAnothersRoom(t *testing.T) {
 
 func TestDeliveredFramesGiveBackTheirRoomBehindAnUnknownOne(t *testing.T) {
 	t.Parallel()
+	const stretchFrames = 4096
 	r, unrelated, late := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.leader.KeptRoom = 4 << 20
 	r.offer(r.heard(unrelated, 0, 0))

@@ -7,17 +7,19 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
 func (r *rig) describe(m meter) *api.SessionInfo {
-	sessions := r.state.describe(m.refs().Refs).Sessions
-	if len(sessions) == 0 {
+	found := r.state.lifecycle.describe(m.refs().Refs, sessions.NewTombstones()).Sessions
+	if len(found) == 0 {
 		return nil
 	}
-	return sessions[0]
+	return found[0]
 }
 
 func TestKindsAreBoundedAndTheirNumbersUsedAgain(t *testing.T) {
+	const maxKinds = 4096
 	r := newRig(t)
 	typed := func(eui uint64) meter {
 		m := newMeter(eui, frame.Lean, 0)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/verify"
 )
 
 // neighbourOf returns another meter at the same address, as a dense address space has many.
@@ -25,7 +30,7 @@ func TestOwedFramesSurviveAnOvertakenRetry(t *testing.T) {
 			r, m := (&rig{t: t, secondLevel: i%2 == 1}).start(), newMeter(1, p, 12)
 			r.offer(r.heard(m, 10, 0))
 			r.offer(r.heard(m, 11, 0))
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 
 			gather := r.gather
 			var slow *Retry
@@ -37,7 +42,7 @@ func TestOwedFramesSurviveAnOvertakenRetry(t *testing.T) {
 			r.run(time.Second) // the leader next says how far it has come as soon as this Retry ends
 			r.now += time.Second
 			gather(slow)
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			r.wantCounters(m, 10, 11)
 			r.checkFollower()
 		})
@@ -58,14 +63,14 @@ func TestALateImportOfADenseFleetLosesNothing(t *testing.T) {
 		r.offerFrom(eui%100, r.heard(m, 11, 0))
 		list = append(list, m.Meter)
 	}
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	for some := range slices.Chunk(list, part) {
 		r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: some}}})
 		r.run(40 * time.Millisecond)
 	}
 	r.run(time.Minute)
 	if len(r.readings) != 2*meters {
-		t.Errorf("%d of %d kept frames were delivered; %+v", len(r.readings), 2*meters, r.state.Kept().KeptCounts)
+		t.Errorf("%d of %d kept frames were delivered; %+v", len(r.readings), 2*meters, r.state.Kept().Counts)
 	}
 }
 
@@ -75,16 +80,16 @@ func TestOwedFramesSurviveACorrectedEUI(t *testing.T) {
 	r.put(newMeter(3, frame.Lean, 0))
 	r.offer(r.heard(right, 10, 0))
 	r.offer(r.heard(right, 11, 0))
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 
 	typo := right.clone()
 	typo.DevEui, typo.Fport = 2, 8
 	r.put(typo)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.wantCounters(typo)
 	r.remove(typo)
 	r.put(right)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.wantCounters(right, 10, 11)
 	r.checkFollower()
 }
@@ -100,9 +105,9 @@ func TestAFrameThatMeetsItsMetersRemovalIsKept(t *testing.T) {
 			r.leader.Execute(Nobody, r.prepare(&control.Command{Op: &control.Command_End{End: m.refs()}}))
 			r.offer(r.heard(m, 1, 0)) // in the same entry, after the removal
 			r.offer(r.heard(m, 2, 0)) // once it has committed
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			r.put(m)
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			r.wantCounters(m, 0, 1, 2)
 			r.checkFollower()
 		})
@@ -116,14 +121,14 @@ func TestAFurtherCopyOfAnOwedReadingIsNotTooOld(t *testing.T) {
 			r, m := newRig(t), newMeter(1, p, 12)
 			r.offer(r.heard(m, 10, 0))
 			r.offer(r.heard(m, 11, 0))
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			r.put(m)
 			r.run(time.Second)
 			r.wantCounters(m, 10, 11)
 
 			again := r.heard(m, 11, 0)
 			r.offerFrom(2, again)
-			r.run(holdAtMost)
+			r.run(timing.HoldAtMost)
 			if v := r.verdictOf(again); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN && v.GetReason() != api.Reason_REASON_COUNTER_USED {
 				t.Errorf("a copy of the reading with counter 11 got %v, %v", v.GetOutcome(), v.GetReason())
 			}
@@ -153,4 +158,105 @@ func TestAFrameThatMeetsTheCorrectionOfItsMetersEUIGoesToTheRightOne(t *testing.
 	r.offer(r.heard(right, 10, 0))
 	r.run(time.Second)
 	r.wantCounters(right, 10)
+}
+
+// The list is a year old, and the meter's counter jumped while its frames were being kept.
+func TestKeptRunsThatLieFarApartAreAllFoundFromAStaleCounter(t *testing.T) {
+	for _, p := range allProfiles {
+		r, m, want := newRig(t), newMeter(1, p, 0), []uint32{}
+		for run := range uint32(12) {
+			want = append(want, 5000+70_000*run, 5001+70_000*run)
+		}
+		r.leader.Budget = verify.NewBudget(0, 0) // which soon pays for no far guess
+		for _, fcnt := range want {
+			r.offer(r.heard(m, fcnt, 0))
+		}
+		r.put(m)
+		r.run(2 * timing.HoldAtMost)
+		if got := slices.Sorted(slices.Values(r.countersOf(m))); !slices.Equal(got, want) || r.leader.Retrying() {
+			t.Errorf("%v: %v were delivered", p, got)
+		}
+	}
+}
+
+func TestAnUnlistedNeighboursFramesHideNoOthersFromTheSearch(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 3)
+	r.offer(r.heard(m, 5000, 0))
+	r.offer(r.heard(m, 5001, 0))
+	for fcnt := range uint32(40) {
+		r.offer(r.heard(neighbourOf(m, 3), fcnt, 0))
+	}
+	r.put(m)
+	r.run(2 * timing.HoldAtMost)
+	r.wantCounters(m, 5000, 5001)
+	if r.leader.Retrying() {
+		t.Error("the neighbour's frames are searched for ever")
+	}
+}
+
+func TestAKeptFrameThatCanHaveNoReadingWaitsAndIsCountedAsExpired(t *testing.T) {
+	for _, p := range allProfiles {
+		r, m := newRig(t), newMeter(1, p, 12)
+		r.put(newMeter(2, frame.Lean, 0))
+		r.put(m)
+		r.offer(r.heard(m, 12, 0))
+		r.remove(m)
+		r.elect()
+		for _, fcnt := range []uint32{11, 12, 13} {
+			r.offer(r.heard(m, fcnt, 0))
+		}
+		r.put(m)
+		r.run(timing.HoldAtMost)
+		r.wantCounters(m, 12, 13)
+		if got := r.state.Kept().Counts; got != (kept.Counts{Added: 3, Waiting: 1, Delivered: 1, Duplicates: 1}) || r.leader.Retrying() {
+			t.Errorf("%v: %+v", p, got)
+		}
+		if r.wait(kept.AtMost); r.state.Kept().Expired != 1 {
+			t.Errorf("%v: %+v", p, r.state.Kept())
+		}
+	}
+}
+
+// A leader that forgets an address says only that it has tried it.
+func TestCountersStayOpenToKeptFramesWhateverALeaderLeavesUnsaid(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 12)
+	r.offer(r.heard(m, 11, 0))
+	r.run(timing.HoldAtMost)
+	r.inject(func(w *entry.Writer) {
+		w.Command(control.Encode(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}}))
+		w.Step(&entry.Step{Code: entry.Surveyed, Number: 1, Data: entry.AppendSurvey(nil, m.session.Addr, 0)})
+		w.Step(&entry.Step{Code: entry.Tried, Number: math.MaxUint64})
+	})
+	r.wait(KeepFor - time.Minute)
+	r.wantCounters(m)
+	r.put(neighbourOf(m, 2))
+	r.run(time.Second)
+	r.wantCounters(m, 11)
+	if r.state.counters.AnyOpenToKept() {
+		t.Error("counters are open to kept frames, and none waits")
+	}
+}
+
+func TestACorrectedEUIKeepsTheGapOfAnOutage(t *testing.T) {
+	r := newRig(t)
+	typo, right := twins()
+	r.put(typo)
+	r.send(right, 10, 200, 400)
+	r.remove(typo)
+	r.put(right)
+	if got := r.send(right, 10, 11, 200, 201); !slices.Equal(got, [][2]uint64{{2, 11}, {2, 201}}) {
+		t.Errorf("delivered %v", got)
+	}
+}
+
+func TestARepeatOfAnEarlyReadingIsNoResetThoughTheFirstTwoWereLost(t *testing.T) {
+	r, m := newForgetfulRig(t), newMeter(1, frame.Lean, 0)
+	r.put(m)
+	r.send(m, 5, 200, 400, 600)
+	repeat := r.heard(m, 5, 0)
+	r.offer(repeat)
+	r.run(timing.HoldAtMost)
+	if v := r.verdictOf(repeat); v.GetReason() != api.Reason_REASON_COUNTER_USED || r.describe(m).CounterReset {
+		t.Errorf("the verdict is %v", v)
+	}
 }

@@ -11,6 +11,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -25,13 +28,12 @@ func BenchmarkLedger(b *testing.B) {
 			source, err := sim.OpenSource(name, frame.DefaultReadingLen)
 			r, dir, random := newRig(b), b.TempDir(), rand.New(rand.NewPCG(1, 2))
 			r.must(err)
-			r.state.readings, r.state.verdicts = new(countingFeed), new(countingFeed)
+			r.state.delivery.readings, r.state.delivery.verdicts = new(countingFeed), new(countingFeed)
 			fleet := sim.Population{Sources: []sim.Source{source}, Missed: sim.DefaultMissed}
 			for i := range uint32(meters) {
 				m := newMeter(uint64(i), frame.Lean, fleet.Reading(1, i, 0).FCnt)
-				r.state.raise()
-				r.state.put(&control.Put{Meters: []*api.Meter{m.Meter}})
-				r.state.enrol(m.refs().Refs)
+				r.state.lifecycle.put(&control.Put{Meters: []*api.Meter{m.Meter}}, sessions.NewTombstones())
+				r.state.directory.Enrol(m.refs().Refs)
 			}
 			tables, order := &countingLedger{Ledger: ledger.New(vfs.System, dir)}, random.Perm(meters)
 			var longest time.Duration
@@ -42,8 +44,9 @@ func BenchmarkLedger(b *testing.B) {
 						m, sent := newMeter(uint64(i), frame.Lean, 0), fleet.Reading(1, uint32(i), round)
 						data, _, err := frame.Default().Encode(nil, &m.session, frame.Uplink{FCnt: sent.FCnt, Header: m.session.Usual, Payload: sent.Payload})
 						r.must(err)
-						r.state.events.reset()
-						r.state.deliver(proof{row(i), sent.FCnt, session(r.state.sessions.at(row(i))).usual()}, frame.Default().Layout(frame.Lean), data, zeros[:reportHeader], false)
+						r.state.events.Reset()
+						proof := entry.Proof{Session: table.Row(i), FCnt: sent.FCnt, Usual: r.state.sessions.At(table.Row(i)).Usual()}
+						r.must(r.state.delivery.clean(proof, AppendReport(nil, &api.Report{Frame: data}, 0, 0), nil))
 					}
 					var checkpoint bytes.Buffer
 					image, before := r.state.Capture(), tables.Bytes()
@@ -51,7 +54,7 @@ func BenchmarkLedger(b *testing.B) {
 					image.Release()
 					r.must(tables.Prune())
 					if tables.Bytes() < before && round >= 4 {
-						until.written, until.readings = tables.written, int64(r.state.readingsEnd())
+						until.written, until.readings = tables.written, int64(r.state.totals.Readings())
 						if from.readings == 0 {
 							from = until
 						}

@@ -6,6 +6,9 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // falseMIC stages an event of one in 2^32, by a birthday search over keys. It gives
@@ -43,7 +46,7 @@ func TestOneFalseMICNeitherDeliversNorMovesTheCounter(t *testing.T) {
 		r.offer(r.heard(m, next, 0))
 		r.offerFrom(1, foreign)
 		r.offerFrom(2, &api.Report{Frame: foreign.Frame, Crc: foreign.Crc})
-		r.run(holdAtMost)
+		r.run(timing.HoldAtMost)
 		if v := r.verdictOf(foreign); v.GetOutcome() != api.Outcome_OUTCOME_UNRECOVERABLE || v.DevEui != 0 {
 			t.Errorf("the verdict is %v", v)
 		}
@@ -63,7 +66,7 @@ func TestAFrameThatTwoMetersMatchWaitsUntilOneIsRuledOut(t *testing.T) {
 	r.put(wrong)
 	r.put(sender)
 	r.offer(both)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	if v := r.verdictOf(both); len(r.readings) != 0 || v.Reason != api.Reason_REASON_UNCONFIRMED {
 		t.Fatalf("%v, with the verdict %v", r.delivered(), v)
 	}
@@ -83,7 +86,7 @@ func TestAPlainJumpWaitsForASecondFrame(t *testing.T) {
 		r.offer(r.heard(m, 99, 0))
 		r.wantCounters(m, 99)
 		r.offer(r.heard(m, jump, 0))
-		r.run(holdAtMost)
+		r.run(timing.HoldAtMost)
 		r.wantCounters(m, 99)
 		r.wait(time.Hour)
 		r.elect()
@@ -133,7 +136,7 @@ func TestAnImportSettlesScatteredFramesThatCameNewestFirst(t *testing.T) {
 	for _, fcnt := range []uint32{5400, 5300, 4000} {
 		r.offer(r.heard(m, fcnt, 0))
 	}
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.put(m)
 	r.run(time.Second)
 	r.wantCounters(m, 4000, 5300)
@@ -148,7 +151,7 @@ func TestAMeterThatIsHeardAgainIsNoLongerOverdue(t *testing.T) {
 		r.offer(r.heard(m, fcnt, 0))
 	}
 	r.offer(foreign)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.wantCounters(m, count(96, 136)...)
 }
 
@@ -159,7 +162,7 @@ func TestAFailureBesideAFrameThatWaitsIsChargedAsItComesByAnyLeader(t *testing.T
 		forger.session.NwkSKey[9] = 1
 		r.put(m)
 		r.offerFrom(1, r.heard(m, jump, 0))
-		r.run(holdAtMost)
+		r.run(timing.HoldAtMost)
 		r.elect()
 		for fcnt, want := range map[uint32]uint64{jump - 33: 0, jump - 32: 1, jump + 32: 1, jump + 33: 0} {
 			before := r.leader.Budget.Totals().PlainFailedTrials
@@ -197,7 +200,7 @@ func TestTheLastFrameOfABurstAfterAJumpDoesNotWait(t *testing.T) {
 			r.now += 30 * time.Millisecond
 			entry := r.nextEntry()
 			r.applyEntry(entry)
-			r.leader.tendKept(r.now)
+			r.leader.Tick(r.now)
 			r.carryOut()
 		}
 		r.run(time.Second)
@@ -303,8 +306,9 @@ func TestSilenceIsNoGroundForAMatchThatOnlyAFarSearchFinds(t *testing.T) {
 	r.offer(r.heard(m, 0, 0))
 	r.offer(r.heard(m, 3<<16+100, 0))
 	r.idle(13 * time.Hour)
-	r.elect()
-	r.leader.markDue(dueAddr(m.DevAddr) | dueChanged)
+	r.inject(func(w *entry.Writer) {
+		w.Step(&entry.Step{Code: entry.MarkDue, Number: uint64(kept.Due(m.DevAddr) | kept.Changed)})
+	})
 	r.idle(time.Hour)
 	r.wantCounters(m, 0)
 }
@@ -317,8 +321,8 @@ func TestAFalseMICThatOnlyAFarSearchFindsFillsNoOldGap(t *testing.T) {
 	r.put(m)
 	r.offer(r.heard(m, now, 0))
 	r.offer(r.heard(m, now+1, 0))
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.offer(foreign)
-	r.run(holdAtMost)
+	r.run(timing.HoldAtMost)
 	r.wantCounters(m, now, now+1)
 }

@@ -7,6 +7,10 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
+func addrOf(s *Suspect) frame.NwkAddr {
+	return s.Report.Layout(frame.Default()).NwkAddr(s.Report.Frame())
+}
+
 func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	r := newRig(t)
 	r.leader.Pace = func() Pace { return Pace{Wait: SiblingsCome} }
@@ -25,7 +29,7 @@ func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 		t.Fatalf("%d copies were searched before their siblings had come", len(r.suspects))
 	}
 	r.wait(SiblingsCome / 2)
-	if len(r.suspects) != 2 || r.suspects[0].addr != unlucky.session.Addr.NwkAddr() || r.suspects[1].addr != r.suspects[0].addr {
+	if len(r.suspects) != 2 || addrOf(r.suspects[0]) != unlucky.session.Addr.NwkAddr() || addrOf(r.suspects[1]) != addrOf(r.suspects[0]) {
 		t.Fatalf("%d copies were searched, want the two with no clean sibling", len(r.suspects))
 	}
 	r.wait(SiblingsCome)
@@ -38,7 +42,9 @@ func TestAChoosySearchGetsWhatLooksLikeNoiseOnlyBesideABetterCopy(t *testing.T) 
 	r := newRig(t)
 	r.leader.Pace = func() Pace { return Pace{Wait: SiblingsCome, Choosy: true} }
 	r.leader.SparseBelow = 0
-	r.leader.Noise = func(heard Report, l *frame.Layout) bool { return !r.leader.showsPrefix(l, heard.Frame()) }
+	r.leader.Noise = func(heard Report, l *frame.Layout) bool {
+		return l.Addr(heard.Frame()).Prefix() != frame.DevAddr(0x26000000).Prefix()
+	}
 	alone, lucky, paired := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0), newMeter(3, frame.Lean, 0)
 	var faint []*api.Report
 	for _, m := range []meter{alone, lucky, paired} {
@@ -50,7 +56,7 @@ func TestAChoosySearchGetsWhatLooksLikeNoiseOnlyBesideABetterCopy(t *testing.T) 
 	}
 	r.offer(damaged(r.heard(paired, 0, 0)))
 	r.wait(2 * SiblingsCome)
-	if len(r.suspects) != 2 || r.suspects[0].addr != paired.session.Addr.NwkAddr() || r.suspects[1].addr != r.suspects[0].addr {
+	if len(r.suspects) != 2 || addrOf(r.suspects[0]) != paired.session.Addr.NwkAddr() || addrOf(r.suspects[1]) != addrOf(r.suspects[0]) {
 		t.Fatalf("%d copies were searched, want the pair", len(r.suspects))
 	}
 	r.offer(r.heard(lucky, 0, 0))

@@ -1,140 +1,156 @@
 package shard
 
 import (
-	"slices"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
 )
-
-// RefOf returns the reference to a meter's session.
-func RefOf(m *api.Meter) *control.SessionRef {
-	return &control.SessionRef{DevEui: m.DevEui, DevAddr: m.DevAddr, ShortId: ShortID(SessionID(m))}
-}
-
-// keeps says which of a live session's settings a put leaves as they are.
-type keeps struct{ header, deviceType, length bool }
 
 func flagged(flags []bool, i int) bool { return i < len(flags) && flags[i] }
 
-func (s *State) put(put *control.Put) *control.Result {
-	if s.sessions.used()+len(put.Meters) > maxSessions {
-		return errFull
+// past is all that a shard knows of a meter's address and network key before it is put.
+type past struct {
+	record.Origin
+	row          table.Row // of its own session, if that is stored
+	stored, live bool
+	// Other meters' sessions.
+	liveOthers, endedOthers []table.Row
+	// A tombstone that is in memory, at recentRow, and one from the archive, where it stays for good.
+	recent, archived sessions.Tombstone
+	recentRow        table.Row
+}
+
+func (l *lifecycle) pastOf(m *api.Meter, archived *sessions.Tombstones) past {
+	p := past{Origin: record.OriginOfMeter(m)}
+	p.row, p.stored = l.sessions.RowOf(p.Origin)
+	p.live = p.stored && !l.sessions.At(p.row).Is(record.Ended)
+	p.liveOthers, p.endedOthers = l.sessions.SharingKeys(p.EUI, p.Addr, m.NwkSKey)
+	p.recent, p.recentRow = l.tombstones.Of(m)
+	p.archived, _ = archived.Of(m)
+	return p
+}
+
+// isNew reports whether the cluster has never had the address and key, so that none of their counters has a reading.
+func (p *past) isNew() bool {
+	return !p.stored && len(p.endedOthers) == 0 && p.recent == nil && p.archived == nil
+}
+
+// put adds sessions, brings ended ones back, and changes live ones.
+func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *control.Result {
+	if l.sessions.Used()+len(put.Meters) > sessions.Most {
+		return sessions.ErrFull
 	}
 	result := &control.Result{}
 	for i, m := range put.Meters {
-		s.warmed += warmAhead(s.sessions, put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
-		id := SessionID(m)
-		r, stored := s.rowOf(m, id)
-		live := stored && !session(s.sessions.at(r)).is(flagEnded)
-		liveTwins, endedTwins := s.twinsOf(m.DevEui, m.DevAddr, m.NwkSKey)
-		recent, grave := s.tombstones.of(m)
-		old, _ := s.exhumed.of(m) // which stays in the archive, even if the session has had a row since
-		buried := recent != nil || old != nil
+		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
+		p := l.pastOf(m, archived)
+		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
 		switch {
-		case s.modern() && len(liveTwins) > 0:
-			result.Conflicts = append(result.Conflicts, conflict(m.DevEui, s.sessions.at(liveTwins[0])))
-			if !live {
-				result.Refs = append(result.Refs, RefOf(m))
+		case l.level == entry.First:
+			legacy{l.parts}.put(m, &p, keep)
+		case len(p.liveOthers) > 0:
+			result.Conflicts = append(result.Conflicts, sessions.Conflict(m.DevEui, l.sessions.At(p.liveOthers[0])))
+			if !p.live {
+				result.Refs = append(result.Refs, record.RefOf(m))
 			}
-			continue
-		case flagged(put.Replaces, i) && (recent.isOf(id) || old.isOf(id) && !stored):
-			result.Outdated = append(result.Outdated, RefOf(m))
-			continue
-		}
-
-		keep := keeps{live && flagged(put.KeepSettings, i), live && flagged(put.KeepType, i), live && flagged(put.KeepLength, i)}
-		var was kind
-		if live {
-			was = *s.kindOf(s.sessions.at(r))
-		}
-		number, ok := s.numberKind(was.with(m, keep))
-		if !ok {
-			return errTooManyKinds
-		}
-		inherits := s.modern() && (buried || len(endedTwins) > 0)
-		if !stored {
-			r = s.addRow(m, id)
-		}
-		if !stored && inherits { // so that it goes on from their counter, as the same meter would
-			le.PutUint32(s.sessions.edit(r)[4:], 0)
-		}
-		if !live && s.modern() {
-			s.takeOver(r, endedTwins)
-		}
-		if old != nil && !live && !s.hasClosed(r, old) { // a live one has had these counters since its twin ended
-			s.closeAs(r, old.asSession())
-		}
-		if recent != nil && !live {
-			s.closeAs(r, recent.asSession())
-			s.tombstones.remove(grave)
-		}
-		if live {
-			result.AppKeyChanges = s.appendAppKeyChange(result.AppKeyChanges, r, m)
-		}
-		s.start(r, m, number, keep.header)
-		if !stored && !inherits {
-			s.owe(r)
-		}
-		if len(liveTwins) > 0 {
-			s.noteTwins(r)
+		case flagged(put.Replaces, i) && (p.recent.IsOf(p.Session) || p.archived.IsOf(p.Session) && !p.stored):
+			result.Outdated = append(result.Outdated, record.RefOf(m))
+		case !l.putOne(m, &p, keep, result):
+			return sessions.ErrTooManyKinds
 		}
 	}
 	return result
 }
 
-func (s *State) rowOf(m *api.Meter, id uint64) (row, bool) {
-	for r := range s.sessions.find(uint64(m.DevAddr)) {
-		if known := session(s.sessions.at(r)); known.id() == id && known.eui() == m.DevEui {
-			return r, true
+// putOne reports false if there is no room for the meter's settings.
+func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *control.Result) bool {
+	var was record.Session
+	if p.live {
+		was = l.sessions.At(p.row)
+	}
+	kind, ok := l.sessions.KindFor(was, m, keep)
+	if !ok {
+		return false
+	}
+	r := p.row
+	if !p.stored {
+		var next uint32 // one that is not new goes on from its past, as the same meter would
+		if p.isNew() {
+			next = m.NextFcnt
+		}
+		r = l.addRow(p.Origin, next, m.Profile != api.Profile_PROFILE_PLAIN)
+	}
+	if p.live {
+		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
+	} else {
+		l.joinPast(r, p)
+	}
+	l.start(r, m, kind, keep.Header)
+	if p.isNew() && l.kept.Counts().Waiting > 0 {
+		if l.final() {
+			l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
+		} else {
+			legacy{l.parts}.openToKept(r)
 		}
 	}
-	return 0, false
+	return true
 }
 
 // addRow adds a session that has ended, until start revives it.
-func (s *State) addRow(m *api.Meter, id uint64) row {
-	var fresh [sessionBytes]byte
-	session(fresh[:]).init(m, id)
-	session(fresh[:]).end()
-	r := s.sessions.add(fresh[:])
-	if s.modern() {
-		s.digests.follow(s.sessions)
-	}
-	if s.modern() && m.Profile != api.Profile_PROFILE_PLAIN {
-		s.traces.makeRoom(r, byte(s.format.ReadingLen()))
+func (p *parts) addRow(o record.Origin, next uint32, repairable bool) table.Row {
+	r := p.sessions.Add(o)
+	p.counters.Begin(r, next)
+	if repairable {
+		p.traces.MakeRoom(r, byte(p.format.ReadingLen()))
 	}
 	return r
 }
 
+// joinPast closes, in a session that is about to start, every counter that its address and key have used.
+// A live one has had them all since it started.
+func (l *lifecycle) joinPast(r table.Row, p *past) {
+	for _, other := range p.endedOthers {
+		l.join(r, other)
+	}
+	if !l.final() {
+		legacy{l.parts}.closeBelow(r, p)
+	}
+	for _, t := range []sessions.Tombstone{p.archived, p.recent} {
+		if t != nil && l.final() {
+			l.counters.CloseBelow(r, t.Next(), t.LastUsed(), l.clock)
+		}
+	}
+	if p.recent != nil {
+		l.tombstones.Remove(p.recentRow)
+	}
+}
+
+func (p *parts) join(r, other table.Row) {
+	if p.final() {
+		p.counters.Join(r, other, p.kept.End(), p.clock)
+	} else {
+		legacy{p}.join(r, other)
+	}
+}
+
 // start makes a session live and current, with a meter's keys, counter and settings.
-func (s *State) start(r row, m *api.Meter, kind uint16, keepHeader bool) {
-	target := session(s.sessions.edit(r))
-	was := [sessionBytes]byte(target)
-	target.resume()
-	if !keepHeader {
-		target.configure(m)
+func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader bool) {
+	was := [record.SessionBytes]byte(l.sessions.At(r))
+	revived := l.sessions.Start(r, m, kind, keepHeader)
+	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
+	l.accounts.CountPassed(r, m.NextFcnt)
+	l.accounts.BeforeSlide(r, m.NextFcnt)
+	l.counters.Raise(r, m.NextFcnt, l.clock)
+	if was != [record.SessionBytes]byte(l.sessions.At(r)) {
+		l.sessionChanged(r)
 	}
-	if target.is(flagEnded) {
-		target[flagsAt] &^= flagEnded
-		if s.modern() {
-			target.hear(s.clock)
-		}
-		s.totals.sessions++
-		s.prefixes[target.addr().Prefix()]++
-	}
-	if s.modern() {
-		le.PutUint16(target[kindAt:], kind)
-		target.noteCounterUnknown(m.CounterUnknown)
-		if target.is(flagSuperseded) { // by a session that was listed for a moment, and then refused
-			target[flagsAt] &^= flagSuperseded
-			s.expiries = slices.DeleteFunc(s.expiries, func(e expiry) bool { return e.session == r })
-		}
-	}
-	s.countPassed(r, m.NextFcnt)
-	s.slideWindow(r, m.NextFcnt)
-	target.rekey(m)
-	if s.modern() && was != [sessionBytes]byte(target) {
-		s.kept.sessionChanged(target.addr())
-	}
+}
+
+// sessionChanged has the kept frames at a session's address tried again.
+func (p *parts) sessionChanged(r table.Row) {
+	p.kept.SessionChanged(kept.Due(p.sessions.At(r).Addr()) | kept.Changed | kept.Put)
 }

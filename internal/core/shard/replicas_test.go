@@ -14,6 +14,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -25,8 +28,9 @@ type follower struct {
 	readings, verdicts, kept memoryFeed
 }
 
-func (f *follower) reset() *follower {
+func (f *follower) reset(limits Limits) *follower {
 	f.State = New(frame.Default(), &f.readings, &f.verdicts)
+	f.SetLimits(limits)
 	f.KeepIn(&f.kept)
 	f.SpillInto(archive.New(nil, ""))
 	return f
@@ -82,7 +86,7 @@ func (w *medley) meter(changed bool) meter {
 func (w *medley) command() {
 	m := w.meter(false)
 	command := &control.Command{}
-	switch refs := m.refs(); w.random.IntN(12) {
+	switch refs := m.refs(); w.random.IntN(14) {
 	case 0, 1:
 		command.Op = &control.Command_End{End: refs}
 	case 2:
@@ -92,6 +96,15 @@ func (w *medley) command() {
 		command.Op = &control.Command_Enrol{Enrol: refs}
 	case 5:
 		command.Op = &control.Command_Unlist{Unlist: refs}
+	case 7:
+		command.Op = &control.Command_Suspend{Suspend: refs}
+	case 8:
+		command.Op = oneOf(w,
+			&control.Command{Op: &control.Command_Register{Register: oneOf(w, "a", "b")}},
+			&control.Command{Op: &control.Command_Claim{Claim: &control.Claim{Name: "a", Stream: w.random.Uint64N(2)}}},
+			&control.Command{Op: &control.Command_Advance{Advance: &control.Advance{Name: "a", Stream: 1, To: 1000}}},
+			&control.Command{Op: &control.Command_Confirm{Confirm: &control.Position{Name: "a", Offset: w.random.Uint64N(100)}}},
+		).Op
 	case 6:
 		command.Op = &control.Command_Strike{Strike: &control.Meters{DevEuis: []uint64{m.DevEui}}}
 	default:
@@ -105,7 +118,7 @@ func (w *medley) command() {
 // crowd adds so many meters that the tables grow, and the digests shrink.
 func (w *medley) crowd() {
 	put := &control.Put{}
-	for eui := range uint64(digestsInShard / windowBits) {
+	for eui := range uint64(2048) {
 		put.Meters = append(put.Meters, newMeter(100+eui, frame.Lean, 0).Meter)
 	}
 	w.propose(&control.Command{Op: &control.Command_Put{Put: put}})
@@ -172,10 +185,10 @@ func (w *medley) flush() {
 // apply commits some of the entries that are under way.
 func (w *medley) apply(count int) {
 	for range count {
-		entry := pop(&w.unapplied)
-		w.log, w.appliedAt = append(w.log, entry), w.now
-		w.applyEntry(entry)
-		if !w.state.modern() {
+		next := pop(&w.unapplied)
+		w.log, w.appliedAt = append(w.log, next), w.now
+		w.applyEntry(next)
+		if w.state.level == entry.First {
 			w.oldOnes = len(w.readings)
 		}
 	}
@@ -215,13 +228,13 @@ func (w *medley) step() {
 	case n < 95:
 		w.follow()
 		snapshot := imageBytes(w.t, w.steady.State)
-		w.must(w.restarted.reset().Read(bytes.NewReader(snapshot)))
+		w.must(w.restarted.reset(w.limits).Read(bytes.NewReader(snapshot)))
 	default:
 		w.follow()
 		checkpoint := (&rig{t: w.t, state: w.restarted.State}).save(w.tables)
 		if w.chance(2) {
 			w.tables = ledger.New(vfs.System, w.dir)
-			w.must(w.restarted.reset().Load(bytes.NewReader(checkpoint), w.tables))
+			w.must(w.restarted.reset(w.limits).Load(bytes.NewReader(checkpoint), w.tables))
 		}
 	}
 }
@@ -233,8 +246,8 @@ func (w *medley) checkReplicas() {
 		if !same(f.readings, w.readings) || !same(f.verdicts, w.verdicts) || !same(f.kept, w.kept) {
 			w.t.Fatalf("the %s follower has other feeds", name)
 		}
-		if !bytes.Equal(imageBytes(w.t, f.State), imageBytes(w.t, w.state)) || !proto.Equal(f.Totals(), w.state.Totals()) || f.prefixes != w.state.prefixes {
-			w.t.Fatalf("the %s follower has another state", name)
+		if !bytes.Equal(imageBytes(w.t, f.State), imageBytes(w.t, w.state)) || !proto.Equal(f.Totals(), w.state.Totals()) || f.Prefixes() != w.state.Prefixes() || f.Digest() != w.state.Digest() {
+			w.t.Fatalf("the %s follower has another state, with %v and not %v", name, f.Totals(), w.state.Totals())
 		}
 	}
 }
@@ -255,29 +268,31 @@ func (w *medley) checkReadings() {
 			w.t.Fatalf("%v is wrong", reading)
 		}
 	}
-	packedSize(w.t, ReadingPacking, w.readings)
-	packedSize(w.t, VerdictPacking, w.verdicts)
-	if w.state.totals.held > 0 {
-		w.t.Fatalf("%d copies have no verdict", w.state.totals.held)
-	}
-}
-
-func (w *medley) checkAccounts() {
-	for _, b := range []*book{&w.state.accounts.types, &w.state.accounts.stations} {
-		var delivered, rescued, lost uint64
-		b.between(0, 0, func(a account) {
-			delivered, rescued, lost = delivered+a.get(deliveredAt), rescued+a.get(rescuedAt), lost+a.get(lostAt)
-		})
-		if want := w.state.Totals().Tally(); w.state.modern() && (delivered != want.Delivered || rescued != want.Rescued || lost != want.Lost) {
-			w.t.Fatalf("a book has %d delivered, %d rescued and %d lost, want %v", delivered, rescued, lost, want)
+	for packing, records := range map[*pack.Packing]memoryFeed{ReadingPacking: w.readings, VerdictPacking: w.verdicts} {
+		var back memoryFeed
+		packed, _ := packing.Pack(nil, slices.Values(records))
+		if err := packing.Unpack(packed, len(records), back.Append); err != nil || !slices.EqualFunc(back, records, bytes.Equal) {
+			w.t.Fatalf("a feed does not come back from its pack: %v", err)
 		}
+	}
+	for limit := w.now + time.Hour; w.leader.Retrying(); w.run(time.Second) {
+		if w.now > limit {
+			w.t.Fatalf("the leader never rests, with %+v", w.state.Kept())
+		}
+	}
+	if w.state.held.Count() > 0 {
+		w.t.Fatalf("%d copies have no verdict", w.state.held.Count())
 	}
 }
 
 func newMedley(t testing.TB, seed uint64) *medley {
+	var limits Limits
+	if seed%5 > 2 {
+		limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostSettled: 3, MostFarFrames: 8, EntryBytes: 300}
+	}
 	w := &medley{
-		rig: (&rig{t: t, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
-		steady: new(follower).reset(), restarted: new(follower).reset(),
+		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+		steady: new(follower).reset(limits), restarted: new(follower).reset(limits),
 		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
 	}
 	w.tables = ledger.New(vfs.System, w.dir)
@@ -300,10 +315,10 @@ func TestReplicasAgreeWhateverIsDoneInAnyOrder(t *testing.T) {
 			}
 			w.flush()
 			w.apply(len(w.unapplied))
-			w.wait(holdAtMost)
+			w.wait(timing.HoldAtMost)
 			w.checkReplicas()
 			w.checkReadings()
-			w.checkAccounts()
+			w.must(w.state.Check())
 		})
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
@@ -70,8 +72,8 @@ func TestARestoreClosesTheKeptFramesThatWereOwed(t *testing.T) {
 	for fcnt := range uint32(4) {
 		r.offer(r.heard(m, fcnt, 0))
 	}
-	r.wait(holdAtMost)
-	r.state.put(&control.Put{Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}})
+	r.wait(timing.HoldAtMost)
+	r.state.lifecycle.put(&control.Put{Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}}, sessions.NewTombstones())
 	r.state.Reopen()
 	r.state.Close(deliveryOf(m, 0))
 	r.state.Close(deliveryOf(m, 1))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,9 +11,21 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/archive"
 )
+
+var le = binary.LittleEndian
+
+func pop[T any](queue *[]T) T {
+	first := (*queue)[0]
+	*queue = (*queue)[1:]
+	return first
+}
 
 type memoryFeed [][]byte
 
@@ -32,11 +45,12 @@ type rig struct {
 	gather             func(*Retry)
 	reports            uint64
 	archive            *archive.Archive // never saved
+	limits             Limits
 	spillAt            uint32
 	spare              int
-	firstLevel         bool       // its leaders' entries are turned into those of the first level
-	secondLevel        bool       // its leaders are not told that the upgrade is final
-	written            vocabulary // of the leader's entries, at the first level
+	firstLevel         bool          // its leaders' entries are turned into those of the first level
+	secondLevel        bool          // its leaders are not told that the upgrade is final
+	written            *entry.Reader // of the leader's entries, at the first level
 }
 
 func newRig(t rapid.TB) *rig { return (&rig{t: t}).start() }
@@ -50,6 +64,7 @@ func newFirstLevelRig(t rapid.TB) *rig { return (&rig{t: t, firstLevel: true}).s
 func (r *rig) start() *rig {
 	r.archive = archive.New(nil, "")
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
+	r.state.SetLimits(r.limits)
 	r.elect()
 	return r
 }
@@ -65,6 +80,7 @@ func (r *rig) must(err error) {
 func (r *rig) elect() {
 	image := imageBytes(r.t, r.state)
 	r.state = New(frame.Default(), &r.readings, &r.verdicts)
+	r.state.SetLimits(r.limits)
 	r.state.KeepIn(&r.kept)
 	r.must(r.state.Read(bytes.NewReader(image)))
 	r.lead()
@@ -81,7 +97,7 @@ func (r *rig) lead() {
 	r.gather = func(retry *Retry) { r.must(index.Gather(retry, r.kept.read, 0)) }
 	r.carryOut()
 	if r.firstLevel {
-		r.leader.KeptRoom, r.written = 0, newVocabulary()
+		r.leader.KeptRoom, r.written = 0, entry.NewReader()
 	} else if !r.secondLevel {
 		r.leader.Finalize()
 		r.commit()
@@ -126,17 +142,69 @@ func (r *rig) carryOut() {
 func (r *rig) nextEntry() []byte {
 	r.leader.Tick(r.now)
 	r.carryOut()
-	entry := r.leader.Flush(r.now)
-	if entry == nil || !r.firstLevel {
-		return entry
+	next := r.leader.Flush(r.now)
+	if next == nil || !r.firstLevel {
+		return next
 	}
-	ops, _ := expanded(&r.written, entry)
-	return slices.Concat([]byte{entryVersion}, entry[1:entryHeader], ops)
+	return r.asFirstLevel(next)
 }
+
+// asFirstLevel returns an entry as the first release would have written it.
+func (r *rig) asFirstLevel(compact []byte) []byte {
+	header, err := r.written.Open(compact)
+	r.must(err)
+	plain := codec.AppendWords([]byte{1}, uint64(header.Clock))
+	for {
+		ops, err := r.written.Next()
+		if r.must(err); len(ops) == 0 {
+			return plain
+		}
+		for _, op := range ops {
+			op.Reason = knownAtFirst(op.Reason)
+			if at, has := map[entry.Code]int{entry.Judged: len(op.Reports), entry.Resolve: 0}[op.Code]; has {
+				op.Data[at] = byte(knownAtFirst(api.Reason(op.Data[at])))
+			}
+			proof, number := append(le.AppendUint32(le.AppendUint32(nil, uint32(op.Proof.Session)), op.Proof.FCnt), op.Proof.Usual[:]...), le.AppendUint64(nil, op.Number)
+			plain = slices.Concat(plain, []byte{byte(op.Code)}, slices.Concat(map[entry.Code][][]byte{
+				entry.Clean: {proof, op.Reports}, entry.Recovered: {proof, codec.AppendSmall(nil, op.Frame), codec.AppendLarge(nil, op.Reports)},
+				entry.Judged: {op.Data}, entry.Hold: {{byte(op.Reason)}, op.Reports}, entry.Resolve: {number, op.Data}, entry.GiveUp: {number},
+				entry.CleanHeld: {proof, number}, entry.Command: {codec.AppendLarge(nil, op.Data)}, entry.Kept: {codec.AppendLarge(nil, op.Data)},
+			}[op.Code]...))
+		}
+	}
+}
+
+func knownAtFirst(reason api.Reason) api.Reason {
+	if int(reason) >= stats.FirstReasons {
+		return api.Reason_REASON_BAD_TAG
+	}
+	return reason
+}
+
+// inject commits an entry that no leader wrote, and starts a new term.
+func (r *rig) inject(write func(*entry.Writer)) {
+	w := r.state.log.NewWriter(entry.UsualBytes)
+	write(w)
+	r.log = append(r.log, w.Flush(r.state.level, r.state.clock))
+	r.must(r.state.Follow(r.log[len(r.log)-1]))
+	r.elect()
+}
+
+// due returns how many addresses are.
+func (r *rig) due() uint64 {
+	first, end := r.state.kept.DuePositions()
+	return end - first
+}
+
+// checkedRows is the most for which a rig checks the shard's invariants after every entry.
+const checkedRows = 20
 
 func (r *rig) applyEntry(entry []byte) {
 	events, err := r.state.Apply(entry)
 	r.must(err)
+	if r.state.sessions.Rows() <= checkedRows && r.state.totals.Verdicts() < 1000 {
+		r.must(r.state.Check())
+	}
 	r.leader.Applied(events)
 	r.carryOut()
 }
@@ -189,7 +257,7 @@ type meter struct {
 func newMeter(eui uint64, profile frame.Profile, next uint32) meter {
 	s := frame.Session{Addr: 0x26000000 + frame.DevAddr(eui), NwkSKey: frame.Key{byte(eui), 1}, AppSKey: frame.Key{byte(eui), 2}, Profile: profile, Usual: frame.Header{Port: 7}}
 	return meter{&api.Meter{
-		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: apiProfile(profile), Fport: 7, NextFcnt: next,
+		DevEui: eui, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: record.APIProfile(profile), Fport: 7, NextFcnt: next,
 	}, s}
 }
 
@@ -252,11 +320,12 @@ func (r *rig) verdictOf(report *api.Report) *api.Verdict {
 	return nil
 }
 
-func (r *rig) delivered() []*api.Reading {
+func (r *rig) delivered() (all []*api.Reading) {
 	var d Decoder
-	for offset, record := range r.readings {
-		_, err := d.Reading(uint64(offset), record)
+	for offset, stored := range r.readings {
+		reading, err := d.Reading(uint64(offset), stored)
 		r.must(err)
+		all = append(all, reading)
 	}
-	return d.readings.Readings
+	return all
 }

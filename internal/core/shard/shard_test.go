@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -53,7 +54,7 @@ func TestEachCounterIsDeliveredOnceAndReplicasAgree(t *testing.T) {
 				}
 			}
 		}
-		r.wait(holdAtMost)
+		r.wait(timing.HoldAtMost)
 		got := []uint32{}
 		for _, reading := range r.delivered() {
 			got = append(got, reading.Fcnt)
@@ -129,13 +130,13 @@ func TestOneStationCannotTakeAllTheRoomForHeldCopies(t *testing.T) {
 	refusals := func(station uint64, reports int) int {
 		return r.refusals(bytes.Repeat(AppendReport(nil, report, station, 0), reports))
 	}
-	if flood, other := refusals(1, 2*r.leader.MaxHeld), refusals(2, 10); flood == 0 || other != 0 {
+	flood, other := refusals(1, 2*r.leader.MaxHeld), refusals(2, 10)
+	if flood == 0 || other != 0 {
 		t.Fatalf("the flooder had %d refusals, and another station %d", flood, other)
 	}
-	r.wait(holdAtMost)
-	r.leader.room.Age(r.now)
-	if r.leader.room.Used() != 0 {
-		t.Fatalf("counts were left behind: %v", r.leader.room)
+	r.wait(timing.HoldAtMost)
+	if again := refusals(1, 2*r.leader.MaxHeld); again != flood {
+		t.Fatalf("counts were left behind: %d were refused, and then %d", flood, again)
 	}
 }
 
@@ -146,7 +147,7 @@ func TestAHeldCopyWaitsOutTheLagAndMeetsItsDeadlineThroughElections(t *testing.T
 		r.wait(time.Hour)
 		report, heldAt := damaged(r.heard(m, 3, 0)), r.now
 		for r.offer(report); r.verdictOf(report) == nil; r.wait(100 * time.Millisecond) {
-			if r.now-heldAt > holdAtMost {
+			if r.now-heldAt > timing.HoldAtMost {
 				t.Fatal("no verdict in time")
 			}
 			if rapid.IntRange(0, 9).Draw(t, "election") == 0 {
@@ -208,53 +209,6 @@ func TestASupersededSessionEndsAfterItsGrace(t *testing.T) {
 	}
 }
 
-func TestAnImageIsUnmovedByLaterChanges(t *testing.T) {
-	const rows = chunkRows + 1000
-	live := newTable(listingBytes, listingKey)
-	for i := range uint64(rows) {
-		live.add(appendWords(nil, i/2, i+1))
-	}
-	image := live.capture()
-	changed := make(chan struct{})
-	go func() {
-		defer close(changed)
-		for i := range row(rows / 7) {
-			le.PutUint64(live.edit(i * 7)[8:], 1<<40)
-			live.add(appendWords(nil, 5, 0))
-		}
-	}()
-	var buf bytes.Buffer
-	err := image.writeRows(&buf, 0)
-	<-changed
-	loaded := newTable(listingBytes, listingKey)
-	if err != nil || loaded.readRows(&buf) != nil || loaded.rows != rows {
-		t.Fatalf("%v, %d rows", err, loaded.rows)
-	}
-	loaded.reindex()
-	for key := range row(rows / 2) {
-		found := slices.Collect(loaded.find(uint64(key)))
-		if !slices.Equal(found, []row{2 * key, 2*key + 1}) || le.Uint64(loaded.at(2 * key)[8:]) != uint64(2*key+1) {
-			t.Fatalf("key %d has rows %v, or the wrong content", key, found)
-		}
-	}
-}
-
-func TestRecentNeverReturnsAnOverwrittenFinding(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		memory, frames := newRecent(0), [][]byte{}
-		for i := range uint32(400) {
-			data := bytes.Repeat(le.AppendUint32(nil, i), rapid.IntRange(1, 60).Draw(t, "words"))
-			frames = append(frames, data)
-			memory.add(frame.NwkAddr(i%50), &Finding{FCnt: i, Frame: data})
-			asked := rapid.Uint32Range(0, i).Draw(t, "asked")
-			f, ok := memory.match(frame.NwkAddr(asked%50), func(data []byte) bool { return bytes.Equal(data, frames[asked]) })
-			if ok && f.FCnt != asked || !ok && asked == i {
-				t.Fatalf("asked for %d after %d, got %v, %v", asked, i, f.FCnt, ok)
-			}
-		}
-	})
-}
-
 // seeded returns a shard that has used every kind of record.
 func seeded(t rapid.TB) *rig {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
@@ -266,16 +220,20 @@ func seeded(t rapid.TB) *rig {
 	return r
 }
 
+// FuzzApply gives one more entry to a shard, and starts from entries that could follow.
 func FuzzApply(f *testing.F) {
-	read := newVocabulary()
-	for _, entry := range seeded(f).log { // each made to stand alone
-		ops, _ := expanded(&read, entry)
-		f.Add(new(newVocabulary()).newCompactor().compact(nil, slices.Concat(entry[:entryHeader], ops)))
+	m, rigs := newMeter(1, frame.Lean, 0), []*rig{seeded(f), seeded(f), seeded(f), seeded(f)}
+	rigs[0].offer(rigs[0].heard(m, 2, 0))
+	rigs[1].offer(damaged(rigs[1].heard(m, 1, 0)))
+	rigs[2].offer(rigs[2].heard(newMeter(2, frame.Plain, 0), 1, 0))
+	rigs[3].put(newMeter(2, frame.Lean, 9))
+	at := len(seeded(f).log)
+	for _, r := range rigs {
+		f.Add(r.log[at])
 	}
-	f.Fuzz(func(t *testing.T, entry []byte) {
+	f.Fuzz(func(t *testing.T, next []byte) {
 		r := seeded(t)
-		r.state.vocabulary = newVocabulary()
-		if applyAsFollower(r.state, entry) == nil && r.state.totals.verdicts != uint64(len(r.verdicts)) {
+		if applyAsFollower(r.state, next) == nil && r.state.totals.Verdicts() != uint64(len(r.verdicts)) {
 			t.Fatal("the count of verdicts is not the feed's")
 		}
 	})

@@ -10,6 +10,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -46,29 +49,30 @@ func (r *rig) above(p frame.Profile, next uint32) meter {
 func (r *rig) moveAndShrink(from uint32) {
 	r.execute(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{from}}}})
 	r.execute(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Rows: []uint32{from}, Shrink: true}}})
-	if r.state.sessions.rows != 1 {
-		r.t.Fatalf("%d rows are left", r.state.sessions.rows)
+	if r.state.sessions.Rows() != 1 {
+		r.t.Fatalf("%d rows are left", r.state.sessions.Rows())
 	}
 }
 
 func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
 	t.Parallel()
 	const fleet, staysIn = 6000, 30
-	r, dir := newRig(t), t.TempDir()
+	r, dir := newForgetfulRig(t), t.TempDir()
 	tables := ledger.New(vfs.System, dir)
 	r.register(1, 1+2*fleet)
 	last := newMeter(2*fleet, frame.Lean, 0)
 	for _, fcnt := range []uint32{0, 100, 200} {
 		r.offer(r.heard(last, fcnt, 0))
 	}
-	place, _ := r.state.traces.find(2*fleet-1, frame.DefaultReadingLen)
-	trace, _, _ := r.state.traces.at(place)
+	place, _ := r.state.traces.Find(2*fleet-1, frame.DefaultReadingLen)
+	trace, _, _ := r.state.traces.At(place)
 	trace = slices.Clone(trace)
+	r.offer(r.heard(newMeter(2*fleet-1, frame.Lean, 0), 0, 0))
 	r.save(tables)
 	r.removeAll(1+fleet, func(eui uint64) bool { return eui%staysIn != 0 })
 	r.wait(KeepEnded)
 	r.sweep(8, func() {
-		loaded := new(follower).reset()
+		loaded := new(follower).reset(r.limits)
 		r.must(loaded.Load(bytes.NewReader(r.save(tables)), ledger.New(vfs.System, dir)))
 		if !bytes.Equal(imageBytes(t, loaded.State), imageBytes(t, r.state)) {
 			t.Fatal("a checkpoint loads as another state")
@@ -76,19 +80,18 @@ func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
 	})
 
 	s, live := r.state, fleet+fleet/staysIn
-	if s.sessions.rows > live+fleet/staysIn || s.sessions.used() != live || s.digests.rows != s.sessions.rows || s.traces.tables[0].rows != s.sessions.rows {
-		t.Fatalf("%d sessions take %d of %d rows", live, s.sessions.used(), s.sessions.rows)
+	if s.sessions.Rows() > live+fleet/staysIn || s.sessions.Used() != live || s.counters.Tables()[1].Rows() != s.sessions.Rows() || s.traces.Tables()[0].Rows() != s.sessions.Rows() {
+		t.Fatalf("%d sessions take %d of %d rows", live, s.sessions.Used(), s.sessions.Rows())
 	}
-	if got := s.tombstones.used(); got != fleet-fleet/staysIn {
+	if got := s.tombstones.Count(); got != fleet-fleet/staysIn {
 		t.Errorf("%d tombstones", got)
 	}
-	now, _ := s.rowOf(last.Meter, SessionID(last.Meter))
-	place, found := s.traces.find(now, frame.DefaultReadingLen)
-	if moved, _, _ := s.traces.at(place); !found || !bytes.Equal(moved, trace) {
+	now, _ := s.sessions.RowOf(record.OriginOfMeter(last.Meter))
+	place, found := s.traces.Find(now, frame.DefaultReadingLen)
+	if moved, _, _ := s.traces.At(place); !found || !bytes.Equal(moved, trace) {
 		t.Errorf("the trace %x became %x", trace, moved)
 	}
-	clear(s.digests.latest)
-	if reason := s.whyUndelivered(now, 200, r.delivered()[2].PhyPayload); reason != api.Reason_REASON_UNSPECIFIED {
+	if reason := s.counters.WhyNot(now, &counters.Frame{FCnt: 200, PHY: r.delivered()[2].PhyPayload}); reason != api.Reason_REASON_UNSPECIFIED {
 		t.Errorf("a copy of its last frame is %v", reason)
 	}
 	r.send(last, 0, 1, 100, 199, 200, 201)
@@ -102,7 +105,7 @@ func TestAProofThatIsOnItsWayFollowsItsSession(t *testing.T) {
 	report := r.heard(m, 0, 0)
 	r.admit(report)
 	r.commit()
-	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || !r.state.holds(0, SessionID(m.Meter)) {
+	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || !r.state.sessions.Holds(0, SessionID(m.Meter)) {
 		t.Errorf("the verdict is %v", v)
 	}
 	r.send(m, 0)
@@ -120,13 +123,14 @@ func TestKeptFramesAreDeliveredThoughTheirSessionMovesMeanwhile(t *testing.T) {
 		for fcnt := range uint32(100) {
 			r.offer(r.heard(m, fcnt, 0))
 		}
-		r.leader.RetryRate, r.leader.keeper.work = 0, 0
+		r.elect()
+		r.leader.RetryRate = 0
 		r.put(m)
 		r.wait(time.Hour + 10*time.Minute)
-		for r.leader.keeper.retry == nil || r.leader.keeper.retry.current == nil {
-			r.leader.stepRetry(r.now, 1)
-			r.carryOut()
-		}
+		r.leader.RetryRate = 1
+		r.wait(time.Second) // for a few trials of the first frames
+		r.wait(time.Second)
+		r.wantCounters(m)
 		r.moveAndShrink(9)
 		r.leader.RetryRate = 60_000
 		r.run(time.Second)
@@ -153,18 +157,23 @@ func TestEachSessionIsListedOnceWhileRowsMove(t *testing.T) {
 		request.From = page.Next
 		r.sweep(2, func() {})
 	}
-	if most := slices.Max(slices.Collect(maps.Values(listed))); len(listed) != fleet || most != 1 || r.state.sessions.rows != fleet {
-		t.Errorf("%d were listed, up to %d times, and there are %d rows", len(listed), most, r.state.sessions.rows)
+	if most := slices.Max(slices.Collect(maps.Values(listed))); len(listed) != fleet || most != 1 || r.state.sessions.Rows() != fleet {
+		t.Errorf("%d were listed, up to %d times, and there are %d rows", len(listed), most, r.state.sessions.Rows())
 	}
 }
 
 func TestAKeptFramesProofFollowsItsSession(t *testing.T) {
 	r := newRig(t)
 	m := r.above(frame.Lean, 0)
-	header := session(r.state.sessions.at(9)).usual()
-	r.leader.Execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
-	r.leader.keptStep(keptDeliver, proof{9, 0, header}.append(le.AppendUint64(nil, 0)), AppendReport(nil, r.heard(m, 0, 0), 1, 0))
-	r.commit()
+	report := AppendReport(nil, r.heard(m, 0, 0), 1, 0)
+	r.inject(func(w *entry.Writer) {
+		w.Step(&entry.Step{Code: entry.KeepFrame, Report: report})
+		w.Command(control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
+		w.Step(&entry.Step{Code: entry.DeliverFrame, Proof: entry.Proof{Session: 9, Usual: r.state.sessions.At(9).Usual()}, Report: report})
+	})
+	if r.state.Kept().Delivered != 1 || !r.state.sessions.Holds(0, SessionID(m.Meter)) {
+		t.Errorf("%+v", r.state.Kept())
+	}
 	r.wantCounters(m, 0)
 }
 
@@ -172,11 +181,10 @@ func TestTracesOfOtherLengthsMoveToo(t *testing.T) {
 	const long = 2 * frame.DefaultReadingLen
 	r := newRig(t)
 	r.above(frame.Lean, 0)
-	place := r.state.traces.add(9, long, frame.DefaultReadingLen)
-	r.state.traces.edit(place).Push(7, readingOf(7, long))
+	r.state.traces.Edit(9, long, frame.DefaultReadingLen).Push(7, readingOf(7, long))
 	r.moveAndShrink(9)
-	place, found := r.state.traces.find(0, long)
-	if trace, _, _ := r.state.traces.at(place); !found || !bytes.Equal(trace.Last(), readingOf(7, long)) {
+	place, found := r.state.traces.Find(0, long)
+	if trace, _, _ := r.state.traces.At(place); !found || !bytes.Equal(trace.Last(), readingOf(7, long)) {
 		t.Errorf("the trace is %x", trace)
 	}
 }

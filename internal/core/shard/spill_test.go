@@ -50,8 +50,8 @@ func TestTheArchiveKeepsTheHighestCounterClosed(t *testing.T) {
 		r.remove(m)
 		r.wait(KeepEnded)
 	}
-	if len(r.readings) != 1 || r.state.tombstones.used() != 0 || r.state.spills != 3 {
-		t.Fatalf("%d readings, %d tombstones in memory, and %d spills", len(r.readings), r.state.tombstones.used(), r.state.spills)
+	if len(r.readings) != 1 || r.state.tombstones.Count() != 0 || r.state.tombstones.Batches != 3 {
+		t.Fatalf("%d readings, %d tombstones in memory, and %d spills", len(r.readings), r.state.tombstones.Count(), r.state.tombstones.Batches)
 	}
 }
 
@@ -64,8 +64,8 @@ func TestAPutThatASpillHasOvertakenDoesNothing(t *testing.T) {
 	r.wait(KeepEnded)
 	r.leader.Execute(mustTake+1, early)
 	r.commit()
-	if answer := pop(&r.answers); answer.Result != Stale || r.state.sessions.used() != 0 {
-		t.Fatalf("the result is %v, and %d rows are in use", answer.Result, r.state.sessions.used())
+	if answer := pop(&r.answers); answer.Result != Stale || r.state.sessions.Used() != 0 {
+		t.Fatalf("the result is %v, and %d rows are in use", answer.Result, r.state.sessions.Used())
 	}
 	r.put(m)
 	if got := r.send(m, 0, 1, 2); !slices.Equal(got, [][2]uint64{{1, 2}}) {

@@ -1,144 +1,130 @@
 // Package shard is what one shard knows and decides: its meters' sessions and
-// counters, the damaged copies that it holds, and its consumers' positions.
+// counters, the frames that wait, and its consumers' positions.
 //
 // State is a deterministic machine with no I/O and no clock: the same entries
 // give the same state and the same feeds on every replica. Leader runs beside
-// one of them, checks tags, and writes the entries. It is told the time, and
-// returns its work for the caller to do.
+// one of them, checks tags, and writes the entries.
+//
+// Each part of the state belongs to a package below this one, which states its invariants,
+// checks them, and writes its own part of an image. They do not know of one another. This
+// package has the clock, and makes every call between them.
+//
+//	sessions   keys, settings, lifetimes, tombstones and the directory
+//	counters   which frame counters may still be delivered
+//	kept       intact frames that wait for keys
+//	held       copies that wait for a verdict
+//	consumers  their positions, and from where readings must stay
+//	stats      totals, accounts and meters' last readings
+//
+// Packages record, entry, pack and table are the formats, and package leader has only soft state.
 package shard
 
 import (
-	"slices"
 	"time"
 
-	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/garble"
-	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
-// Feed takes the records that a State puts out. It must copy them.
-type Feed interface{ Append(record []byte) }
+// parts is the replicated state.
+type parts struct {
+	format *frame.Format
+	level  entry.Level
+	// clock is the last entry's. It runs at the pace of some leader's monotonic
+	// clock, and never back, so deadlines survive failover and stepped clocks.
+	clock time.Duration
+	log   *entry.Reader
+
+	sessions   *sessions.Store
+	directory  *sessions.Directory
+	tombstones *sessions.Tombstones
+	counters   *counters.Sets
+	kept       *kept.Store
+	held       held.Queue
+	consumers  *consumers.Registry
+	totals     stats.Totals
+	accounts   *stats.Accounts
+	traces     stats.Traces
+
+	// A State counts in positions, and its commands and their results in offsets.
+	// They differ once it has forked: see package numbering.
+	readingForks, verdictForks numbering.Forks
+
+	garbled garble.Watch // not replicated
+}
 
 // State is a shard's replicated state. It is not safe for concurrent use.
 type State struct {
-	format             *frame.Format
-	readings, verdicts Feed
-	raised, finalized  bool // see modern and final
-
-	// clock is the last entry's. It runs at the pace of some leader's monotonic
-	// clock, and never back, so deadlines survive failover and stepped clocks.
-	clock      time.Duration
-	sessions   *table
-	directory  *table
-	kinds      kinds
-	gaps       gaps
-	digests    digests
-	tombstones tombstones // since the last spill
-	archive    Archive
-	exhumed    tombstones // what the last command brought from the archive
-	spills     uint64
-	twins      map[row]bool // those with flagTwin
-	expiries   []expiry     // by time; entries are never changed in place
-	prefixes   repair.Prefixes
-	// held[i] has the number firstHeld+i, and is nil once it has its verdict.
-	// held[0] is never nil.
-	held      []*Held
-	firstHeld uint64
-	kept      kept
-	consumers []*consumer
-	needed    uint64 // readings before it are confirmed by all, for good
-	holders   uint64 // how many holder numbers have been given out
-	totals    totals
-	accounts  accounts
-
-	vocabulary vocabulary
-
-	traces   traces
-	arrivals *Arrivals
-	learner  Learner // may be nil
-	lesson   Lesson  // scratch
-	expected []byte  // the reading that history expected, during an opInferred
-
-	garbled     garble.Watch      // not replicated
-	fingerprint frame.Fingerprint // scratch
-
-	readingForks, verdictForks numbering.Forks
-
-	events Events // of the last entry
-
-	listed               []listing // scratch
-	listedRows           []row     // scratch
-	record, phy, payload []byte    // scratch
-	warmed               byte      // keeps the compiler from dropping the reads that only warm the cache
-}
-
-// Held is a damaged copy, or an intact one that no session has verified, that is stored and has no verdict yet.
-type Held struct {
-	Number uint64
-	Report Report
-	Since  time.Duration // on the shard's clock
-	reason api.Reason    // its verdict, if nothing explains it in time
-}
-
-// reasonCount leaves room for new reasons. Images of the first level count only firstReasons.
-const (
-	reasonCount  = 16
-	firstReasons = int(api.Reason_REASON_COUNTER_RESET) + 1
-)
-
-type totals struct {
-	sessions, held, clean, recovered, verdicts uint64
-	airtime, airtimeRecovered, airtimePlain    uint64 // microseconds
-	appKeyChanges                              uint64
-	unrecoverable                              [reasonCount]uint64
+	parts
+	delivery  delivery
+	lifecycle lifecycle
+	events    leader.Events // of the last entry
+	limits    Limits
 }
 
 // New returns an empty shard that writes to two empty feeds.
-func New(format *frame.Format, readings, verdicts Feed) *State {
-	s := &State{
-		format: format, readings: readings, verdicts: verdicts,
-		sessions: newTable(sessionBytes, sessionKey), directory: newTable(listingBytes, listingKey), kinds: newKinds(),
-		gaps: newGaps(), digests: newDigests(windowBits), tombstones: newTombstones(), exhumed: newTombstones(), twins: map[row]bool{},
-		accounts:   newAccounts(),
-		vocabulary: newVocabulary(),
-	}
-	s.sessions.stored = firstSessionShape
+func New(format *frame.Format, readings, verdicts record.Feed) *State {
+	s := &State{parts: parts{
+		format: format, level: entry.First, log: entry.NewReader(),
+		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), kept: kept.New(),
+	}}
+	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
+	s.consumers = consumers.New(s.totals.Readings)
+	s.accounts = stats.NewAccounts(stats.Sessions{Rows: s.sessions.Table(), TypeOf: s.sessions.TypeOf, IsOpen: s.isOpen})
+	s.delivery, s.lifecycle = delivery{parts: &s.parts, readings: readings, verdicts: verdicts}, lifecycle{parts: &s.parts}
 	return s
 }
 
-// tables returns the tables that an image holds.
-func (s *State) tables() []*table {
-	if !s.modern() {
-		return []*table{s.sessions, s.directory}
-	}
-	return slices.Concat([]*table{s.sessions, s.directory, s.gaps.table, s.digests.table, s.tombstones.table}, s.accounts.tables(), s.traces.tables)
+// isOpen reports whether any frame may have a counter of a row, which may be gone.
+func (p *parts) isOpen(r table.Row, fcnt uint32) bool {
+	return int(r) < p.sessions.Rows() && p.counters.State(r, fcnt) == counters.Open
 }
+
+// final reports whether the shard is at the third level. Until it is, entries must be
+// applied, and images and feeds written, exactly as the last release does: see legacy.go.
+func (p *parts) final() bool { return p.level >= entry.Third }
+
+// Limits are the sizes at which a shard begins to drop, split or put off something. A zero
+// stands for the usual one. A simulation shrinks them, so that rare paths become common.
+type Limits struct {
+	UsualGaps, MostGaps, GapsOfOneSession, Digests, LatestDigests int // see counters.Limits
+	StretchFrames                                                 int // kept frames that expire together
+	MostGathered, MostSettled, MostFarFrames, EntryBytes          int // see leader.Limits
+}
+
+// SetLimits is for a new State. They must be the same on every replica, and for as long as its data lasts.
+func (s *State) SetLimits(l Limits) {
+	s.limits, s.kept.StretchFrames = l, l.StretchFrames
+	s.counters.SetLimits(counters.Limits{
+		UsualGaps: l.UsualGaps, MostGaps: l.MostGaps, GapsOfOneSession: l.GapsOfOneSession, Digests: l.Digests, LatestDigests: l.LatestDigests,
+	})
+}
+
+// KeepIn gives a new State the feed for its kept frames. One that will never lead can do without.
+func (s *State) KeepIn(feed record.Feed) { s.kept.Feed = feed }
+
+// SpillInto gives a State its archive of tombstones, which must be as it was when the State's image was captured.
+func (s *State) SpillInto(a sessions.Archive) { s.lifecycle.archive = a }
+
+// SetArrivals says where delivered frames are noted.
+func (s *State) SetArrivals(a *arrivals.Table) { s.delivery.arrivals = a }
 
 // Settle gives back the memory that tables took ahead during an import, once it has
 // ended. Call it every second or so. It changes nothing that is replicated.
 func (s *State) Settle() {
 	for _, t := range s.tables() {
-		t.settle()
-	}
-}
-
-func (s *State) readingsEnd() uint64 { return s.totals.clean + s.totals.recovered }
-
-// Totals returns the shard's counts.
-func (s *State) Totals() *api.ShardTotals {
-	t, reasons := s.totals, reasonCount
-	for reasons > firstReasons && t.unrecoverable[reasons-1] == 0 {
-		reasons--
-	}
-	return &api.ShardTotals{
-		KeptWaiting: s.kept.Waiting, KeptDelivered: s.kept.Delivered, KeptExpired: s.kept.Expired, KeptDropped: s.kept.Dropped,
-		Sessions: t.sessions, Held: t.held, ReadingsClean: t.clean, ReadingsRecovered: t.recovered,
-		Verdicts: t.verdicts, Unrecoverable: t.unrecoverable[:reasons],
-		KeyConflicts: uint64(len(s.twins)), KeyConflict: s.exampleOfTwins(),
-		AirtimeUs: t.airtime, AirtimeRecoveredUs: t.airtimeRecovered, AirtimeAsPlainUs: t.airtimePlain, AirtimeRetriesUs: s.accounts.retryAirtime,
-		Rescues: s.accounts.rescued.counted, RescuesTakenBack: s.accounts.rescued.back,
-		Losses: s.accounts.lost.counted, LossesTakenBack: s.accounts.lost.back,
+		t.Settle()
 	}
 }

@@ -24,8 +24,8 @@ func TestRowsAreUsedAgainAndTheirCountersStayClosed(t *testing.T) {
 		r.wait(KeepEnded)
 		r.elect()
 	}
-	if s := r.state; len(r.readings) != 3*meters*rounds || s.sessions.rows != meters || s.sessions.used()+s.gaps.used() > 0 {
-		t.Fatalf("%d readings, %d of %d rows in use, and %d gaps", len(r.readings), s.sessions.used(), s.sessions.rows, s.gaps.used())
+	if s := r.state; len(r.readings) != 3*meters*rounds || s.sessions.Rows() != meters || s.sessions.Used()+s.counters.Tables()[0].Used() > 0 {
+		t.Fatalf("%d readings, %d of %d rows in use, and %d gaps", len(r.readings), s.sessions.Used(), s.sessions.Rows(), s.counters.Tables()[0].Used())
 	}
 	for eui := range uint64(meters * rounds / 10) {
 		m := newMeter(10*eui+1, frame.Lean, 0)
@@ -52,8 +52,8 @@ func TestATombstoneKeepsTheHighestCounterClosed(t *testing.T) {
 		r.remove(m)
 		r.wait(KeepEnded)
 	}
-	if len(r.readings) != 1 || r.state.tombstones.used() != 1 {
-		t.Fatalf("%d readings, and %d tombstones", len(r.readings), r.state.tombstones.used())
+	if len(r.readings) != 1 || r.state.tombstones.Count() != 1 {
+		t.Fatalf("%d readings, and %d tombstones", len(r.readings), r.state.tombstones.Count())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // twins returns one session under a mistyped EUI, 1, with another app key, and under the right one, 2.
@@ -29,7 +30,7 @@ func (r *rig) send(m meter, fcnts ...uint32) (got [][2]uint64) {
 		r.elect()
 		r.offer(r.heard(m, fcnt, 0))
 	}
-	r.wait(holdAtMost)
+	r.wait(timing.HoldAtMost)
 	for _, reading := range r.delivered()[before:] {
 		got = append(got, [2]uint64{reading.DevEui, uint64(reading.Fcnt)})
 	}

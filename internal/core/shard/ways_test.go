@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 var everyProfile = []frame.Profile{frame.Plain, frame.Lean, frame.Spread, frame.Strong, frame.Full}
@@ -40,7 +41,7 @@ func (r *rig) repair(clean *api.Report, likely bool) {
 	r.commit()
 }
 
-func (r *rig) sends() api.Profile { return r.state.info(r.state.sessions.at(0)).Sends }
+func (r *rig) sends() api.Profile { return r.state.sessions.Info(r.state.sessions.At(0)).Sends }
 
 func TestAMeterMayChangeItsProfileAndGoBack(t *testing.T) {
 	for _, from := range everyProfile {
@@ -50,7 +51,7 @@ func TestAMeterMayChangeItsProfileAndGoBack(t *testing.T) {
 				r.put(newMeter(1, registered, 0))
 				for _, p := range []frame.Profile{from, to, from} {
 					m := newMeter(1, p, 0)
-					for i := range plainRun {
+					for i := range record.PlainRun {
 						report, standard := r.heardSending(m, usualUplink(m, fcnt, 7+int(fcnt)%6))
 						if p != frame.Plain && i%2 == 0 {
 							r.repair(report, i == 0)
@@ -95,7 +96,7 @@ func TestAnImportKeepsWhatAMeterWasHeardToSend(t *testing.T) {
 	r.offer(r.heard(newMeter(1, frame.Lean, 0), 4, 9))  // from a backlog
 	r.offer(r.heard(newMeter(1, frame.Plain, 0), 6, 9)) // as for an uplink with FOpts
 	r.put(newMeter(1, frame.Full, 0))
-	if info := r.state.info(r.state.sessions.at(0)); len(r.readings) != 3 || info.Sends != m.Profile || info.Profile != api.Profile_PROFILE_FULL || info.Fport != 7 || info.Adr {
+	if info := r.state.sessions.Info(r.state.sessions.At(0)); len(r.readings) != 3 || info.Sends != m.Profile || info.Profile != api.Profile_PROFILE_FULL || info.Fport != 7 || info.Adr {
 		t.Errorf("after %d readings: %v", len(r.readings), info)
 	}
 }
@@ -145,7 +146,7 @@ func TestOtherProfilesWaitForTheFinalUpgrade(t *testing.T) {
 		}
 	}
 	r.offer(r.heard(newMeter(1, frame.Spread, 0), 2, 9))
-	if row := r.state.sessions.at(0); len(r.readings) != 1 || row[usualAt] != 0 {
-		t.Errorf("the last release would read the header's flags as %#x", row[usualAt])
+	if row := r.state.sessions.At(0); len(r.readings) != 1 || row[record.UsualAt] != 0 {
+		t.Errorf("the last release would read the header's flags as %#x", row[record.UsualAt])
 	}
 }

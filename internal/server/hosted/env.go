@@ -37,6 +37,7 @@ type Config struct {
 	FeedSegmentBlocks         uint64
 	RecentBytes, WaitingBytes int
 	Burial                    shard.Burial
+	Limits                    shard.Limits
 	Inspect                   func(Inspection)
 
 	FS      vfs.FS

@@ -76,6 +76,7 @@ func newShard(h *Group) *Shard {
 
 func (s *Shard) newState() *shard.State {
 	state := shard.New(s.env.Format, s.Readings, s.Verdicts)
+	state.SetLimits(s.env.Limits)
 	state.KeepIn(s.kept)
 	state.SpillInto(s.tombstones)
 	state.SetLearner(s.lessons)

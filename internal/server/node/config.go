@@ -48,6 +48,7 @@ type Config struct {
 	RecentBytes       int
 	WaitingBytes      int // for space.WaitingRoom
 	Burial            shard.Burial
+	Limits            shard.Limits
 	LogSizedFor       int64 // a disk of so many bytes
 	// Inspect is nil, but in a simulation, which checks the replicas after each entry.
 	Inspect func(hosted.Inspection)

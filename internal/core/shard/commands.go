@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+)
+
+// execute runs a command whose offsets are positions.
+func (l *lifecycle) execute(command *control.Command) *control.Result {
+	if sessions.AsksAboutTombstones(command) && command.Exhumed.GetSpills() != l.tombstones.Batches {
+		return sessions.Stale
+	}
+	if result := (legacy{l.parts}).execute(command); result != nil {
+		return result
+	}
+	switch op := command.Op.(type) {
+	case *control.Command_Enrol:
+		return l.directory.Enrol(op.Enrol.GetRefs())
+	case *control.Command_Strike:
+		return l.directory.List(op.Strike.GetDevEuis(), true)
+	case *control.Command_List:
+		return l.directory.List(op.List.GetDevEuis(), false)
+	case *control.Command_Unlist:
+		return l.directory.Unlist(op.Unlist.GetRefs())
+	case *control.Command_Forget:
+		return l.directory.Forget(op.Forget.GetRefs())
+	case *control.Command_Put:
+		return l.put(op.Put, sessions.FromArchive(command.Exhumed))
+	case *control.Command_Supersede:
+		return l.supersede(op.Supersede.GetRefs())
+	case *control.Command_Suspend:
+		if l.final() {
+			return l.suspend(op.Suspend.GetRefs())
+		}
+	case *control.Command_End:
+		return l.end(op.End.GetRefs())
+	case *control.Command_Bury:
+		return l.freeRows(op.Bury)
+	case *control.Command_Describe:
+		return l.describe(op.Describe.GetRefs(), sessions.FromArchive(command.Exhumed))
+	case *control.Command_Register:
+		return l.consumers.Register(op.Register)
+	case *control.Command_Unregister:
+		return l.consumers.Unregister(op.Unregister)
+	case *control.Command_GetConsumer:
+		return l.consumers.Get(op.GetConsumer)
+	case *control.Command_Confirm:
+		return l.consumers.Confirm(op.Confirm)
+	case *control.Command_Claim:
+		return l.consumers.Claim(op.Claim)
+	case *control.Command_Advance:
+		return l.consumers.Advance(op.Advance)
+	case *control.Command_Settle:
+		return l.consumers.Settle(op.Settle)
+	case *control.Command_Release:
+		return l.consumers.Release(op.Release)
+	case *control.Command_Ends:
+		return &control.Result{End: l.totals.Readings(), VerdictsEnd: l.totals.Verdicts()}
+	}
+	return control.Failure(codes.Unimplemented, "a shard has no such command")
+}

@@ -1,0 +1,206 @@
+package shard
+
+import (
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// delivery turns verified frames into readings, and reports into verdicts. It alone writes to the feeds.
+type delivery struct {
+	*parts
+	readings, verdicts record.Feed
+	events             *leader.Events  // nil on a follower
+	arrivals           *arrivals.Table // may be nil
+	learner            Learner         // may be nil
+
+	// Scratch.
+	record, phy, payload []byte
+	fingerprint          frame.Fingerprint
+	lesson               Lesson
+	ahead                table.Prefetch
+	warmed               byte // keeps the compiler from dropping the reads that only warm the cache
+}
+
+// offer is a frame whose tag has held.
+type offer struct {
+	counters.Frame
+	entry.Proof
+	layout *frame.Layout
+	// data is the frame as it was sent, and expected the reading that history foresaw, if that helped.
+	data, reports, expected []byte
+}
+
+// newOffer returns an error if a proof names no row, or the frame has no layout.
+func (d *delivery) newOffer(p entry.Proof, layout *frame.Layout, data, reports []byte) (offer, error) {
+	if layout == nil || int64(p.Session) >= int64(d.sessions.Rows()) {
+		return offer{}, codec.ErrMalformed
+	}
+	p.Session = d.sessions.Present(p.Session)
+	return offer{Frame: counters.Frame{FCnt: p.FCnt}, Proof: p, layout: layout, data: data, reports: reports}, nil
+}
+
+// clean delivers an intact frame, and gives its report a verdict. h is its held copy, if it has one.
+//
+// If the session has ended or been suspended since the leader checked the tag, the frame is kept in the
+// same step, as it would have been a moment later.
+func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
+	o, err := d.newOffer(p, r.Layout(d.format), r.Frame(), r)
+	if err != nil {
+		return err
+	}
+	if d.final() && !d.sessions.At(o.Session).Usable() {
+		addr := o.layout.Addr(o.data)
+		d.kept.Add(addr, r, d.clock)
+		d.kept.TryAgain(kept.Due(addr) | kept.Changed) // another session may have its keys by now
+	}
+	f, _ := d.deliver(&o)
+	f.Frame = nil
+	d.judge(r, &f)
+	if h != nil {
+		d.release(h)
+	}
+	return nil
+}
+
+// recovered delivers a frame that was rebuilt. The copies that it came from get their verdicts later.
+func (d *delivery) recovered(op *entry.Op) error {
+	o, err := d.newOffer(op.Proof, record.RebuiltLayout(d.format, op.Frame, op.Reports), op.Frame, op.Reports)
+	if err != nil {
+		return err
+	}
+	o.Rebuilt, o.expected = true, op.Expected
+	f, _ := d.deliver(&o)
+	d.events.Recovered(&f)
+	return nil
+}
+
+// deliver takes a frame's counter and appends its reading. Every reading comes this way, and
+// being one step of the log is what makes it happen at most once. The finding is valid until the next call.
+func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
+	m := d.sessions.At(o.Session)
+	if reason := d.whyUnusable(m); reason != api.Reason_REASON_UNSPECIFIED {
+		return record.Finding{Reason: reason}, counters.Receipt{}
+	}
+	fcnt, keys := o.Frame.FCnt, m.Keys(o.Usual)
+	d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, fcnt)
+	o.PHY = d.phy
+	f := record.Finding{EUI: m.EUI(), Session: m.ID(), FCnt: fcnt, Frame: o.data}
+	receipt, reason := d.take(o, m)
+	if f.Reason = reason; receipt.First() {
+		d.arrivals.Add(o.layout, o.data)
+		d.appendReading(o, m, &keys)
+	} else if !o.Rebuilt && reason == api.Reason_REASON_UNSPECIFIED {
+		d.heardClean(f.Session, fcnt) // a kept frame gets no further verdict
+	}
+
+	// A meter waits for the acknowledgement of its latest frame alone.
+	const mtypeConfirmedUp = 4 // in the top three bits of a LoRaWAN frame
+	var confirmed []byte
+	if d.phy[0]>>5 == mtypeConfirmedUp && reason == api.Reason_REASON_UNSPECIFIED && (d.level == entry.First || !m.Is(record.Superseded) && fcnt >= m.Next()-1) {
+		confirmed = d.phy
+	}
+	if !receipt.First() {
+		f.Repeat = confirmed
+	}
+	d.events.Verified(m.Addr().NwkAddr(), &f, confirmed, receipt.First())
+	if o.Rebuilt { // the search keeps this finding for later copies, a retransmission's among them
+		f.Repeat = confirmed
+	}
+	return f, receipt
+}
+
+func (d *delivery) whyUnusable(m record.Session) api.Reason {
+	switch {
+	case m.Is(record.Ended):
+		return api.Reason_REASON_UNKNOWN_METER
+	case m.Is(record.KeyConflict) && d.level > entry.First:
+		return api.Reason_REASON_SHARED_KEYS
+	case m.Suspended():
+		return api.Reason_REASON_KEY_IN_DOUBT
+	}
+	return api.Reason_REASON_UNSPECIFIED
+}
+
+// take asks for a frame's counter. If the frame does not get it, it gives the reason, which is none for a further copy.
+func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reason) {
+	if d.level == entry.First {
+		return legacy{d.parts}.take(o)
+	}
+	if d.counters.State(o.Session, o.Frame.FCnt) == counters.Open {
+		if o.Frame.FCnt > m.Next() { // a kept frame may have a counter that this one passes
+			d.kept.TryAgain(kept.Due(m.Addr()))
+		}
+		d.accounts.BeforeTake(o.Session, o.Frame.FCnt, o.reports)
+	}
+	receipt := d.counters.Take(o.Session, &o.Frame, d.clock)
+	switch {
+	case receipt.First():
+		return receipt, api.Reason_REASON_UNSPECIFIED
+	case !d.final():
+		return receipt, legacy{d.parts}.whyNot(o)
+	}
+	return receipt, d.counters.WhyNot(o.Session, &o.Frame)
+}
+
+// appendReading is for a frame that has just got its counter, and whose standard form is in d.phy.
+func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
+	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
+	if d.final() && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
+		d.sessions.NoteProfile(o.Session, profile)
+	}
+	uplink, fingerprint := d.decrypt(keys, fcnt)
+	d.watchPayload(m, &uplink)
+	air := stats.AirtimeOf(o.layout, len(d.phy), o.reports)
+	d.totals.CountReading(air, o.Rebuilt)
+	if d.level > entry.First {
+		d.remember(o.Session, m, &uplink)
+		d.accounts.CountReading(o.Session, fcnt, o.reports, air, o.Rebuilt, d.clock)
+	}
+	reading := record.Reading{Session: m, Profile: profile, Uplink: &uplink, PHY: d.phy, Expected: o.expected, Fingerprint: fingerprint, Reports: o.reports}
+	if o.Rebuilt {
+		reading.Rebuilt = o.data
+	}
+	d.record = reading.Append(d.record[:0])
+	d.readings.Append(d.record)
+}
+
+// judge gives a report its verdict.
+func (d *delivery) judge(r record.Report, f *record.Finding) {
+	d.record = f.Append(append(d.record[:0], r...))
+	d.appendVerdict(d.record, len(r))
+}
+
+// appendVerdict takes a record of the verdict feed, and the place of its finding.
+func (d *delivery) appendVerdict(verdict []byte, findingAt int) {
+	reason, session, fcnt, rebuilt := record.Peek(verdict[findingAt:])
+	d.verdicts.Append(verdict)
+	d.totals.CountVerdict(reason)
+	if reason == api.Reason_REASON_UNSPECIFIED && !rebuilt {
+		d.heardClean(session, fcnt)
+	}
+}
+
+// release is for a held copy that has just been given its verdict.
+func (d *delivery) release(h *held.Copy) {
+	d.held.Release(h)
+	d.events.Released(h)
+}
+
+// heardClean notes a clean copy of a reading that has been delivered.
+func (d *delivery) heardClean(session uint64, fcnt uint32) {
+	if r, wasRescue := d.accounts.HeardClean(session, fcnt); wasRescue {
+		if r = d.sessions.Present(r); d.sessions.Holds(r, session) {
+			d.counters.TakeBackRecovery(r)
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+)
+
+// Leader writes the entries for a State, for one term.
+type Leader struct {
+	*leader.Leader
+	state *State
+}
+
+// NewLeader takes over a State that has applied every earlier entry, the last of them at appliedAt.
+// The leader is given only what it can read with, so that it changes the State by entries alone.
+func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings) *Leader {
+	view := leader.View{
+		Format: s.format, Sessions: &s.sessions.View, Counters: &s.counters.View, Kept: &s.kept.View, Held: &s.held.View,
+		Traces: &s.traces.TraceView, Arrivals: s.delivery.arrivals, Clock: s.Clock, RescueDue: s.accounts.RescueDue,
+		Level:    func() entry.Level { return s.level },
+		Archived: func() uint64 { return s.tombstones.Batches },
+		ForkBase: func() uint64 { return s.readingForks.Last().Base },
+	}
+	limits := leader.Limits{MostGathered: s.limits.MostGathered, MostSettled: s.limits.MostSettled, MostFarFrames: s.limits.MostFarFrames, EntryBytes: s.limits.EntryBytes}
+	return &Leader{leader.New(view, s.log, appliedAt, now, settings, limits), s}
+}
+
+// RunAlone ticks, and commits every entry at once, as in a shard with no other replica.
+func (l *Leader) RunAlone(now time.Duration) (*leader.Output, error) {
+	l.Tick(now)
+	for next := l.Flush(now); next != nil; next = l.Flush(now) {
+		events, err := l.state.Apply(next)
+		if err != nil {
+			return nil, err
+		}
+		l.Applied(events)
+		l.Recycle(next)
+	}
+	return l.Output(), nil
+}

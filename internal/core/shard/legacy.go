@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// This file is frozen. It has the rules of the first and second levels where they are not today's, and
+// a log of those levels must be applied by them for ever. So are the files of the same name in the packages
+// below, and only such a file may call what they export. TestLogsOfEarlierLevelsGiveWhatTheirReleaseGave holds them to it.
+//
+// Until an upgrade is final, the second level's rules are also those in force.
+
+// legacy has those rules.
+type legacy struct{ *parts }
+
+// raiseTo takes the shard up to a level, for good.
+func (p *parts) raiseTo(level entry.Level) {
+	if p.level == entry.First && level > entry.First {
+		p.level = entry.Second
+		p.sessions.LegacyRaise()
+		p.directory.LegacyRaise()
+		p.counters.FollowRows()
+		p.sessions.LegacyFindConflicts(func(r table.Row, ended []table.Row) {
+			for _, other := range ended {
+				p.join(r, other)
+			}
+		})
+		p.accounts.LegacyOpen(&p.totals)
+	}
+	if p.level == entry.Second && level > entry.Second {
+		p.level = entry.Third
+		p.sessions.LegacyUpgrade()
+		p.counters.Legacy().Upgrade(p.kept.End(), p.clock+kept.AtMost)
+		p.kept.LegacyUpgrade()
+		p.accounts.LegacyUpgrade()
+	}
+}
+
+// The first level had no kinds, gaps, digests, tombstones, accounts, traces or kept frames, and let keys conflict.
+
+func (l legacy) loaded() { l.sessions.LegacyFindConflicts(func(table.Row, []table.Row) {}) }
+
+// execute returns nil for a command that is run as it is today.
+func (l legacy) execute(command *control.Command) *control.Result {
+	if l.level > entry.First {
+		return nil
+	}
+	switch op := command.Op.(type) {
+	case *control.Command_Register:
+		return l.consumers.LegacyRegister(op.Register)
+	case *control.Command_Release:
+		return control.Failure(codes.Unimplemented, "readings cannot be released until every node is upgraded")
+	}
+	return nil
+}
+
+func (l legacy) put(m *api.Meter, p *past, keep sessions.Keeps) {
+	r := p.row
+	if !p.stored {
+		r = l.sessions.Add(p.Origin)
+	}
+	l.counters.Legacy().SetNext(r, m.NextFcnt, !p.stored)
+	l.sessions.LegacyStart(r, m, keep.Header)
+}
+
+func (l legacy) end(r table.Row) { l.sessions.LegacyEnd(r) }
+
+func (l legacy) take(o *offer) (counters.Receipt, api.Reason) {
+	return l.counters.Legacy().TakeInWindow(o.Session, &o.Frame)
+}
+
+// The second level could lose a kept frame: it removed one whether or not it gave a reading, and closed counters
+// to kept frames unless the leader spoke. A session that took over another's counters lost its gaps, and those.
+
+func (l legacy) whyNot(o *offer) api.Reason { return l.counters.Legacy().WhyNot(o.Session, &o.Frame) }
+
+func (l legacy) join(r, other table.Row) { l.counters.Legacy().Join(r, other) }
+
+func (l legacy) closeBelow(r table.Row, p *past) {
+	if t := p.archived; t != nil {
+		l.counters.Legacy().CloseBelow(r, t.Next(), t.LastUsed(), true)
+	}
+	if t := p.recent; t != nil {
+		l.counters.Legacy().CloseBelow(r, t.Next(), t.LastUsed(), false)
+	}
+}
+
+// openToKept is for a session whose address has just been made due.
+func (l legacy) openToKept(r table.Row) {
+	_, end := l.kept.DuePositions()
+	l.counters.Legacy().OpenToKept(r, end-1)
+}
+
+func (l legacy) prolong(s *entry.Step) {
+	if !l.final() {
+		l.counters.Legacy().Prolong(l.sessions.Present(s.Proof.Session), l.clock+kept.For)
+	}
+}
+
+func (l legacy) closeToKept() {
+	first, _ := l.kept.DuePositions()
+	l.counters.Legacy().CloseToKept(first, l.clock)
+}
+
+func (l legacy) deliverKept(d *delivery, o *offer, offset uint64) {
+	m, before := l.sessions.At(o.Session), l.totals.Readings()
+	switch {
+	case !m.Usable():
+		return
+	case l.counters.Legacy().TakeKept(o.Session, o.Frame.FCnt):
+		keys := m.Keys(o.Usual)
+		d.phy = o.layout.AppendPHYPayload(d.phy[:0], o.data, &keys, o.Frame.FCnt)
+		d.appendReading(o, m, &keys)
+	default:
+		d.deliver(o)
+	}
+	l.kept.LegacyResolve(offset, l.totals.Readings() > before)
+}

@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// lifecycle runs a shard's commands, and takes sessions from their start to their tombstones.
+type lifecycle struct {
+	*parts
+	archive sessions.Archive
+}
+
+func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
+	for _, ref := range refs {
+		if r, ok := l.sessions.LookUp(ref); ok && l.sessions.Supersede(r, l.clock) {
+			l.sessionChanged(r)
+		}
+	}
+	return &control.Result{}
+}
+
+func (l *lifecycle) suspend(refs []*control.SessionRef) *control.Result {
+	for _, ref := range refs {
+		if r, ok := l.sessions.LookUp(ref); ok {
+			l.sessions.Suspend(r)
+		}
+	}
+	return &control.Result{}
+}
+
+func (l *lifecycle) end(refs []*control.SessionRef) *control.Result {
+	early := map[table.Row]bool{}
+	for _, ref := range refs {
+		if r, ok := l.sessions.LookUp(ref); ok {
+			if l.sessions.At(r).Is(record.Superseded) {
+				early[r] = true
+			}
+			l.endSession(r)
+		}
+	}
+	l.sessions.DropExpiries(early)
+	return &control.Result{}
+}
+
+func (l *lifecycle) endExpired() {
+	for r, ok := l.sessions.NextExpired(l.clock); ok; r, ok = l.sessions.NextExpired(l.clock) {
+		l.endSession(r)
+	}
+}
+
+func (l *lifecycle) endSession(r table.Row) {
+	switch {
+	case l.sessions.At(r).Is(record.Ended):
+		return
+	case l.level == entry.First:
+		legacy{l.parts}.end(r)
+	default:
+		for _, other := range l.sessions.EndSession(r, l.clock) { // which may now deliver
+			l.join(other, r)
+			l.sessionChanged(other)
+		}
+	}
+	l.traces.Forget(r)
+	l.garbled.Forget(l.sessions.At(r).ID())
+}
+
+// freeRows frees those of some rows that are due, and may give their memory back.
+func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
+	for _, number := range work.GetRows() {
+		r := table.Row(number)
+		if int64(r) >= int64(l.sessions.Rows()) || !sessions.MayBeFreed(l.sessions.At(r), l.clock+time.Duration(work.Early)) {
+			continue
+		}
+		if !l.final() || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
+			l.counters.Free(r)
+			l.sessions.Free(r, l.tombstones)
+		}
+	}
+	for _, from := range work.GetMoves() {
+		l.moveDown(table.Row(from))
+	}
+	if work.GetShrink() {
+		l.sessions.Shrink()
+		l.counters.FollowRows()
+		l.traces.Truncate(l.sessions.Rows())
+	}
+	if most := int(work.GetSpillAt()); most > 0 && l.tombstones.Count() >= most {
+		l.tombstones.MoveTo(l.archive)
+	}
+	return &control.Result{}
+}
+
+// moveDown gives a session a lower row, if one is free, with all that is kept by its row.
+func (l *lifecycle) moveDown(from table.Row) {
+	if to, moved := l.sessions.MoveDown(from, l.clock); moved {
+		l.counters.Move(from, to)
+		l.kept.SessionMoved(from, to)
+		l.traces.Move(from, to)
+	}
+}
+
+func (l *lifecycle) describe(refs []*control.SessionRef, archived *sessions.Tombstones) *control.Result {
+	result := &control.Result{}
+	for _, ref := range refs {
+		if r, ok := l.sessions.LookUp(ref); ok {
+			m := l.sessions.At(r)
+			info := l.sessions.Info(m)
+			if !m.Is(record.Ended) { // it costs an AES key schedule, so pages of sessions have none
+				info.AppSKeyFingerprint = new(new(m.AppSKey()).Fingerprint())[:]
+			}
+			result.Sessions = append(result.Sessions, info)
+		} else if l.tombstones.Has(ref) || archived.Has(ref) {
+			result.Refs = append(result.Refs, ref)
+		}
+	}
+	return result
+}

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/stats"
+	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/store/numbering"
+)
+
+// Clock returns the shard's own time at its last entry.
+func (s *State) Clock() time.Duration { return s.clock }
+
+// Totals returns the shard's counts.
+func (s *State) Totals() *api.ShardTotals {
+	k := s.kept.Counts()
+	all := &api.ShardTotals{
+		Held:        uint64(s.held.Count()),
+		KeptWaiting: k.Waiting, KeptDelivered: k.Delivered, KeptExpired: k.Expired, KeptDropped: k.Dropped,
+	}
+	s.sessions.Describe(all)
+	s.totals.Describe(all)
+	s.accounts.Describe(all)
+	return all
+}
+
+// Accounts returns the shard's readings of some days. A day, type or station may come more than once.
+func (s *State) Accounts(r *api.AccountsRequest) *api.Accounts { return s.accounts.Between(r) }
+
+// Kept returns how the kept frames stand.
+func (s *State) Kept() kept.Summary { return s.kept.Summary(s.clock) }
+
+// ForgottenCounters returns how many open counters have been closed for want of room. Before the third
+// level that is not stored, and it counts only since this replica was loaded.
+func (s *State) ForgottenCounters() uint64 { return s.counters.Forgotten() }
+
+// HasKept reports whether the feed of kept frames has ever had a record.
+func (s *State) HasKept() bool { return s.kept.End() > 0 }
+
+// HasSpilled reports whether the archive of tombstones has anything.
+func (s *State) HasSpilled() bool { return s.tombstones.Batches > 0 }
+
+// Forks returns the numbering of each feed.
+func (s *State) Forks() (readings, verdicts numbering.Forks) { return s.readingForks, s.verdictForks }
+
+// Needed returns the position from which readings must be kept.
+func (s *State) Needed() uint64 { return s.consumers.Needed() }
+
+// Lags returns the first position that each consumer needs.
+func (s *State) Lags() []*api.ConsumerLag { return s.consumers.Lags() }
+
+// Prefixes returns how many live sessions have each address prefix.
+func (s *State) Prefixes() repair.Prefixes { return *s.sessions.Prefixes() }
+
+// Struck returns the sessions of removed meters in one of so many parts of the directory.
+func (s *State) Struck(part, parts int) []*control.SessionRef { return s.directory.Struck(part, parts) }
+
+// TypesOf returns the device type that each session has now, or "" if it has none or its row is gone.
+func (s *State) TypesOf(origins []record.Origin) []string {
+	types := make([]string, len(origins))
+	for i, origin := range origins {
+		table.WarmAhead(s.sessions.Table(), origins, i, func(o record.Origin) uint64 { return uint64(o.Addr) })
+		if r, ok := s.sessions.RowOf(origin); ok {
+			types[i] = s.sessions.TypeOf(s.sessions.At(r))
+		}
+	}
+	return types
+}
+
+// ListSessions returns a page of the live sessions. Pages go by a hash of the address, so a session
+// that is live throughout is on exactly one, though its row may move, and whichever replicas give them.
+func (s *State) ListSessions(request *api.ListMetersRequest) *api.MeterPage {
+	// listedAtOnce sessions hold up a shard for a millisecond or two.
+	const listedAtOnce, rowsInStep, mostSteps, allHashes = 8192, 1024, 32, 1 << 32
+	page, from, step := &api.MeterPage{}, uint64(request.From), uint64(allHashes*rowsInStep/max(int64(s.sessions.Used()), rowsInStep))
+	for steps := 0; steps < mostSteps && from < allHashes && len(page.Sessions) < listedAtOnce-rowsInStep; steps++ {
+		to := min(from+step, allHashes)
+		s.addToPage(page, request, s.sessions.Between(from, to))
+		from = to
+	}
+	page.Next = uint32(from % allHashes)
+	return page
+}
+
+func (p *parts) addToPage(page *api.MeterPage, request *api.ListMetersRequest, rows []table.Row) {
+	one := new(api.MeterTrouble)
+	for _, r := range rows {
+		m := p.sessions.At(r)
+		silent := !m.Is(record.Superseded) && m.LastDay() > 0 && uint32(m.LastDay()) < request.SilentSinceDay
+		if !m.Live() || request.SilentSinceDay > 0 && !silent || request.WorseThan != nil && api.WorstFirst(stats.Trouble(m, one), request.WorseThan) >= 0 {
+			continue
+		}
+		page.Count++
+		if !request.CountOnly {
+			info := p.sessions.Info(m)
+			info.Shard = request.Shard
+			page.Sessions = append(page.Sessions, &api.ListedSession{Info: info, Trouble: stats.Trouble(m, new(api.MeterTrouble)), LastDay: uint32(m.LastDay())})
+		}
+	}
+}

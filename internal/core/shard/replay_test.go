@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/store/archive"
+	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// This file uses only what the last release has too, so that it can be copied into that release's
+// tree. experiments/shardlogs does so, and compares the two on any number of logs.
+
+type hashedFeed struct{ *xxhash.Digest }
+
+func (f hashedFeed) Append(stored []byte) {
+	_, _ = f.Write(append([]byte{byte(len(stored))}, stored...))
+}
+
+func (f hashedFeed) Add(batch []archive.Record) {
+	for _, stored := range batch {
+		f.Append(stored[:])
+	}
+}
+
+// replay applies a log, with checkpoints and restarts on the way. It returns a line for
+// each of the first entries, and then for more and more of them, with a hash of all feeds, images, checkpoints and ledgers so far.
+func replay(t *testing.T, log []byte) (lines []string) {
+	must := func(err error) {
+		if err != nil {
+			t.Helper()
+			t.Fatalf("line %d: %v", len(lines), err)
+		}
+	}
+	all, dir := hashedFeed{xxhash.New()}, t.TempDir()
+	fresh := func() (*State, *ledger.Ledger) {
+		s := New(frame.Default(), all, all)
+		s.KeepIn(all)
+		s.SpillInto(all)
+		return s, ledger.New(vfs.System, dir)
+	}
+	s, tables := fresh()
+	for n := 1; len(log) > 0; n++ {
+		for range 1 + n/300*n/300 { // a long log is looked at less and less often
+			if len(log) > 0 {
+				size := 4 + binary.LittleEndian.Uint32(log)
+				if s.Follow(log[4:size]) != nil { // a replica stops here
+					return append(lines, "refused")
+				}
+				log = log[size:]
+			}
+		}
+		var checkpoint bytes.Buffer
+		image := s.Capture()
+		must(image.Write(all))
+		if n%7 == 0 {
+			must(image.Save(io.MultiWriter(&checkpoint, all), tables))
+			must(tables.Prune())
+			files, _ := filepath.Glob(filepath.Join(dir, "*"))
+			for _, name := range files {
+				data, err := os.ReadFile(name)
+				must(err)
+				all.Append(data)
+			}
+		}
+		image.Release()
+		if n%35 == 0 {
+			s, tables = fresh()
+			must(s.Load(&checkpoint, tables))
+		}
+		lines = append(lines, fmt.Sprintf("%08x", uint32(all.Sum64())))
+	}
+	return lines
+}
+
+var (
+	logsIn     = flag.String("logs", "testdata/logs", "the `directory` of logs to replay")
+	hashesInto = flag.Bool("write-hashes", false, "write each log's hashes, rather than check them")
+)
+
+// Each file NAME.log has entries of the first and second levels, each after its length (4), and NAME.hashes what release 2 made of them.
+func TestLogsOfEarlierLevelsGiveWhatTheirReleaseGave(t *testing.T) {
+	names, _ := filepath.Glob(filepath.Join(*logsIn, "*.log"))
+	if len(names) == 0 {
+		t.Fatal("there are no logs")
+	}
+	for _, name := range names {
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			t.Parallel()
+			log, err := os.ReadFile(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got, hashes := replay(t, log), strings.TrimSuffix(name, ".log")+".hashes"
+			if *hashesInto {
+				err = os.WriteFile(hashes, []byte(strings.Join(got, "\n")+"\n"), 0o644)
+			}
+			stored, readErr := os.ReadFile(hashes)
+			want := strings.Fields(string(stored))
+			if err != nil || readErr != nil || len(got) != len(want) {
+				t.Fatalf("%d lines, and %d hashes: %v, %v", len(got), len(want), err, readErr)
+			}
+			for i := range got {
+				if got[i] != want[i] {
+					t.Fatalf("line %d of %d is the first after which something differs", i, len(got))
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+)
+
+// step applies one of the kept frames.
+func (d *delivery) step(data []byte) error {
+	s, err := entry.ReadStep(data)
+	var layout *frame.Layout
+	if err == nil && s.Report != nil {
+		if layout = s.Report.Layout(d.format); layout == nil {
+			err = codec.ErrMalformed
+		}
+	}
+	if err != nil {
+		return err
+	}
+	d.events.Stepped(&s, len(data))
+	switch s.Code {
+	case entry.KeepFrame:
+		d.keep(&s, layout.Addr(s.Report.Frame()))
+	case entry.DropFrame:
+		d.kept.CountDropped()
+	case entry.MoveFrame:
+		d.kept.Move(s.Number, layout.Addr(s.Report.Frame()), s.Report, d.clock)
+	case entry.DeliverFrame:
+		return d.deliverKept(&s, layout)
+	case entry.PlainDelivered:
+		d.kept.SessionChanged(kept.Due(s.Number) | kept.Advanced)
+	case entry.MarkDue:
+		d.kept.MarkDue(kept.Due(s.Number))
+	case entry.Tried:
+		d.tried(s.Number)
+	case entry.SetPlainRisk:
+		d.kept.SetPlainRisk(s.Data, d.clock)
+	case entry.AddPlainRisk:
+		d.kept.AddPlainRisk(s.Data)
+	case entry.NoteUnconfirmed:
+		d.kept.NoteUnconfirmed(d.sessions.Present(s.Proof.Session), s.Proof.FCnt, d.clock)
+	case entry.Surveyed:
+		return d.surveyed(&s)
+	default:
+		legacy{d.parts}.prolong(&s)
+	}
+	return nil
+}
+
+func (d *delivery) keep(s *entry.Step, addr frame.DevAddr) {
+	d.kept.Add(addr, s.Report, d.clock)
+	switch due := kept.Due(addr); {
+	case s.Changes != d.kept.ChangesAt(addr) && d.sessions.AnyAt(addr): // since the leader tried it
+		d.kept.TryAgain(due | kept.Changed)
+	case s.Follows == entry.FollowsRetry:
+		d.kept.TryAgain(due)
+	case s.Follows == entry.FollowsSearch:
+		d.kept.TryAgain(due | kept.InHand)
+	}
+}
+
+// deliverKept offers a kept frame, which goes on waiting unless its counter then has a reading.
+func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
+	o, err := d.newOffer(s.Proof, layout, s.Report.Frame(), s.Report)
+	switch {
+	case err != nil:
+		return err
+	case !d.final():
+		legacy{d.parts}.deliverKept(d, &o, s.Number)
+	case d.kept.Waits(s.Number):
+		o.Kept, o.Offset = true, s.Number
+		if _, receipt := d.deliver(&o); receipt.IsFor(s.Number) {
+			d.kept.Resolve(s.Number, receipt)
+		}
+	case d.kept.MovedSince(s.Number): // it may wait at another offset
+		d.kept.TryAgain(kept.Due(layout.Addr(o.data)) | kept.Changed)
+	}
+	return nil
+}
+
+func (d *delivery) tried(before uint64) {
+	d.kept.Tried(before)
+	if d.final() {
+		d.counters.CloseToKeptAt(d.clock)
+	} else {
+		legacy{d.parts}.closeToKept()
+	}
+	d.kept.ForgetUnconfirmed(d.clock, d.isOpen)
+}
+
+// surveyed closes counters to kept frames, at each address whose frames have all gone. The leader
+// only lists those that waited there, since it cannot know what became of its own offers.
+func (d *delivery) surveyed(s *entry.Step) error {
+	if !d.final() {
+		return codec.ErrMalformed
+	}
+	return entry.EachSurvey(s.Data, func(addr frame.DevAddr, offsets []uint64) {
+		if d.kept.MovedSince(s.Number) || slices.ContainsFunc(offsets, d.kept.Waits) {
+			return
+		}
+		for r := range d.sessions.Find(addr) {
+			d.counters.NoneKeptBefore(r, s.Number)
+		}
+	})
+}
