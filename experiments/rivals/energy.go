@@ -28,8 +28,8 @@ func (s study) energy() (table, error) {
 	}
 	t[0] = append(t[0], "`strong` is cheaper above")
 	for _, model := range fixedModels {
-		var missed [2]float64 // 1-r, for lean and strong
-		for i, p := range profiles {
+		var missed [2]float64 // 1-r, for full and strong
+		for i, p := range []frame.Profile{frame.Full, frame.Strong} {
 			all, err := s.measure(p, "normal", func(sc *sim.Scenario) { sc.Model, sc.Stations, sc.Damaged = model, 1, 1 }, reweave)
 			if err != nil {
 				return nil, err
@@ -37,14 +37,14 @@ func (s study) energy() (table, error) {
 			missed[i] = 1 - all[0].mean(recovered)/100
 		}
 		for _, sf := range []int{7, 9, 12} {
-			plain, lean, strong := attemptEnergy(frame.Plain, sf), attemptEnergy(frame.Lean, sf), attemptEnergy(frame.Strong, sf)
+			plain, full, strong := attemptEnergy(frame.Plain, sf), attemptEnergy(frame.Full, sf), attemptEnergy(frame.Strong, sf)
 			row := []string{"`" + model + "`", fmt.Sprint(sf), fmt.Sprintf("%.0f / %.0f", 100-100*missed[0], 100-100*missed[1])}
 			for _, loss := range losses {
 				today := plain / (1 - loss)
-				row = append(row, fmt.Sprintf("%.2f / %.2f", lean/(1-loss*missed[0])/today, strong/(1-loss*missed[1])/today))
+				row = append(row, fmt.Sprintf("%.2f / %.2f", full/(1-loss*missed[0])/today, strong/(1-loss*missed[1])/today))
 			}
 			breakEven := "never"
-			if loss := (strong - lean) / (strong*missed[0] - lean*missed[1]); loss > 0 && loss < 1 {
+			if loss := (strong - full) / (strong*missed[0] - full*missed[1]); loss > 0 && loss < 1 {
 				breakEven = fmt.Sprintf("%.0f%% loss", 100*loss)
 			}
 			t = append(t, append(row, breakEven))

@@ -15,7 +15,11 @@ type traffic struct {
 	unnamed  bool
 	model    string
 	surprise sim.Surprise
+	fopts    float64
 }
+
+// weakShare of the copies are damaged on a normal day, in a fleet on weak links.
+const weakShare = 0.33
 
 // measureTraffic measures Reweave on meters that each have a short history.
 func (s study) measureTraffic(p frame.Profile, t traffic) (pair, error) {
@@ -29,6 +33,10 @@ func (s study) measureTraffic(p frame.Profile, t traffic) (pair, error) {
 	}
 	pairs, err := s.measureWeathers(p, func(sc *sim.Scenario) {
 		sc.Population, sc.Model, sc.Surprise, sc.SurpriseOnlyLost = population, t.model, t.surprise, true
+		sc.FOpts = t.fopts
+		if damage.FollowsSignal(t.model) && sc.Damaged < weakShare {
+			sc.Damaged = weakShare
+		}
 	}, reweave)
 	if err != nil {
 		return pair{}, err
@@ -48,11 +56,14 @@ func (o options) history() (table, error) {
 		{"`lost-tail`", traffic{payloads: first, model: "lost-tail"}},
 		{"`bytes`, a leak", traffic{payloads: first, model: "bytes", surprise: sim.Leak}},
 		{"`bytes`, an alarm", traffic{payloads: first, model: "bytes", surprise: sim.Alarm}},
+		{"`bytes`, FOpts", traffic{payloads: first, model: "bytes", fopts: 1}},
+		{"`weak-bursts`", traffic{payloads: first, model: "weak-bursts"}},
+		{"`symbols`, random payloads", traffic{payloads: []string{"random"}, model: "symbols"}},
 		{"`bytes`, random payloads", traffic{payloads: []string{"random"}, model: "bytes"}},
 	}
 	t := table{{"logs", "profile", "bytes on air", "recovered, %", "airtime per reading", "failed tag trials per reading", "mean µs", "longest µs"}}
 	for _, c := range cases {
-		for _, p := range historyProfiles {
+		for _, p := range o.Study.Profiles {
 			r, err := o.Study.measureTraffic(p, c.traffic)
 			if err != nil {
 				return nil, err
@@ -67,12 +78,19 @@ func (o options) history() (table, error) {
 	return t, nil
 }
 
-var historyProfiles = []frame.Profile{frame.Lean, frame.Spread, frame.Strong}
+// heading returns that of a table with a column for each profile.
+func (s study) heading(first string) table {
+	row := []string{first}
+	for _, p := range s.Profiles {
+		row = append(row, "`"+p.String()+"`")
+	}
+	return table{row}
+}
 
 // shares returns a row of what each profile recovers.
 func (s study) shares(name string, t traffic) ([]string, error) {
 	row := []string{name}
-	for _, p := range historyProfiles {
+	for _, p := range s.Profiles {
 		r, err := s.measureTraffic(p, t)
 		if err != nil {
 			return nil, err
@@ -84,7 +102,7 @@ func (s study) shares(name string, t traffic) ([]string, error) {
 
 // historyModels shows the first payloads under every damage model.
 func (o options) historyModels() (table, error) {
-	t := table{{"damage model", "`lean`", "`spread`", "`strong`"}}
+	t := o.Study.heading("damage model")
 	for _, model := range damage.Names() {
 		row, err := o.Study.shares("`"+model+"`", traffic{payloads: o.Payloads[:1], model: model})
 		if err != nil {
@@ -97,7 +115,7 @@ func (o options) historyModels() (table, error) {
 
 // fleets shows each of the other payloads, and all of them in one fleet.
 func (o options) fleets() (table, error) {
-	t := table{{"payloads", "`lean`", "`spread`", "`strong`"}}
+	t := o.Study.heading("payloads")
 	var names []string
 	var fleets []traffic
 	for payloads := range slices.Chunk(o.Payloads[1:], 1) {

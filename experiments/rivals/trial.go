@@ -34,6 +34,8 @@ type study struct {
 	Seed  uint64 `default:"1" help:"First seed."`
 	Seeds int    `default:"3" help:"Logs for each figure."`
 	Lost  int    `default:"5000" help:"Readings with no clean copy in each log."`
+
+	Profiles []frame.Profile `default:"full,lean,spread,strong" help:"The profiles in the first three tables."`
 }
 
 // runs holds one method's results, one for each seed.

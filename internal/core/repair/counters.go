@@ -1,5 +1,10 @@
 package repair
 
+import (
+	"math"
+	"math/bits"
+)
+
 // Counters is what the registry expects of the frames at one address: the low
 // byte of each meter's next counter. The fold gives a wrong solution a random
 // counter, so this is four to eight more check bits, and needs no key.
@@ -9,6 +14,11 @@ type Counters struct {
 	known  bool
 	meters uint8
 	next   [12]uint8 // with more meters than this, nearly every counter is near one
+	// far has a bit for each of those meters that the copy's station is not known to hear, and farCost is what that costs.
+	far     uint16
+	farCost float32
+	// crowdCost is that of a frame being from a given one of the other meters.
+	crowdCost float32
 }
 
 // NoMeters returns the Counters of an address at which no meter is registered.
@@ -20,6 +30,29 @@ func (c *Counters) Add(next uint32) {
 		c.next[c.meters] = uint8(next)
 	}
 	c.meters = min(c.meters, 254) + 1
+	c.crowdCost = crowdCosts[c.meters]
+	if far := bits.OnesCount16(c.far); far > 0 {
+		c.crowdCost = log2(max(1, float64(int(c.meters)-far)+float64(far)*math.Exp2(float64(-c.farCost))))
+	}
+}
+
+// AddFar is Add for a meter that is less likely than the others, by a cost in bits. All such meters must have the same.
+func (c *Counters) AddFar(next uint32, cost float32) {
+	if int(c.meters) < len(c.next) {
+		c.far, c.farCost = c.far|1<<c.meters, cost
+	}
+	c.Add(next)
+}
+
+// cost returns that of the ith meter.
+func (c *Counters) cost(i int) float32 { return float32(c.far>>i&1) * c.farCost }
+
+// least returns the cost of the likeliest meter.
+func (c *Counters) least() float32 {
+	if bits.OnesCount16(c.far) == int(c.meters) {
+		return c.farCost
+	}
+	return 0
 }
 
 // Vacant reports whether the address is known to have no meter.
@@ -42,13 +75,11 @@ func (c *Counters) listed() bool { return c.meters > 0 && int(c.meters) <= len(c
 
 // gain returns the odds that a counter adds. c must be listed.
 func (c *Counters) gain(p *priors, counter uint8) float32 {
-	best := p.gains[counter-c.next[0]]
-	for _, next := range c.next[1:c.meters] {
-		if gain := p.gains[counter-next]; gain > best {
-			best = gain
-		}
+	best := float32(noGain)
+	for i, next := range c.next[:c.meters] {
+		best = max(best, p.gains[counter-next]-c.cost(i))
 	}
-	return best - crowdCosts[c.meters]
+	return best - c.crowdCost
 }
 
 // tabulate sets the gain of every counter.
@@ -84,7 +115,7 @@ func (s *search) worth(data []byte, odds float32) float32 {
 		case c.Vacant():
 			return odds + noGain
 		default:
-			gain = 3 - crowdCosts[c.meters]
+			gain = 3 - c.crowdCost
 		}
 	}
 	if odds+gain < s.leastBlind {

@@ -75,7 +75,7 @@ func (s *search) oneBurstFrom(from int) {
 		b.staying.least = likelyOdds
 	} else if c != nil && c.listed() {
 		c.tabulate(&s.gains, &s.priors)
-		b.gains, b.staying.least = &s.gains, min(likelyOdds, s.least-s.priors.bestGain+crowdCosts[c.meters])
+		b.gains, b.staying.least = &s.gains, min(likelyOdds, s.least-s.priors.bestGain+c.crowdCost+c.least())
 	}
 	b.run(s.tailLine, from)
 	// Other copies say where a burst is, and swapsAndBurst goes deep there. They

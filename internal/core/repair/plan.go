@@ -27,8 +27,8 @@ type plan struct {
 }
 
 var plans = [...]plan{
-	Quick: {candidates: 12, lone: -7, group: -3, rarest: 3, rarestLine: 5},
-	Full:  {candidates: 48, lone: -8.5, group: -7, rarest: 5.5, rarestLine: maxCost},
+	Quick: {candidates: 12, lone: -5, group: -3, rarest: 3, rarestLine: 5},
+	Full:  {candidates: 96, lone: -8.5, group: -7, rarest: 5.5, rarestLine: maxCost},
 	Deep:  {candidates: MaxCandidates, lone: -11, group: -10, rarest: 5.5, rarestLine: maxCost},
 }
 

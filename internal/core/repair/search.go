@@ -88,7 +88,8 @@ func (s *search) start(c *code, copies []Copy, hints Hints) bool {
 			s.heard[len(distinct)].load(one.Frame)
 			s.shown[len(distinct)] = c.layout.NwkAddr(one.Frame)
 			if one.Counters.meters > 0 {
-				s.movedGain = movedGain
+				// The address is in doubt as far as its meters are.
+				s.movedGain = min(s.movedGain, movedGain+one.Counters.least())
 			}
 			distinct = append(distinct, one)
 		}

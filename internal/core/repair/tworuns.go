@@ -21,7 +21,7 @@ const (
 	mostSupposed = 4
 	// runsBytes is the longest frame that is searched for two runs. The pairs grow with the square of its length.
 	runsBytes = 100
-	// runsRarest is the highest cost of a kind of damage that is, and runsWorth the least worth of a lone copy's solution.
+	// runsRarest is the highest cost of such a meter, or of a kind of damage, and runsWorth the least worth of a lone copy's solution.
 	runsRarest, runsWorth = 2.5, -12
 	// counterAt is where a supposed word has the counter. Equations from there on are left out.
 	counterAt = 56
@@ -129,14 +129,16 @@ func (s *search) twoRuns() {
 	if len(s.copies) == 1 {
 		s.least = min(s.least, runsWorth)
 	}
-	least := s.least - s.priors.gains[0] + crowdCosts[c.meters]
+	least := s.least - s.priors.gains[0] + c.crowdCost
 	for _, ln := range s.view.lines {
 		if s.priors.cost(ln.kinds) > runsRarest {
 			continue
 		}
 		ln.runPairs.once.Do(func() { ln.runPairs.build(s.code, ln) })
-		for _, next := range c.next[:min(c.meters, mostSupposed)] {
-			s.runsFor(ln, supposed(s.view.syndrome, s.view.counter^next), least)
+		for i, next := range c.next[:min(c.meters, mostSupposed)] {
+			if c.cost(i) <= runsRarest {
+				s.runsFor(ln, supposed(s.view.syndrome, s.view.counter^next), least)
+			}
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/earshot"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -105,6 +106,7 @@ type Pool struct {
 	copies, each atomic.Int64
 	fixedBytes   int
 	load         load
+	earshot      earshot.Map
 	unusual      unusualTables
 
 	// Shards hand over copies and findings under a lock of their own, so that
@@ -172,6 +174,9 @@ func (p *Pool) hintsWith(prior *repair.DamagePrior) repair.Hints {
 	hints.DamagePrior = *prior
 	return hints
 }
+
+// Earshot returns where the node's leaders note which stations hear the same meters.
+func (p *Pool) Earshot() *earshot.Map { return &p.earshot }
 
 // NoiseTest returns a function, for one goroutine, that tells foreign frames
 // from damaged ones.

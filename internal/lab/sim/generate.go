@@ -203,6 +203,9 @@ func (g *Generator) withReading(e emission) emission {
 	}
 	if e.round == 0 && !g.resumed {
 		e.Earlier = p.Readings(seed, e.Meter, 0, p.Earlier)
+		for i := range e.Earlier {
+			e.Earlier[i].Station = g.anyHearer(e.Meter, streamReception.draw(e.seed, uint64(i)))
+		}
 	}
 	return e
 }

@@ -45,6 +45,8 @@ type Transmission struct {
 type Sent struct {
 	FCnt    uint32
 	Payload []byte
+	// Station heard it, if the log says.
+	Station *uint32
 }
 
 // readingBytes is 0 if the line leaves the length to the Fleet.
@@ -153,6 +155,9 @@ func (t Transmission) appendContent(b []byte) []byte {
 	b = append(b, `,"earlier":[`...)
 	for _, e := range t.Earlier {
 		b = appendInt(b, `{"fcnt":`, int64(e.FCnt))
+		if e.Station != nil {
+			b = appendInt(b, `,"station":`, int64(*e.Station))
+		}
 		b = append(appendHex(b, `,"payload":"`, e.Payload), "},"...)
 	}
 	return append(b[:len(b)-1], ']')

@@ -136,7 +136,7 @@ func TestIdealSplice(t *testing.T) {
 	}
 }
 
-const historyLines = `{"t_us":1,"meter":5,"fcnt":9,"payload":"0a0b","type":"gas","earlier":[{"fcnt":6,"payload":"0102"},{"fcnt":8}],"freq_hz":868100000,"sf":7,"copies":[]}
+const historyLines = `{"t_us":1,"meter":5,"fcnt":9,"payload":"0a0b","type":"gas","earlier":[{"fcnt":6,"payload":"0102","station":3},{"fcnt":8}],"freq_hz":868100000,"sf":7,"copies":[]}
 {"t_us":2,"meter":5,"fcnt":9,"freq_hz":868100000,"sf":7,"copies":[]}
 {"t_us":3,"meter":5,"fcnt":10,"freq_hz":868100000,"sf":7,"copies":[{"station":1,"flip":"000001` + around + `"}]}
 `
@@ -146,7 +146,7 @@ func TestLaterLinesInheritWhatAMeterHasShown(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := Sender{Type: "gas", ReadingBytes: 2, Lowest: 6, Earlier: []Sent{{6, []byte{1, 2}}, {FCnt: 8}}}
+	want := Sender{Type: "gas", ReadingBytes: 2, Lowest: 6, Earlier: []Sent{{6, []byte{1, 2}, new(uint32(3))}, {FCnt: 8}}}
 	if got := Senders(log)[5]; !reflect.DeepEqual(got, want) {
 		t.Errorf("the meter is %+v", got)
 	}

@@ -164,6 +164,7 @@ type rawLine struct {
 type rawEarlier struct {
 	FCnt    *float64 `json:"fcnt"`
 	Payload string   `json:"payload"`
+	Station *float64 `json:"station"`
 }
 
 type rawCopy struct {
@@ -292,7 +293,10 @@ func (f *fields) fopts(text string) []byte {
 
 func (f *fields) earlier(raw []rawEarlier, fcnt uint32) (earlier []Sent) {
 	for i, r := range raw {
-		e := Sent{f.whole("earlier fcnt", r.FCnt, 0, math.MaxUint32), f.payload("earlier payload", r.Payload)}
+		e := Sent{FCnt: f.whole("earlier fcnt", r.FCnt, 0, math.MaxUint32), Payload: f.payload("earlier payload", r.Payload)}
+		if r.Station != nil {
+			e.Station = new(f.whole("earlier station", r.Station, 0, math.MaxUint32))
+		}
 		if e.FCnt >= fcnt || i > 0 && e.FCnt <= earlier[i-1].FCnt {
 			f.fail("earlier fcnt %d is out of order; want the oldest first, and all below the line's %d", e.FCnt, fcnt)
 		}

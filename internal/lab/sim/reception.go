@@ -104,6 +104,21 @@ func (g *Generator) receive(r *rand.Rand, e emission) Transmission {
 	return t
 }
 
+// anyHearer draws one of the stations that hear some transmission of a meter, as receive would choose them.
+func (g *Generator) anyHearer(meter uint32, seed uint64) *uint32 {
+	d, near := dice(seed), g.region.near[g.home(meter)]
+	rank := 0
+	for hearers := 1 + d.below(heardBy[d.below(len(heardBy))]); rank < len(near)-1; rank++ {
+		if d.below(4) != 0 {
+			hearers--
+		}
+		if hearers == 0 {
+			break
+		}
+	}
+	return &near[rank]
+}
+
 // noiseFloor is in dBm, in 125 kHz.
 const noiseFloor = -117
 

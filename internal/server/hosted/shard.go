@@ -121,7 +121,7 @@ func (s *Shard) Lead() {
 	now := env.Process.Now()
 	leader := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, shard.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: cmp.Or(env.RecentBytes, recentBytes) / env.Shards,
-		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(),
+		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
 		Models: env.Historian.Models, Pace: env.Pool.Pace, Burial: env.Burial,
 		KeepSettings: shard.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate/float64(env.Shards), leastRetryRate),

@@ -183,12 +183,14 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 		c.keys = append(c.keys[:0], u.likeliest.Keys(header))
 		if result := c.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &c.keys[0], Next: u.likeliest.Next()}); result.OK {
 			c.log.Clean(entry.Proof{Session: u.row, FCnt: result.FCnt, Usual: header}, u.report)
+			c.heardAt(u.row, u.report.Station())
 			return taken
 		}
 	}
 	switch result := c.tryIntact(now, u.report, u.layout, u.addr); {
 	case result.OK:
 		c.log.Clean(c.proof(result), u.report)
+		c.heardAt(c.proof(result).Session, u.report.Station())
 	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
 	case result.Doubtful && u.layout.Profile() == frame.Plain:
@@ -255,6 +257,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 				expected = nil
 			}
 			c.log.Recovered(c.proof(result), candidate.Frame, request.Reports, expected)
+			c.heardAt(c.proof(result).Session, newest.Station())
 			return true
 		}
 	}

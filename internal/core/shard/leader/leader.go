@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/earshot"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
@@ -66,6 +67,8 @@ type Settings struct {
 	Noise func(record.Report, *frame.Layout) bool
 	// Models predict readings. Without them, no SearchRequest has Senders.
 	Models *history.Models
+	// Earshot, if it is set, learns which stations hear the same meters, and weighs those at a copy's address.
+	Earshot *earshot.Map
 	// Pace, if it is set, returns what the search asks for now.
 	Pace   func() Pace
 	Burial Burial

@@ -111,7 +111,7 @@ func (s *searches) search(r, neighbour *SearchRequest) {
 		r.Senders = s.sendersAt(r.addr, size)
 	}
 	if !r.Foreign {
-		r.Counters = s.countersAt(layout, r.addr)
+		r.Counters = s.countersAt(layout, r.addr, r.Report.Station())
 	}
 }
 

@@ -40,6 +40,7 @@ type term struct {
 	// Otherwise a station could tell from what is refused whether its copies had matched their meters' history.
 	room   admit.Window
 	recent recent
+	homes  homes
 
 	// Scratch for one address's meters.
 	proofs []entry.Proof // with no counter

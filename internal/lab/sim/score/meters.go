@@ -25,7 +25,8 @@ type meters struct {
 type meter struct {
 	sim.Sender // with Earlier kept up to date, as far as a silent meter borrows it
 	index      uint32
-	next       uint32 // the counter to register it with
+	home       *uint32 // the station of its last earlier reading
+	next       uint32  // the counter to register it with
 }
 
 // borrowed readings fill a trace.
@@ -41,6 +42,9 @@ func newMeters(fleet sim.Fleet, log []sim.Transmission) *meters {
 		s := senders[index]
 		ms.listed[i] = meter{Sender: s, index: index, next: fleet.NextCounter(index, s)}
 		ms.byIndex[index] = &ms.listed[i]
+		if n := len(s.Earlier); n > 0 {
+			ms.listed[i].home = s.Earlier[n-1].Station
+		}
 		if n := fleet.FormatFor(s.ReadingBytes).ReadingLen(); !slices.Contains(ms.lengths, n) {
 			ms.lengths = append(ms.lengths, n)
 		}
@@ -89,12 +93,16 @@ func (ms *meters) silent(index uint32, withHistory bool) meter {
 	}
 	like := &ms.listed[int(index)%len(ms.listed)]
 	m.Type, m.ReadingBytes = like.Type, like.ReadingBytes
-	if withHistory {
-		readings := like.Earlier[max(0, len(like.Earlier)-borrowed):]
-		m.next -= min(m.next, uint32(len(readings)))
-		for i, e := range readings {
-			m.Earlier = append(m.Earlier, sim.Sent{FCnt: m.next + uint32(i), Payload: e.Payload})
-		}
+	readings := like.Earlier[max(0, len(like.Earlier)-borrowed):]
+	if !withHistory {
+		readings = readings[max(0, len(readings)-1):]
+	}
+	m.next -= min(m.next, uint32(len(readings)))
+	for i, e := range readings {
+		m.Earlier = append(m.Earlier, sim.Sent{FCnt: m.next + uint32(i), Payload: e.Payload})
+	}
+	if len(readings) > 0 { // only the last, so that it has a home and teaches nothing of the stations
+		m.Earlier[len(readings)-1].Station = like.home
 	}
 	return m
 }

@@ -73,7 +73,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		state.SetLearner(n.history)
 		state.SetArrivals(arrivals)
 		leader := shard.NewLeader(state, 0, 0, shard.Settings{
-			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Models: n.history.models,
+			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Earshot: n.pool.Earshot(), Models: n.history.models,
 		})
 		leader.Finalize()
 		n.shards = append(n.shards, &replica{number, state, leader})
@@ -135,11 +135,19 @@ func (n *node) register(ms []meter) {
 	for turn := range turns {
 		for _, m := range ms {
 			if turn < len(m.Earlier) {
-				n.admit(&api.Report{Frame: fleet.AppendFrame(nil, m.EarlierLine(m.index, m.Earlier[turn])), Crc: fleet.RadioCRC(true), DataRate: 7}, 0)
+				n.admit(&api.Report{Frame: fleet.AppendFrame(nil, m.EarlierLine(m.index, m.Earlier[turn])), Crc: fleet.RadioCRC(true), DataRate: 7}, stationEUI(m.Earlier[turn].Station))
 			}
 		}
 	}
 	n.earlier = false
+}
+
+// stationEUI is 0 for a station that the log does not name.
+func stationEUI(index *uint32) uint64 {
+	if index == nil {
+		return 0
+	}
+	return 1 + uint64(*index)
 }
 
 // visit must come before a leader looks at an address.

@@ -125,7 +125,7 @@ func playWhile(fleet sim.Fleet, log []sim.Transmission, rival Rival, proceed fun
 		if !o.line.Noise && !o.copy.Clean() {
 			r.tally.countMarks(fleet.LayoutOf(o.line), frame.Marks(report.Marks), o.copy.Flip)
 		}
-		r.node.offer(report, uint64(o.copy.Station))
+		r.node.offer(report, stationEUI(&o.copy.Station))
 		if rival != nil && !o.of.delivered && fleet.Profile != frame.Plain {
 			r.ask(rival, uint64(id))
 		}
@@ -164,7 +164,7 @@ func (r *run) ask(rival Rival, id uint64) {
 	began := time.Now()
 	candidates := rival(r.node.meters.layoutOf(copies[0].Frame), copies)
 	r.worked(id, time.Since(began))
-	r.node.propose(r.report(id), uint64(o.copy.Station), candidates)
+	r.node.propose(r.report(id), stationEUI(&o.copy.Station), candidates)
 }
 
 func (r *run) worked(report uint64, took time.Duration) { r.offers[report].of.took += took }

@@ -88,3 +88,25 @@ func TestAWrongDeliveryIsCaught(t *testing.T) {
 		t.Fatalf("%+v", r)
 	}
 }
+
+func TestKnowingTheMetersHomesSavesTagTrials(t *testing.T) {
+	t.Parallel()
+	fleet := fleetOf(frame.Lean)
+	s, _ := sim.NewScenario("normal", fleet.Layout().OnAirSize())
+	random, _ := sim.OpenSource("random", frame.DefaultReadingLen)
+	s.Seed, s.Rate, s.Stations, s.Damaged, s.Noise, s.Population = fleet.Seed, 600, 100, 0.02, 0.2, sim.Population{Sources: []sim.Source{random}, Earlier: 4}
+	g, err := sim.NewGenerator(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := slices.Collect(g.All())
+	known := Log(fleet, log)
+	for i := range log {
+		for j := range log[i].Earlier {
+			log[i].Earlier[j].Station = nil
+		}
+	}
+	if unknown := Log(fleet, log); known.FailedTagTrials > unknown.FailedTagTrials*3/4 || known.Recovered < unknown.Recovered-1 {
+		t.Errorf("with homes %+v, and without %+v", known, unknown)
+	}
+}

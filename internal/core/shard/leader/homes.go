@@ -1,0 +1,30 @@
+package leader
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/internal/core/earshot"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// homes has the station that last heard each session, by row. Only a leader keeps them, and
+// only for its term: they steer the search, and each comes back with its meter's next reading.
+type homes []earshot.Home
+
+// heardAt notes that a station has heard a frame that a session's tag bears out.
+func (t *term) heardAt(r table.Row, station uint64) {
+	if t.Earshot == nil {
+		return
+	}
+	if rows := t.shard.Sessions.Rows(); len(t.homes) < rows {
+		t.homes = slices.Grow(t.homes, rows-len(t.homes))[:rows]
+	}
+	home := earshot.HomeOf(station)
+	t.Earshot.Learn(t.homes[r], home)
+	t.homes[r] = home
+}
+
+// isFar reports whether a station is not known to hear meters that have a session's home.
+func (t *term) isFar(r table.Row, station uint64) bool {
+	return int(r) < len(t.homes) && !t.Earshot.Near(t.homes[r], earshot.HomeOf(station))
+}
