@@ -27,12 +27,12 @@ type serveCmd struct {
 	KeptBytes    size          `placeholder:"SIZE" help:"The most disk that frames may take while they wait for their meters' keys (default: an eighth of the disk, at most 64 GiB)."`
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
 	KeepVote     time.Duration `default:"10m" help:"How long an absent node keeps its vote, if no other takes its place. Until then it can return and stand in for a second failed node; afterwards the other two can reboot without it."`
-	Pulse        time.Duration `default:"20ms" help:"How long reports gather before they are written. Longer saves CPU."`
+	Pulse        time.Duration `placeholder:"20ms" help:"How long reports gather before they are written. Longer saves CPU. By default it follows the load, up to 80ms."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
 
 func (c *serveCmd) Validate() error {
-	if c.StationRate < 1 || c.History < time.Minute || c.DeadAfter < time.Second || c.KeepVote < timing.DemoteSilent || c.Pulse < time.Millisecond || c.Pulse > 100*time.Millisecond {
+	if c.StationRate < 1 || c.History < time.Minute || c.DeadAfter < time.Second || c.KeepVote < timing.DemoteSilent || c.Pulse != 0 && c.Pulse < time.Millisecond || c.Pulse > 100*time.Millisecond {
 		return errors.New("--station-rate must be at least 1, --history 1m, --dead-after 1s and --keep-vote 5s, and --pulse from 1ms to 100ms")
 	}
 	return nil

@@ -33,7 +33,8 @@ var onRequest = sync.OnceValue(func() bool {
 // CollapseHeap moves the full parts of the process's memory to huge pages until ctx
 // ends. Advising the heap instead would fill its gaps, and make whoever touches a
 // new page wait while the kernel finds a huge one. It takes no rests while hurry reports true.
-func CollapseHeap(ctx context.Context, hurry func() bool) {
+// While idle does, it waits.
+func CollapseHeap(ctx context.Context, hurry, idle func() bool) {
 	if !onRequest() || !collapses() {
 		return
 	}
@@ -44,7 +45,11 @@ func CollapseHeap(ctx context.Context, hurry func() bool) {
 			clear(asked)
 		}
 		for page := range heapPages {
-			if hurried := hurry(); ctx.Err() == nil && asked.take(page, hurried) {
+			hurried := hurry()
+			if ctx.Err() != nil || !hurried && idle() {
+				return
+			}
+			if asked.take(page, hurried) {
 				began := time.Now()
 				collapse(page)
 				if !hurried {

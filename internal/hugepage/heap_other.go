@@ -5,4 +5,4 @@ package hugepage
 import "context"
 
 // CollapseHeap does nothing on this system.
-func CollapseHeap(context.Context, func() bool) {}
+func CollapseHeap(context.Context, func() bool, func() bool) {}

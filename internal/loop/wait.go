@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // NewBell returns a channel for Signal and Wait.
@@ -42,9 +44,16 @@ type Ticker struct {
 	interval, next time.Duration
 }
 
-// NewTicker returns one whose first beat is an interval from now.
+// NewTicker returns one whose first beat is an interval from now. If that is a multiple of timing.Tick, the beats are moved
+// by up to a tick, to round times of day. They then fall together with those of other tickers, here and
+// on other nodes, which matters because waking a thread costs more than most of them do.
 func NewTicker(p Process, interval time.Duration) *Ticker {
-	return &Ticker{p, interval, p.Now() + interval}
+	first := p.Now() + interval
+	if interval%timing.Tick == 0 {
+		wall := p.Wall().Round(0)
+		first += wall.Round(min(interval, 2*timing.Tick)).Sub(wall)
+	}
+	return &Ticker{p, interval, first}
 }
 
 // Wait returns true at the next beat, and false if c or the end of ctx comes first.

@@ -272,7 +272,9 @@ func (h *Host) PeerGone(node NodeID) {
 
 // Shed makes the node's groups hand over their leadership and avoid regaining it, or ends that.
 func (h *Host) Shed(on bool) {
-	h.shedding.Store(on)
+	if h.shedding.Swap(on) == on {
+		return
+	}
 	for _, g := range h.inOrder() {
 		g.mail.Wake()
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ type handshakeLimiter struct {
 }
 
 func newHandshakeLimiter(mustered <-chan struct{}) handshakeLimiter {
-	return handshakeLimiter{make(chan struct{}, runtime.GOMAXPROCS(0)), mustered}
+	return handshakeLimiter{make(chan struct{}, cores), mustered}
 }
 
 // pass is a tls.Config's GetConfigForClient, which runs before the expensive part.

@@ -31,7 +31,7 @@ func memoryUsed() uint64 {
 // every look-up, and a failover too: a killed process closes its sockets only when its memory has been freed.
 func (s *server) collapseHeap(ctx context.Context) {
 	const large = 1 << 30
-	hugepage.CollapseHeap(ctx, func() bool { return s.node.Load().Importing() && memoryUsed() > large })
+	hugepage.CollapseHeap(ctx, func() bool { return s.node.Load().Importing() && memoryUsed() > large }, s.node.Load().Idle)
 }
 
 // heap is what decides how much garbage may gather between collections.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync/atomic"
 
 	"fernmoor.example/reweave/internal/core/shard"
@@ -59,7 +58,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopHTTP()
 	n, err := node.Join(ctx, node.Config{
 		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger, Burial: cfg.Burial,
-		FS: vfs.System, Process: loop.System, Network: s, SearchWorkers: max(1, runtime.GOMAXPROCS(0)/2), Memory: memory(), MemoryUsed: memoryUsed,
+		FS: vfs.System, Process: loop.System, Network: s, SearchWorkers: max(1, cores/2), Memory: memory(), MemoryUsed: memoryUsed,
 	})
 	if err != nil {
 		return err
@@ -91,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	s.node.Store(n)
 	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(n.Topology().Shards))
-	return n.Run(ctx, s.paceCollector, s.collapseHeap, s.watchCluster, s.keepRoster, func(life context.Context) { s.accept(life, listener) })
+	return n.Run(ctx, s.paceCollector, s.governThreads, s.collapseHeap, s.watchCluster, s.keepRoster, func(life context.Context) { s.accept(life, listener) })
 }
 
 // TopologyChanged implements node.Network.

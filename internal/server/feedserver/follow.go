@@ -159,12 +159,13 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 	// Nothing waits on a verdict but the answer to a confirmed repeat.
 	patient := f.feed == f.Verdicts && !f.repeatsOnly
 	for sentAt := -timing.FeedHeartbeat; ; {
+		next := f.server.beatOf(f.number).next()
 		if err := f.check(); err != nil {
 			return err
 		}
 		began := f.offset
 		for end := min(limit(), f.feed.End()); ; {
-			due := f.server.now()-sentAt >= timing.FeedHeartbeat
+			due := f.server.now()-sentAt >= timing.FeedHeartbeat-slowBeatEvery/2
 			if f.offset >= end && !due {
 				break
 			}
@@ -174,9 +175,8 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 				sentAt = f.server.now()
 			}
 		}
-		next := &f.server.beat
 		if patient && f.offset-began < manyVerdicts {
-			next = &f.server.slowBeat
+			next = f.server.slowBeat.next()
 		}
 		if err := f.server.await(ctx, next); err != nil {
 			return err

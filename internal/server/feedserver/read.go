@@ -68,11 +68,12 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 	}
 	out := s.share(stream)
 	for f.replay = true; f.offset < span.To; {
+		next := s.beatOf(f.number).next()
 		sent, err := f.sendBatch(out, span.To, false)
 		if err == nil && !sent { // this replica is a moment behind
 			err = f.check()
 			if err == nil {
-				err = s.await(ctx, &s.beat)
+				err = s.await(ctx, next)
 			}
 		}
 		if err != nil {

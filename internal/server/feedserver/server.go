@@ -20,12 +20,6 @@ import (
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
-// BeatEvery is how often Beat should be called.
-const BeatEvery = 15 * time.Millisecond
-
-// slowBeats is how many beats make a slow one.
-const slowBeats = 4
-
 // Config connects a Server to its node.
 type Config struct {
 	// Process defaults to the real one.
@@ -60,8 +54,9 @@ type Server struct {
 	api.UnimplementedFeedServer
 	cfg Config
 
-	beat, slowBeat   beat
-	beats            int
+	beats            [64]beat
+	applied          atomic.Uint64 // a bit for each of those
+	slowBeat         beat
 	catchingUp       loop.Lock
 	sending, windows budget
 }
@@ -73,31 +68,10 @@ func New(cfg Config) *Server {
 		cfg.HangUp = func(context.Context) {}
 	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
-	s.beat.next.Store(new(make(chan struct{})))
-	s.slowBeat.next.Store(new(make(chan struct{})))
 	return s
 }
 
 func (s *Server) now() time.Duration { return s.cfg.Process.Now() }
-
-// Beat wakes the streams at once, so that their batches share a write. It is
-// for one goroutine.
-func (s *Server) Beat() {
-	s.beat.sound()
-	s.beats++
-	if s.beats%slowBeats == 0 {
-		s.slowBeat.sound()
-	}
-}
-
-type beat struct{ next atomic.Pointer[chan struct{}] }
-
-func (b *beat) sound() { close(*b.next.Swap(new(make(chan struct{})))) }
-
-func (s *Server) await(ctx context.Context, b *beat) error {
-	s.cfg.Process.Wait(ctx, *b.next.Load(), loop.Forever)
-	return status.FromContextError(ctx.Err()).Err()
-}
 
 // GetTopology implements api.FeedServer.
 func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*api.Topology, error) {

@@ -74,12 +74,14 @@ func (s *subscription) serve(ctx context.Context, f *follower) error {
 func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic.Uint64) error {
 	// An idle stream asks too, to learn if it has been fenced. One whose
 	// consumer has stalled asks less and less often.
-	const idle, stalled = time.Second, 250 * time.Millisecond
-	began := granted.Load()
+	const idle, least, stalled = time.Second, 15 * time.Millisecond, 250 * time.Millisecond
+	began, beat := granted.Load(), f.server.beatOf(f.number)
+	next := beat.next()
 	for askedAt, pause := f.server.now(), time.Duration(0); ; {
-		if err := f.server.await(ctx, &f.server.beat); err != nil {
+		if err := f.server.await(ctx, next); err != nil {
 			return err
 		}
+		next = beat.next()
 		end, waited := f.feed.End(), f.server.now()-askedAt
 		if waited < pause || end <= granted.Load() && waited < idle {
 			continue
@@ -90,9 +92,10 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic
 		if err != nil {
 			return err
 		}
-		pause = min(2*pause+BeatEvery, stalled)
+		pause = min(2*pause+least, stalled)
 		if granted.Swap(result.Sent) < result.Sent || result.Sent >= end {
 			pause = 0
+			beat.sound() // for pump
 		}
 	}
 }

@@ -22,6 +22,8 @@ import (
 const (
 	studyEvery = 50 * time.Millisecond
 	fitEvery   = time.Second
+	// yieldAfter is long enough that most rounds never yield, which would wake another thread.
+	yieldAfter = time.Millisecond
 	// recallEvery paces a node's refill, at a million traces a second.
 	recallEvery = time.Millisecond
 )
@@ -118,8 +120,8 @@ func (h *Historian) Run(ctx context.Context) {
 // study takes the lessons of one worker's share of the shards, in turn.
 func (h *Historian) study(ctx context.Context, worker, workers int) {
 	batch, taken := h.Index.NewBatch(), lessons{}
-	for loop.Sleep(ctx, h.cfg.Process, h.rest()) {
-		recall := h.Predicts() && !h.cfg.Busy()
+	for ticker := loop.NewTicker(h.cfg.Process, studyEvery); h.await(ctx, ticker); {
+		recall, began := h.Predicts() && !h.cfg.Busy(), h.cfg.Process.Now()
 		for queues, at := h.attached(), worker; at < len(queues); at += workers {
 			q := queues[at]
 			q.swap(&taken)
@@ -134,18 +136,26 @@ func (h *Historian) study(ctx context.Context, worker, workers int) {
 				batch.Enter(h.Models, l.Kind, l.Addr, &l.AppKey, l.FCnt, l.Before, l.After)
 			}
 			batch.Flush()
-			h.cfg.Process.Wait(ctx, nil, 0) // the clean path may need this core
+			if now := h.cfg.Process.Now(); now-began > yieldAfter { // the clean path may need this core
+				h.cfg.Process.Wait(ctx, nil, 0)
+				began = h.cfg.Process.Now()
+			}
 			h.learned.Add(uint64(len(taken.items)))
 		}
 	}
 }
 
-// rest returns the time between two rounds of study. Each round takes a few traces
+// await waits between two rounds of study, and reports whether ctx lives.
+func (h *Historian) await(ctx context.Context, usual *loop.Ticker) bool {
+	if !h.Indexing() {
+		return usual.Wait(ctx, nil)
+	}
+	return loop.Sleep(ctx, h.cfg.Process, h.rest())
+}
+
+// rest returns the time between two rounds of a refill. Each round takes a few traces
 // of every replica, so a node with fewer and larger ones refills with more rounds.
 func (h *Historian) rest() time.Duration {
-	if !h.Indexing() {
-		return studyEvery
-	}
 	return min(max(time.Duration(len(h.attached()))*recallEvery, studyEvery/5), studyEvery)
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	Metrics   *metrics.Node
 	// Strained reports whether reports are queueing at the node.
 	Strained func() bool
+	// Applied hears of each entry that a shard has applied.
+	Applied func(shard int)
 }
 
 // env is what all of a node's replicas share. None knows of another.
@@ -68,6 +70,7 @@ type env struct {
 	risk       riskTotals
 	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
 	importingUntil atomic.Int64
+	behindAt       atomic.Int64 // see Set.BehindAt
 
 	spare *vfs.Spare
 	// copyBytes is the most that a shard's checkpoint may write before it deletes as much.

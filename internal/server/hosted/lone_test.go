@@ -53,10 +53,10 @@ func loneCluster(t *testing.T) (*api.Topology, Config) {
 
 func startLone(t *testing.T, cfg Config) *lone {
 	l := &lone{t: t}
-	cfg.Metrics = metrics.New(nil)
+	cfg.Metrics, cfg.Applied = metrics.New(nil), func(int) {}
 	cfg.Router = routing.New(routing.Config{
 		Process: cfg.Process, Mesh: mesh.New(mesh.Config{Process: cfg.Process}), Self: 1, Groups: 2,
-		Accept: func(r routing.Request, group int) bool { return l.Accept(r, group) },
+		Accept: func(r routing.Request, group int) bool { return l.Accept(r, group, false) },
 	})
 	cfg.Historian = historian.New(historian.Config{FS: cfg.FS, Workers: 1, Process: cfg.Process, Path: filepath.Join(cfg.Dir, "models"), Logger: cfg.Logger})
 	cfg.Pool = search.New(search.Config{Format: cfg.Format, Shards: 1, Node: 1, Workers: 1, MaxBytes: 1 << 20, Now: cfg.Process.Now, Wake: func() {}, Dropped: func() {}})

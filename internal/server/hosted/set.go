@@ -7,6 +7,7 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -123,10 +124,16 @@ func (set *Set) want(group replica.GroupID) {
 // TakeWanted reports whether a group has asked for this node's vote since the last call.
 func (set *Set) TakeWanted(group int) bool { return set.wanted[group].Swap(false) }
 
-// Accept reports false unless a replica here has taken the request.
-func (set *Set) Accept(r routing.Request, group int) bool {
+// Accept reports false unless a replica here has taken the request. It is served at the next Pulse, or at once.
+func (set *Set) Accept(r routing.Request, group int, atOnce bool) bool {
 	h := set.groups[group].Load()
-	return h != nil && h.enqueue(r)
+	if h == nil || !h.enqueue(r) {
+		return false
+	}
+	if atOnce {
+		h.pulse()
+	}
+	return true
 }
 
 // Current returns this node's replica of a shard, if it is fit to answer.
@@ -168,6 +175,9 @@ func (set *Set) Pulse() {
 		h.pulse()
 	}
 }
+
+// BehindAt returns when a leader last had entries or kept frames left for its next turn.
+func (set *Set) BehindAt() time.Duration { return time.Duration(set.env.behindAt.Load()) }
 
 // TicketClock is the clock that orders calls on meters.
 func (set *Set) TicketClock() uint64 { return set.env.ticketClock() }

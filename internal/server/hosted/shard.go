@@ -103,6 +103,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.appliedAt = s.env.Process.Now()
 	s.noteAges()
 	s.inspect(entry)
+	s.env.Applied(s.number)
 	if s.term != nil {
 		s.term.applied(events)
 	}

@@ -61,14 +61,18 @@ func (s *Shard) summarize() {
 	if was := s.summary.Load(); s.leading && now.at > was.at {
 		delivering = float64(now.delivered-was.delivered) / (now.at - was.at).Seconds()
 	}
+	newSecond := now.at/time.Second != s.summary.Load().at/time.Second
 	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
 	if s.term != nil {
-		now.worst, s.term.leader.MaxHeld = s.term.leader.Worst(), env.maxHeld()
+		now.worst, s.term.leader.MaxHeld = s.summary.Load().worst, env.maxHeld()
+		if newSecond {
+			now.worst = s.term.leader.Worst()
+		}
 		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic/float64(env.Shards), delivering/2)
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
 	}
-	if now.at/time.Second != s.summary.Load().at/time.Second {
+	if newSecond {
 		s.state.Settle()
 	}
 	if now.showsImport(s.summary.Load()) {

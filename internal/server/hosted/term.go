@@ -206,6 +206,9 @@ func (t *term) flush() bool {
 		t.leader.Recycle(t.unsent[0])
 		t.unsent[0], t.unsent = nil, t.unsent[1:]
 	}
+	if len(t.unsent) > 0 || t.leader.Retrying() {
+		t.env.behindAt.Store(int64(now))
+	}
 	return len(t.sentAt) > 0 || t.leader.Retrying() || t.leader.Postponing()
 }
 

@@ -46,6 +46,7 @@ func (s *stream) readBlocking(ctx context.Context, recv func() ([]byte, error)) 
 		data, err := recv()
 		if err == nil {
 			err = s.take(&d, data)
+			s.intake.arrived()
 		}
 		if err != nil {
 			s.stopReading(err)

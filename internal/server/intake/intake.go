@@ -36,6 +36,7 @@ type Config struct {
 	Process loop.Process
 	Format  *frame.Format
 	Shards  int
+	Cores   int
 	// StationRate is the reports a second that one station may offer live, and
 	// again as backlog.
 	StationRate int
@@ -54,6 +55,9 @@ type Intake struct {
 	outboxes []outbox
 	pollers  pollers
 	answered chan struct{}
+	// gatheredAt belongs to Gather.
+	gatheredAt time.Duration
+	rouse      atomic.Pointer[func()]
 
 	gauge          admit.Gauge
 	depths         []int // by shard; scratch for Gather
@@ -130,10 +134,12 @@ func (in *Intake) Streams() int { return len(*in.streams.Load()) }
 func (in *Intake) Counts() (acked, refused uint64) { return in.acked.Load(), in.refused.Load() }
 
 // Gather reads the polled stations, and sends all the reports that have come
-// since the last call to their shards.
-func (in *Intake) Gather() {
+// since the last call to their shards. It returns their number.
+func (in *Intake) Gather() (count int) {
 	in.pollers.read()
 	now := in.now()
+	since := cmp.Or(in.gatheredAt, now)
+	in.gatheredAt = now
 	var open atomic.Int32 // this call's messages that have no answer, and one for the call
 	open.Add(1)
 	settle := func() {
@@ -151,6 +157,7 @@ func (in *Intake) Gather() {
 			box.reports, box.senders = make([]byte, 0, len(reports)*3/2), make([]sender, 0, len(senders)*3/2)
 		}
 		box.mu.Unlock()
+		count += len(senders)
 		for some := range slices.Chunk(senders, maxStored) {
 			size := len(reports)
 			if len(senders) > maxStored {
@@ -158,17 +165,33 @@ func (in *Intake) Gather() {
 			}
 			open.Add(1)
 			in.cfg.Store(number, reports[:size], func(o Outcome) {
-				in.answer(box, some, o, now)
+				in.answer(box, some, o, since, now)
 				settle()
 			})
 			reports = reports[size:]
 		}
 	}
 	in.gauge.Update(now, in.depths, in.acked.Load())
+	return count
 }
 
 // Answered signals that shards have answered all that one Gather sent them.
-func (in *Intake) Answered() <-chan struct{} { return in.answered }
+func (in *Intake) Answered() chan struct{} { return in.answered }
+
+// Rouse has wake called once, when there is something for Gather.
+func (in *Intake) Rouse(wake func()) {
+	in.rouse.Store(&wake)
+	in.pollers.watch(in.arrived)
+}
+
+func (in *Intake) arrived() {
+	if in.rouse.Load() == nil {
+		return
+	}
+	if wake := in.rouse.Swap(nil); wake != nil {
+		(*wake)()
+	}
+}
 
 func sizeOfFirst(reports []byte, count int) (size int) {
 	for r := range shard.Reports(reports) {
@@ -192,7 +215,8 @@ func (in *Intake) Answer() {
 	in.pollers.write()
 }
 
-func (in *Intake) answer(box *outbox, senders []sender, o Outcome, sent time.Duration) {
+// answer is for reports that came in one pulse, from since until they were sent.
+func (in *Intake) answer(box *outbox, senders []sender, o Outcome, since, sent time.Duration) {
 	box.mu.Lock()
 	box.inFlight -= len(senders)
 	box.mu.Unlock()
@@ -206,7 +230,7 @@ func (in *Intake) answer(box *outbox, senders []sender, o Outcome, sent time.Dur
 		if reason == taken {
 			acked++
 		}
-		from.stream.answer(now, sent, from.id, reason)
+		from.stream.answer(now, since, from.id, reason)
 	}
 	in.acked.Add(acked)
 	if acked > 0 {

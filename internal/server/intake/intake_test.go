@@ -297,9 +297,9 @@ func TestAcknowledgementsAreFewUnlessAStationWaitsForThem(t *testing.T) {
 			s.flush(r.now()+time.Hour, // so that a slow test cannot leave the station idle
 				&api.Receipt{}, func(*api.Receipt) error { return nil })
 			r.admit(s, r.batch(c.reports, c.waitedMs))
-			before := r.now()
+			before := r.gatheredAt // the reports may have come at any time since
 			r.Gather()
-			if c.prompt && !s.isDue(r.now()) || !c.prompt && s.isDue(before+receiptAfter-1) || !s.isDue(r.now()+receiptAfter) {
+			if c.prompt && !s.isDue(r.now()) || !c.prompt && s.isDue(before+receiptAfter-1) || !s.isDue(max(r.now(), before+receiptAfter)) {
 				t.Errorf("the next receipt is due in %v", time.Duration(s.due.Load())-r.now())
 			}
 		})

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +28,9 @@ type pollers struct {
 	all  atomic.Pointer[[]*poller]
 	err  error
 	next atomic.Uint32
+	// together belongs to the pulse. It says that the last reading took so long that all pollers should work at once.
+	together bool
+	watching atomic.Bool
 }
 
 type poller struct {
@@ -54,9 +57,9 @@ type polled struct {
 }
 
 // pick returns the next poller in turn.
-func (ps *pollers) pick() (*poller, error) {
+func (ps *pollers) pick(cores int) (*poller, error) {
 	ps.once.Do(func() {
-		all := make([]*poller, max(1, min(4, runtime.GOMAXPROCS(0)/2)))
+		all := make([]*poller, max(1, min(4, cores/2)))
 		for i := range all {
 			all[i] = &poller{sealed: make([]byte, readBytes)}
 			all[i].epoll, ps.err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -73,7 +76,39 @@ func (ps *pollers) pick() (*poller, error) {
 	return all[ps.next.Add(1)%uint32(len(all))], nil
 }
 
-func (ps *pollers) read()  { ps.each((*poller).read) }
+// Waking another thread costs more than it saves, until the reading takes longPass.
+const longPass = 8 * time.Millisecond
+
+func (ps *pollers) read() {
+	var spent atomic.Int64
+	ps.each(func(p *poller) {
+		began := time.Now()
+		p.read()
+		spent.Add(int64(time.Since(began)))
+	})
+	ps.together = time.Duration(spent.Load()) > longPass
+}
+
+// watch calls ready once some station has sent something. It takes the place of reading often while next to none do.
+func (ps *pollers) watch(ready func()) {
+	// A socket that is resting or has ended stays ready, and must not keep the pulse spinning.
+	const leastWait = 2 * time.Millisecond
+	all := ps.all.Load()
+	if all == nil || ps.watching.Swap(true) {
+		return
+	}
+	var sets []unix.PollFd
+	for _, p := range *all {
+		sets = append(sets, unix.PollFd{Fd: int32(p.epoll), Events: unix.POLLIN})
+	}
+	go func() {
+		time.Sleep(leastWait)
+		_, _ = unix.Poll(sets, -1) // if it is interrupted, a pulse comes for nothing
+		ps.watching.Store(false)
+		ready()
+	}()
+}
+
 func (ps *pollers) write() { ps.each((*poller).write) }
 
 func (ps *pollers) each(pass func(*poller)) {
@@ -88,7 +123,11 @@ func (ps *pollers) each(pass func(*poller)) {
 	}
 	var others sync.WaitGroup
 	for _, p := range (*all)[1:] {
-		others.Go(func() { locked(p) })
+		if ps.together {
+			others.Go(func() { locked(p) })
+		} else {
+			locked(p)
+		}
 	}
 	locked((*all)[0])
 	others.Wait()
@@ -105,7 +144,7 @@ func (in *Intake) ServeFramed(ctx context.Context, eui uint64, conn net.Conn, so
 }
 
 func (in *Intake) servePolled(ctx context.Context, eui uint64, conn net.Conn, socket *Socket) error {
-	p, err := in.pollers.pick()
+	p, err := in.pollers.pick(in.cfg.Cores)
 	if err != nil {
 		return err
 	}

@@ -17,8 +17,9 @@ func NewSocket(conn net.Conn) *Socket { return &Socket{conn} }
 
 type pollers struct{}
 
-func (*pollers) read()  {}
-func (*pollers) write() {}
+func (*pollers) read()        {}
+func (*pollers) write()       {}
+func (*pollers) watch(func()) {}
 
 // ServeFramed serves a connection that speaks api.StationProtocol, until it ends.
 func (in *Intake) ServeFramed(ctx context.Context, eui uint64, conn net.Conn, _ *Socket) {

@@ -22,7 +22,7 @@ const (
 	// one another, since a receipt costs far more than an id in it.
 	gatherFor = 8 * time.Millisecond
 	// Nobody waits for an acknowledgement, and it costs as much as the reports in it.
-	// So one goes receiptAfter its first report was read, unless the station had been
+	// So one goes receiptAfter its first report may have come, unless the station had been
 	// idle, or may be holding reports back for it: it has had plenty answered, or has
 	// lately been refused or behind. A node under strain spaces them idleAfter apart even then.
 	receiptAfter = timing.Receipt
@@ -183,7 +183,7 @@ var retryAfter = map[api.RefusalReason]time.Duration{
 }
 
 // answer acknowledges a report, or refuses it for now.
-func (s *stream) answer(now, readAt time.Duration, id uint64, reason api.RefusalReason) {
+func (s *stream) answer(now, cameAt time.Duration, id uint64, reason api.RefusalReason) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if reason == taken {
@@ -192,7 +192,7 @@ func (s *stream) answer(now, readAt time.Duration, id uint64, reason api.Refusal
 		s.refuse(id, reason, "")
 		s.promptUntil = now + promptFor
 	}
-	s.answered(now, readAt, reason == taken)
+	s.answered(now, cameAt, reason == taken)
 }
 
 func (s *stream) malformed(now time.Duration, id uint64, err error) {
@@ -217,7 +217,7 @@ func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
 	s.receipt.Refused = append(s.receipt.Refused, &api.Refusal{Ids: []uint64{id}, Reason: reason, RetryAfterMs: uint32(wait), Detail: detail})
 }
 
-func (s *stream) answered(now, readAt time.Duration, acked bool) {
+func (s *stream) answered(now, cameAt time.Duration, acked bool) {
 	s.inFlight--
 	s.unsent++
 	due := now
@@ -226,9 +226,9 @@ func (s *stream) answered(now, readAt time.Duration, acked bool) {
 	}
 	if acked && now < s.idleFrom && s.unsent < plenty && !s.finished {
 		if s.intake.Strained() { // its answers are late already, and its CPU is short
-			due = max(due, readAt+receiptAfter, s.idleFrom)
+			due = max(due, cameAt+receiptAfter, s.idleFrom)
 		} else if now >= s.promptUntil {
-			due = max(due, readAt+receiptAfter)
+			due = max(due, cameAt+receiptAfter)
 		}
 	}
 	s.dueBy(due)

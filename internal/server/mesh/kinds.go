@@ -9,6 +9,6 @@ const (
 	Beacon   // control.Beacon
 	Topology // api.Topology, to a peer whose beacon shows an older one
 	Stray    // control.Stray
-	Gathered // the sender has sent all of this pulse's reports; its time in Unix nanoseconds (8), or empty
+	Gathered // the sender has sent all of this pulse's reports; its time in Unix nanoseconds (8), and its pulse.gear (1)
 	Seek     // control.Stray, to be looked up in the index of senders
 )

@@ -83,18 +83,21 @@ func (n *Node) Open() (err error) {
 	n.searcher = searcher.New(
 		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
 		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: waitingBytes})
+	n.feeds = feedserver.New(feedserver.Config{
+		Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Cores: 2 * n.SearchWorkers, HangUp: n.HangUp,
+		Replica: func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
+	})
 	n.replicas, err = hosted.Open(hosted.Config{
 		ID: n.ID, Dir: n.Dir, Shards: n.shards, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
 		Burial: n.Burial, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
-		Strained: n.intake.Strained,
-	}, replica.Config{Transport: transport{n.mesh, n.Network}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor})
+		Applied: n.feeds.Applied, Strained: n.intake.Strained,
+	}, replica.Config{Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor})
 	if err != nil {
 		return err
 	}
 	n.metrics.WatchWaiting(n.replicas.WaitingBytes)
-	n.feeds = feedserver.New(feedserver.Config{Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Replica: n.replicas.Feeds, Cores: 2 * n.SearchWorkers, HangUp: n.HangUp})
 	n.pulse = pulse.New(n.phases())
 
 	steered := steering.Node{
@@ -111,7 +114,7 @@ func (n *Node) Open() (err error) {
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
-	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.RunStations, n.pulse.RunLeaders, n.watcher.Run, placer.Run, steered.FollowLengths,
+	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, steered.FollowLengths,
 		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	for range n.SearchWorkers {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Reserve)
@@ -135,12 +138,23 @@ func (n *Node) openFront() {
 	})
 	n.router = routing.New(routing.Config{
 		Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1,
-		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group) },
+		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group, n.pulse.Idle()) },
 	})
 	n.intake = intake.New(intake.Config{
-		Process: n.Process, Format: n.format, Shards: n.shards, StationRate: n.StationRate, Store: n.router.Store,
+		Process: n.Process, Format: n.format, Shards: n.shards, Cores: 2 * n.SearchWorkers, StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.Servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 	})
+}
+
+// Idle reports whether next to no reports come.
+func (n *Node) Idle() bool { return n.pulse.Idle() }
+
+// Quickened signals that reports have begun to come faster.
+func (n *Node) Quickened() <-chan struct{} { return n.pulse.Quickened() }
+
+// Pressed reports whether the node has work waiting for all its cores.
+func (n *Node) Pressed() bool {
+	return !n.watcher.Assessment().Started || n.Importing() || n.intake.Strained()
 }
 
 // Importing reports whether meters are being registered in bulk.
@@ -156,13 +170,18 @@ func (n *Node) mostReplicas() uint32 {
 func (n *Node) phases() pulse.Config {
 	return pulse.Config{
 		Process: n.Process, Period: n.Pulse, Strained: n.intake.Strained, Self: n.ID, Living: n.router.Living,
-		Answered: n.intake.Answered(), Beat: n.feeds.Beat, BeatEvery: feedserver.BeatEvery,
-		RoundTrip: n.mesh.RoundTrip,
-		Gather: func() {
-			n.intake.Gather()
-			n.router.SendNotes()
+		Answered: n.intake.Answered(), RoundTrip: n.mesh.RoundTrip, Rouse: n.intake.Rouse,
+		Unsettled: func() time.Duration { return max(n.router.ReroutedAt(), n.replicas.BehindAt()) },
+		Gather: func() int {
+			defer n.router.SendNotes()
+			return n.intake.Gather()
 		},
-		Tell: func(stamp []byte) { n.mesh.Broadcast(mesh.Gathered, stamp) },
+		Tell: func(stamp []byte) {
+			if stamp != nil {
+				n.mesh.Broadcast(mesh.Gathered, stamp)
+			}
+			n.mesh.Flush()
+		},
 		Propose: func() {
 			n.router.Pulse()
 			n.replicas.Pulse()
@@ -200,7 +219,7 @@ func (n *Node) Run(ctx context.Context, tasks ...func(context.Context)) error {
 
 // awaitFailure returns why this node or one of its groups cannot run at all, or nil when ctx ends.
 func (n *Node) awaitFailure(ctx context.Context) error {
-	for loop.Sleep(ctx, n.Process, timing.Watch) {
+	for ticker := loop.NewTicker(n.Process, timing.Watch); ticker.Wait(ctx, nil); {
 		select {
 		case err := <-n.replicas.Host().Failed():
 			return err

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/admin"
+	"fernmoor.example/reweave/internal/server/feedserver"
 	"fernmoor.example/reweave/internal/server/intake"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/metrics"
@@ -74,6 +75,7 @@ func (s stationService) Offer(stream api.Station_OfferServer) error {
 type transport struct {
 	mesh    *mesh.Mesh
 	network Network
+	feeds   *feedserver.Server
 }
 
 func (t transport) Queue(to replica.NodeID, msg []byte) {
@@ -84,7 +86,11 @@ func (t transport) QueueBacklog(to replica.NodeID, msg []byte) {
 	t.mesh.QueueBacklog(uint32(to), mesh.Replica, msg)
 }
 
-func (t transport) Flush() { t.mesh.Flush() }
+// Flush ends a round of the groups' turns, so their consumers are served too.
+func (t transport) Flush() {
+	t.mesh.Flush()
+	t.feeds.Beat()
+}
 
 func (t transport) Dial(ctx context.Context, to replica.NodeID) (net.Conn, error) {
 	return t.network.Dial(ctx, uint32(to), SnapshotProtocol)

@@ -5,16 +5,18 @@
 //     entry shares one sync and one write to each peer.
 //  3. When all the leaders have answered, a node sends its receipts.
 //
-// A report therefore waits for the clock only once, before the first phase.
-// Pulses begin on multiples of the period by one node's clock, which the others
-// follow. Neither later phase waits over half a period for a straggler, so a node
-// that is out of step costs at most one period.
+// A report therefore waits for the clock only once, before the first phase. Half way
+// through the period the leaders propose again. That takes in a straggler's reports, and
+// the frames that the search has rebuilt from this pulse's damaged copies.
+//
+// Pulses begin on multiples of the period by one node's clock, which the others follow.
 package pulse
 
 import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
@@ -23,87 +25,148 @@ import (
 // Config is a node's part in each phase. No function may block.
 type Config struct {
 	Process loop.Process
-	Period  time.Duration
-	// Strained, if set, reports whether reports queue for several periods anyway.
+	// Period is 0 for one that follows the load.
+	Period time.Duration
+	// Strained reports whether reports queue for several periods anyway.
 	Strained func() bool
-	Self     uint32
+	// Unsettled returns when some group last changed its leader, or a leader here had work left over from its turn.
+	Unsettled func() time.Duration
+	Self      uint32
 	// Living returns the nodes that answer, this one included.
 	Living func() []uint32
 	// RoundTrip returns how long a message to a node and its answer take, if that is known.
 	RoundTrip func(node uint32) (time.Duration, bool)
-	// Gather makes the first phase, and Tell sends the other nodes what their Gathered needs.
-	// Answered signals when the leaders have answered all of it.
-	Gather   func()
+	// Gather makes the first phase, and returns its number of reports. Tell sends what is queued for the
+	// other nodes, and what their Gathered needs, if that is not nil. Answered signals when the leaders have answered all of it.
+	Gather   func() int
 	Tell     func(stamp []byte)
-	Answered <-chan struct{}
-	// Propose makes the second phase, and Answer the third.
+	Answered chan struct{}
+	// Rouse has wake called once, when a report has come.
+	Rouse func(wake func())
+	// Propose makes the second phase, on any goroutine, but one call at a time. Answer makes the third.
 	Propose, Answer func()
-	// Beat serves the consumers, at most every BeatEvery.
-	Beat      func()
-	BeatEvery time.Duration
 }
 
 // Pulse is one node's.
 type Pulse struct {
-	cfg  Config
-	roll *rollCall
-	step step
+	cfg       Config
+	roll      rollCall
+	step      step
+	pace      pace
+	proposing sync.Mutex
+	quickened chan struct{}
+	roused    atomic.Bool
 }
 
-// New returns a pulse that begins with RunStations and RunLeaders.
-func New(cfg Config) *Pulse { return &Pulse{cfg: cfg, roll: newRollCall()} }
+// New returns a pulse that begins with Run.
+func New(cfg Config) *Pulse { return &Pulse{cfg: cfg, quickened: loop.NewBell()} }
 
-// strainedPeriod spares a node two thirds of its reads, entries and messages, when it needs the CPU most.
+// strainedPeriod spares a node with a short fixed period most of its reads, entries and messages, when it needs the CPU most.
 const strainedPeriod = 60 * time.Millisecond
 
-// period is always a multiple of the usual one, so that nodes stay in step.
-func (p *Pulse) period() time.Duration {
-	if p.cfg.Strained != nil && p.cfg.Strained() {
+// period keeps to multiples of a fixed one, so that nodes stay in step.
+func (p *Pulse) period(g gear, strained bool) time.Duration {
+	switch {
+	case p.cfg.Period == 0 || g == idle:
+		return gears[g].period
+	case strained:
 		return p.cfg.Period * max(1, strainedPeriod/p.cfg.Period)
 	}
 	return p.cfg.Period
 }
 
-// RunStations makes the first and third phases.
-func (p *Pulse) RunStations(ctx context.Context) {
-	var next, beatFor time.Time
-	// Consumers are served once a pulse, when its entries have been applied.
-	beat := func() {
-		if next.Sub(beatFor) >= p.cfg.BeatEvery {
-			beatFor = next
-			p.cfg.Beat()
-		}
+// For unsettledFor, leaders get their turns often: requests are being sent again, or work is waiting.
+const unsettledFor = 500 * time.Millisecond
+
+// proposeEvery returns the time between the leaders' turns, after the first.
+func (p *Pulse) proposeEvery(g gear, period time.Duration) time.Duration {
+	switch {
+	case p.cfg.Process.Now()-p.cfg.Unsettled() < unsettledFor:
+		return min(period/2, gears[low].period/2)
+	case g == idle:
+		return period
 	}
-	for ctx.Err() == nil {
-		period := p.period()
-		next = p.step.next(p.cfg.Process.Wall(), period, 0)
-		p.cfg.Gather()
-		p.cfg.Tell(p.step.stamp(p.cfg.Process.Wall()))
+	return period / 2
+}
+
+// Run pulses until ctx ends.
+func (p *Pulse) Run(ctx context.Context) {
+	clock := p.cfg.Process
+	for was := idle; ctx.Err() == nil; {
+		strained := p.cfg.Strained()
+		wish, g := p.pace.shift(clock.Now(), strained)
+		period := p.period(g, strained)
+		next := p.step.next(clock.Wall(), period, 0)
+		if g == idle {
+			p.cfg.Rouse(p.rouse)
+		} else if g > was {
+			loop.Signal(p.quickened)
+		}
+		was = g
+		reports := p.cfg.Gather()
+		p.pace.count(clock.Now(), reports)
+		var stamp []byte
+		if g > idle || reports > 0 {
+			stamp = append(p.step.stamp(clock.Wall()), byte(wish))
+		}
+		p.cfg.Tell(stamp)
 		p.Gathered(p.cfg.Self, nil)
-		// With a shard that lags, the others' receipts go out every half period.
-		answered := false
-		for until := next.Add(-period / 2); ; until = next {
-			if p.cfg.Process.Wait(ctx, p.cfg.Answered, until.Sub(p.cfg.Process.Wall())) {
-				answered = true
-				p.cfg.Answer()
-				beat()
-			} else if !answered {
-				p.cfg.Answer()
-			}
-			if !p.cfg.Process.Wall().Before(next) || ctx.Err() != nil {
-				break
-			}
-		}
-		if !answered {
-			beat()
-		}
+		p.rest(ctx, g, period, next)
 	}
 }
 
-// Gathered notes that a node has made its first phase.
+func (p *Pulse) rouse() {
+	p.roused.Store(true)
+	loop.Signal(p.cfg.Answered)
+}
+
+// rest makes the third phase and the leaders' later turns, and returns when the next pulse is due.
+func (p *Pulse) rest(ctx context.Context, g gear, period time.Duration, next time.Time) {
+	clock, answered := p.cfg.Process, false
+	for at := next.Add(-period); ctx.Err() == nil; {
+		at = at.Add(p.proposeEvery(g, period))
+		last := next.Sub(at) < period/16
+		if last {
+			at = next
+		}
+		for clock.Wait(ctx, p.cfg.Answered, at.Sub(clock.Wall())) {
+			answered = true
+			if p.cfg.Answer(); p.roused.Swap(false) {
+				return
+			}
+		}
+		if !answered { // a shard lags, and the others' receipts should not
+			p.cfg.Answer()
+		}
+		if last {
+			return
+		}
+		p.roll.close(next.Add(-period / 8))
+		p.propose()
+	}
+}
+
+// Quickened signals that the load has risen to a higher gear.
+func (p *Pulse) Quickened() <-chan struct{} { return p.quickened }
+
+// Idle reports whether a request should be served at once, since no others will come to share its entry.
+func (p *Pulse) Idle() bool { return p.pace.idle.Load() }
+
+func (p *Pulse) propose() {
+	p.proposing.Lock()
+	defer p.proposing.Unlock()
+	p.cfg.Propose()
+}
+
+// Gathered notes that a node has made its first phase. Its stamp is the cluster's time (8 bytes) and the gear that it wishes for (1).
 func (p *Pulse) Gathered(node uint32, stamp []byte) {
 	wall, living := p.cfg.Process.Wall(), p.cfg.Living()
-	p.roll.hear(wall, node, living)
+	if len(stamp) > stampBytes {
+		p.pace.hear(p.cfg.Process.Now(), gear(stamp[stampBytes]))
+	}
+	if p.Idle() || p.roll.hear(wall, node, living) {
+		p.propose()
+	}
 	if !p.setsTheTime(node, living) {
 		return
 	}
@@ -116,20 +179,6 @@ func (p *Pulse) setsTheTime(node uint32, living []uint32) bool {
 	return node < p.cfg.Self && len(living) > 0 && node == slices.Min(living)
 }
 
-// RunLeaders makes the second phase.
-func (p *Pulse) RunLeaders(ctx context.Context) {
-	for opens := p.cfg.Process.Wall(); ctx.Err() == nil; {
-		period := p.period()
-		closes := p.step.next(opens, period, period/2)
-		p.cfg.Process.Wait(ctx, p.roll.complete, closes.Sub(p.cfg.Process.Wall()))
-		now := p.cfg.Process.Wall()
-		opens = now.Add(max(0, closes.Sub(now)))
-		p.roll.reopen(opens)
-
-		p.cfg.Propose()
-	}
-}
-
 // nextPhase returns the first time, well after t, that lies offset past a
 // multiple of the period on the wall clock. It keeps t's monotonic reading, so
 // waiting for it is safe while the clock is stepped.
@@ -140,31 +189,29 @@ func nextPhase(t time.Time, period, offset time.Duration) time.Time {
 
 // rollCall tells when every living node has made this pulse's first phase.
 type rollCall struct {
-	complete chan struct{}
-
 	mu    sync.Mutex
 	opens time.Time
 	heard []uint32
 }
 
-func newRollCall() *rollCall { return &rollCall{complete: make(chan struct{}, 1)} }
-
-func (r *rollCall) hear(now time.Time, node uint32, living []uint32) {
+// hear reports whether the leaders should propose now: when the last node is heard, or one that is too late for its call.
+// Counted in the next call, that one would stay a whole pulse behind for good.
+func (r *rollCall) hear(now time.Time, node uint32, living []uint32) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now.Before(r.opens) || slices.Contains(r.heard, node) {
-		return
+	if now.Before(r.opens) {
+		return true
+	}
+	if slices.Contains(r.heard, node) {
+		return false
 	}
 	r.heard = append(r.heard, node)
-	if len(r.heard) >= len(living) && !slices.ContainsFunc(living, func(id uint32) bool { return !slices.Contains(r.heard, id) }) {
-		loop.Signal(r.complete)
-	}
+	return len(r.heard) >= len(living) && !slices.ContainsFunc(living, func(id uint32) bool { return !slices.Contains(r.heard, id) })
 }
 
-// reopen starts the next call, which counts nobody before the given time.
-func (r *rollCall) reopen(at time.Time) {
+// close ends this call, and gives the time at which the next one opens.
+func (r *rollCall) close(opens time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.opens, r.heard = at, r.heard[:0]
-	loop.Try(r.complete)
+	r.opens, r.heard = opens, r.heard[:0]
 }

@@ -1,10 +1,14 @@
 package pulse
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/internal/lab/simulation/virtual"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 func TestTheNextPhaseIsOnTheGridAndNeverTheSameOne(t *testing.T) {
@@ -23,39 +27,112 @@ func TestTheNextPhaseIsOnTheGridAndNeverTheSameOne(t *testing.T) {
 }
 
 func TestTheRollCallWaitsForEveryLivingNodeOfThisPulse(t *testing.T) {
-	roll, opens := newRollCall(), time.Now()
-	living := []uint32{1, 2, 3}
-	expect := func(complete bool, when string) {
-		t.Helper()
-		if got := len(roll.complete) > 0; got != complete {
-			t.Fatalf("complete is %v %s", got, when)
+	var roll rollCall
+	opens, living := time.Now(), []uint32{1, 2, 3}
+	roll.close(opens)
+	if !roll.hear(opens.Add(-time.Millisecond), 3, living) {
+		t.Error("node 3 was late for the last pulse, and its reports wait for the next")
+	}
+	for _, node := range []uint32{1, 2, 2, 9} {
+		if roll.hear(opens, node, living) {
+			t.Fatal("it is complete after a repeat, an unknown node, and node 3's last pulse")
 		}
 	}
-	roll.reopen(opens)
-	roll.hear(opens.Add(-time.Millisecond), 3, living)
-	for _, node := range []uint32{1, 2, 2, 9} {
-		roll.hear(opens, node, living)
+	if !roll.hear(opens, 3, living) {
+		t.Error("it is not complete after all three")
 	}
-	expect(false, "after a repeat, an unknown node, and node 3's last pulse")
-	roll.hear(opens, 3, living)
-	expect(true, "after all three")
-
-	roll.reopen(opens)
-	expect(false, "in the next pulse")
-	roll.hear(opens, 1, living[:2])
-	roll.hear(opens, 2, living[:2])
-	expect(true, "with node 3 dead")
+	if roll.close(opens); roll.hear(opens, 1, living[:2]) || !roll.hear(opens, 2, living[:2]) {
+		t.Error("with node 3 dead, the next pulse must wait for just the other two")
+	}
 }
 
-func TestAStrainedPeriodIsAMultipleOfTheUsualOne(t *testing.T) {
-	const ms = time.Millisecond
-	for usual, want := range map[time.Duration]time.Duration{20 * ms: 60 * ms, 25 * ms: 50 * ms, 80 * ms: 80 * ms} {
-		strained := false
-		p := New(Config{Period: usual, Strained: func() bool { return strained }})
-		calm := p.period()
-		strained = true
-		if calm != usual || p.period() != want {
-			t.Errorf("a period of %v is %v, and %v under strain", usual, calm, p.period())
+const ms = time.Millisecond
+
+func TestAStrainedPeriodIsAMultipleOfAFixedOne(t *testing.T) {
+	for fixed, want := range map[time.Duration]time.Duration{20 * ms: 60 * ms, 25 * ms: 50 * ms, 80 * ms: 80 * ms} {
+		p := New(Config{Period: fixed})
+		if calm, strained := p.period(top, false), p.period(top, true); calm != fixed || strained != want {
+			t.Errorf("a period of %v is %v, and %v under strain", fixed, calm, strained)
+		}
+	}
+}
+
+// testNode has stations whose reports come at a rate, and leaders that answer at once.
+type testNode struct {
+	*Pulse
+	rate, waiting     float64
+	wake              func()
+	gathers, proposes int
+}
+
+func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
+	var living []uint32
+	for id := range count {
+		n, process, answered := new(testNode), world.NewProcess(), loop.NewBell()
+		living = append(living, id+1)
+		n.Pulse = New(Config{
+			Process: process, Self: id + 1, Living: func() []uint32 { return living }, Answered: answered,
+			Strained: func() bool { return false }, Unsettled: func() time.Duration { return -time.Hour },
+			RoundTrip: func(uint32) (time.Duration, bool) { return 0, true }, Rouse: func(wake func()) { n.wake = wake },
+			Gather: func() int {
+				reports := int(n.waiting)
+				n.gathers, n.waiting = n.gathers+1, n.waiting-float64(reports)
+				loop.Signal(answered)
+				return reports
+			},
+			Tell: func(stamp []byte) {
+				for _, peer := range nodes {
+					if peer != n && stamp != nil {
+						peer.Gathered(id+1, stamp)
+					}
+				}
+			},
+			Propose: func() { n.proposes++ }, Answer: func() {},
+		})
+		nodes = append(nodes, n)
+		process.Go(func() { n.Run(context.Background()) })
+		process.Go(func() {
+			loop.Every(context.Background(), process, ms, func() {
+				if n.waiting += n.rate / 1000; n.waiting >= 1 && n.wake != nil {
+					n.wake()
+					n.wake = nil
+				}
+			})
+		})
+	}
+	return nodes
+}
+
+func TestAllNodesFollowTheLoadOfTheBusiest(t *testing.T) {
+	world := virtual.NewWorld(1)
+	nodes := startNodes(world, 3)
+	never := func() bool { return false }
+	for _, c := range []struct {
+		rate              float64
+		gathers, proposes int // in 4 s
+	}{{0, 40, 40}, {30_000, 50, 100}, {2000, 100, 200}, {300, 200, 400}, {0, 40, 40}} {
+		nodes[1].rate = c.rate
+		world.Run(4*time.Second, never)
+		for _, n := range nodes {
+			n.gathers, n.proposes = 0, 0
+		}
+		world.Run(4*time.Second, never)
+		for i, n := range nodes {
+			if max(n.gathers-c.gathers, c.gathers-n.gathers, n.proposes-c.proposes, c.proposes-n.proposes) > 2 {
+				t.Errorf("at %v reports a second, node %d gathered %d times and proposed %d times, want %d and %d", c.rate, i+1, n.gathers, n.proposes, c.gathers, c.proposes)
+			}
+		}
+	}
+}
+
+func TestAnIdleClusterServesAReportAtOnce(t *testing.T) {
+	world := virtual.NewWorld(1)
+	nodes := startNodes(world, 3)
+	for range 20 {
+		world.Run(333*ms, func() bool { return false })
+		nodes[0].waiting, nodes[2].proposes = 1, 0
+		if !world.Run(2*ms, func() bool { return nodes[0].waiting == 0 && nodes[2].proposes > 0 }) {
+			t.Fatal("a report has waited for 2 ms")
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 // stepEvery is how long samples of another node's time are gathered before they count.
 const stepEvery = time.Second
 
+const stampBytes = 8
+
 // step keeps the cluster's time, by which pulses begin: the wall clock, shifted
 // to agree with the living node of the lowest id. Wall clocks alone are not
 // enough, since a few milliseconds between them are much of a period.
@@ -34,7 +36,7 @@ func (s *step) stamp(wall time.Time) []byte {
 
 // follow takes a stamp that has just come from the node that sets the time.
 func (s *step) follow(node uint32, stamp []byte, trip time.Duration, wall time.Time, now time.Duration) {
-	if len(stamp) < 8 { // an earlier release sends none
+	if len(stamp) < stampBytes {
 		return
 	}
 	ahead := time.Duration(int64(binary.LittleEndian.Uint64(stamp)) - wall.UnixNano())

@@ -65,7 +65,7 @@ type call struct {
 // New returns a router that knows of no leader.
 func New(cfg Config) *Router {
 	return &Router{
-		View: newView(cfg.Self, cfg.Groups, cfg.Mesh), cfg: cfg,
+		View: newView(cfg.Process, cfg.Self, cfg.Groups, cfg.Mesh), cfg: cfg,
 		ways: make([]route.Ways, cfg.Groups), notes: make([]notes, cfg.Groups), core: route.NewRouter[call](cfg.Process.Uint64() >> 1),
 	}
 }

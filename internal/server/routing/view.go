@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/route"
@@ -18,6 +19,7 @@ import (
 // who leads each group. It guides requests and is never relied on for safety.
 type View struct {
 	self    uint32
+	process loop.Process
 	mesh    *mesh.Mesh
 	changed chan struct{}
 
@@ -28,11 +30,12 @@ type View struct {
 	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
 	goBetween atomic.Uint32
 	living    atomic.Pointer[[]uint32]
+	rerouted  atomic.Int64 // a time of the process
 }
 
-func newView(self uint32, groups int, m *mesh.Mesh) *View {
+func newView(p loop.Process, self uint32, groups int, m *mesh.Mesh) *View {
 	v := &View{
-		self: self, mesh: m, changed: make(chan struct{}, 1), leaders: make([]atomic.Pointer[route.Leader], groups),
+		process: p, self: self, mesh: m, changed: make(chan struct{}, 1), leaders: make([]atomic.Pointer[route.Leader], groups),
 		beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
@@ -59,7 +62,11 @@ func (v *View) reroute() {
 	for group := range leaders {
 		v.leaders[group].Store(&leaders[group])
 	}
+	v.rerouted.Store(int64(v.process.Now()))
 }
+
+// ReroutedAt returns when some node last gained or lost a group.
+func (v *View) ReroutedAt() time.Duration { return time.Duration(v.rerouted.Load()) }
 
 // Hear takes a peer's beacon.
 func (v *View) Hear(from uint32, beacon *control.Beacon) {
