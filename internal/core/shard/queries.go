@@ -16,6 +16,9 @@ import (
 // Clock returns the shard's own time at its last entry.
 func (s *State) Clock() time.Duration { return s.clock }
 
+// Final reports whether the shard has reached the third level of formats.
+func (s *State) Final() bool { return s.final() }
+
 // Totals returns the shard's counts.
 func (s *State) Totals() *api.ShardTotals {
 	k := s.kept.Counts()

@@ -110,6 +110,22 @@ func (s *Shard) noteAges() {
 	s.ages.note(mark{s.state.Clock(), positions{s.Readings.End(), s.Verdicts.End()}}, ageStep(s.env.History))
 }
 
+// A feed is deleted in whole segments, which a quiet shard might take years to fill. So
+// all replicas end theirs at the first entry of each half day, each shard at a minute of its own.
+const endSegmentsEvery = 12 * time.Hour
+
+func (s *Shard) halfDay(clock time.Duration) time.Duration {
+	return (clock + time.Duration(s.number)*time.Minute) / endSegmentsEvery
+}
+
+// endSegments follows an entry, and takes the clock of the one before.
+func (s *Shard) endSegments(before time.Duration) {
+	if s.halfDay(before) != s.halfDay(s.state.Clock()) && s.state.Final() {
+		s.Readings.EndSegment()
+		s.Verdicts.EndSegment()
+	}
+}
+
 // expire stops serving the history that has passed its age. Its files go a step
 // later, so that a consumer which has just begun at the oldest record is not overtaken.
 func (s *Shard) expire(now *summary) {
@@ -119,15 +135,18 @@ func (s *Shard) expire(now *summary) {
 	s.Readings.Expire(min(expired.Readings, now.needed))
 	s.Verdicts.Expire(expired.Verdicts)
 	now.deletable = s.ages.storedBy(limit - step)
-	now.clockUnsaved = quiet > step && len(s.ages) > 0 && s.ages[len(s.ages)-1].Clock > s.state.Clock()-s.env.History-step
+	if len(s.ages) > 0 {
+		last, clock := s.ages[len(s.ages)-1].Clock, s.state.Clock()
+		now.clockUnsaved = quiet > step && last > clock-s.env.History-step || quiet > time.Hour && s.halfDay(last) == s.halfDay(clock)
+	}
 	s.ages.forget(limit - step)
 }
 
 // windClocks has the leader of a quiet shard put the time in its log, while records are waiting to
-// expire. A shard's clock is that of its last entry, so each restart would otherwise set it back.
+// expire, or for their segment to end. A shard's clock is that of its last entry, so each restart would otherwise set it back.
 func windClocks(ctx context.Context, set *Set) {
 	env := set.env
-	loop.Every(ctx, env.Process, ageStep(env.History), func() {
+	loop.Every(ctx, env.Process, min(ageStep(env.History), time.Hour), func() {
 		for _, s := range set.Shards() {
 			if s.summary.Load().clockUnsaved && s.Replica.Status().Leading {
 				_, err := env.Router.Execute(ctx, s.number, &control.Command{Op: &control.Command_Ends{Ends: true}})

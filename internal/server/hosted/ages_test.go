@@ -10,7 +10,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -92,6 +94,21 @@ func TestAQuietShardsHistoryExpiresToo(t *testing.T) {
 	}
 }
 
+func TestAQuietShardsHistoryLeavesTheDisk(t *testing.T) {
+	l, clock := newAging(t, 3)
+	clock.passed.Store(int64(testHistory + time.Hour))
+	l.run(&control.Command{Op: &control.Command_Ends{Ends: true}})
+	for _, f := range []*feed.Feed{l.shard.Readings, l.shard.Verdicts} {
+		image := f.Capture()
+		l.check(image.Save(io.Discard))
+		l.check(image.Saved())
+	}
+	l.requireOldest("an hour late", 3, 3)
+	if bytes := l.shard.Readings.Bytes() + l.shard.Verdicts.Bytes(); bytes > 0 {
+		t.Errorf("%d bytes are left", bytes)
+	}
+}
+
 // The copy stands for a node that starts, or is rebuilt, with any time of day.
 func TestAgesOutlastARestartOfAQuietShard(t *testing.T) {
 	l, clock := newAging(t, 3)
@@ -150,4 +167,21 @@ func TestRecordsExpireWithinAStepOfTheirTime(t *testing.T) {
 			}
 		}
 	})
+}
+
+// An ended segment has packs with no record, which must take little room and read back.
+func TestAnEndedSegmentIsPacked(t *testing.T) {
+	l := newLone(t)
+	verdict := new(shard.Finding{Reason: api.Reason_REASON_NOISE}).Append(shard.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
+	l.inTurn(func() { l.shard.Verdicts.Append(verdict) })
+	l.inTurn(l.shard.Verdicts.EndSegment)
+	l.check(l.shard.Verdicts.Capture().Send(io.Discard, 0))
+	if size := l.shard.Verdicts.Bytes(); size > 32<<10 {
+		t.Errorf("one verdict takes %d bytes", size)
+	}
+	for _, packing := range []feed.Packing{shard.ReadingPacking, shard.VerdictPacking} {
+		if packed, ok := packing.Pack(nil, func(func([]byte) bool) {}); !ok || packing.Unpack(packed, 0, func([]byte) { t.Error("a record came") }) != nil {
+			t.Error("a pack of no records does not read back")
+		}
+	}
 }

@@ -88,6 +88,7 @@ func (s *Shard) newState() *shard.State {
 func (s *Shard) Apply(entry []byte) {
 	var events *shard.Events
 	var err error
+	before := s.state.Clock()
 	if s.term != nil {
 		events, err = s.state.Apply(entry)
 	} else {
@@ -102,6 +103,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.kept.Publish()
 	s.appliedAt = s.env.Process.Now()
 	s.noteAges()
+	s.endSegments(before)
 	s.inspect(entry)
 	s.env.Applied(s.number)
 	if s.term != nil {

@@ -20,7 +20,7 @@ import (
 //
 // Integers are little-endian. The CRC-32C covers the rest of the block, and is
 // set when the block is sealed. A block is sealed only when the next record
-// does not fit, so every replica of a feed has the same blocks.
+// does not fit, or by EndSegment, so every replica of a feed has the same blocks.
 const (
 	formatVersion = 1
 	blockBytes    = 32 << 10

@@ -137,6 +137,14 @@ func (f *Feed) publish() {
 	f.end.Store(f.open.end())
 }
 
+// EndSegment fills the segment with empty blocks, so that Trim can delete its records however few follow them.
+// Every replica must call it after the same record. It publishes, and blocks as Append does.
+func (f *Feed) EndSegment() {
+	for f.filling.count()+f.unpublished > 0 || f.Have()%f.SegmentBlocks != 0 {
+		f.sealOpen()
+	}
+}
+
 // Backlogged reports whether so much waits for the disk that Append may soon block.
 func (f *Feed) Backlogged() bool {
 	f.mu.Lock()
@@ -211,6 +219,9 @@ func (f *Feed) write() {
 			f.written = number + uint64(len(blocks))
 		}
 		f.changed.Broadcast()
+	}
+	if n := len(f.tail); f.written == f.sealed && n > 0 && f.tail[n-1].count() == 0 {
+		f.tail = nil // EndSegment has lengthened it, and no more blocks may come to shorten it
 	}
 	f.writing = false
 	f.changed.Broadcast()

@@ -97,7 +97,9 @@ func (im Image) Save(w io.Writer) error {
 	if errors.Is(err, fs.ErrNotExist) { // damage must not keep the log from being cut
 		im.feed.mu.Lock()
 		defer im.feed.mu.Unlock()
-		im.feed.suspect(im.sealed - 1)
+		if im.sealed > im.feed.first { // or it has been trimmed
+			im.feed.suspect(im.sealed - 1)
+		}
 		return nil
 	}
 	return err

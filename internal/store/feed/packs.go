@@ -214,8 +214,11 @@ func (d files) unpack(number uint64, w *window) error {
 			}
 			b, count = b.add(record), count+1
 		})
-		seal()
-		if err != nil || sum != h.BlocksCRCs || len(memory) != blockBytes {
+		for seal(); len(memory) > blockBytes; seal() { // what EndSegment added
+			memory, count = memory[blockBytes:], 0
+			b = openBlock(memory[:0:blockBytes], b.end())
+		}
+		if err != nil || sum != h.BlocksCRCs {
 			return errNoPack
 		}
 		w.first, w.blocks = h.Number, w.blocks[:size]

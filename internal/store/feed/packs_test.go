@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -291,5 +292,34 @@ func TestAPackFileThatIsCutShortIsNoticedAtStart(t *testing.T) {
 	must(t, f.Load(bytes.NewReader(saved)))
 	if !f.Damaged() {
 		t.Error("it does not count as damaged")
+	}
+}
+
+func TestAnEndedSegmentReadsAndGoesLikeAFullOne(t *testing.T) {
+	for _, packing := range []Packing{nil, eighths{}} {
+		dir := t.TempDir()
+		f := New(dir, Options{Packing: packing})
+		for _, more := range []int{3, 0, 700, 1} {
+			fill(f, more)
+			f.EndSegment()
+		}
+		saved, end := checkpoint(t, f), f.End()
+		f.Close()
+		if f.Have() != 3*segmentBlocks {
+			t.Fatalf("there are %d blocks, want three segments", f.Have())
+		}
+		f = New(dir, Options{Packing: packing})
+		must(t, f.Load(bytes.NewReader(saved)))
+		expect(t, f, 0, end)
+		must(t, f.Trim(Retention{Needed: math.MaxUint64, Aged: 4, MaxBytes: math.MaxUint64}))
+		expect(t, f, 3, end)
+		must(t, f.Trim(Retention{Needed: math.MaxUint64, Aged: end, MaxBytes: math.MaxUint64}))
+		checkpoint(t, f)
+		if names, err := os.ReadDir(dir); len(names) > 0 || err != nil || f.Damaged() {
+			t.Errorf("%v are left, with %v, and damaged is %v", names, err, f.Damaged())
+		}
+		fill(f, 300)
+		expect(t, f, end, end+300)
+		f.Close()
 	}
 }

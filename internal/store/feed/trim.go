@@ -42,7 +42,7 @@ func (f *Feed) Trim(keep Retention) error {
 		first, spared := f.first, f.spared(keep)
 		f.mu.Unlock()
 		after := first + f.SegmentBlocks
-		if after >= spared {
+		if after > spared {
 			return nil
 		}
 		if goes, err := reader.outlived(first, f.Bytes(), keep); err != nil || !goes {
@@ -63,7 +63,7 @@ func (f *Feed) Trim(keep Retention) error {
 	}
 }
 
-// spared returns the block whose segment, and all later ones, Trim leaves. It needs f.mu.
+// spared returns the block from whose segment on Trim leaves all. It needs f.mu.
 func (f *Feed) spared(keep Retention) uint64 {
 	if keep.PastCheckpoint {
 		return f.written
