@@ -43,6 +43,7 @@ type Group struct {
 	tickDue, beatDue   atomic.Bool
 	forceDue, vouchDue atomic.Bool
 	placement          atomic.Pointer[placement]
+	heir               atomic.Uint32
 	status             atomic.Pointer[Status]
 	statusAt           atomic.Int64 // in awake time, so that a pause of the process expires nothing
 
@@ -138,6 +139,9 @@ func (g *Group) Place(members []NodeID, preferred NodeID) {
 	g.mail.Wake()
 }
 
+// Bequeath names the member that should lead if the preferred one is lost. It only affects timing.
+func (g *Group) Bequeath(heir NodeID) { g.heir.Store(uint32(heir)) }
+
 // Force makes a group that cannot elect a leader go on with the replicas that
 // can be reached, and so lose whatever only the others hold. One survivor's call
 // is enough. It does nothing to a group with a leader.
@@ -206,6 +210,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 		g.placed = p
 		g.core.Place(p.members, p.preferred)
 	}
+	g.core.Bequeath(NodeID(g.heir.Load()))
 	g.core.Shed(g.host.shedding.Load())
 	g.core.Durable(consensus.Position(g.host.log.Durable()))
 	for i := range letters {
@@ -316,6 +321,8 @@ func (w world) Follow() {
 		w.machine.Follow()
 	}
 }
+
+func (w world) Lost(node NodeID) bool { return w.host.cfg.Lost != nil && w.host.cfg.Lost(node) }
 
 func (w world) Grew() { w.grewAt = w.process.Now() }
 

@@ -46,6 +46,8 @@ type Config struct {
 	// Wanted, if set, hears that a group which does not run here counts on this
 	// node's vote. It should have the group started, and must not block.
 	Wanted func(GroupID)
+	// Lost gives the node's verdict on a peer. Without it, a group waits timing.Patience for any that falls silent.
+	Lost func(NodeID) bool
 	// Marks may be nil. Every start then counts as one on a disk that may be old.
 	Marks Marks
 	// KeepVote is how long an absent voter keeps its vote, if no other member can take it. 0 means as long as marks last.
@@ -79,7 +81,6 @@ type Host struct {
 	scheduler *scheduler
 	ticks     int64 // the ticker's own
 
-	contacts   contacts
 	pace       pace
 	replayCost replayCost
 
@@ -249,9 +250,6 @@ func (h *Host) rest(id GroupID) *consensus.Stored {
 // Deliver takes a message that node from gave to its Transport, and keeps msg. It never blocks.
 func (h *Host) Deliver(from NodeID, msg []byte) {
 	id, m, err := parseGrouped(msg, consensus.ParseMessage)
-	if m.Paces() {
-		h.contacts.hear(from)
-	}
 	if err != nil {
 		h.cfg.Logger.Warn("ignoring a replication message", "from", from, "error", err)
 	} else if g := h.running()[id]; g != nil {
@@ -264,7 +262,6 @@ func (h *Host) Deliver(from NodeID, msg []byte) {
 // PeerGone says that a node's process is known to be dead, so that nobody waits
 // for a timeout. A wrong call costs an election and never safety.
 func (h *Host) PeerGone(node NodeID) {
-	h.contacts.forget(node)
 	for _, g := range h.inOrder() {
 		g.mail.post(letter{from: node, gone: true}, 0)
 	}
@@ -337,7 +334,6 @@ func (h *Host) flush() {
 func (h *Host) tick() {
 	h.ticks++
 	h.slow.Store(h.log.Slow())
-	h.contacts.tick(h.inOrder())
 	h.tickPace()
 	for _, g := range h.inOrder() {
 		if h.ticks%consensus.HeartbeatEvery == 0 {

@@ -36,9 +36,9 @@ const (
 const (
 	Tick      = 50 * time.Millisecond
 	Heartbeat = 100 * time.Millisecond
-	// Lease is how long a follower defends its leader against pre-votes.
+	// Lease is how long a follower's answer shows its leader that it works.
 	Lease = 400 * time.Millisecond
-	// Election is the leader's silence at which the first voter campaigns.
+	// Election is how long a ballot has, before another is begun.
 	Election = 600 * time.Millisecond
 	// Abdicate is a majority's silence at which a leader steps down.
 	Abdicate = 800 * time.Millisecond
@@ -51,8 +51,6 @@ const (
 	ChangeOfLeader = time.Second
 	// StatusLasts is how long a replica's status holds without a turn.
 	StatusLasts = time.Second
-	// Patience replaces Lease, Election and Abdicate for a node that is late rather than silent.
-	Patience = 2 * time.Second
 	// DemoteSilent is how long a voter may be silent before another member takes its vote. Demote
 	// is how long it may be stalled, or its process gone: that leaves time for a restart.
 	DemoteSilent = 5 * time.Second
@@ -83,8 +81,9 @@ const (
 // The links between nodes.
 const (
 	Ping = 100 * time.Millisecond
-	// Alive is the silence at which a peer no longer counts as answering.
-	Alive = 500 * time.Millisecond
+	// Alive is the least silence at which a peer is lost, and Patience the most: see package liveness.
+	Alive    = 400 * time.Millisecond
+	Patience = 2 * time.Second
 	// Redial is the silence at which its connection is replaced: TCP's own backoff is far too slow.
 	Redial = 2 * time.Second
 )

@@ -12,8 +12,7 @@ func TestOrder(t *testing.T) {
 		so              string
 	}{
 		{3 * Heartbeat, Lease, "two lost heartbeats do not end a lease"},
-		{Lease, Election, "no voter still defends the old leader when the first campaigns"},
-		{Election, Abdicate, "a leader does not step down before its followers miss it"},
+		{Alive, Abdicate, "a leader does not step down before its followers miss it"},
 		{DiskLagging, Election, "a candidate hears of a lagging disk before its ballot times out"},
 		{CommitWait, DiskStalled, "a leader refuses reports before its disk counts as stalled"},
 		{Abdicate, Patience, "a node that is late is given longer than one that is silent"},
@@ -34,6 +33,7 @@ func TestOrder(t *testing.T) {
 		{Hush, Forbear, "and its leader changes nothing meanwhile"},
 
 		{3 * Ping, Alive, "two lost pings do not make a peer dead"},
+		{Ping + 200*time.Millisecond, Alive, "nor does one packet that TCP sends again"},
 		{Alive, Redial, "a peer is known to be silent before its connection is dropped"},
 		{2 * Ping, Fresh, "one late ping does not disqualify a go-between"},
 		{Fresh + Watch - 1, Detour, "a go-between vouches for a leader only if that outlived the link"},

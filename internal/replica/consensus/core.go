@@ -57,6 +57,7 @@ const (
 	second           = ticks(time.Second / TickInterval)
 	helloEvery       = 4
 	leaseFor         = ticks(timing.Lease / TickInterval)
+	missedAfter      = ticks((timing.Alive - timing.Heartbeat) / TickInterval)
 	electionAfter    = ticks(timing.Election / TickInterval)
 	abdicateAfter    = ticks(timing.Abdicate / TickInterval)
 	patientFor       = ticks(timing.Patience / TickInterval)
@@ -92,8 +93,8 @@ type Env interface {
 	// Grew says that the log took a proposal or a snapshot. That may be long
 	// before the proposal is applied, when an election lies between.
 	Grew()
-	// Silent is the opinion of the node's Contact.
-	Silent(node NodeID) bool
+	// Lost is the node's verdict on a peer, from package liveness.
+	Lost(node NodeID) bool
 	// Backlogged, Apply, Lead and Follow are the state machine's.
 	Backlogged() bool
 	Apply(data []byte)
@@ -144,6 +145,7 @@ type Core struct {
 
 	placed    []NodeID
 	preferred NodeID
+	heir      NodeID
 	shedding  bool
 	slow      bool
 	full      bool
@@ -339,6 +341,9 @@ func (c *Core) PeerGone(node NodeID) {
 func (c *Core) Place(members []NodeID, preferred NodeID) {
 	c.placed, c.preferred, c.review = members, preferred, true
 }
+
+// Bequeath names the voter that should campaign first if the preferred leader is lost, since the group would be handed to it anyway.
+func (c *Core) Bequeath(heir NodeID) { c.heir = heir }
 
 // Shed says whether this replica should leave leading to the others.
 func (c *Core) Shed(on bool) {

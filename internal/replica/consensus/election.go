@@ -24,6 +24,17 @@ type election struct {
 	rival              NodeID
 	rivalTerm, gaveWay uint64
 	rivalAhead         bool // its log is
+	// heirBehind says that the heir has asked for a pre-vote with a log that cannot win this replica's.
+	heirBehind bool
+	// early is the last pre-vote that was ignored for the leader's sake.
+	early earlyRequest
+}
+
+// earlyRequest comes from a voter that may only have missed the leader a moment sooner.
+type earlyRequest struct {
+	from NodeID
+	at   ticks
+	Message
 }
 
 // grant is a vote for this replica.
@@ -34,9 +45,8 @@ type grant struct {
 }
 
 func (c *Core) tickElection() {
-	if c.leader != 0 && c.missed(c.leader, c.leaderHeard, electionAfter) {
-		c.forgetLeader()
-		c.campaignAt = max(c.campaignAt, c.now)
+	if c.leader != 0 && c.missed(c.leader, c.leaderHeard, missedAfter) {
+		c.leaderLost()
 	}
 	if c.leader != 0 && (c.now+ticks(c.opts.Spread))%second == 0 {
 		c.greetFollowers()
@@ -59,15 +69,23 @@ func (c *Core) greetFollowers() {
 	}
 }
 
-func (c *Core) forgetLeader() {
-	_ = c.stir().ForgetLeader() // cannot fail
-	c.drain()
+// missed says whether to give up on a node that this group last heard at since. The group's own ticks
+// must agree with the node's verdict, since they leave out the time for which this process was held up.
+func (c *Core) missed(node NodeID, since, timeout ticks) bool {
+	silence := c.now - since
+	return silence >= timeout && (silence >= patientFor || c.env.Lost(node))
 }
 
-// leaderLost skips the wait for a leader that is known to have stopped.
+// leaderLost ends the wait for a leader, and answers a voter that gave up on it first.
 func (c *Core) leaderLost() {
-	c.forgetLeader()
+	_ = c.stir().ForgetLeader() // cannot fail
+	c.drain()
 	c.campaignAt = c.now
+	early := c.early
+	if c.early = (earlyRequest{}); early.from != 0 && c.now-early.at < helloEvery && early.Boot == c.peer(early.from).boot {
+		c.onVoteRequest(early.from, &early.Message)
+		c.drain()
+	}
 	c.maybeCampaign()
 }
 
@@ -98,6 +116,11 @@ func (c *Core) rankDelay() ticks {
 		return id == c.lastLeader && id != c.opts.ID
 	})
 	first := slices.Index(rivals, c.preferred)
+	if first < 0 && c.heirBehind {
+		return delay
+	} else if first < 0 {
+		first = slices.Index(rivals, c.heir)
+	}
 	if first < 0 {
 		first = int(c.opts.Spread % MaxVoters)
 	}
@@ -136,11 +159,15 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		return
 	}
 	if m.Kind == PreVote {
-		if c.role == raft.StateLeader || c.leader != 0 && c.leader != from && !c.missed(c.leader, c.leaderHeard, leaseFor) {
+		if c.role == raft.StateLeader || c.leader != 0 && c.leader != from {
+			c.early = earlyRequest{from, c.now, *m}
 			return
 		}
 		if !m.Log.Before(c.log.last()) {
 			c.rival, c.rivalTerm, c.rivalAhead = from, m.Term, c.log.last().Before(m.Log)
+		} else if from == c.heir {
+			c.heirBehind = true
+			defer c.maybeCampaign()
 		}
 		if m.Term > c.Term+1 { // invariant 2
 			c.Term, c.Vote = m.Term-1, 0

@@ -143,7 +143,8 @@ func (c *Core) onHello(from NodeID, m *Message) {
 	p := c.peer(from)
 	p.greeted, p.last, p.config, p.led = c.now, m.Log, m.Config, m.has(flagLed)
 	c.review = true
-	if from == c.leader && !p.led && (m.Term >= c.Term || m.Trust == Suspect) {
+	removed := m.has(flagOutsider) && m.Config.Index >= c.members.id.Index
+	if from == c.leader && (removed || !p.led && (m.Term >= c.Term || m.Trust == Suspect)) {
 		c.leaderLost()
 		c.drain()
 	}
@@ -156,9 +157,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 	if c.leader != 0 {
 		return
 	}
-	if m.has(flagOutsider) && m.Config.Index >= c.members.id.Index {
-		c.outsider = true
-	}
+	c.outsider = c.outsider || removed
 	if m.has(flagForce) && c.forceAt == 0 {
 		c.forceAt = c.now + forceDelay
 	}

@@ -125,12 +125,16 @@ func (c *Core) applyDecree(e *pb.Entry) {
 
 func (c *Core) applyChange(e *pb.Entry) {
 	heir := first(c.members.voters, func(id NodeID) bool { return c.role == raft.StateLeader && c.usable(id) })
+	before := c.members.all
 	c.members = newMembership(idOf(e), c.stir().ApplyConfChange(mustUnmarshal(e, new(pb.ConfChangeV2))))
 	c.assert(len(c.members.voters) > 0 && max(len(c.members.voters), len(c.members.outgoing)) <= MaxVoters, "a group has no voters, or too many")
 	// Who must be heard after a restart depends on knowing that this committed.
 	c.write(c.log.last(), nil)
 	if c.role == raft.StateLeader {
 		c.changing, c.review = false, true
+		if gone := first(before, func(id NodeID) bool { return !c.members.has(id) }); gone != 0 {
+			c.hello(gone, flagAnswer) // its heartbeats end, and it would wait for them while this node is alive
+		}
 		if c.members.votes(c.opts.ID) {
 			c.stir().Tick()
 		} else if heir != 0 { // it was elected halfway through its own removal

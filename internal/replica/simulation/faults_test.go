@@ -98,6 +98,7 @@ func (w *world) faults() []func(n *node) {
 			for _, i := range w.Perm(len(w.nodes))[:min(len(w.nodes), []int{2, 3, 3, 3, 3, 4}[w.IntN(6)])] {
 				members = append(members, id(i+1))
 			}
+			w.heir = members[len(members)-1]
 			w.place([]id{0, members[0]}[w.IntN(2)], members...)
 		},
 		w.wander,

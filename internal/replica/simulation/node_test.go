@@ -70,8 +70,7 @@ type life struct {
 	busy      bool // with a checkpoint or a snapshot
 	paused    bool
 	deferred  []func(*life)
-	contacts  [maxNodes + 1]consensus.Contact
-	heard     [maxNodes + 1]bool
+	links     [maxNodes + 1]link
 
 	leading  bool
 	proposed [][]byte
@@ -146,7 +145,7 @@ func (n *node) kill() {
 	for _, other := range n.nodes {
 		n.after(n.weather.latency+n.upTo(5*ms), func() {
 			other.do(func(l *life) {
-				l.contacts[n.id] = consensus.Contact{}
+				l.links[n.id] = link{}
 				l.core.PeerGone(n.id)
 			})
 		})
@@ -226,11 +225,10 @@ func (l *life) tick() {
 	l.core.Slow(l.crawl > 0)
 	l.core.Full(l.full)
 	l.ticks++
-	leader, leading := l.core.Leader()
-	for i := range l.contacts {
-		l.contacts[i].Tick(l.heard[i], leading || leader == id(i))
+	if l.ticks%consensus.HeartbeatEvery == 0 {
+		l.ping()
 	}
-	clear(l.heard[:])
+	l.core.Bequeath(l.heir)
 	l.core.Tick(l.ticks%consensus.HeartbeatEvery == 0)
 	if l.bad || *trace {
 		s := l.core.Status()
@@ -243,8 +241,6 @@ func (l *life) tick() {
 }
 
 func (l *life) Send(to id, m consensus.Message) { l.send(l.id, to, m) }
-
-func (l *life) Silent(node id) bool { return l.contacts[node].Silent() }
 
 func (l *life) Backlogged() bool { return l.backlogged }
 

@@ -78,14 +78,14 @@ type world struct {
 	agenda agenda
 	seq    int
 
-	newMachine func(*world) machine
-	bug        plantedBug
-	keepVote   time.Duration
-	weather    weather
-	nodes      []*node
-	cut        [maxNodes + 1][maxNodes + 1]bool
-	members    []id
-	preferred  id
+	newMachine      func(*world) machine
+	bug             plantedBug
+	keepVote        time.Duration
+	weather         weather
+	nodes           []*node
+	cut             [maxNodes + 1][maxNodes + 1]bool
+	members         []id
+	preferred, heir id
 	// onMilestone hears of each vote, election and membership change as it is written.
 	onMilestone func(n *node, membership bool)
 	// intercept sees each message, and says whether to take it off the network.
@@ -244,7 +244,6 @@ func (w *world) send(from, to id, m consensus.Message) {
 		}
 		w.after(delay, func() { // so it may reach a later life of the node
 			w.node(to).do(func(l *life) {
-				l.heard[from] = l.heard[from] || m.Paces()
 				l.core.Step(from, new(must(consensus.ParseMessage(wire))))
 			})
 		})

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/liveness"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -41,6 +42,7 @@ type link struct {
 	queue     []byte
 	unflushed bool // the writer does not know of all that is queued
 	window    window
+	pace      liveness.Pace
 }
 
 func startLink(m *Mesh, peer uint32) *link {
@@ -51,6 +53,26 @@ func startLink(m *Mesh, peer uint32) *link {
 }
 
 func (l *link) since(t *atomic.Int64) time.Duration { return l.mesh.now() - time.Duration(t.Load()) }
+
+// lost judges the time since t by the peer's pace.
+func (l *link) lost(t *atomic.Int64) bool {
+	silence := l.since(t)
+	if silence < timing.Alive {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pace.Lost(l.mesh.now(), silence)
+}
+
+// answered notes that the peer, which hears this node, was heard at now.
+func (l *link) answered(now time.Duration) {
+	if silence := now - time.Duration(l.hearsUs.Swap(int64(now))); silence > liveness.Usual {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.pace.Heard(now, silence)
+	}
+}
 
 // hurry ends the pause between dials, because the peer has shown that it is back.
 func (l *link) hurry() { loop.Signal(l.retry) }
@@ -185,7 +207,7 @@ func (l *link) sendProbe() {
 
 func (l *link) sendPing() {
 	hearing := []byte{pingUnheard}
-	if l.since(&l.heard) < timing.Alive {
+	if !l.lost(&l.heard) {
 		hearing[0] = pingHeard
 	}
 	l.send(0, hearing)
@@ -207,7 +229,7 @@ func (a arrivals) Read(b []byte) (int, error) {
 			l.sendPing() // ahead of the backlog that these bytes may ask for
 		}
 		if l.hearing.Load() {
-			l.hearsUs.Store(int64(now))
+			l.answered(now)
 		}
 	}
 	return n, err
@@ -219,7 +241,7 @@ func (l *link) hear(body []byte) {
 	switch {
 	case len(body) == 1 && body[0] == pingHeard:
 		l.hearing.Store(true)
-		l.hearsUs.Store(now)
+		l.answered(time.Duration(now))
 	case len(body) == 1 && body[0] == pingUnheard:
 		l.hearing.Store(false)
 	case len(body) == 9 && body[0] == probe:

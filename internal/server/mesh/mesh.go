@@ -125,10 +125,10 @@ func (m *Mesh) Broadcast(kind Kind, body []byte) {
 	}
 }
 
-// Alive reports whether messages have lately passed both ways.
+// Alive is the node's verdict on a peer: whether messages have lately passed both ways.
 func (m *Mesh) Alive(peer uint32) bool {
 	l := m.link(peer)
-	return l != nil && l.since(&l.hearsUs) < timing.Alive
+	return l != nil && !l.lost(&l.hearsUs)
 }
 
 // Silence is the time since messages last passed both ways. It is under 100 ms

@@ -93,7 +93,10 @@ func (n *Node) Open() (err error) {
 		Burial: n.Burial, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Applied: n.feeds.Applied, Strained: n.intake.Strained,
-	}, replica.Config{Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor})
+	}, replica.Config{
+		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor,
+		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
+	})
 	if err != nil {
 		return err
 	}

@@ -29,8 +29,9 @@ type Placer struct {
 	top     *api.Topology
 	fit     []uint32 // the nodes that leaders was computed for
 	leaders []uint32
-	chosen  time.Duration // when that was
-	marking loop.Lock     // held while a node's state is being changed
+	heirs   map[uint32][]uint32 // what leaders would be without a node
+	chosen  time.Duration       // when that was
+	marking loop.Lock           // held while a node's state is being changed
 
 	without map[uint32]*api.Topology // what top would be if a silent node were dead
 	alerts  atomic.Pointer[[]string]
@@ -59,7 +60,7 @@ func (p *Placer) Step(ctx context.Context) {
 	}
 	if changed || !slices.Equal(fit, p.fit) {
 		p.fit, p.leaders = fit, topology.Leaders(top, func(node uint32) bool { return slices.Contains(fit, node) })
-		p.chosen = p.Process.Now()
+		p.chosen, p.heirs = p.Process.Now(), map[uint32][]uint32{}
 	}
 	for group, placement := range topology.Groups(top) {
 		p.placeGroup(group, placement, alive)
@@ -155,10 +156,19 @@ func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint3
 		return
 	}
 	preferred := p.leaders[group]
+	h.Replica.Bequeath(replica.NodeID(p.heirsOf(preferred)[group]))
 	if p.keepsLeading(group, h.LedSince()) {
 		preferred = 0
 	}
 	h.Place(hosted.MembersOf(placement), replica.NodeID(preferred))
+}
+
+// heirsOf returns who would be asked to lead each group if a node were lost.
+func (p *Placer) heirsOf(lost uint32) []uint32 {
+	if p.heirs[lost] == nil {
+		p.heirs[lost] = topology.Leaders(p.top, func(node uint32) bool { return node != lost && slices.Contains(p.fit, node) })
+	}
+	return p.heirs[lost]
 }
 
 // keepsLeading says whether it is too soon to pass a group on, merely to share the work.
