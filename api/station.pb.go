@@ -144,7 +144,10 @@ type ReportBatch struct {
 	// backlog, which a busy node refuses before live traffic.
 	WaitedMs uint32 `protobuf:"varint,2,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	// Where the station stands, for the map. Once a stream is enough.
-	Position      *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The station sends its reports to another node, and keeps this stream for when
+	// that one fails. The stream does not count as a station until its next batch.
+	Standby       bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +201,13 @@ func (x *ReportBatch) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *ReportBatch) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
 }
 
 type Position struct {
@@ -527,7 +537,9 @@ type Receipt struct {
 	Barred []*Revocation `protobuf:"bytes,6,rep,name=barred,proto3" json:"barred,omitempty"`
 	// The lengths of the meters' readings, to mark chunks by. They come in the
 	// first receipt and whenever the list grows.
-	ReadingBytes  []uint32 `protobuf:"varint,7,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	ReadingBytes []uint32 `protobuf:"varint,7,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	// The node's view of the other nodes, whenever that changes.
+	Peers         *Peers `protobuf:"bytes,8,opt,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +623,59 @@ func (x *Receipt) GetReadingBytes() []uint32 {
 	return nil
 }
 
+func (x *Receipt) GetPeers() *Peers {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+type Peers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that have fallen silent. A station whose own node is among them,
+	// and owes it a receipt, need not wait for that any longer.
+	Lost          []uint32 `protobuf:"varint,1,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Peers) Reset() {
+	*x = Peers{}
+	mi := &file_station_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Peers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Peers) ProtoMessage() {}
+
+func (x *Peers) ProtoReflect() protoreflect.Message {
+	mi := &file_station_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Peers.ProtoReflect.Descriptor instead.
+func (*Peers) Descriptor() ([]byte, []int) {
+	return file_station_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Peers) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ids    []uint64               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
@@ -624,7 +689,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_station_proto_msgTypes[5]
+	mi := &file_station_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +701,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_station_proto_msgTypes[5]
+	mi := &file_station_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +714,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_station_proto_rawDescGZIP(), []int{5}
+	return file_station_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Refusal) GetIds() []uint64 {
@@ -685,11 +750,12 @@ var File_station_proto protoreflect.FileDescriptor
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\x1a\x0etopology.proto\"\x8a\x01\n" +
+	"reweave.v1\x1a\x0etopology.proto\"\xa4\x01\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x120\n" +
-	"\bposition\x18\x03 \x01(\v2\x14.reweave.v1.PositionR\bposition\"D\n" +
+	"\bposition\x18\x03 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x18\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\"D\n" +
 	"\bPosition\x12\x1a\n" +
 	"\blatitude\x18\x01 \x01(\x01R\blatitude\x12\x1c\n" +
 	"\tlongitude\x18\x02 \x01(\x01R\tlongitude\"\x97\x02\n" +
@@ -723,7 +789,7 @@ const file_station_proto_rawDesc = "" +
 	"\x05_foffB\a\n" +
 	"\x05_tmmsB\b\n" +
 	"\x06_ftimeB\a\n" +
-	"\x05_jver\"\xe7\x01\n" +
+	"\x05_jver\"\x90\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
@@ -731,7 +797,10 @@ const file_station_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x18\n" +
 	"\aservers\x18\x05 \x03(\tR\aservers\x12.\n" +
 	"\x06barred\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\x06barred\x12#\n" +
-	"\rreading_bytes\x18\a \x03(\rR\freadingBytes\"\x8c\x01\n" +
+	"\rreading_bytes\x18\a \x03(\rR\freadingBytes\x12'\n" +
+	"\x05peers\x18\b \x01(\v2\x11.reweave.v1.PeersR\x05peers\"\x1b\n" +
+	"\x05Peers\x12\x12\n" +
+	"\x04lost\x18\x01 \x03(\rR\x04lost\"\x8c\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.reweave.v1.RefusalReasonR\x06reason\x12$\n" +
@@ -765,7 +834,7 @@ func file_station_proto_rawDescGZIP() []byte {
 }
 
 var file_station_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_station_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_station_proto_goTypes = []any{
 	(RadioCRC)(0),       // 0: reweave.v1.RadioCRC
 	(RefusalReason)(0),  // 1: reweave.v1.RefusalReason
@@ -774,23 +843,25 @@ var file_station_proto_goTypes = []any{
 	(*Report)(nil),      // 4: reweave.v1.Report
 	(*Radio)(nil),       // 5: reweave.v1.Radio
 	(*Receipt)(nil),     // 6: reweave.v1.Receipt
-	(*Refusal)(nil),     // 7: reweave.v1.Refusal
-	(*Revocation)(nil),  // 8: reweave.v1.Revocation
+	(*Peers)(nil),       // 7: reweave.v1.Peers
+	(*Refusal)(nil),     // 8: reweave.v1.Refusal
+	(*Revocation)(nil),  // 9: reweave.v1.Revocation
 }
 var file_station_proto_depIdxs = []int32{
 	4, // 0: reweave.v1.ReportBatch.reports:type_name -> reweave.v1.Report
 	3, // 1: reweave.v1.ReportBatch.position:type_name -> reweave.v1.Position
 	0, // 2: reweave.v1.Report.crc:type_name -> reweave.v1.RadioCRC
-	7, // 3: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
-	8, // 4: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
-	1, // 5: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
-	2, // 6: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
-	6, // 7: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 3: reweave.v1.Receipt.refused:type_name -> reweave.v1.Refusal
+	9, // 4: reweave.v1.Receipt.barred:type_name -> reweave.v1.Revocation
+	7, // 5: reweave.v1.Receipt.peers:type_name -> reweave.v1.Peers
+	1, // 6: reweave.v1.Refusal.reason:type_name -> reweave.v1.RefusalReason
+	2, // 7: reweave.v1.Station.Offer:input_type -> reweave.v1.ReportBatch
+	6, // 8: reweave.v1.Station.Offer:output_type -> reweave.v1.Receipt
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_station_proto_init() }
@@ -806,7 +877,7 @@ func file_station_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_station_proto_rawDesc), len(file_station_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

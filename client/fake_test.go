@@ -116,7 +116,9 @@ func (in intake) converse(receive func() (*api.ReportBatch, error), send func(*a
 		if err != nil {
 			return err
 		}
-		receipt = in.answer(batch)
+		if receipt = nil; !batch.Standby {
+			receipt = in.answer(batch)
+		}
 	}
 }
 

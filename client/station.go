@@ -66,7 +66,7 @@ type StationOptions struct {
 	OnConnection func(server string, err error)
 }
 
-// Station offers reports to a cluster until each is acknowledged. It runs three
+// Station offers reports to a cluster until each is acknowledged. It runs four
 // goroutines and allocates nothing for a report. It is safe for concurrent use.
 type Station struct {
 	credential   *Credential
@@ -91,8 +91,12 @@ type Station struct {
 	alarm   *time.Timer // wakes the sender
 	alarmAt time.Time   // zero if it is not set
 
-	link   *link   // takes new reports; nil if there is none
-	search *search // for the next link; nil if there is none
+	link          *link   // takes new reports; nil if there is none
+	standby       *link   // to another node, for when that one fails; nil if there is none
+	search        *search // for the next link; nil if there is none
+	standbyWanted chan struct{}
+	// From narrowAt on, a new link starts with a small window. It is zero while there is a link.
+	narrowAt time.Time
 	// Until trustUntil no spare link is dialled, since the last was not needed.
 	trustUntil time.Time
 	stalls     int // links lost to silence since the last answer
@@ -115,7 +119,7 @@ func NewStation(credential *Credential, options StationOptions) (*Station, error
 	s.running.Go(s.send)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.redial("", 0).need()
+	s.redial("", 0).firm = true
 	return s, nil
 }
 
@@ -130,6 +134,7 @@ func newStation(credential *Credential, options StationOptions) *Station {
 		backlogThrottle: throttle{window: firstWindow},
 		alarm:           time.NewTimer(0),
 		position:        options.Position,
+		standbyWanted:   make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s

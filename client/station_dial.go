@@ -22,21 +22,13 @@ const (
 	handshakeTimeout = 20 * time.Second
 )
 
-// search is a station's attempt to get a new link. It may start on a suspicion,
-// so that the handshake overlaps the wait for a silent node, and it then holds
-// its link as a spare until it is needed or called off. The station's mu guards it.
+// search is a station's attempt to get a new link. One with no standby may start it on a
+// suspicion, so that the handshake overlaps the wait for a silent node. Unless the search
+// is firm by then, its link becomes the standby. The station's mu guards it.
 type search struct {
 	ctx     context.Context
 	callOff context.CancelFunc
-	needed  chan struct{} // closed by need
-	firm    bool          // it is needed, and will not be called off
-}
-
-func (h *search) need() {
-	if !h.firm {
-		h.firm = true
-		close(h.needed)
-	}
+	firm    bool // the link is needed, and the search ends only with one
 }
 
 // redial returns the search that is under way, or starts one. The caller holds mu.
@@ -44,7 +36,7 @@ func (s *Station) redial(avoid string, after time.Duration) *search {
 	if s.search != nil {
 		return s.search
 	}
-	h := &search{needed: make(chan struct{})}
+	h := new(search)
 	h.ctx, h.callOff = context.WithCancel(s.ctx)
 	s.search = h
 	if s.ctx.Err() == nil {
@@ -57,14 +49,24 @@ func (s *Station) seek(h *search, avoid string, after time.Duration) {
 	defer h.callOff()
 	for ; sleep(h.ctx, after); after = 0 {
 		if l := s.race(h.ctx, s.candidates(avoid)); l != nil && s.vet(h.ctx, l) {
-			select {
-			case <-h.needed:
-				s.adopt(l)
-			case <-h.ctx.Done():
-				l.hangUp(errRetired)
-			}
+			s.found(h, l)
 			return
 		}
+	}
+}
+
+func (s *Station) found(h *search, l *link) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.search != h:
+		l.hangUp(errRetired)
+	case h.firm:
+		s.adopt(l)
+	default:
+		s.search = nil
+		l.sayStandby() // a few bytes, on a link that has sent nothing yet, never block
+		s.standBy(l)
 	}
 }
 
@@ -226,6 +228,7 @@ func (s *Station) greet(ctx context.Context, server string) (_ *link, err error)
 	if err := nextReceipt(l.wire, &l.hello); err != nil {
 		return nil, err
 	}
+	l.node = nodeOf(l.wire)
 	s.credential.Hear(l.wire.node(), l.hello.Barred)
 	// From here on the link's watchdog notices silence, and probes would cost airtime.
 	return l, conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})

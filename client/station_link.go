@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -18,13 +19,16 @@ var (
 // link is a station's connection to one node. The station's mu guards it.
 type link struct {
 	server    string
+	node      uint32
 	wire      wire
 	ctx       context.Context // the connection ends with it
 	hangUp    context.CancelCauseFunc
 	roundTrip time.Duration
 	opened    time.Time
 	hello     api.Receipt
-	dismissed bool // its node has asked the station to move
+	dismissed bool      // its node has asked the station to move
+	suspected bool      // the standby's node has lost its node
+	ready     sync.Once // tells OnConnection
 
 	live, backlog queue // in flight
 	position      *api.Position
@@ -56,8 +60,13 @@ func (l *link) allowance(now time.Time) time.Duration {
 
 func (l *link) inFlight() int { return l.live.size + l.backlog.size }
 
-// doubtAfter is the silence at which a healthy node has missed its beat.
-func (l *link) doubtAfter() time.Duration { return l.patience * 5 / 9 }
+// doubtAfter is the silence at which a healthy node has missed its beat. One that is doubted already gets less.
+func (l *link) doubtAfter() time.Duration {
+	if l.suspected || l.dismissed {
+		return l.patience * 7 / 18
+	}
+	return l.patience * 5 / 9
+}
 
 func (l *link) expectAnswer(now time.Time) {
 	l.quietSince, l.waitingSince = now, now
@@ -71,12 +80,16 @@ func (l *link) lookAt(due, now time.Time) {
 	l.watchdog.Reset(due.Sub(now))
 }
 
-// adopt sends new reports to l from now on. The link before it may answer what
-// it has, if it is prompt.
+// adopt starts to read a new link, and uses it. The caller holds mu.
 func (s *Station) adopt(l *link) {
+	s.use(l)
+	s.running.Go(func() { s.receive(l) })
+}
+
+// use sends new reports to l from now on. The link before it may answer what
+// it has, if it is prompt. The caller holds mu.
+func (s *Station) use(l *link) {
 	const prompt = 300 * time.Millisecond
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	now := time.Now()
 	if old := s.link; old != nil && old.inFlight() == 0 {
 		old.hangUp(errRetired)
@@ -85,8 +98,19 @@ func (s *Station) adopt(l *link) {
 	}
 	if s.link != nil && s.link.dismissed {
 		// A node that is cut off or slow fills up and refuses, which says nothing of the next.
-		s.liveThrottle, s.backlogThrottle = throttle{window: firstWindow}, throttle{window: firstWindow}
+		s.liveThrottle, s.backlogThrottle = throttle{window: max(s.liveThrottle.window, firstWindow)}, throttle{window: firstWindow}
 		s.hasten(0, now)
+	}
+	if !s.narrowAt.IsZero() && !now.Before(s.narrowAt) {
+		s.liveThrottle.restart()
+	}
+	if s.search != nil {
+		s.search.callOff()
+	}
+	if s.standby != nil && s.standby.server == l.server {
+		s.standby.hangUp(errRetired)
+	} else if s.standby == nil {
+		s.wantStandby()
 	}
 	// If node after node seems silent, it is the uplink that is slow.
 	l.patience = silenceLimit<<min(max(s.stalls-1, 0), 5) + 2*l.roundTrip
@@ -96,20 +120,35 @@ func (s *Station) adopt(l *link) {
 		defer s.mu.Unlock()
 		s.watch(l)
 	})
-	s.link, s.search, s.lastErr = l, nil, nil
+	s.link, s.search, s.lastErr, s.narrowAt = l, nil, nil, time.Time{}
 	s.wakeBy(now)
 	s.announce()
-	s.running.Go(func() { s.receive(l) })
+	s.running.Go(func() { s.tellReady(l) })
 }
 
-// watch acts on a node's silence in three steps: it dials a spare link, moves to
-// that once answers are overdue, and hangs up, which also frees a blocked write.
+func (s *Station) tellReady(l *link) { l.ready.Do(func() { s.tell(l.server, nil) }) }
+
+// watchNow has the watchdog look again, since the link's limits have changed. The caller holds mu.
+func (s *Station) watchNow(l *link) {
+	now := time.Now()
+	l.lookAt(now, now)
+}
+
+// watch acts on a node's silence in three steps: it dials a standby if it has none, moves to that once
+// answers are overdue, and hangs up, which also frees a blocked write. It moves at the first step if
+// the standby's node has lost this one too, or this one has asked it to and answers nothing more.
 func (s *Station) watch(l *link) {
 	const late = 50 * time.Millisecond
 	now := time.Now()
 	quietSince := l.quietSince.Add(l.allowance(now))
 	doubt, end := quietSince.Add(l.doubtAfter()), quietSince.Add(l.patience)
 	move := later(doubt, l.waitingSince.Add(l.allowance(now)+l.patience))
+	if l.dismissed && s.standby != nil {
+		doubt = l.waitingSince.Add(l.doubtAfter())
+	}
+	if (l.dismissed || l.suspected) && s.standby != nil {
+		move = doubt
+	}
 	switch {
 	case l.inFlight() == 0 || l.ctx.Err() != nil:
 		l.watching = false
@@ -126,7 +165,7 @@ func (s *Station) watch(l *link) {
 	case now.Before(doubt):
 		l.lookAt(doubt, now)
 	case now.Before(move):
-		if now.After(s.trustUntil) {
+		if s.standby == nil && now.After(s.trustUntil) {
 			s.redial(l.server, 0)
 		}
 		l.lookAt(move, now)
@@ -135,7 +174,10 @@ func (s *Station) watch(l *link) {
 			l.stalled = true
 			s.stalls++
 		}
-		s.redial(l.server, 0).need()
+		if s.takeStandby() {
+			return // which has set the watchdog
+		}
+		s.redial(l.server, 0).firm = true
 		if now.Before(end) {
 			l.lookAt(end, now)
 		} else {
@@ -146,7 +188,6 @@ func (s *Station) watch(l *link) {
 
 // receive reads a link's receipts until it fails, and then queues its reports again.
 func (s *Station) receive(l *link) {
-	s.tell(l.server, nil)
 	var receipt api.Receipt
 	for {
 		if err := nextReceipt(l.wire, &receipt); err != nil {
@@ -155,26 +196,42 @@ func (s *Station) receive(l *link) {
 		}
 		if len(receipt.Barred) > 0 {
 			s.credential.Hear(l.wire.node(), receipt.Barred)
+			s.dropBarred()
 		}
 		s.settle(l, &receipt)
 	}
 
 	s.mu.Lock()
 	now := time.Now()
-	l.watchdog.Stop()
+	if l.watchdog != nil {
+		l.watchdog.Stop()
+	}
+	if l == s.standby {
+		s.standby = nil
+		s.wantStandby()
+	}
 	s.fresh.prepend(&l.live)
 	s.backlog.prepend(&l.backlog)
 	current := l == s.link
 	if current {
 		s.link = nil
-		s.liveThrottle.restart()
 		s.backlogThrottle.restart()
-		s.leave(l, now)
+		// What gathers in a failover may go at once, unless the cluster was overloaded before it.
+		if s.narrowAt = now; !now.Before(l.strainedUntil) {
+			s.narrowAt = now.Add(timing.Patience)
+		}
 	}
 	s.wakeBy(now)
 	s.mu.Unlock()
-	if current {
-		s.tell(l.server, context.Cause(l.ctx))
+	if !current {
+		return
+	}
+	s.tellReady(l)
+	s.tell(l.server, context.Cause(l.ctx))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.link == nil && !s.takeStandby() {
+		s.leave(l, now)
 	}
 }
 
@@ -184,7 +241,7 @@ func (s *Station) leave(l *link, now time.Time) {
 	if now.Sub(l.opened) < silenceLimit/2 {
 		wait = backoff(3, time.Second)
 	}
-	s.redial(l.server, wait).need()
+	s.redial(l.server, wait).firm = true
 }
 
 // heard notes a receipt on the present link.
@@ -197,8 +254,10 @@ func (s *Station) heard(l *link, r *api.Receipt, now time.Time) {
 	}
 	if r.Move {
 		// Reports keep going here until another node is ready, so there is no gap.
+		// It dials afresh, since the node that has room may not be the standby's.
 		l.dismissed = true
 		s.leave(l, now)
+		s.watchNow(l)
 	} else if s.search != nil && !s.search.firm {
 		s.search.callOff()
 		s.search, s.trustUntil = nil, now.Add(trustFor)
@@ -206,6 +265,9 @@ func (s *Station) heard(l *link, r *api.Receipt, now time.Time) {
 }
 
 func (s *Station) settle(l *link, r *api.Receipt) {
+	if len(r.Acked)+len(r.Refused) > 0 {
+		s.tellReady(l) // first
+	}
 	s.calling.Lock()
 	defer s.calling.Unlock()
 	if s.options.OnReceipt != nil {
@@ -235,9 +297,12 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 		s.wakeBy(later(now, s.backlogThrottle.hold))
 	}
 	s.learn(r)
+	if r.Peers != nil {
+		s.hearOfPeers(l, r.Peers)
+	}
 	if l == s.link {
 		s.heard(l, r, now)
-	} else if l.inFlight() == 0 {
+	} else if l.inFlight() == 0 && (l != s.standby || r.Move) {
 		l.hangUp(errRetired)
 	}
 	if len(s.reports) == 0 {

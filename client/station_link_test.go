@@ -22,7 +22,7 @@ func (w script) send(encoded) error { return nil }
 func (w script) receive(r *api.Receipt) error {
 	select {
 	case next := <-w.receipts:
-		r.Acked, r.Refused, r.Move = next.Acked, next.Refused, next.Move
+		r.Acked, r.Refused, r.Move, r.Peers = next.Acked, next.Refused, next.Move, next.Peers
 		return nil
 	case <-w.link.ctx.Done():
 		return w.link.ctx.Err()
@@ -36,6 +36,7 @@ type scene struct {
 	t     *testing.T
 	first script
 	start time.Time
+	nodes uint32
 }
 
 func onScene(t *testing.T, test func(*scene)) {
@@ -49,15 +50,18 @@ func onScene(t *testing.T, test func(*scene)) {
 	})
 }
 
-func (s *scene) join(server string) script {
-	w := script{&link{server: server}, make(chan *api.Receipt)}
+func (s *scene) dial(server string) script {
+	s.nodes++
+	w := script{&link{server: server, node: s.nodes}, make(chan *api.Receipt)}
 	w.link.wire = w
 	w.link.ctx, w.link.hangUp = context.WithCancelCause(s.ctx)
+	return w
+}
+
+func (s *scene) join(server string) script {
+	w := s.dial(server)
 	s.mu.Lock()
-	if s.search != nil {
-		s.search.callOff()
-	}
-	s.mu.Unlock()
+	defer s.mu.Unlock()
 	s.adopt(w.link)
 	return w
 }

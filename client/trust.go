@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -108,12 +109,13 @@ func (c *Client) keepConsulting() {
 	}
 }
 
-// secondOpinion hears from another node than l's, and reports whether one answered.
+// secondOpinion hears from another node than l's, and reports whether one answered. That link becomes the standby.
 func (s *Station) secondOpinion(ctx context.Context, l *link, wait time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	others := s.candidates(l.server)
 	answers := make(chan bool, len(others))
+	var kept atomic.Bool
 	waiting := 0
 	for ctx.Err() == nil {
 		if len(others) > 0 && others[0] != l.server {
@@ -121,7 +123,14 @@ func (s *Station) secondOpinion(ctx context.Context, l *link, wait time.Duration
 			s.running.Go(func() {
 				other, err := s.greet(ctx, server)
 				if err == nil {
-					other.hangUp(errRetired)
+					if !other.hello.Move && s.credential.Trusts(other.wire.node()) == nil && !kept.Swap(true) {
+						other.sayStandby()
+						s.mu.Lock()
+						s.standBy(other)
+						s.mu.Unlock()
+					} else {
+						other.hangUp(errRetired)
+					}
 				}
 				answers <- err == nil
 			})
@@ -159,13 +168,30 @@ func (s *Station) dropIfBarred(l *link) error {
 	return err
 }
 
+// dropBarred hangs up on each node that has just been barred.
+func (s *Station) dropBarred() {
+	s.mu.Lock()
+	links := []*link{s.link, s.standby}
+	s.mu.Unlock()
+	for _, l := range links {
+		if l != nil {
+			_ = s.dropIfBarred(l) // its reader reports the cause
+		}
+	}
+}
+
 func (s *Station) keepAsking(answered bool) {
 	for {
 		wait := stationAsksEvery
 		if !answered {
 			wait /= 30
 		}
-		if !sleep(s.ctx, wait/2+rand.N(wait/2)) {
+		s.mu.Lock()
+		if s.standby == nil {
+			s.wantStandby()
+		}
+		s.mu.Unlock()
+		if !s.awaitOpinion(wait/2 + rand.N(wait/2)) {
 			return
 		}
 		s.mu.Lock()
@@ -173,7 +199,7 @@ func (s *Station) keepAsking(answered bool) {
 		s.mu.Unlock()
 		if l != nil {
 			answered = s.secondOpinion(s.ctx, l, handshakeTimeout)
-			_ = s.dropIfBarred(l) // its reader reports the cause
+			s.dropBarred()
 		}
 	}
 }

@@ -56,6 +56,8 @@ type Assessment struct {
 	// LeastRoundTrip is the network's own share of that, with no wait in any queue.
 	LeastRoundTrip time.Duration
 	Peers          map[uint32]Peer
+	// Lost lists the peers that stations should hear are lost.
+	Lost []uint32
 }
 
 // fullRemembered keeps shards from coming back to a full disk each time that a trim or a checkpoint frees a little.
@@ -90,7 +92,7 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	j.started = j.started || ready
 	j.peers = judgePeers(j.peers, o, passed)
 
-	a := &Assessment{Started: j.started, Peers: j.peers, Fsync: o.Disk.latency()}
+	a := &Assessment{Started: j.started, Peers: j.peers, Lost: lostPeers(o), Fsync: o.Disk.latency()}
 	a.RoundTrip = j.distance.judge(o.RoundTrips, o.Held, o.Alive)
 	a.Far, a.LeastRoundTrip = j.distance.far(), slices.Min(j.distance.recent[:])
 	a.Door, a.Mustering = j.door.judge(o, passed), j.muster.judge(o, passed)

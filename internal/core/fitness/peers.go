@@ -1,6 +1,7 @@
 package fitness
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
@@ -37,6 +38,15 @@ func judgePeers(was map[uint32]Peer, o *Observations, passed time.Duration) map[
 		peers[id] = p
 	}
 	return peers
+}
+
+// lostPeers names none if this node hears only a minority, since the fault is then more likely its own.
+func lostPeers(o *Observations) []uint32 {
+	lost := slices.DeleteFunc(slices.Clone(o.Peers), func(peer uint32) bool { return o.Alive[peer] != nil })
+	if 2*len(lost) > len(o.Peers) {
+		return nil
+	}
+	return lost
 }
 
 // AnyFit reports whether one of the beacons is from a node that could take over.

@@ -49,6 +49,7 @@ func (st *station) cost(r *api.Report, rate float64) float64 {
 // admit queues a batch's reports for their shards, or refuses them.
 func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	now, heardAt := in.now(), in.cfg.Process.Wall().UnixMilli()-int64(batch.WaitedMs)
+	s.setStandby(batch.Standby && len(batch.Reports) == 0)
 	backlog := batch.WaitedMs > api.BacklogAfterMs
 	ahead := s.expect(now, len(batch.Reports), time.Duration(batch.WaitedMs)*time.Millisecond)
 	busy := in.pressure(ahead, backlog)

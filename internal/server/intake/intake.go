@@ -64,6 +64,8 @@ type Intake struct {
 	acked, refused atomic.Uint64
 	door           atomic.Uint32 // a fitness.Door
 	lengths        atomic.Pointer[lengths]
+	active         atomic.Int32 // streams
+	lost           []uint32     // SetLost's own
 	barred         atomic.Pointer[[]*api.Revocation]
 
 	mu       sync.Mutex
@@ -104,7 +106,9 @@ func (in *Intake) now() time.Duration { return in.cfg.Process.Now() }
 func (in *Intake) SetDoor(door fitness.Door) {
 	in.door.Swap(uint32(door))
 	if door != fitness.Open {
-		in.Move(in.Streams())
+		for _, s := range *in.streams.Load() {
+			s.askToMove()
+		}
 	}
 }
 
@@ -121,14 +125,14 @@ func (in *Intake) SetBarred(barred []*api.Revocation) {
 // Move asks up to n streams to go to another node, the newest first.
 func (in *Intake) Move(n int) {
 	for _, s := range slices.Backward(*in.streams.Load()) {
-		if n > 0 && s.askToMove() {
+		if n > 0 && !s.standby.Load() && s.askToMove() {
 			n--
 		}
 	}
 }
 
-// Streams returns the number of open streams.
-func (in *Intake) Streams() int { return len(*in.streams.Load()) }
+// Streams returns the number of open streams, but for those on standby.
+func (in *Intake) Streams() int { return int(in.active.Load()) }
 
 // Counts returns the reports acknowledged and refused so far.
 func (in *Intake) Counts() (acked, refused uint64) { return in.acked.Load(), in.refused.Load() }

@@ -47,6 +47,7 @@ type stream struct {
 	// A stream that was told to hold back is not read for a while, so one that
 	// does not listen cannot fill the node with refusals. The reader owns this.
 	restUntil time.Duration
+	standby   atomic.Bool
 
 	mu       sync.Mutex
 	receipt  api.Receipt // the next one
@@ -94,6 +95,7 @@ func (in *Intake) join(eui uint64, s *stream) {
 	}
 	all := append(slices.Clone(*in.streams.Load()), s)
 	in.streams.Store(&all)
+	in.countStreams()
 }
 
 func (in *Intake) leave(s *stream) {
@@ -104,6 +106,7 @@ func (in *Intake) leave(s *stream) {
 	s.station.streams = slices.DeleteFunc(s.station.streams, is)
 	all := slices.DeleteFunc(slices.Clone(*in.streams.Load()), is)
 	in.streams.Store(&all)
+	in.countStreams()
 }
 
 // resting reports whether the stream should not be read now.
@@ -134,6 +137,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	r.Acked, r.Refused, r.Move, r.Servers = r.Acked[:0], nil, false, nil
 	out.Barred, r.Barred = r.Barred, nil
 	out.ReadingBytes, r.ReadingBytes = r.ReadingBytes, nil
+	out.Peers, r.Peers = r.Peers, nil
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
 	if answers > 0 {
@@ -144,7 +148,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 		s.due.Store(int64(now + timing.KeepAlive))
 	}
 	s.mu.Unlock()
-	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 {
+	if answers > 0 || waiting || out.Move || len(out.Barred) > 0 || len(out.ReadingBytes) > 0 || out.Peers != nil {
 		if err := send(out); err != nil {
 			s.end(err)
 		}

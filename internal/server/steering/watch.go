@@ -97,6 +97,7 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.Prefixes, b.MostReplicas = w.Replicas.Prefixes(), w.MostReplicas()
 
 	w.Intake.SetDoor(a.Door)
+	w.Intake.SetLost(a.Lost)
 	if was.Mustering && !a.Mustering {
 		close(w.mustered)
 	}
