@@ -16,7 +16,7 @@ func TestOperatorsCommandsExist(t *testing.T) {
 	root := kong.Must(&commands{}).Model.Node
 	usage := regexp.MustCompile("(?m)(?:^ *|`|/bin/|&& |until )reweave ([a-z][^`&;|\n]*)")
 	expand := strings.NewReplacer("forward %i", "forward mqtt", "sync %i", "sync chirpstack", "reweave-station --", "reweave station --")
-	for _, pattern := range []string{"deploy/systemd/*.service", "docs/*.md", "internal/ops/health/problems.go"} {
+	for _, pattern := range []string{"deploy/systemd/*.service", "docs/*.md", "internal/ops/health/*.go"} {
 		files, _ := filepath.Glob("../../" + pattern)
 		named := 0
 		for _, file := range files {

@@ -18,7 +18,7 @@ func TestAlertsAndDocsUseRealMetrics(t *testing.T) {
 		}
 		return string(content)
 	}
-	manual := read("docs/operations.md")
+	manual := read("docs/monitoring.md")
 	selector := regexp.MustCompile(`(reweave_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`)
 	for _, m := range selector.FindAllStringSubmatch(read("deploy/prometheus/alerts.yml")+manual, -1) {
 		if strings.HasPrefix(m[1], "reweave_agent_") || strings.HasPrefix(m[1], "reweave_forward_") || strings.HasPrefix(m[1], "reweave_sync_") {
@@ -34,7 +34,7 @@ func TestAlertsAndDocsUseRealMetrics(t *testing.T) {
 	}
 	for _, m := range regexp.MustCompile(`# TYPE (reweave_\w+)`).FindAllStringSubmatch(text, -1) {
 		if !strings.Contains(manual, "`"+m[1]+"`") {
-			t.Errorf("docs/operations.md does not list %s", m[1])
+			t.Errorf("docs/monitoring.md does not list %s", m[1])
 		}
 	}
 }
