@@ -58,7 +58,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopHTTP()
 	n, err := node.Join(ctx, node.Config{
 		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger, Burial: cfg.Burial,
-		FS: vfs.System, Process: loop.System, Network: s, SearchWorkers: max(1, cores/2), Memory: memory(), MemoryUsed: memoryUsed,
+		FS: vfs.System, Process: loop.System, Network: s, Cores: cores, Memory: memory(), MemoryUsed: memoryUsed,
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -16,7 +17,7 @@ func TestACopyMayBeForgottenDuringItsSearch(t *testing.T) {
 	var now time.Duration
 	p := New(Config{
 		Format: frame.Default(), Shards: 1, Node: 1, Workers: 2, MaxBytes: usualBytes,
-		Now: func() time.Duration { return now }, Wake: func() {}, Busy: func() bool { return false }, Dropped: func() {},
+		Now: func() time.Duration { return now }, Wake: func() {}, Level: func() admit.Level { return admit.Calm }, Dropped: func() {},
 	})
 	data := make([]byte, frame.Default().Layout(frame.Lean).Size())
 	report := shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 1, 0)

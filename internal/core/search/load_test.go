@@ -6,57 +6,24 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard"
 )
 
-func TestAPoolIsPressedWhileItsWorkersAreShortOfTime(t *testing.T) {
+func TestAPoolThatIsBehindSaysSoAndSendsNoCopyUnsearched(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		r.locked(func() { r.cost["quick"] = time.Millisecond })
-		play := func(perSecond int, d time.Duration) (pressed int) {
-			for range d / (100 * time.Millisecond) {
-				for range perSecond / 10 * nodes {
-					r.hear(1, r.garble(r.send(frame.Lean), 10, 12))
-				}
-				r.wait(100 * time.Millisecond)
-			}
-			for _, pool := range r.pools {
-				if pool.Pressed() {
-					pressed++
-				}
-			}
-			return pressed
-		}
-		for _, step := range []struct {
-			perSecond int
-			lasts     time.Duration
-			pressed   int
-		}{
-			{600, 2 * time.Second, 0},
-			{1200, time.Second, nodes},
-			{600, 4 * time.Second, nodes}, // as waiting has made it
-			{300, 4 * time.Second, 0},
-		} {
-			if pressed := play(step.perSecond, step.lasts); pressed != step.pressed {
-				t.Errorf("at %d searches a second, %d pools are pressed, want %d", step.perSecond, pressed, step.pressed)
-			}
-		}
-	})
-}
-
-func TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched(t *testing.T) {
-	run(t, func(t *testing.T, r *rig) {
-		r.locked(func() { r.cost["quick"] = time.Millisecond })
+		r.setLevel(admit.Defer)
 		for range 3500 * nodes { // 3.5 s of work
 			r.hear(1, r.garble(r.send(frame.Lean), 10, 11))
 		}
-		for _, step := range []struct {
-			lasts           time.Duration
-			behind, overdue bool
-		}{{1500 * time.Millisecond, true, false}, {time.Second, true, true}, {3 * time.Second, false, false}} {
+		for _, step := range []struct{ lasts, wait time.Duration }{
+			{1500 * time.Millisecond, 1500 * time.Millisecond}, {time.Second, 2500 * time.Millisecond}, {3 * time.Second, 0},
+		} {
 			r.wait(step.lasts)
 			for _, pool := range r.pools {
-				if pool.Behind() != step.behind || pool.Pace().Choosy != step.behind || pool.Overdue() != step.overdue {
-					t.Errorf("behind is %t, the pace %+v and overdue %t after another %v", pool.Behind(), pool.Pace(), pool.Overdue(), step.lasts)
+				if (pool.Wait() - step.wait).Abs() > 150*time.Millisecond {
+					t.Errorf("after another %v it says that searches wait %v, want %v", step.lasts, pool.Wait(), step.wait)
 				}
 			}
 		}
@@ -69,6 +36,7 @@ func TestAPoolThatIsBehindIsOverdueAndSendsNoCopyUnsearched(t *testing.T) {
 func TestASwampedPoolSpendsItsTimeOnCopiesThatShowAMeter(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		r.locked(func() { r.cost["quick"] = 2 * time.Millisecond }) // 1,500 a second in all
+		r.setLevel(admit.Defer)
 		var named [][]byte
 		for step := range 160 { // 1,350 a second that show a meter, and as many that do not
 			for range 135 {
@@ -89,26 +57,16 @@ func TestASwampedPoolSpendsItsTimeOnCopiesThatShowAMeter(t *testing.T) {
 	})
 }
 
-func TestAPoolTriesTheShortWaitFirstUnlessItsNodeIsBusy(t *testing.T) {
+func TestCopiesWaitLongerForTheirSiblingsAtEachLevel(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
-		r.locked(func() { r.cost["quick"] = time.Millisecond })
-		var waits []time.Duration
-		play := func(perSecond int, d time.Duration) {
-			for range d / (100 * time.Millisecond) {
-				for range perSecond / 10 * nodes {
-					r.hear(1, r.garble(r.send(frame.Lean), 10, 12))
-				}
-				r.wait(100 * time.Millisecond)
-				waits = slices.Compact(append(waits, r.pools[0].Pace().Wait))
-			}
+		var paces []shard.Pace
+		for level := range admit.Refuse + 1 {
+			r.setLevel(level)
+			paces = append(paces, r.pools[0].Pace())
 		}
-		play(1200, 2*time.Second)
-		play(100, 5*time.Second)
-		r.busy.Store(true)
-		play(100, time.Second)
-		const short, long = 100 * time.Millisecond, shard.SiblingsCome
-		if want := []time.Duration{0, short, long, short, 0, long}; !slices.Equal(waits, want) {
-			t.Errorf("it asked for waits of %v, want %v", waits, want)
+		long := shard.Pace{Wait: shard.SiblingsCome, Choosy: true}
+		if want := []shard.Pace{{}, {Wait: 100 * time.Millisecond}, long, long}; !slices.Equal(paces, want) {
+			t.Errorf("it asked for %v, want %v", paces, want)
 		}
 	})
 }
@@ -116,7 +74,7 @@ func TestAPoolTriesTheShortWaitFirstUnlessItsNodeIsBusy(t *testing.T) {
 func TestAPressedPoolSearchesLastWhereHistoryKnowsNoSender(t *testing.T) {
 	for _, predicts := range []bool{false, true} {
 		run(t, func(t *testing.T, r *rig) {
-			r.busy.Store(true)
+			r.setLevel(admit.Batch)
 			r.predicts.Store(predicts)
 			r.wait(100 * time.Millisecond)
 			sent := r.send(frame.Lean)

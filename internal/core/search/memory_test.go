@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -42,7 +43,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 		Format: format, Shards: shards, Node: 1, Workers: 1,
 		Try: func(int, *control.Candidates, func([]byte)) {}, Resolve: func(int, *control.Resolution) {},
 		Seek: func(*control.Stray) bool { return false }, Predicts: func() bool { return false }, SeekElsewhere: func(*control.Stray) {},
-		Gatherer: func(uint64) uint32 { return 1 }, Busy: func() bool { return false },
+		Gatherer: func(uint64) uint32 { return 1 }, Level: func() admit.Level { return admit.Calm },
 		Searched: func(string, time.Duration) {}, Dropped: func() {},
 	})
 	ctx, stop := context.WithCancel(t.Context())

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/earshot"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
@@ -89,8 +90,8 @@ type Config struct {
 	// Arrivals, if set, knows the frames delivered lately. Refer passes a copy to the shard of its Sender.
 	Arrivals *shard.Arrivals
 	Refer    func(stray *control.Stray)
-	// Busy reports whether the node needs its CPU for acknowledging reports.
-	Busy func() bool
+	// Level says how hard the node is driven.
+	Level func() admit.Level
 	// Searched and Dropped feed the metrics.
 	Searched func(effort string, cpu time.Duration)
 	Dropped  func()
@@ -105,7 +106,7 @@ type Pool struct {
 	// copies is how many there are, arrivals included, and each the most bytes that one takes.
 	copies, each atomic.Int64
 	fixedBytes   int
-	load         load
+	wait         atomic.Int64 // a time.Duration
 	earshot      earshot.Map
 	unusual      unusualTables
 
@@ -137,7 +138,7 @@ func New(cfg Config) *Pool {
 	p := &Pool{cfg: cfg, unusual: unusualTables{usedAt: map[*frame.Layout]time.Duration{}}}
 	p.index = newIndex(cfg.MaxBytes/copyBytes(cfg.Format), cfg.Dropped)
 	places := len(p.index.ring) / 4
-	p.schedule.init(cfg, &p.index, &p.load, places)
+	p.schedule.init(cfg, &p.index, places)
 	p.strays, p.lessons.queue = newQueue(places), newQueue(lessonPlaces)
 	p.fixedBytes = p.index.bytes() + ((int(laneCount)+1)*places+lessonPlaces)*placeBytes
 	p.SetLongest(cfg.Format)
@@ -212,17 +213,17 @@ func (p *Pool) Add(c *Copy) {
 	// A new leader brings all its held copies at once. If they outrun the
 	// workers, foreign ones are left out first.
 	crowded := len(p.arrivals) > p.room()/inboxShare/2
-	swamped := p.load.swamped.Load()
-	if (crowded || swamped) && c.foreign() {
+	shedding := p.Wait() > shedAfter
+	if (crowded || shedding) && c.foreign() {
 		return
 	}
-	if int(p.copies.Load()) >= p.room() || swamped && !c.showsMeter() {
+	if int(p.copies.Load()) >= p.room() || shedding && !c.showsMeter() {
 		p.cfg.Dropped()
 		return
 	}
 	p.copies.Add(1)
 	p.arrivals = append(p.arrivals, c)
-	if c.Suspect == nil && !p.roused && !p.Pressed() || len(p.arrivals)%256 == 0 {
+	if c.Suspect == nil && !p.roused && p.calm() || len(p.arrivals)%256 == 0 {
 		p.roused = true
 		p.cfg.Wake()
 	}

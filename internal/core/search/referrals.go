@@ -34,7 +34,7 @@ func (p *Pool) claim(c *Copy) bool {
 }
 
 // noteSenders copies out what identify needs of a group. The pool's lock must be held.
-func (t *task) noteSenders(g *group, pressed bool) {
+func (t *task) noteSenders(g *group, hurried bool) {
 	for _, c := range g.copies {
 		for _, s := range c.senders() {
 			if !slices.ContainsFunc(t.senders, func(other infer.Sender) bool {
@@ -44,7 +44,7 @@ func (t *task) noteSenders(g *group, pressed bool) {
 			}
 		}
 		// A foreign frame is a meter's only if its end was hit, and then its address seldom is too.
-		if c.unmatched && c.Suspect != nil && (!c.Suspect.Foreign || !pressed) {
+		if c.unmatched && c.Suspect != nil && (!c.Suspect.Foreign || !hurried) {
 			t.unsought = append(t.unsought, c)
 		}
 		c.unmatched = false
@@ -61,7 +61,7 @@ func (w *Worker) identify() (putOff bool) {
 	for _, c := range w.unsought {
 		referred = w.cfg.Seek(c.stray()) || referred
 	}
-	if w.lane == quickLane && !w.match.Found() && (referred || w.Pressed() && w.historyKnowsBetter()) {
+	if w.lane == quickLane && !w.match.Found() && (referred || !w.calm() && w.historyKnowsBetter()) {
 		return true
 	}
 	w.pick(w.picker.Pick)

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
@@ -35,8 +36,9 @@ type rig struct {
 	pools [nodes]*search.Pool
 	began time.Time
 	// cost is how long each search holds its worker, by effort.
-	cost           map[string]time.Duration
-	busy, predicts atomic.Bool
+	cost     map[string]time.Duration
+	predicts atomic.Bool
+	level    atomic.Uint32 // an admit.Level
 
 	mu        sync.Mutex
 	gatherer  uint32
@@ -101,6 +103,8 @@ func newPool(cfg search.Config) (*search.Pool, func(context.Context)) {
 	}
 }
 
+func (r *rig) setLevel(level admit.Level) { r.level.Store(uint32(level)) }
+
 func (r *rig) locked(f func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -109,7 +113,7 @@ func (r *rig) locked(f func()) {
 
 func (r *rig) config(node uint32) search.Config {
 	return search.Config{
-		Format: format, Shards: shards, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Busy: r.busy.Load,
+		Format: format, Shards: shards, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Level: func() admit.Level { return admit.Level(r.level.Load()) },
 		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load, SeekElsewhere: func(*control.Stray) {},
 		Gatherer: func(uint64) (to uint32) {
 			r.locked(func() { to = r.gatherer + 1 })

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -74,13 +75,12 @@ type job struct {
 type schedule struct {
 	cfg    Config
 	index  *index
-	load   *load
 	queues [laneCount]queue
 	eager  *rate.Limiter
 }
 
-func (s *schedule) init(cfg Config, x *index, load *load, places int) {
-	s.cfg, s.index, s.load, s.eager = cfg, x, load, rate.NewLimiter(rate.Limit(eagerRate*cfg.Workers), eagerRate)
+func (s *schedule) init(cfg Config, x *index, places int) {
+	s.cfg, s.index, s.eager = cfg, x, rate.NewLimiter(rate.Limit(eagerRate*cfg.Workers), eagerRate)
 	for l := range s.queues {
 		s.queues[l] = newQueue(places)
 	}
@@ -116,11 +116,11 @@ func (s *schedule) after(j job, likely bool, now time.Duration) {
 	if !strong {
 		price = leanEagerPrice
 	}
-	switch {
+	switch level := s.cfg.Level(); {
 	case !named || likely || g.fulls >= maxFulls-1:
-	case !s.load.pressed() && s.eager.AllowN(instant(now), price):
+	case level == admit.Calm && s.eager.AllowN(instant(now), price):
 		s.add(g, eagerLane, now)
-	case g.certain() && !s.load.short() && slices.ContainsFunc(g.copies, (*Copy).solvent):
+	case g.certain() && level < admit.Defer && slices.ContainsFunc(g.copies, (*Copy).solvent):
 		s.add(g, soonLane, now)
 	}
 }
@@ -133,13 +133,10 @@ func (s *schedule) lag(l lane, now time.Duration) time.Duration {
 	return 0
 }
 
-// next returns the most pressing search that is due. While the node is busy,
-// all Full searches together get only the eager ones' ration.
+// next returns the most pressing search that is due.
 func (s *schedule) next(now time.Duration) (job, bool) {
-	busy := s.cfg.Busy()
 	for l := range laneCount {
 		effort := lanes[l].effort
-		rationed := busy && effort == repair.Full
 		for t, late, ok := s.queues[l].peek(now); ok; t, late, ok = s.queues[l].peek(now) {
 			c := s.index.at(t)
 			if c == nil {
@@ -150,9 +147,6 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 			g := c.group
 			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.fulls < maxFulls) &&
 				(l < soonLane || late < patience)
-			if wanted && late <= lanes[l].maxLate && rationed && !s.eager.AllowN(instant(now), 1) {
-				break
-			}
 			s.queues[l].drop(s.index)
 			c.queued &^= 1 << l
 			if wanted && late > lanes[l].maxLate {
@@ -160,7 +154,7 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 			} else if wanted {
 				if effort == repair.Full {
 					g.fulls, g.news = g.fulls+1, false
-					if !s.load.pressed() && slices.ContainsFunc(g.copies, (*Copy).spare) {
+					if s.cfg.Level() == admit.Calm && slices.ContainsFunc(g.copies, (*Copy).spare) {
 						effort = repair.Deep
 					}
 				}

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
 )
@@ -198,28 +199,6 @@ func TestOverloadShedsTheLeastPromisingSearches(t *testing.T) {
 	})
 }
 
-func TestABusyNodePutsOffFullSearches(t *testing.T) {
-	run(t, func(t *testing.T, r *rig) {
-		const copies = 1500
-		r.busy.Store(true)
-		for range copies {
-			r.hear(1, r.garble(r.send(frame.Lean), 10, 10+hopeless))
-		}
-		sent := r.send(frame.Lean)
-		h := r.hear(1, r.garble(sent, 10, 12))
-		r.wait(2 * time.Second)
-		r.recovered(t, sent, h)
-		if full := r.searches["full"]; full == 0 || full > nodes*300 { // a ration of 100, and 100 a second
-			t.Errorf("%d full searches while busy", full)
-		}
-		r.busy.Store(false)
-		r.wait(30 * time.Millisecond)
-		if r.searches["full"] != copies || r.dropped > 0 {
-			t.Errorf("searches %v and %d dropped, once no longer busy", r.searches, r.dropped)
-		}
-	})
-}
-
 func TestCleanSiblingsTeachThePoolWhatDamageToExpect(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		// One flipped bit in each of three chunks: Quick tries that only where it is common.
@@ -231,8 +210,8 @@ func TestCleanSiblingsTeachThePoolWhatDamageToExpect(t *testing.T) {
 			return heard
 		}
 		prompt := func() (n int) {
-			r.busy.Store(true) // so that no Full search runs early
-			defer r.busy.Store(false)
+			r.setLevel(admit.Defer) // so that no Full search runs early
+			defer r.setLevel(admit.Calm)
 			for range 20 {
 				h := r.hear(1, scattered(r.send(frame.Lean)))
 				r.wait(30 * time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 )
@@ -29,9 +30,9 @@ func TestAKnownSenderGetsItsFullSearchSoonUnlessCPUIsShort(t *testing.T) {
 				r.steadySender(models)
 			}
 			models.Fit()
-			r.busy.Store(busy)
-			r.wait(100 * time.Millisecond)
-			r.busy.Store(false) // so that no ration holds them back
+			if busy {
+				r.setLevel(admit.Defer)
+			}
 			for range copies {
 				sender, data := r.steadySender(models)
 				r.locked(func() { r.senders = []infer.Sender{sender} })
@@ -40,7 +41,7 @@ func TestAKnownSenderGetsItsFullSearchSoonUnlessCPUIsShort(t *testing.T) {
 			r.wait(200 * time.Millisecond)
 			r.locked(func() {
 				if fulls := r.searches["full"]; busy && fulls > 0 || !busy && fulls < copies*9/10 {
-					t.Errorf("after being busy %t, %d of %d had a Full search within 200 ms", busy, fulls, copies)
+					t.Errorf("busy %t, %d of %d had a Full search within 200 ms", busy, fulls, copies)
 				}
 			})
 		})

@@ -48,17 +48,17 @@ func (p *Pool) sendEarly(g *group) {
 }
 
 // sendStrays sends the copies that have stayed unexplained, and again if their
-// gatherer changes while they are held. A pool that is pressed looks only once.
+// gatherer changes while they are held. A pool that is short of CPU looks only once.
 // One that is behind waits as long here, or it would send every copy unsearched.
 func (p *Pool) sendStrays(now time.Duration) {
-	for c := range p.strays.due(now-p.load.behind, &p.index) {
+	for c := range p.strays.due(now-p.Wait(), &p.index) {
 		if !p.settled(c.group) && now-c.arrived <= shard.HoldFor && !p.claim(c) {
 			if c.fresh && !c.soughtAfar && !c.group.certain() {
 				c.soughtAfar = true
 				p.cfg.SeekElsewhere(c.stray())
 			}
 			p.sendStray(c)
-			if !p.Pressed() {
+			if p.calm() {
 				p.strays.push(now+patience, c)
 			}
 		}

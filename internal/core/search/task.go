@@ -32,7 +32,7 @@ func (p *Pool) prepare(t *task, j job) {
 	t.job, t.prior = j, g.prior
 	t.match, t.blind, t.referred = cmp.Or(g.match, noMatch), g.worthBlindSearch(), g.referred()
 	if j.effort == repair.Quick {
-		t.noteSenders(g, p.Pressed())
+		t.noteSenders(g, !p.calm())
 	}
 	t.voters = slices.DeleteFunc(append(t.voters, g.copies...), func(c *Copy) bool { return !c.votes })
 	if len(t.voters) == 0 { // only echoes are left

@@ -16,12 +16,12 @@ var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair
 // Worker runs a pool's searches, on one goroutine.
 type Worker struct {
 	*Pool
-	*task     // the one being searched
-	hand      hand
-	steppedAt time.Duration
-	solver    *repair.Solver
-	searcher  *infer.Searcher
-	picker    infer.Picker
+	*task    // the one being searched
+	hand     hand
+	searched time.Duration
+	solver   *repair.Solver
+	searcher *infer.Searcher
+	picker   infer.Picker
 
 	// Scratch for one search.
 	copies     []repair.Copy
@@ -51,6 +51,13 @@ func (w *Worker) Step() bool {
 	return w.searchNext()
 }
 
+// A search that seems to take longer than this has lost its core meanwhile.
+const longestSearch = time.Millisecond
+
+// Searched returns all the time that it has spent in searches. Grouping the copies is left
+// out, since that grows with the reports that the node takes, and so is a cost of theirs.
+func (w *Worker) Searched() time.Duration { return w.searched }
+
 // Rest must follow a Step that reported true, if no other will soon.
 func (w *Worker) Rest() {
 	for w.searchNext() {
@@ -67,7 +74,9 @@ func (w *Worker) searchNext() bool {
 	began := w.now()
 	w.task = w.hand.next()
 	w.likely = w.search(w.effort)
-	w.cfg.Searched(effortNames[w.effort], w.now()-began)
+	took := w.now() - began
+	w.searched += min(took, longestSearch)
+	w.cfg.Searched(effortNames[w.effort], took)
 	return true
 }
 
@@ -75,14 +84,9 @@ func (w *Worker) searchNext() bool {
 // more. w.mu must be held, here and below.
 func (w *Worker) exchange() {
 	now := w.now()
-	if w.giveBack() {
-		w.load.worked += now - w.steppedAt
-	}
-	w.steppedAt = now
-	w.load.weigh(now, w.cfg.Workers, w.cfg.Busy())
+	w.giveBack()
 	w.readInbox(now)
-	behind := max(w.schedule.lag(quickLane, now), w.hand.lag(now))
-	w.load.lag(behind, max(behind, w.schedule.lag(blindLane, now)))
+	w.wait.Store(int64(max(w.schedule.lag(quickLane, now), w.hand.lag(now))))
 	w.sendStrays(now)
 	w.learn(w.solver, now)
 	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(quickLane, now) > takeMoreAfter {
@@ -97,8 +101,8 @@ func (w *Worker) exchange() {
 	}
 }
 
-// giveBack notes what each search gave and queues the next. It reports whether there were any.
-func (w *Worker) giveBack() (some bool) {
+// giveBack notes what each search gave and queues the next.
+func (w *Worker) giveBack() {
 	for t := range w.hand.removeDone {
 		g := t.copy.group
 		if t.match.Found() {
@@ -108,13 +112,11 @@ func (w *Worker) giveBack() (some bool) {
 			w.schedule.add(g, blindLane, w.now())
 		} else if t.effort == repair.Quick && g.worthSearching() {
 			w.schedule.after(t.job, t.likely, w.now())
-			if !t.likely && !w.Pressed() {
+			if !t.likely && w.calm() {
 				w.sendEarly(g)
 			}
 		}
-		some = true
 	}
-	return some
 }
 
 // search sends each candidate to the shard that owns its address, and reports
@@ -140,7 +142,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	}
 	hints := w.hintsWith(w.task.prior)
 	// Copies whose sender history would have known, and does not, are most often noise.
-	hints.Sparing = w.Pressed() || !w.match.Certain() && w.historyKnowsBetter()
+	hints.Sparing = !w.calm() || !w.match.Certain() && w.historyKnowsBetter()
 	w.request.Expected = nil
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)

@@ -121,7 +121,7 @@ func (m *machine) start() {
 	m.life, m.off = l, false
 	cfg := node.Config{
 		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptBytes, DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
-		ID:       m.id, SearchWorkers: 1, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Burial: c.burial,
+		ID:       m.id, Cores: 2, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Burial: c.burial,
 		WaitingBytes: c.waitingBytes, Inspect: l.inspect,
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
 		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),

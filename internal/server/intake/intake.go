@@ -44,6 +44,8 @@ type Config struct {
 	Store func(shard int, reports []byte, done func(Outcome))
 	// Servers returns the addresses that stations may move to.
 	Servers func() []string
+	// SearchLoad, if set, gives the search's part of admit.Signals.
+	SearchLoad func() (wait, searched time.Duration)
 	// Acked and Refused feed the metrics.
 	Acked   func(wait time.Duration)
 	Refused func(reason api.RefusalReason, reports int)
@@ -59,14 +61,15 @@ type Intake struct {
 	gatheredAt time.Duration
 	rouse      atomic.Pointer[func()]
 
-	gauge          admit.Gauge
-	depths         []int // by shard; scratch for Gather
-	acked, refused atomic.Uint64
-	door           atomic.Uint32 // a fitness.Door
-	lengths        atomic.Pointer[lengths]
-	active         atomic.Int32 // streams
-	lost           []uint32     // SetLost's own
-	barred         atomic.Pointer[[]*api.Revocation]
+	gauge           admit.Gauge
+	depths, waiting []int        // by shard; scratch for Gather
+	roundTrip       atomic.Int64 // a time.Duration
+	acked, refused  atomic.Uint64
+	door            atomic.Uint32 // a fitness.Door
+	lengths         atomic.Pointer[lengths]
+	active          atomic.Int32 // streams
+	lost            []uint32     // SetLost's own
+	barred          atomic.Pointer[[]*api.Revocation]
 
 	mu       sync.Mutex
 	stations map[uint64]*station
@@ -95,8 +98,8 @@ func New(cfg Config) *Intake {
 	in.streams.Store(&[]*stream{})
 	in.lengths.Store(new(lengths))
 	in.barred.Store(new([]*api.Revocation))
-	in.depths = make([]int, cfg.Shards)
-	in.gauge.Begin()
+	in.depths, in.waiting = make([]int, cfg.Shards), make([]int, cfg.Shards)
+	in.gauge.Update(admit.Signals{})
 	return in
 }
 
@@ -156,7 +159,7 @@ func (in *Intake) Gather() (count int) {
 		box := &in.outboxes[number]
 		box.mu.Lock()
 		reports, senders := box.reports, box.senders
-		in.depths[number] = box.inFlight
+		in.depths[number], in.waiting[number] = box.inFlight, box.inFlight-len(senders)
 		if len(senders) > 0 {
 			box.reports, box.senders = make([]byte, 0, len(reports)*3/2), make([]sender, 0, len(senders)*3/2)
 		}
@@ -175,7 +178,7 @@ func (in *Intake) Gather() (count int) {
 			reports = reports[size:]
 		}
 	}
-	in.gauge.Update(now, in.depths, in.acked.Load())
+	in.control(now)
 	return count
 }
 

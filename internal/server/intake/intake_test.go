@@ -124,7 +124,10 @@ func TestOverloadRefusesBacklogThenTheGreedyThenAll(t *testing.T) {
 	greedy, modest := r.connect(1), r.connect(2)
 	refusal := func(s *stream, load int64, waitedMs uint32) api.RefusalReason {
 		r.gauge = admit.Gauge{}
-		r.gauge.Update(time.Minute, []int{int(load)}, 0)
+		for now := time.Duration(0); now < time.Minute; now += 100 * time.Millisecond { // until it has no credit for a burst
+			r.gauge.Update(admit.Signals{Now: now, InFlight: 1 << 20})
+		}
+		r.gauge.Update(admit.Signals{Now: time.Minute - 100*time.Millisecond, InFlight: int(load)})
 		for reason, reports := range r.offer(s, r.batch(1, waitedMs)) {
 			if reports > 0 {
 				return reason
@@ -251,7 +254,7 @@ func FuzzDecodeAgreesWithProtobuf(f *testing.F) {
 
 func TestABurstForOneShardGoesInMessagesThatTheMeshCarries(t *testing.T) {
 	r := newRig(t, 1e9)
-	r.gauge.Update(time.Second, []int{0}, 1e9) // the highest limit
+	r.gauge.Update(admit.Signals{Now: time.Second, Acked: 1e9}) // the highest limit
 	var stored []uint64
 	r.cfg.Store = func(_ int, reports []byte, done func(Outcome)) {
 		before := len(stored)

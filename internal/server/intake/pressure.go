@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -9,7 +10,7 @@ import (
 )
 
 // SetRoundTrip gives the time to the other nodes and back, when nothing is queued.
-func (in *Intake) SetRoundTrip(trip time.Duration) { in.gauge.SetRoundTrip(trip) }
+func (in *Intake) SetRoundTrip(trip time.Duration) { in.roundTrip.Store(int64(trip)) }
 
 // pressure returns why the node takes nothing from a stream that has `ahead`
 // reports in flight already, if it does not.
@@ -23,16 +24,31 @@ func (in *Intake) pressure(ahead int, backlog bool) api.RefusalReason {
 	return taken
 }
 
-// Strained reports whether the queue has stood at a quarter of its limit, for longer than a hiccup.
-func (in *Intake) Strained() bool { return in.gauge.Strained() }
+// Decision returns what the node's overload controller has last decided.
+func (in *Intake) Decision() admit.Decision { return in.gauge.Decision() }
 
-// Busy reports whether the node is close to refusing live reports, or has lately done so.
-func (in *Intake) Busy() bool { return in.gauge.Busy() }
+// Level returns the level of that decision.
+func (in *Intake) Level() admit.Level { return in.gauge.Decision().Level }
 
-// NextSearch says whether a search may have the CPU, and counts it if so.
-func (in *Intake) NextSearch() admit.Turn { return in.gauge.NextSearch() }
+// control shows the controller this pulse's load. It sorts the depths.
+func (in *Intake) control(now time.Duration) {
+	s := admit.Signals{
+		Now: now, InFlight: likeTheMedian(in.depths), Waiting: likeTheMedian(in.waiting),
+		Acked: in.acked.Load(), RoundTrip: time.Duration(in.roundTrip.Load()),
+	}
+	if in.cfg.SearchLoad != nil {
+		s.SearchWait, s.Searched = in.cfg.SearchLoad()
+	}
+	in.gauge.Update(s)
+}
+
+// likeTheMedian returns what the shards' counts would add up to if all were like the median one.
+func likeTheMedian(counts []int) int {
+	slices.Sort(counts)
+	return counts[(len(counts)-1)/2] * len(counts)
+}
 
 // shardLimit bounds what waits for one shard: at least a failover's worth.
 func (in *Intake) shardLimit() int {
-	return max(2*api.MaxBatchReports, 4*in.gauge.Limit()/len(in.outboxes))
+	return max(2*api.MaxBatchReports, 4*in.Decision().Limit/len(in.outboxes))
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -229,7 +230,7 @@ func (s *stream) answered(now, cameAt time.Duration, acked bool) {
 		due += gatherFor
 	}
 	if acked && now < s.idleFrom && s.unsent < plenty && !s.finished {
-		if s.intake.Strained() { // its answers are late already, and its CPU is short
+		if s.intake.Level() >= admit.Defer { // its answers are late already, and its CPU is short
 			due = max(due, cameAt+receiptAfter, s.idleFrom)
 		} else if now >= s.promptUntil {
 			due = max(due, cameAt+receiptAfter)

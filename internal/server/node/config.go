@@ -32,8 +32,8 @@ type Config struct {
 	Settings
 	ID uint32
 	// Cluster tells its data directory from another cluster's.
-	Cluster       []byte
-	SearchWorkers int
+	Cluster []byte
+	Cores   int
 	// Memory is the bytes that its machine or container has, or 0 if that is unknown.
 	Memory uint64
 	// MemoryUsed, if set, returns the bytes of that which are in use, without garbage.

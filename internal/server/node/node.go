@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -75,16 +76,16 @@ func (n *Node) Open() (err error) {
 	n.openFront()
 	others := &peers.Peers{Self: n.ID, Process: n.Process, Mesh: n.mesh, Router: n.router, Connect: n.Network.Peer}
 	models := historian.New(historian.Config{
-		FS: n.FS, Workers: n.SearchWorkers, Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
-		Busy:     func() bool { return n.intake.Busy() || n.searcher.Pool().Short() },
+		FS: n.FS, Workers: n.searchWorkers(), Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
+		Busy:     n.atLeast(admit.Defer),
 		Starting: func() bool { return n.watcher.Assessment().Mustering },
 	})
 	waitingBytes := cmp.Or(n.WaitingBytes, space.WaitingRoom(n.Memory))
 	n.searcher = searcher.New(
-		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
-		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.SearchWorkers, MaxBytes: waitingBytes})
+		searcher.Node{Process: n.Process, Cores: n.Cores, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
+		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.searchWorkers(), MaxBytes: waitingBytes})
 	n.feeds = feedserver.New(feedserver.Config{
-		Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Cores: 2 * n.SearchWorkers, HangUp: n.HangUp,
+		Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp,
 		Replica: func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
 	})
 	n.replicas, err = hosted.Open(hosted.Config{
@@ -92,7 +93,7 @@ func (n *Node) Open() (err error) {
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
 		Burial: n.Burial, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
-		Applied: n.feeds.Applied, Strained: n.intake.Strained,
+		Applied: n.feeds.Applied, Strained: n.atLeast(admit.Defer),
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
@@ -119,8 +120,8 @@ func (n *Node) Open() (err error) {
 
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, steered.FollowLengths,
 		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
-	for range n.SearchWorkers {
-		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Reserve)
+	for range n.searchWorkers() {
+		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Help)
 	}
 	return nil
 }
@@ -144,8 +145,9 @@ func (n *Node) openFront() {
 		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group, n.pulse.Idle()) },
 	})
 	n.intake = intake.New(intake.Config{
-		Process: n.Process, Format: n.format, Shards: n.shards, Cores: 2 * n.SearchWorkers, StationRate: n.StationRate, Store: n.router.Store,
+		Process: n.Process, Format: n.format, Shards: n.shards, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.Servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
+		SearchLoad: func() (wait, searched time.Duration) { return n.searcher.Load() },
 	})
 }
 
@@ -157,8 +159,16 @@ func (n *Node) Quickened() <-chan struct{} { return n.pulse.Quickened() }
 
 // Pressed reports whether the node has work waiting for all its cores.
 func (n *Node) Pressed() bool {
-	return !n.watcher.Assessment().Started || n.Importing() || n.intake.Strained()
+	return !n.watcher.Assessment().Started || n.Importing() || n.intake.Level() >= admit.Batch
 }
+
+// atLeast returns a function that reports whether the overload controller has reached a level.
+func (n *Node) atLeast(level admit.Level) func() bool {
+	return func() bool { return n.intake.Level() >= level }
+}
+
+// searchWorkers is how many the search usually has: one for every two cores.
+func (n *Node) searchWorkers() int { return max(1, n.Cores/2) }
 
 // Importing reports whether meters are being registered in bulk.
 func (n *Node) Importing() bool { return n.replicas.Importing() }
@@ -172,7 +182,7 @@ func (n *Node) mostReplicas() uint32 {
 
 func (n *Node) phases() pulse.Config {
 	return pulse.Config{
-		Process: n.Process, Period: n.Pulse, Strained: n.intake.Strained, Self: n.ID, Living: n.router.Living,
+		Process: n.Process, Period: n.Pulse, Strained: n.atLeast(admit.Batch), Self: n.ID, Living: n.router.Living,
 		Answered: n.intake.Answered(), RoundTrip: n.mesh.RoundTrip, Rouse: n.intake.Rouse,
 		Unsettled: func() time.Duration { return max(n.router.ReroutedAt(), n.replicas.BehindAt()) },
 		Gather: func() int {

@@ -43,7 +43,7 @@ func newUnplugged(t *testing.T) *Node {
 	check(err)
 	top.Metadata.Nodes, top.Shards[0].Nodes = []uint32{2, 3, 4}, []uint32{1, 2, 3}
 	cfg := Config{
-		Settings: Settings{Dir: t.TempDir(), StationRate: 1000, DeadAfter: time.Hour}, ID: 1, SearchWorkers: 1,
+		Settings: Settings{Dir: t.TempDir(), StationRate: 1000, DeadAfter: time.Hour}, ID: 1, Cores: 2,
 		FS: vfs.System, Process: loop.System, Network: unplugged{}, Logger: slog.New(slog.DiscardHandler),
 	}
 	check(hosted.Bootstrap(cfg.Process, cfg.FS, cfg.Dir, cfg.ID, top))

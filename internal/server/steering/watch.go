@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -134,7 +135,7 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 	w.beacon.GoBetween = w.Router.FindGoBetween(topology.Peers(top, w.ID), alive)
 	o := &fitness.Observations{
 		State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
-		Busy: w.Intake.Busy(), Stations: w.Intake.Streams(),
+		Busy: w.Intake.Level() == admit.Refuse, Stations: w.Intake.Streams(),
 		Shards: uint32(w.Shards), Detour: w.Router.HasDetour(), ReplicasReady: w.replicasReady(top),
 		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil, Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
@@ -60,7 +61,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		Searched: func(effort string, _ time.Duration) { n.late = effort != "quick" },
 		Gatherer: func(uint64) uint32 { return self }, SeekElsewhere: func(*control.Stray) {},
 		Predicts: func() bool { return n.history.predicts },
-		Busy:     func() bool { return false }, Wake: func() {}, Dropped: func() {},
+		Level:    func() admit.Level { return admit.Calm }, Wake: func() {}, Dropped: func() {},
 	})
 	n.pool.SetHints(repair.Hints{AddrMask: sim.AddrPrefixMask, AddrBits: sim.AddrPrefix})
 	n.worker = n.pool.NewWorker()

@@ -1,0 +1,176 @@
+package admit
+
+import (
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// Level is how hard a node is driven. Each level includes the measures of those below it.
+type Level uint8
+
+const (
+	// Calm spends CPU on being prompt.
+	Calm Level = iota
+	// Batch lengthens the pulse, and lets damaged copies wait for their siblings.
+	Batch
+	// Defer puts off whatever can wait: receipts, packing the feeds, history's upkeep, and unlikely searches.
+	Defer
+	// Refuse means that reports are near their limit, so the search has only its share.
+	Refuse
+)
+
+func (l Level) String() string { return [...]string{"calm", "batch", "defer", "refuse"}[l] }
+
+// Signals are what a node sees of its load at one pulse.
+type Signals struct {
+	Now time.Duration
+	// InFlight counts the reports that are admitted and not answered, and Waiting those of them that
+	// an earlier pulse sent. Both are as if every shard were like the median one, so a few stuck shards do not count.
+	InFlight, Waiting int
+	// Acked is all that was ever acknowledged.
+	Acked uint64
+	// RoundTrip is the time to the other nodes and back, when nothing is queued.
+	RoundTrip time.Duration
+	// SearchWait is how long the next of the cheapest searches has waited.
+	SearchWait time.Duration
+	// Searched is all the time for which a usual worker of the search has ever wanted a core.
+	Searched time.Duration
+}
+
+// Decision is what the whole node acts on until the next pulse.
+type Decision struct {
+	Level Level
+	// Limit is the reports in flight at which live ones begin to be refused, and BacklogLimit that at which backlog is.
+	Limit, BacklogLimit int
+	// SearchShare is the part of the node's CPU that the search gets even if reports want it.
+	// SearchSpare is the part of the cores on which it may use the time that reports leave.
+	SearchShare, SearchSpare float64
+}
+
+// Reports in flight measure overload, whatever its cause: they pile up when the CPU, a disk or a
+// peer cannot keep pace. The limit is what the node has lately acknowledged in queueFor, so the wait stays
+// short on a machine of any speed, and no report is stored after its station has given up on it. Below
+// capacity the wait is shorter than queueFor, and the limit grows by itself.
+const (
+	queueFor                  = timing.Queue
+	lowestLimit, highestLimit = 2_048, 262_144
+	// The rate is sampled over rateEvery, and is the mean of about rateLasts. Answers come in
+	// lumps, so a limit that followed the best sample would swing, and the stations with it.
+	rateEvery, rateLasts = 100 * time.Millisecond, 500 * time.Millisecond
+)
+
+// An acknowledgement takes two round trips between nodes even with no queue, and backlog is refused at half
+// the limit. So what a round trip takes beyond nearTrip is allowed for tripsAllowed times over. A node that is
+// short of CPU sees long round trips too, and a longer queue would lengthen them further.
+// So the lateness of its own pulses is taken off, once for each end of the trip.
+const (
+	nearTrip     = 50 * time.Millisecond
+	tripsAllowed = 8
+	longestPulse = 100 * time.Millisecond
+)
+
+// A failover, a pause or a rush after a calm leaves a queue that drains by itself, and a refusal would only
+// delay those reports more. So a node has credit, with which its limit is burstQueue at its best rate of about
+// the last bestLasts, or burstLimit if it has not shown what it can do. A queue that stands over the
+// usual limit uses up the credit in burstFor. A short one earns it back, burstsApart times as slowly.
+const (
+	burstQueue  = 1500 * time.Millisecond
+	burstLimit  = 32_768
+	bestLasts   = 10 * time.Second
+	burstFor    = 4 * time.Second
+	burstsApart = 2
+)
+
+// The level is the whole part of a pressure, which rises at once and falls by one in levelLasts.
+// Reports add one for each quarter of queueFor that they have queued, and the search one for each
+// searchStep that it is late. The search alone never reaches Refuse: its lateness is no reason to refuse a clean report.
+const (
+	levelLasts           = time.Second
+	mostPressure         = float64(Refuse) + 0.5
+	mostPressureOfSearch = float64(Defer) + 0.9
+	searchStep           = 150 * time.Millisecond
+	// The shares of its workers' time at which the search asks for Batch, and keeps asking.
+	// Batch saves it a third at most, so one change seldom brings on the other.
+	batchAbove, calmBelow = 0.85, 0.55
+)
+
+// Reports go first: a search that is on time gets only what they leave. But a cheap search yields more
+// readings for its CPU than further reports do, and it is worthless once past its deadline. So its share grows
+// with its wait, from nothing at shareFrom to mostShare at timing.SearchOverdue. In lasting overload that settles where the
+// search just keeps up, with no swing. A node that refuses may be short of disk and not of CPU, hence leastShare.
+const (
+	shareFrom             = 500 * time.Millisecond
+	leastShare, mostShare = 0.05, 0.3
+	// Go polls the network only on a core with nothing to run. So the search leaves half of them alone, unless it is late.
+	usualSpare = 0.5
+)
+
+// Controller is a node's one judge of overload, and has all the timers for it.
+// The zero value is that of a node which has been calm.
+type Controller struct {
+	at, sampledAt time.Duration
+	acked         uint64
+	searched      time.Duration
+
+	rate, best float64       // acknowledgements a second
+	searchUse  float64       // the share of its time for which a worker has lately wanted a core
+	late       time.Duration // how late the last few pulses have been
+	spent      time.Duration // of burstFor
+	pressure   float64
+}
+
+// Next is a pure function from a pulse's signals to its decision, and to the controller for the next pulse.
+func (c Controller) Next(s Signals) (Controller, Decision) {
+	elapsed := min(s.Now-c.at, timing.Paused)
+	if c.at > 0 {
+		c.late += (max(0, elapsed-longestPulse) - c.late) / 4
+	}
+	c.at, elapsed = s.Now, min(elapsed, rateEvery) // a pause of this node is no standing queue
+	c.sample(s)
+
+	allowed := min(queueFor+tripsAllowed*max(0, s.RoundTrip-nearTrip-2*c.late), timing.Store)
+	usual := max(c.rate*allowed.Seconds(), lowestLimit)
+	burst := max(c.best*burstQueue.Seconds(), burstLimit, usual)
+	if load := float64(s.InFlight); load >= usual*3/4 {
+		c.spent = min(c.spent+elapsed, burstFor)
+	} else if load < usual/2 {
+		c.spent = max(c.spent-elapsed/burstsApart, 0)
+	}
+	limit := burst - (burst-usual)*c.spent.Seconds()/burstFor.Seconds()
+
+	queued := allowed.Seconds()*float64(s.Waiting)/usual - (allowed - queueFor).Seconds()
+	ofReports := 4 * queued / queueFor.Seconds()
+	c.pressure = min(max(c.pressure-elapsed.Seconds()/levelLasts.Seconds(), ofReports, c.pressureOfSearch(s), 0), mostPressure)
+
+	d := Decision{Level: Level(c.pressure), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
+	d.SearchShare = mostShare * min(max(0, float64(s.SearchWait-shareFrom)/float64(timing.SearchOverdue-shareFrom)), 1)
+	switch {
+	case d.Level == Refuse:
+		d.SearchShare = max(d.SearchShare, leastShare)
+	case s.SearchWait >= searchStep:
+		d.SearchSpare = 1
+	default:
+		d.SearchSpare = usualSpare
+	}
+	return c, d
+}
+
+func (c *Controller) sample(s Signals) {
+	span := (s.Now - c.sampledAt).Seconds()
+	if span < rateEvery.Seconds() {
+		return
+	}
+	c.rate += (float64(s.Acked-c.acked)/span - c.rate) * min(span/rateLasts.Seconds(), 1)
+	c.best = max(c.rate, c.best*(1-rateEvery.Seconds()/bestLasts.Seconds()))
+	c.searchUse = (c.searchUse + (s.Searched-c.searched).Seconds()/span) / 2
+	c.sampledAt, c.acked, c.searched = s.Now, s.Acked, s.Searched
+}
+
+func (c *Controller) pressureOfSearch(s Signals) float64 {
+	pressure := float64(s.SearchWait) / float64(searchStep)
+	if c.searchUse > batchAbove || c.searchUse > calmBelow && Level(c.pressure) >= Batch {
+		pressure = max(pressure, float64(Batch)+0.9)
+	}
+	return min(pressure, mostPressureOfSearch)
+}

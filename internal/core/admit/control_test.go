@@ -1,0 +1,163 @@
+package admit
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+const (
+	ms    = time.Millisecond
+	pulse = 20 * ms
+)
+
+// node is a queue of reports and one of searches, which share a CPU as a controller decides.
+type node struct {
+	Controller
+	Decision
+	Signals
+	capacity   float64 // reports a second, with no search
+	searchCost float64 // of a report's searches, in reports
+	queue      float64
+	searches   float64 // in reports
+	refused    float64
+	levels     []Level
+}
+
+// play offers reports for a time, and returns how many a second were acknowledged.
+func (n *node) play(offered float64, lasts time.Duration) (acked float64) {
+	for end := n.Now + lasts; n.Now < end; {
+		n.Now += pulse
+		n.Waiting = int(n.queue)
+		taken := min(offered*pulse.Seconds(), max(0, float64(max(n.Limit, lowestLimit))-n.queue))
+		n.queue, n.refused = n.queue+taken, n.refused+offered*pulse.Seconds()-taken
+		n.InFlight = int(n.queue)
+		n.Controller, n.Decision = n.Next(n.Signals)
+		n.levels = slices.Compact(append(n.levels, n.Level))
+
+		cpu := n.capacity * pulse.Seconds()
+		searched := min(n.searches, cpu*n.SearchShare)
+		done := min(n.queue, cpu-searched)
+		searched += min(n.searches-searched, cpu-searched-done, cpu*n.SearchSpare)
+		n.queue, n.searches = n.queue-done, n.searches-searched+done*n.searchCost
+		n.Acked, acked = n.Acked+uint64(done), acked+done/lasts.Seconds()
+		n.SearchWait = 0
+		if n.searches > done*n.searchCost {
+			n.SearchWait = time.Duration(n.searches / (max(n.rate, 1) * n.searchCost) * float64(time.Second))
+		}
+	}
+	return acked
+}
+
+func TestAFailoverRefusesNothingAndTheSearchWaitsForTheReports(t *testing.T) {
+	n := &node{capacity: 250_000, searchCost: 0.25}
+	n.play(120_000, 20*time.Second)
+	n.refused, n.levels, n.capacity = 0, nil, 0
+	n.play(180_000, 700*ms) // with a lost node's stations, and no leader
+	n.capacity = 250_000
+	if acked := n.play(180_000, 400*ms); acked < 0.94*n.capacity {
+		t.Errorf("the queue drained at only %.0f a second", acked)
+	}
+	n.play(180_000, 15*time.Second)
+	if want := []Level{Calm, Batch, Defer, Refuse, Defer, Batch, Calm}; n.refused > 0 || !slices.Equal(n.levels, want) {
+		t.Errorf("%.0f reports were refused, and the levels were %v", n.refused, n.levels)
+	}
+}
+
+func TestLastingOverloadSettlesWithAShortQueueAndASearchThatKeepsUp(t *testing.T) {
+	for seed := range uint64(200) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		n := &node{capacity: 10_000 + 400_000*dice.Float64(), searchCost: 0.4 * dice.Float64()}
+		n.play(n.capacity*dice.Float64(), 10*time.Second)
+		offered, want := n.capacity*(1.5+3*dice.Float64()), n.capacity/(1+n.searchCost)
+		n.play(offered, 30*time.Second)
+		for range 10 {
+			acked := n.play(offered, time.Second)
+			if acked < 0.95*want || acked > 1.05*want || n.queue > 1.1*acked*queueFor.Seconds() || n.SearchWait > timing.SearchOverdue {
+				t.Fatalf("seed %d: %.0f a second of %.0f, with %.0f queued and the search %v late", seed, acked, want, n.queue, n.SearchWait)
+			}
+		}
+		n.play(want/2, 10*time.Second)
+		if n.Level != Calm || n.Limit < burstLimit {
+			t.Fatalf("seed %d: after the overload, %+v", seed, n.Decision)
+		}
+	}
+}
+
+func TestASearchThatCannotKeepUpRefusesNoReport(t *testing.T) {
+	n := &node{capacity: 100_000, searchCost: 5} // a flood of noise
+	n.play(65_000, time.Minute)
+	if n.refused > 0 || n.Level != Defer || n.SearchShare != mostShare || n.SearchSpare != 1 {
+		t.Errorf("%.0f refused, with %+v", n.refused, n.Decision)
+	}
+}
+
+func TestARushAfterACalmIsTakenOnceButAStandingQueueIsNot(t *testing.T) {
+	n := &node{}
+	var limits []int
+	for _, offered := range []float64{0, 50_000} {
+		n.play(offered, burstFor+time.Second)
+		limits = append(limits, n.Limit)
+	}
+	n.queue = 0
+	n.play(0, burstFor)
+	limits = append(limits, n.Limit)
+	n.play(0, burstFor)
+	limits = append(limits, n.Limit)
+	if want := []int{burstLimit, lowestLimit, (burstLimit + lowestLimit) / 2, burstLimit}; !slices.Equal(limits, want) {
+		t.Errorf("the limits of a node that acknowledges nothing are %v, want %v", limits, want)
+	}
+}
+
+// steadily returns the decision after some seconds of pulses that see the same.
+func steadily(c Controller, s Signals, every time.Duration, rate, searchUse float64) (_ Controller, d Decision) {
+	end := c.at + 5*time.Second
+	for s.Now = c.at + every; s.Now < end; s.Now += every {
+		s.Acked, s.Searched = uint64(rate*s.Now.Seconds()), c.searched+time.Duration(searchUse*float64(s.Now-c.sampledAt))
+		c, d = c.Next(s)
+	}
+	return c, d
+}
+
+func TestTheLimitAllowsForTheNetworkButNotForTheNodesOwnLateness(t *testing.T) {
+	const rate = 20_000
+	for _, c := range []struct{ trip, pulse, want time.Duration }{
+		{2 * ms, pulse, queueFor}, {nearTrip, pulse, queueFor}, {150 * ms, pulse, 1300 * ms}, {time.Minute, pulse, timing.Store}, {250 * ms, 250 * ms, queueFor},
+	} {
+		_, d := steadily(Controller{}, Signals{RoundTrip: c.trip}, c.pulse, rate, 0)
+		if got := 2 * time.Duration(d.BacklogLimit) * time.Second / rate; (got - c.want).Abs() > 10*ms {
+			t.Errorf("with round trips of %v and pulses of %v, reports may wait %v, want %v", c.trip, c.pulse, got, c.want)
+		}
+	}
+	if _, d := steadily(Controller{}, Signals{RoundTrip: 400 * ms, InFlight: rate, Waiting: rate}, pulse, rate, 0); d.Level != Calm {
+		t.Errorf("reports that only travel made the level %v", d.Level)
+	}
+}
+
+func TestASearchThatFillsItsWorkersAsksForBatchUntilThatIsPlainlyNeedless(t *testing.T) {
+	var c Controller
+	var d Decision
+	for _, step := range []struct {
+		use  float64
+		want Level
+	}{{0.6, Calm}, {0.9, Batch}, {0.6, Batch}, {0.3, Calm}} {
+		if c, d = steadily(c, Signals{}, pulse, 1000, step.use); d.Level != step.want {
+			t.Errorf("with workers busy for %v of the time, the level is %v, want %v", step.use, d.Level, step.want)
+		}
+	}
+}
+
+func TestAHiccupPassesQuickly(t *testing.T) {
+	n := &node{capacity: 300_000}
+	n.play(30_000, 10*time.Second)
+	n.capacity = 0
+	n.play(30_000, 150*ms)
+	n.capacity = 300_000
+	n.play(30_000, 600*ms)
+	if n.Level != Calm || slices.Contains(n.levels[len(n.levels)-2:], Defer) {
+		t.Errorf("the levels were %v", n.levels)
+	}
+}
