@@ -59,3 +59,27 @@ whose majority had been up throughout. Each failed all 10 seeds of its new test.
 
 The second has a price. If the other follower or the leader *reboots* during the cut, the group may wait for the link, where it used to serve.
 That is the exception that was meant to stay. A node that others hear, and that hears nobody, is still demoted: only an answer to a greeting counts.
+
+## Ten minutes, not five seconds
+
+The proof says that one of two waits must stay. It does not say when one should be traded for the other, and 5 to 10 s was the worst moment. A node that has been away
+for so short a time is most likely paused, cut off or restarting, and will return with its mark. With real processes, a node was killed, and came back 15 s later as a second was
+killed. No machine had restarted, and no shard served until the second was back. `status` then advised `accept-loss`.
+
+| option | outcome |
+|---|---|
+| Let the survivors give the vote back | Loses writes, as above |
+| Never demote | A node that is dead for weeks would make every reboot wait |
+| About 45 s, for marks too, so that every test that waits for a demotion stays as it is | Only moves the fault, and a restart that takes a minute would count as a reboot |
+| **As long as a mark lasts, unless a spare member takes the vote** | Chosen. Past that time the absent node's vote counts only in a unanimous election, so it is worth little |
+
+The price is that a machine which reboots in those 10 minutes waits for the absent node, or for `vouch`. `TestOldDiskBesideAnAbsentVoter` plays that.
+`--keep-vote` sets the time, since the better choice depends on which double failure a site has more often. It also lets the tests that begin with a demotion keep their steps and limits.
+
+The old timer ran from the start of the leader's term. Over ten minutes leaders change, so it now runs from when this replica last saw the voter serve, in any role.
+A replica that restarts begins again at zero, which errs towards keeping the vote.
+
+**The advice.** The node that returned had not heard of its demotion, counted two votes of three, and said "electing a leader". A Hello names only the last change that its sender applied, and not the voters.
+That is enough: a replica whose log lacks that change knows that its own count means nothing. `status` itself needed no new rule.
+
+**The choice of nodes.** `vouch` took the view of whichever node it happened to ask. It now takes the view in which most groups would serve, and from that the nodes that say that they would go on.

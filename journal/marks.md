@@ -42,7 +42,11 @@ hard to explain, so a log that ends before any group's mark now spoils them all.
 
 A mismatch overwrites the mark before the replica promises anything. Otherwise a newer copy, put back afterwards, would match and lack that promise.
 
+[rosters.md](rosters.md) replaced this witness. What is left above needed no restored memory at all: a machine that the node had left merely had to stay up.
+
 ## When to demote
+
+[demotion.md](demotion.md#ten-minutes-not-five-seconds) has since moved both times to 10 minutes, unless another member takes the vote.
 
 Demotion lets the two that remain restart on any disk. Its price is that neither can then be lost before the third is back,
 and no protocol has both ([rejoin.md](rejoin.md#what-stays-open)). Marks do not change that, since a rebooted machine has none.

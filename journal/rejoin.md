@@ -105,6 +105,7 @@ carries the sender's boot and its standing:
 |---|---|
 | A vote or pre-vote is won by a majority of trusted voters, or by all voters, in each half of a joint membership. | Either set meets every earlier majority in a replica that has forgotten nothing. |
 | An intact replica's vote counts as a trusted one's. It is fenced like any other. | It has forgotten nothing. |
+| A mark shows a replica to be intact only beside a voter whose [roster](rosters.md) reaches back to it, and names no later life. | The replica may have run on another machine since. |
 | A leader that hears of a new boot lets its proposals finish, and has itself elected again. | That ends any term the replica has forgotten, and the leader's stale record of its log. It takes two round trips and two fsyncs. |
 | A voter grants one request a term, and the grant names the candidate's boot. | A candidate on an old disk must not win the same term twice. |
 | A replica that is asked for a pre-vote first stores the candidate's present term. | No vote that a bad disk forgot can then be for a term above that of the election that fences it. |
@@ -120,8 +121,8 @@ the commit index, swaps it for the old voter, and removes that one. A leader tha
 being stopped, or whose disk has been stalled for 2 s, hands over first.
 
 Time is counted in ticks of 50 ms that the process really receives, so a pause or a shortage of
-CPU is not blamed on a peer. Heartbeats never wait for a disk. A group's timeouts count only once the whole node has been silent,
-for 0.5 s and for 2.5 times its longest gap of the last 5 to 10 s. So an overloaded node keeps its groups. Of two candidates that
+CPU is not blamed on a peer. Heartbeats never wait for a disk. A group's timeouts count only once the node has
+[lost the peer](one-verdict.md). So an overloaded node keeps its groups. Of two candidates that
 grant each other a pre-vote, one gives way, so long round trips split no votes.
 
 A replica serves consumers only while it is *current*: trusted, in touch with a leader, and less than 256 entries
@@ -131,8 +132,8 @@ second later, or when one read has waited 3 s for the disk, and consumers go on 
 | timer | value |
 |---|---|
 | heartbeat | 100 ms |
-| a follower refuses pre-votes, after hearing its leader | 400 ms |
-| first campaign after the leader falls silent; the next voter's | 600 ms; 100 ms later |
+| a follower refuses pre-votes | until it has lost its leader |
+| first campaign after the leader falls silent; the next voter's | 400 ms; 100 ms later |
 | first campaign after the leader's process is known to be gone | at once |
 | a leader that hears from no majority steps down | 800 ms; 2 s if its commits were already slow |
 | any of these, for a node that is late rather than silent | 2 s |

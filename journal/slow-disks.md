@@ -145,3 +145,18 @@ paused or is cut off, for up to 16 s. Each row is 900 runs (`-run TestSlowDisks 
 | one | 0.5 s | 7.7 s | 3.5 s |
 | one | 1 s | 9.97 s | 6.4 s |
 | all three | 0.5 s | 8.5 s | 4.3 s |
+
+## A log that takes too long to replay
+
+After a power cut, a node whose disk had been slow made verdicts take 11.8 s. That was seen once, and I did not repeat it on real processes. By the code, an outpaced node put off checkpoints until its log
+took a quarter of the disk, and held its feeds' writes for as long as the log was behind. After a power cut every voter is needed, and a replica votes only once it has replayed.
+
+| option | outcome |
+|---|---|
+| A fixed number of bytes | Applying costs differ tenfold between fleets and machines |
+| Vote first, and replay between turns | Not built. It would take the replay out of the election, but not the reading of the log, which still needs a bound |
+| Bound every node's log by its replay | Not built. The estimate is wall time, so an overloaded node would make more checkpoints just when it has no CPU |
+| **Bound only the putting off: by the measured cost of applying, and an assumed 200 MB/s of reading** | Chosen. With a machine that applies 4 MB a second, the first checkpoint came after 56 MB, and now comes within 40 |
+
+Past the bound the log no longer goes first, except for 8 s after a change of leader. Otherwise a replica that has deferred its entries could never apply them, and so never make a checkpoint.
+A disk that cannot take the log and the feeds together then falls behind, and counts as failed. The usual target, of half the checkpoints' size, is still not bounded by time.

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"testing"
 	"time"
+
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
 // A node may run on several machines in turn. Each stays up, and keeps the mark and the disk that the node left there.
@@ -64,17 +66,12 @@ func TestMarkLeftOnAnotherMachineDoesNotCount(t *testing.T) {
 			w.cut[b.id][c.id], w.cut[c.id][b.id] = true, true
 			w.place(6-b.id-c.id, trio...)
 		},
-		"the witness's own mark is older": func(w *world, b, c *node) {
-			b.move(0, false)
-			b.start()
-			w.settle()
+		"the witness votes on another machine too": func(w *world, b, c *node) {
+			w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
 			c.move(0, false)
-			c.start()
-			w.settle()
-			b.move(0, false)
-			b.start()
-			w.settle()
+			w.start(b, c)
 			w.after(2900*ms, func() { c.move(0, false); c.start() })
+			w.after(3*time.Second, func() { w.intercept = nil })
 		},
 		"the leader's release has no rosters": func(w *world, b, c *node) {
 			w.node(6 - b.id - c.id).earlierRelease = true
