@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/ops/health"
 )
 
@@ -92,6 +93,13 @@ func (n *Node) Resolved(wait time.Duration) { n.resolve.Observe(wait.Seconds()) 
 func (n *Node) Searched(effort string, cpu time.Duration) {
 	n.searches.WithLabelValues(effort).Inc()
 	n.searchSeconds.WithLabelValues(effort).Add(cpu.Seconds())
+}
+
+// WatchLevel exports the overload controller's level. Call it once.
+func (n *Node) WatchLevel(level func() admit.Level) {
+	n.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "reweave_overload_level", Help: "How hard the node is driven: 0 calm, 1 batch, 2 defer, 3 refuse.",
+	}, func() float64 { return float64(level()) }))
 }
 
 // WatchWaiting exports the memory of the copies that wait. Call it once.

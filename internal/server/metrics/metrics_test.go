@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/ops/health"
 )
@@ -44,6 +45,7 @@ func busyNode() *Node {
 	n.Searched("quick", time.Millisecond)
 	n.SearchDropped()
 	n.SetHealth(health.Report{CrowdedZones: []topology.Crowding{{Zone: "a", Groups: 2}}, Problems: []health.Problem{{Kind: "silence", Risk: health.Losing}, {Risk: health.AtRisk}, {Kind: "upgrade_not_final", Risk: health.AtRisk}}})
+	n.WatchLevel(func() admit.Level { return admit.Batch })
 	n.WatchWaiting(func() int { return 12e6 })
 	n.PlainTrialsFailed(1 << 30)
 	n.SetFsync(time.Millisecond)

@@ -101,6 +101,7 @@ func (n *Node) Open() (err error) {
 	if err != nil {
 		return err
 	}
+	n.metrics.WatchLevel(n.intake.Level)
 	n.metrics.WatchWaiting(n.replicas.WaitingBytes)
 	n.pulse = pulse.New(n.phases())
 
