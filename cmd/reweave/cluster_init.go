@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -20,11 +21,15 @@ type clusterInitCmd struct {
 }
 
 func (c *clusterInitCmd) Run() error {
-	bootstrap := func(dir string, id uint32, genesis *api.Topology) error {
-		return hosted.Bootstrap(loop.System, vfs.System, dir, id, genesis)
+	dir := provision.Dir(c.Dir)
+	bootstrap := func(data string, id uint32, genesis *api.Topology) error {
+		credential, err := pki.LoadCredential(dir.NodeCredential(id))
+		if err != nil {
+			return err
+		}
+		return hosted.Bootstrap(loop.System, vfs.System, data, id, genesis, credential.StorageKeys()...)
 	}
 	plan := provision.Plan{Nodes: parseNodes(c.Nodes), Shards: c.Shards, ReadingBytes: c.ReadingBytes, Bootstrap: bootstrap}
-	dir := provision.Dir(c.Dir)
 	genesis, err := dir.Init(plan)
 	if err != nil {
 		return err

@@ -172,7 +172,12 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{identity: id, authorities: a.roots(), roots: poolOf(a.roots()), pair: &pair, servers: servers}, nil
+	c := &Credential{identity: id, authorities: a.roots(), roots: poolOf(a.roots()), pair: &pair, servers: servers}
+	if id.Role == Node {
+		c.storageKeys = make([]StorageKey, 1)
+		c.storageKeys[0], err = a.StorageKey(id.NodeID())
+	}
+	return c, err
 }
 
 // Cluster returns the same name as its credentials do.

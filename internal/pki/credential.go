@@ -22,6 +22,7 @@ import (
 //	CERTIFICATE   the authority's
 //	CERTIFICATE   only during a rotation: the authority's other one
 //	PRIVATE KEY   the holder's, in PKCS #8
+//	REWEAVE STORAGE KEY   only a node's: one or more, the current one first
 //
 // A credential that came from a file follows that file, so a renewal needs no
 // restart, unless it is a step of a rotation. It is safe for concurrent use.
@@ -32,10 +33,11 @@ type Credential struct {
 	path        string // empty if it was never in a file
 	trust       trust
 
-	mu      sync.Mutex
-	pair    *tls.Certificate
-	servers []string
-	text    []byte // the file as last read
+	mu          sync.Mutex
+	pair        *tls.Certificate
+	servers     []string
+	storageKeys []StorageKey
+	text        []byte // the file as last read
 }
 
 const serversLabel = "servers:"
@@ -84,7 +86,7 @@ func parseCredential(text []byte) (*Credential, error) {
 			c.servers = strings.Fields(strings.ReplaceAll(list, ",", " "))
 		}
 	}
-	return c, nil
+	return c, c.readStorageKeys(text)
 }
 
 // Save writes the credential in one step, to a file that only its owner can read.
@@ -101,7 +103,7 @@ func (c *Credential) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return saveSecret(path, text)
+	return saveSecret(path, appendStorageKeys(text, c.StorageKeys()))
 }
 
 func appendPair(text []byte, pair tls.Certificate) ([]byte, error) {
@@ -162,7 +164,7 @@ func (c *Credential) current() (*tls.Certificate, []string) {
 	if text, err := os.ReadFile(c.path); err == nil && !bytes.Equal(text, c.text) {
 		c.text = text
 		if next, err := parseCredential(text); err == nil && next.identity == c.identity && sameRoots(next.authorities, c.authorities) {
-			c.pair, c.servers = next.pair, next.servers
+			c.pair, c.servers, c.storageKeys = next.pair, next.servers, next.storageKeys
 		}
 	}
 	return c.pair, c.servers

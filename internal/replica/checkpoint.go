@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -55,6 +56,7 @@ func (g *Group) erase() error {
 		return err
 	}
 	g.checkpointBytes.Store(0)
+	g.sealedBy.Store(nil)
 	err := g.machine.Reset()
 	g.spoilt = err != nil
 	return err
@@ -72,18 +74,26 @@ func (g *Group) load() (p consensus.Point, ok bool) {
 		}
 		defer f.Close()
 		p, err = g.readCheckpoint(f)
-		if errors.Is(err, errors.ErrUnsupported) {
-			g.host.fail(fmt.Errorf("%s was written by another release: %w", f.Name(), err))
-			g.stop()
-			return err
-		} else if err == nil {
+		switch {
+		case err == nil:
 			return nil
+		case errors.Is(err, seal.ErrNoKey):
+			return g.refuse(fmt.Errorf("%s: %w", f.Name(), err))
+		case errors.Is(err, errors.ErrUnsupported):
+			return g.refuse(fmt.Errorf("%s was written by another release: %w", f.Name(), err))
 		}
 		g.logger.Error("the checkpoint is unusable; rebuilding this replica from the others", "error", err)
 		p, g.spoilt = consensus.Point{}, true
 		return nil
 	})
 	return p, ok
+}
+
+// refuse stops the node over data that is sound, and that it cannot read.
+func (g *Group) refuse(why error) error {
+	g.host.fail(why)
+	g.stop()
+	return why
 }
 
 // usable erases a machine that failed to load. That waits until there is
@@ -99,12 +109,19 @@ func (g *Group) readCheckpoint(f vfs.File) (consensus.Point, error) {
 		return consensus.Point{}, err
 	}
 	g.checkpointBytes.Store(info.Size)
-	r := &frameReader{r: vfs.NewReader(vfs.Contents(f))}
-	p, err := r.point()
+	frames, sealedBy, err := g.host.cfg.Keys.Reader(vfs.NewReader(vfs.Contents(f)))
 	if err != nil {
-		return p, err
+		return consensus.Point{}, err
 	}
-	return p, g.machine.Load(r)
+	r := &frameReader{r: frames}
+	p, err := r.point()
+	if err == nil {
+		err = g.machine.Load(r)
+	}
+	if err == nil {
+		g.sealedBy.Store(&sealedBy)
+	}
+	return p, err
 }
 
 // insist repeats a step that cannot be skipped, and says whether it worked before ctx ended.
@@ -147,7 +164,7 @@ func (g *Group) checkpoint(putOff func() bool) error {
 		}
 		_, head := g.host.log.Bounds()
 		g.restated.Store(head - uint64(at))
-		if p.Applied != g.checkpointed {
+		if p.Applied != g.checkpointed || g.outdated() {
 			image = g.machine.Capture()
 		}
 	})
@@ -193,13 +210,15 @@ func (w yieldingWriter) Write(p []byte) (int, error) {
 func (g *Group) save(p consensus.Point, image Image) error {
 	err := g.host.log.Wait(g.ctx)
 	var size int64
+	s := g.host.cfg.Keys.NewSeal() // before the machine asks, so its side files are never under an older key
 	if err == nil {
-		size, err = writeState(g.ctx, g.host.cfg.FS, g.host.checkpointPath(g.id), p, image.Save)
+		size, err = writeState(g.ctx, g.host.cfg.FS, g.host.checkpointPath(g.id), s, p, image.Save)
 	}
 	image.Release(err == nil)
 	if err == nil {
 		g.checkpointed = p.Applied
 		g.checkpointBytes.Store(size)
+		g.sealedBy.Store(new(s.KeyID()))
 		g.host.checkpoints.Add(1)
 	}
 	return err
@@ -216,7 +235,7 @@ func (g *Group) setAside() error {
 	if err := vfs.MakeDir(g.host.cfg.FS, filepath.Dir(path)); err != nil {
 		return err
 	}
-	_, err = writeState(g.ctx, g.host.cfg.FS, path, p, func(w io.Writer) error { return image.Send(w, nil) })
+	_, err = writeState(g.ctx, g.host.cfg.FS, path, g.host.cfg.Keys.NewSeal(), p, func(w io.Writer) error { return image.Send(w, nil) })
 	if err == nil {
 		g.logger.Warn("a forced recovery overruled this replica; its data is set aside", "file", path)
 	}

@@ -5,20 +5,25 @@ import (
 	"io"
 
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // writeState replaces the file at path, durably and in one step, and returns its size.
 //
-// A state file is a stream of frames, padded with zeros. It goes to and from the
+// A state file is a stream of frames, under a seal that may be nil, padded with zeros. It goes to and from the
 // disk a block at a time, past the page cache. That saves the CPU of filling the
 // cache, and leaves no backlog for the log's fsync to queue behind.
-func writeState(ctx context.Context, files vfs.FS, path string, p consensus.Point, body func(io.Writer) error) (int64, error) {
+func writeState(ctx context.Context, files vfs.FS, path string, s *seal.Seal, p consensus.Point, body func(io.Writer) error) (int64, error) {
 	file := &meteredFile{ctx: ctx}
 	err := vfs.Replace(files, path, vfs.Direct, func(to io.Writer) error {
 		file.file = to
 		w := vfs.NewWriter(file)
-		if err := (&frameWriter{w: w}).state(p, body); err != nil {
+		sealed, err := s.Writer(w)
+		if err != nil {
+			return err
+		}
+		if err := (&frameWriter{w: sealed}).state(p, body); err != nil {
 			return err
 		}
 		return w.Flush()

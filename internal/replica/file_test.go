@@ -54,7 +54,7 @@ func TestACrashOrAFullDiskLeavesTheOldCheckpointOrTheNew(t *testing.T) {
 				}
 				return nil
 			}
-			_, failure := writeState(t.Context(), disk.Mount(loop.System), path, point, func(w io.Writer) error {
+			_, failure := writeState(t.Context(), disk.Mount(loop.System), path, nil, point, func(w io.Writer) error {
 				_, err := w.Write(body)
 				return err
 			})

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
+	"fernmoor.example/reweave/internal/store/seal"
 )
 
 // tailBytes of each group's applied log stay in memory, for a member that is only a little behind.
@@ -53,7 +54,8 @@ type Group struct {
 	restated        atomic.Uint64 // bytes of the log, by the last checkpoint
 	loaded          atomic.Bool
 	checkpointBytes atomic.Int64
-	checkpointed    consensus.EntryID // guarded by busy
+	sealedBy        atomic.Pointer[seal.KeyID] // the checkpoint's, or nil if it has no usable one
+	checkpointed    consensus.EntryID          // guarded by busy
 
 	// The rest belongs to the group's goroutine.
 	core *consensus.Core

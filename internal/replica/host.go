@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/replica/wal"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	Wanted func(GroupID)
 	// Lost gives the node's verdict on a peer. Without it, a group waits timing.Patience for any that falls silent.
 	Lost func(NodeID) bool
+	// Keys encrypt the log and the checkpoints. They may be nil.
+	Keys *seal.Keyring
 	// Marks may be nil. Every start then counts as one on a disk that may be old.
 	Marks Marks
 	// KeepVote is how long an absent voter keeps its vote, if no other member can take it. 0 means as long as marks last.
@@ -150,6 +153,7 @@ func Open(cfg Config) (*Host, error) {
 	h.every(consensus.TickInterval, t.checkpoint)
 	h.every(consensus.TickInterval, t.release)
 	h.every(retryInterval, t.prepare)
+	h.every(retryInterval, newResealer(h).look)
 	return h, nil
 }
 
@@ -176,7 +180,7 @@ func open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h.lockedAt = cfg.Process.Now()
-	opts := wal.Options{FS: cfg.FS, Process: cfg.Process, SegmentSize: segmentSize(h.cfg.DiskBytes), SyncInterval: syncInterval, Logger: cfg.Logger}
+	opts := wal.Options{FS: cfg.FS, Process: cfg.Process, SegmentSize: segmentSize(h.cfg.DiskBytes), SyncInterval: syncInterval, Logger: cfg.Logger, Keys: cfg.Keys}
 	if cfg.Locked != nil {
 		err = cfg.Locked()
 	}

@@ -36,7 +36,7 @@ func OpenIdle(cfg Config) (*Host, error) { return open(cfg) }
 // Plant gives an idle Host a new group, and releases the image of its machine.
 func (h *Host) Plant(ctx context.Context, id GroupID, seed Seed, image Image) error {
 	point, record := consensus.Seed(seed.Voters, seed.Era, seed.Salt)
-	_, err := writeState(ctx, h.cfg.FS, h.checkpointPath(id), point, image.Save)
+	_, err := writeState(ctx, h.cfg.FS, h.checkpointPath(id), h.cfg.Keys.NewSeal(), point, image.Save)
 	image.Release(err == nil)
 	if err == nil {
 		h.write(id, &record, nil)

@@ -104,12 +104,20 @@ func (t *trimmer) restated() (total uint64) {
 	return total
 }
 
+// dueBefore orders groups by their need of a checkpoint.
+func (g *Group) dueBefore(other *Group) bool {
+	if outdated := g.outdated(); outdated != other.outdated() {
+		return outdated
+	}
+	return g.needs.Load() < other.needs.Load()
+}
+
 // checkpointOldest says whether it made a checkpoint.
 func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	groups := t.inOrder()
 	var oldest *Group
 	for _, g := range groups {
-		if g.loaded.Load() && len(g.busy) > 0 && (oldest == nil || g.needs.Load() < oldest.needs.Load()) {
+		if g.loaded.Load() && len(g.busy) > 0 && (oldest == nil || g.dueBefore(oldest)) {
 			oldest = g
 		}
 	}
@@ -118,6 +126,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	}
 	// On a full disk the log may have stopped, and a checkpoint is what lets it and the side files be trimmed.
 	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < max(t.fullSince.Load(), t.stoppedAt(head))
+	overdue = overdue || oldest.outdated() || oldest.needs.Load() < t.log.OutdatedBefore()
 	pressing := oldest.needs.Load()+t.bearable(target) <= head
 	putOff := func() bool { return !pressing && t.log.Slow() || t.pace.hushed.Load() }
 	if !overdue && head < t.turn+target/uint64(len(groups)) || putOff() || !loop.Try(oldest.busy) {
@@ -162,16 +171,17 @@ func (t *trimmer) release() {
 	if t.log.Stats().Stalled != nil || t.fullSince.Load() != 0 || t.stoppedAt(head) != 0 {
 		spare = 0
 	}
+	outdated := t.log.OutdatedBefore() // which is not kept even for a member that lags
 	keep, needed := t.log.Durable(), head
 	t.mu.Lock()
 	for _, g := range t.inOrder() {
-		keep = min(keep, g.needs.Load(), max(g.retains.Load(), head-min(head, spare)))
+		keep = min(keep, g.needs.Load(), max(g.retains.Load(), head-min(head, spare), outdated))
 		needed = min(needed, g.needs.Load())
 	}
 	t.pace.overlong.Store(head-needed >= t.bearable(target+2*t.restated()))
 	for _, id := range slices.Sorted(maps.Keys(t.resting)) {
 		s := t.resting[id]
-		if s.Dropped && uint64(s.Newest)+target < head {
+		if s.Dropped && (uint64(s.Newest)+target < head || uint64(s.Newest) < outdated) {
 			t.bury(id, s)
 		}
 		if s.Dropped && uint64(s.Newest) < t.log.Durable() {

@@ -23,6 +23,7 @@ var AwaitingFinal = []string{
 	"The profile full cannot be used, and a meter that sends lean is not read while it is registered as spread, or the other way round.",
 	"Frames that are kept for late keys can still be lost when imports overlap, an EUI is corrected or a meter is removed.",
 	"Readings carry no fingerprint of their AppSKey, and what relays pass on is not decrypted.",
+	"Meters' keys are stored in the clear.",
 }
 
 // LevelOf returns the level of formats that a cluster writes.

@@ -70,6 +70,8 @@ type cluster struct {
 	nextFault func() fault
 	// leapt is the sum of the leaps, leaptAt when the last was, and auditAhead what they have added to the audit's clock.
 	leapt, leaptAt, auditAhead time.Duration
+	// rotations counts how often the nodes have been given new storage keys.
+	rotations byte
 	// final says that every shard is sure to be at the newest level.
 	final, finalizing bool
 
@@ -283,7 +285,7 @@ func (c *cluster) begin() {
 	c.newest.Level = cmp.Or(c.level, c.newest.Level)
 	c.do("the first state", func() {
 		for _, m := range c.machines {
-			c.check(hosted.Bootstrap(c.clients, m.disk.Mount(c.clients), dataDir, m.id, c.newest))
+			c.check(hosted.Bootstrap(c.clients, m.disk.Mount(c.clients), dataDir, m.id, c.newest, m.storageKeys()...))
 			m.disk.Kill()
 		}
 	})

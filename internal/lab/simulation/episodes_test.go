@@ -116,6 +116,10 @@ func (c *cluster) stir(within time.Duration) {
 	if c.chance(c.leaps) {
 		c.leap(pick(c, c.upTo(9*time.Hour), graceFor+c.upTo(time.Hour), graceFor+c.upTo(time.Hour), keptFor+c.upTo(time.Hour), 8*graceFor))
 	}
+	if c.chance(0.1) {
+		c.note("new storage keys")
+		c.rotations++
+	}
 	if c.topology().Level < topology.Level && !c.finalizing && c.chance(0.5) {
 		c.finalizing = true
 		c.chores.Go(c.finalize)

@@ -124,7 +124,8 @@ func (m *machine) start() {
 		ID:       m.id, Cores: 2, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Burial: c.burial,
 		WaitingBytes: c.waitingBytes, Inspect: l.inspect,
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
-		FS: m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
+		StorageKeys: m.storageKeys,
+		FS:          m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
 	}
 	l.Go(func() {
 		err := l.run(ctx, cfg)

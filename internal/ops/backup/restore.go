@@ -117,7 +117,11 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 	for _, n := range topology.Active(r.Topology) {
 		config := hosted.Config{ID: n.Id, FS: vfs.System, Process: loop.System, Logger: slog.Default()}
 		config.Dir = dir.NodeData(n.Id)
-		restorer, err := hosted.NewRestorer(config, r.Topology)
+		key, err := from.Authority.StorageKey(n.Id)
+		if err != nil {
+			return err
+		}
+		restorer, err := hosted.NewRestorer(config, r.Topology, key)
 		if err != nil {
 			return err
 		}

@@ -41,5 +41,10 @@ func (i Issuer) Renew(path string, revoked []*api.Revocation) error {
 	case pki.Revoked(revoked, old.Certificate()):
 		return fmt.Errorf("%s is revoked: issue a new credential if %s is to be trusted again", path, old.Identity())
 	}
-	return i.Issue(old.Identity(), path)
+	renewed, err := i.Authority.Issue(old.Identity(), i.Servers, i.ValidFor)
+	if err != nil {
+		return err
+	}
+	renewed.Succeed(old)
+	return renewed.Save(path)
 }

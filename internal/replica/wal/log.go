@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -63,6 +66,7 @@ type cut struct {
 	start  uint64
 	// fresh asks for a new file, though there may be spares.
 	fresh bool
+	seal  *seal.Seal
 }
 
 // Stats describes the log and the disk under it.
@@ -163,12 +167,12 @@ func (l *Log) Read(at uint64) ([]byte, error) {
 	}
 	s, end := l.segments[i-1], l.head
 	if i < len(l.segments) {
-		end = l.segments[i].start + headerSize
+		end = l.segments[i].start + recordsAt(l.segments[i].seal)
 	}
 	l.mu.Unlock()
 	// If the file is reused meanwhile, the CRC fails.
 	offset, room := int64(at-s.start), int64(end-at)
-	return s.readRecord(io.NewSectionReader(s.file, offset, room), offset, room, nil)
+	return s.readRecord(io.NewSectionReader(s.seal.ReaderAt(s.file), offset, room), offset, room, nil)
 }
 
 // Bounds returns the lowest position still kept, and that of the next record.
@@ -185,14 +189,33 @@ func (l *Log) oldest() uint64 {
 	return l.segments[0].start
 }
 
+// OutdatedBefore returns the position up to which the log must be released, for all that it keeps to be under the current
+// storage key. That is 0 if it all is, and the highest position until another record has been written.
+func (l *Log) OutdatedBefore() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.outdatedBefore()
+}
+
+func (l *Log) outdatedBefore() uint64 {
+	next := uint64(math.MaxUint64)
+	for _, s := range slices.Backward(l.segments) {
+		if l.opts.Keys.Outdated(s.seal.KeyID()) {
+			return next
+		}
+		next = s.start
+	}
+	return 0
+}
+
 // Release gives up the segments that hold only records below before.
 func (l *Log) Release(before uint64) error {
 	var surplus []vfs.File
 	l.mu.Lock()
 	for len(l.segments) > 1 && l.segments[1].start <= min(before, l.Durable()) {
 		l.spares = append(l.spares, l.segments[0].file)
-		if l.segments[1].start-l.segments[0].start > 2*uint64(l.opts.SegmentSize) {
-			// It is too large to keep, and without it the older files would be replayed with a gap.
+		if l.segments[1].start-l.segments[0].start > 2*uint64(l.opts.SegmentSize) || l.opts.Keys.Outdated(l.segments[0].seal.KeyID()) {
+			// It is too large or too revealing to keep, and without it the older files would be replayed with a gap.
 			surplus, l.spares = append(surplus, l.spares...), nil
 		}
 		l.segments = l.segments[1:]

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/internal/store/seal"
 )
 
 type record struct {
@@ -27,8 +30,10 @@ func check(t fataler, err error) {
 	}
 }
 
-func open(t fataler, dir string) (l *Log, replayed []record) {
-	opts := Options{SegmentSize: 512, Logger: slog.New(slog.DiscardHandler)}
+func open(t fataler, dir string) (*Log, []record) { return openWith(t, dir, nil) }
+
+func openWith(t fataler, dir string, keys *seal.Keyring) (l *Log, replayed []record) {
+	opts := Options{SegmentSize: 512, Keys: keys, Logger: slog.New(slog.DiscardHandler)}
 	l, err := Open(dir, opts, func(at uint64, payload []byte) error {
 		replayed = append(replayed, record{at, slices.Clone(payload)})
 		return nil
@@ -42,13 +47,14 @@ func add(l *Log, payload []byte) record {
 	return record{l.Append(nil, func(b []byte) []byte { return append(b, payload...) }), payload}
 }
 
-// Some records are larger than a segment, and files are reused many times.
+// Some records are larger than a segment, and files are reused many times. The log begins in the clear.
 func TestKeepsWhatIsNotReleased(t *testing.T) {
 	root := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		dir, err := os.MkdirTemp(root, "")
 		check(t, err)
-		l, _ := open(t, dir)
+		keys := seal.NewKeyring(nil, func() bool { return true }, rand.Uint64)
+		l, _ := openWith(t, dir, keys)
 		defer func() { check(t, l.Close()) }()
 		var all []record
 		kept := 0
@@ -70,7 +76,8 @@ func TestKeepsWhatIsNotReleased(t *testing.T) {
 					check(t, l.Release(all[kept].at))
 				}
 			},
-			"prepare": func(t *rapid.T) { check(t, l.Prepare(t.Context())) },
+			"take a key": func(t *rapid.T) { keys.Use([]seal.Key{{rapid.ByteRange(1, 2).Draw(t, "key")}}) },
+			"prepare":    func(t *rapid.T) { check(t, l.Prepare(t.Context())) },
 			"read": func(t *rapid.T) {
 				check(t, l.Wait(t.Context()))
 				for i, r := range all {
@@ -83,7 +90,7 @@ func TestKeepsWhatIsNotReleased(t *testing.T) {
 			"reopen": func(t *rapid.T) {
 				check(t, l.Close())
 				var replayed []record
-				l, replayed = open(t, dir)
+				l, replayed = openWith(t, dir, keys)
 				if len(replayed) < len(all)-kept || !slices.EqualFunc(replayed, all[len(all)-len(replayed):], record.equal) {
 					t.Fatalf("replayed %d records, which are not the last %d or more", len(replayed), len(all)-kept)
 				}
@@ -148,7 +155,7 @@ func FuzzSegment(f *testing.F) {
 	payload := []byte("a record")
 	f.Add(append(le.AppendUint32(le.AppendUint32(h.encode(), uint32(len(payload))), h.checksum(headerSize, payload)), payload...))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		got, err := readHeader(bytes.NewReader(file))
+		got, err := readHeader(bytes.NewReader(file), nil)
 		if errors.Is(err, errNoHeader) {
 			got = h // so that the records are fuzzed too
 		}

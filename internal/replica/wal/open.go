@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -28,6 +29,8 @@ type Options struct {
 	// disk it trades a little latency for fewer, larger writes.
 	SyncInterval time.Duration
 	Logger       *slog.Logger
+	// Keys may be nil.
+	Keys *seal.Keyring
 }
 
 // Open reads the log in dir, which must exist, and gives each record to replay
@@ -59,7 +62,7 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 		if err != nil {
 			return err
 		}
-		switch h, err := readHeader(f); {
+		switch h, err := readHeader(f, l.opts.Keys); {
 		case err == nil:
 			l.segments = append(l.segments, segment{h, f})
 		case errors.Is(err, errNoHeader):

@@ -4,6 +4,7 @@
 // The log is a sequence of segments, each a file of this form (little-endian):
 //
 //	header  | magic, version 8 | start 8 | previous start 8 | previous end 8 | salt 4 | CRC 4 |
+//	seal    | in version 2 only: the header of a seal.Seal, which encrypts the records |
 //	record  | length 4 | CRC 4 | payload |
 //	record  ...
 //
@@ -21,14 +22,15 @@ import (
 	"hash/crc32"
 	"io"
 
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
-	magic        = "RWVLOG\x00"
-	version      = 1
-	headerSize   = 40
-	recordPrefix = 8
+	magic                       = "RWVLOG\x00"
+	clearVersion, sealedVersion = 1, 2
+	headerSize                  = 40
+	recordPrefix                = 8
 )
 
 var (
@@ -45,27 +47,46 @@ type header struct {
 	// tells damage from the ordinary end of a segment.
 	previous span
 	salt     uint32
+	seal     *seal.Seal
 }
+
+// recordsAt returns the offset of the first record in a segment with some seal.
+func recordsAt(s *seal.Seal) uint64 { return headerSize + uint64(len(s.Header())) }
 
 type span struct{ start, end uint64 }
 
 func (h header) encode() []byte {
-	b := append([]byte(magic), version)
+	b := append([]byte(magic), clearVersion)
+	if h.seal != nil {
+		b[len(magic)] = sealedVersion
+	}
 	b = le.AppendUint64(le.AppendUint64(le.AppendUint64(b, h.start), h.previous.start), h.previous.end)
 	b = le.AppendUint32(b, h.salt)
-	return le.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	return append(le.AppendUint32(b, crc32.Checksum(b, castagnoli)), h.seal.Header()...)
 }
 
-func readHeader(r io.ReaderAt) (header, error) {
+func readHeader(r io.ReaderAt, keys *seal.Keyring) (header, error) {
 	b := make([]byte, headerSize)
 	if _, err := r.ReadAt(b, 0); err != nil || string(b[:len(magic)]) != magic ||
 		crc32.Checksum(b[:headerSize-4], castagnoli) != le.Uint32(b[headerSize-4:]) {
 		return header{}, errNoHeader
 	}
-	if v := b[len(magic)]; v != version {
+	h := header{start: le.Uint64(b[8:]), previous: span{le.Uint64(b[16:]), le.Uint64(b[24:])}, salt: le.Uint32(b[32:])}
+	if v := b[len(magic)]; v == clearVersion {
+		return h, nil
+	} else if v != sealedVersion {
 		return header{}, fmt.Errorf("log format version %d is unknown to this program", v)
 	}
-	return header{le.Uint64(b[8:]), span{le.Uint64(b[16:]), le.Uint64(b[24:])}, le.Uint32(b[32:])}, nil
+	var sealHeader [seal.HeaderSize]byte
+	_, err := r.ReadAt(sealHeader[:], headerSize)
+	if err != nil {
+		return header{}, errNoHeader
+	}
+	h.seal, err = keys.Open(sealHeader)
+	if errors.Is(err, seal.ErrDamaged) {
+		err = errNoHeader
+	}
+	return h, err
 }
 
 // checksum ties a payload to its place, so that a misdirected write fails too.
@@ -99,9 +120,10 @@ func (h header) readRecord(r io.Reader, offset, room int64, buf []byte) ([]byte,
 // unreadable, and returns the position at which it stopped.
 func (h header) scan(f io.ReaderAt, size int64, visit func(at uint64, payload []byte) error) (uint64, error) {
 	const readBytes = 2 << 20 // a disk that is short of operations takes no longer for a large one
-	r := bufio.NewReaderSize(io.NewSectionReader(f, headerSize, size-headerSize), int(min(size, readBytes)))
+	first := int64(recordsAt(h.seal))
+	r := bufio.NewReaderSize(io.NewSectionReader(h.seal.ReaderAt(f), first, size-first), int(min(size, readBytes)))
 	var payload []byte
-	for offset := int64(headerSize); ; offset += recordPrefix + int64(len(payload)) {
+	for offset := first; ; offset += recordPrefix + int64(len(payload)) {
 		at := h.start + uint64(offset)
 		var unreadable error
 		payload, unreadable = h.readRecord(r, offset, size-offset, payload)

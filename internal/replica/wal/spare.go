@@ -51,7 +51,8 @@ func (l *Log) Prepare(ctx context.Context) error {
 
 func (l *Log) takeFile(fresh bool) (vfs.File, error) {
 	l.mu.Lock()
-	if len(l.spares) > 0 && !fresh {
+	// While the log has outdated segments, a spare may have outdated records, which a new life would not wholly cover.
+	if len(l.spares) > 0 && !fresh && l.outdatedBefore() == 0 {
 		defer l.mu.Unlock()
 		f := l.spares[0]
 		l.spares = l.spares[1:]

@@ -1,5 +1,7 @@
 package wal
 
+import "fernmoor.example/reweave/internal/store/seal"
+
 // On a disk that is short of operations, a sync in a spare file takes two or three.
 // Elsewhere it takes about nine, and a new file twenty. Spares come back only with
 // checkpoints, which such a disk has no time for. So it can be told to stretch its
@@ -12,7 +14,8 @@ const (
 
 // stretch is guarded by the log's mu.
 type stretch struct {
-	// start is that of the segment which takes new records.
+	// start and sealedBy are those of the segment which takes new records.
+	sealedBy          seal.KeyID
 	start             uint64
 	lastRecord        uint64 // its size
 	stretching, hurry bool
@@ -31,10 +34,14 @@ func (l *Log) Hurry() {
 	defer l.mu.Unlock()
 	l.hurry = l.stretching && len(l.spares) > 0 && l.head > l.start+uint64(l.opts.SegmentSize*3/4)
 	// What is queued has its positions, so the new header takes the last ones of the record before.
-	if b := &l.queued; l.hurry && len(b.buf) > 0 && len(b.cuts) == 0 && b.after > headerSize {
-		l.start, l.hurry = l.head-uint64(len(b.buf))-headerSize, false
+	if b := &l.queued; l.hurry && len(b.buf) > 0 && len(b.cuts) == 0 {
+		s := l.opts.Keys.NewSeal()
+		if b.after <= recordsAt(s) {
+			return
+		}
+		l.start, l.sealedBy, l.hurry = l.head-uint64(len(b.buf))-recordsAt(s), s.KeyID(), false
 		l.limit = max(l.start+uint64(l.opts.SegmentSize), l.head)
-		b.cuts = append(b.cuts, cut{start: l.start})
+		b.cuts = append(b.cuts, cut{start: l.start, seal: s})
 	}
 }
 
@@ -46,7 +53,7 @@ func (l *Log) makeRoom(offset int, size uint64) {
 	}
 	hurried := l.hurry && offset == 0
 	switch {
-	case hurried:
+	case hurried || l.opts.Keys.Outdated(l.sealedBy):
 		l.limit = l.head
 	case l.head+room <= l.limit:
 		return
@@ -54,9 +61,10 @@ func (l *Log) makeRoom(offset int, size uint64) {
 		l.limit = l.head + room
 		return
 	}
-	l.queued.cuts = append(l.queued.cuts, cut{offset, l.limit, l.stretching && !hurried && len(l.spares) <= minSpares})
-	l.start, l.head, l.hurry = l.limit, l.limit+headerSize, false
-	l.limit += max(segment, headerSize+size)
+	s := l.opts.Keys.NewSeal()
+	l.queued.cuts = append(l.queued.cuts, cut{offset, l.limit, l.stretching && !hurried && len(l.spares) <= minSpares, s})
+	l.start, l.head, l.sealedBy, l.hurry = l.limit, l.limit+recordsAt(s), s.KeyID(), false
+	l.limit += max(segment, recordsAt(s)+size)
 }
 
 // reserve makes room in a stretched file in few large steps. If that fails, the write finds out why.

@@ -100,6 +100,7 @@ func (l *Log) extend(records []byte) bool {
 		le.PutUint32(records[i+4:], s.checksum(offset+int64(i), records[i+recordPrefix:next]))
 		i = next
 	}
+	s.seal.XORAt(records, offset)
 	if !l.retry(func() error { _, err := s.file.WriteAt(records, offset); return err }) {
 		return false
 	}
@@ -118,7 +119,7 @@ func (l *Log) roll(c cut) error {
 	if err != nil {
 		return err
 	}
-	h := header{start: c.start, previous: l.written, salt: uint32(l.opts.Process.Uint64())}
+	h := header{start: c.start, previous: l.written, salt: uint32(l.opts.Process.Uint64()), seal: c.seal}
 	_, err = f.WriteAt(h.encode(), 0)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -127,7 +128,7 @@ func (l *Log) roll(c cut) error {
 		return err
 	}
 	l.segments = append(l.segments, segment{h, f})
-	l.written, l.reserved = span{c.start, c.start + headerSize}, l.opts.SegmentSize
+	l.written, l.reserved = span{c.start, c.start + recordsAt(c.seal)}, l.opts.SegmentSize
 	return nil
 }
 

@@ -21,6 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/server/metrics"
 	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/server/routing"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 	Limits                    shard.Limits
 	Inspect                   func(Inspection)
 
+	Keys    *seal.Keyring
 	FS      vfs.FS
 	Process loop.Process
 	Logger  *slog.Logger

@@ -83,7 +83,15 @@ func (s *Shard) Load(r io.Reader) error {
 		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
 		onlyIf(s.state.HasSpilled, func() error { return s.tombstones.Load(r) }),
 		func() error { return s.ages.read(r) },
-		s.removeLeftovers)
+		s.removeLeftovers, s.removeOldTables)
+}
+
+// removeOldTables finishes what a crash may have cut short, since an old file may have keys in the clear.
+func (s *Shard) removeOldTables() error {
+	if err := s.tables.Prune(); err != nil {
+		s.env.Logger.Warn("cannot delete tables that only old checkpoints need", "shard", s.number, "error", err)
+	}
+	return nil
 }
 
 func (s *Shard) removeLeftovers() error {

@@ -13,13 +13,18 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Bootstrap writes a node's share of a new cluster to an empty directory.
-func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api.Topology) error {
-	_, err := bootstrap(Config{ID: id, Dir: dir, FS: files, Process: p}, genesis, 0)
+func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api.Topology, keys ...seal.Key) error {
+	_, err := bootstrap(Config{ID: id, Dir: dir, FS: files, Process: p, Keys: keyringFor(genesis, keys, p)}, genesis, 0)
 	return err
+}
+
+func keyringFor(top *api.Topology, keys []seal.Key, p loop.Process) *seal.Keyring {
+	return seal.NewKeyring(keys, func() bool { return top.Level >= topology.Level }, p.Uint64)
 }
 
 // bootstrap leaves out the groups before the first.
@@ -37,7 +42,7 @@ func bootstrap(cfg Config, top *api.Topology, first int) (*layout.Layout, error)
 }
 
 func idleLog(cfg Config) replica.Config {
-	return replica.Config{FS: cfg.FS, Process: cfg.Process, Logger: cfg.Logger, Dir: LogDir(cfg.Dir)}
+	return replica.Config{FS: cfg.FS, Process: cfg.Process, Logger: cfg.Logger, Dir: LogDir(cfg.Dir), Keys: cfg.Keys}
 }
 
 // Restorer fills the empty data directory of a node that is not running.
@@ -45,7 +50,8 @@ type Restorer struct{ env *env }
 
 // NewRestorer is Bootstrap without the shards, which Receive adds. Of cfg it needs
 // the directory, id, logger, file system and process.
-func NewRestorer(cfg Config, top *api.Topology) (r Restorer, err error) {
+func NewRestorer(cfg Config, top *api.Topology, keys ...seal.Key) (r Restorer, err error) {
+	cfg.Keys = keyringFor(top, keys, cfg.Process)
 	env := newEnv(cfg)
 	env.Format = frame.FormatOf(int(top.ReadingBytes))
 	if env.Format == nil {

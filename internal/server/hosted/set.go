@@ -30,7 +30,7 @@ func Open(cfg Config, log replica.Config) (set *Set, err error) {
 	set = &Set{env: newEnv(cfg), groups: make([]atomic.Pointer[Group], cfg.Shards+1), wanted: make([]atomic.Bool, cfg.Shards+1)}
 	log.ID, log.Dir, log.FS, log.Process, log.Logger = replica.NodeID(cfg.ID), LogDir(cfg.Dir), cfg.FS, cfg.Process, cfg.Logger
 	log.Wanted, log.SideBytes = set.want, func() int64 { return tableBytes(set) }
-	log.Locked = set.env.spare.RemoveLeftover
+	log.Keys, log.Locked = cfg.Keys, set.env.spare.RemoveLeftover
 	log.Grown = func() { _ = measureDisk(set) } // survey reports a failure
 	set.env.Host, err = replica.Open(log)
 	return set, err

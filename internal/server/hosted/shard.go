@@ -66,6 +66,7 @@ func newShard(h *Group) *Shard {
 	s.lessons = historian.NewQueue(s.Visit)
 	s.copier = env.spare.NewBorrower()
 	s.tables, s.tombstones = ledger.New(s.copier, env.tablesDir(h.number)), archive.New(s.copier, env.tombstonesDir(h.number))
+	s.tables.Keys = env.Keys
 	s.tables.Filling = func() bool { return env.disk.Load().Filling }
 	s.state = s.newState()
 	s.budget = verify.NewBudget(h.env.Process.Now(), 0)

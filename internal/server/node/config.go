@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	MemoryUsed func() uint64
 	// HangUp, if set, closes the connection that a call came on.
 	HangUp func(call context.Context)
+	// StorageKeys returns those that encrypt meters' keys on disk, the current one first. They may change while it runs.
+	StorageKeys func() []seal.Key
 	// Marks may be nil.
 	Marks replica.Marks
 

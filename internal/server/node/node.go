@@ -88,12 +88,13 @@ func (n *Node) Open() (err error) {
 		Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp,
 		Replica: func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
 	})
+	keys, followKeys := n.openKeyring()
 	n.replicas, err = hosted.Open(hosted.Config{
 		ID: n.ID, Dir: n.Dir, Shards: n.shards, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
 		Burial: n.Burial, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
-		Applied: n.feeds.Applied, Strained: n.atLeast(admit.Defer),
+		Applied: n.feeds.Applied, Strained: n.atLeast(admit.Defer), Keys: keys,
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
@@ -121,6 +122,7 @@ func (n *Node) Open() (err error) {
 
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, steered.FollowLengths,
 		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
+	n.tasks = append(n.tasks, followKeys)
 	for range n.searchWorkers() {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Help)
 	}

@@ -3,7 +3,8 @@
 // only a Mark, which says how much of which file is its own.
 //
 // A file is named by its generation, in 16 hexadecimal digits. It holds parts,
-// each padded with zeros to a multiple of 4096 bytes, and nothing else: the
+// each under a seal of its own if there are keys, and padded with zeros to a multiple
+// of 4096 bytes. It holds nothing else: the
 // version and the checksum are the checkpoint's. Bytes that a mark covers never
 // change, so a checkpoint stays whole until a later one is durable.
 package ledger
@@ -18,6 +19,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -37,11 +39,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Ledger struct {
 	// Filling, if it is set, reports whether the disk is short of room.
 	Filling func() bool
+	// Keys may be nil.
+	Keys *seal.Keyring
 
-	fs    vfs.FS
-	dir   string
-	mark  Mark
-	bytes atomic.Int64 // the mark's, or 0 if its file is gone
+	fs       vfs.FS
+	dir      string
+	mark     Mark
+	sealedBy seal.KeyID   // that of all the file's parts, or 0 if they differ
+	bytes    atomic.Int64 // the mark's, or 0 if its file is gone
 }
 
 // New returns an empty ledger. Read attaches a file that is there already.
@@ -55,8 +60,11 @@ func (l *Ledger) path(generation uint64) string {
 func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
 
 // Limit returns the size at which a file should give way to a whole copy of some size.
-// It bounds the disk and the time to load.
+// It bounds the disk and the time to load, and is 0 for a file that is under an outdated key.
 func (l *Ledger) Limit(whole int64) int64 {
+	if l.Keys.Outdated(l.sealedBy) {
+		return 0
+	}
 	if l.Filling != nil && l.Filling() {
 		return whole * 33 / 32
 	}
@@ -68,13 +76,21 @@ func (l *Ledger) moveTo(mark Mark) {
 	l.bytes.Store(mark.Bytes)
 }
 
+func (l *Ledger) notePart(at int64, sealedBy seal.KeyID) {
+	if at > 0 && sealedBy != l.sealedBy {
+		sealedBy = 0
+	}
+	l.sealedBy = sealedBy
+}
+
 // Begin writes a whole copy to a new file, durably.
 func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
 	if err := vfs.MakeDir(l.fs, l.dir); err != nil {
 		return Mark{}, err
 	}
 	fresh := Mark{Generation: l.mark.Generation + 1}
-	mark, err := l.extend(fresh, os.O_CREATE|os.O_TRUNC, write)
+	s := l.Keys.NewSeal()
+	mark, err := l.extend(fresh, os.O_CREATE|os.O_TRUNC, s, write)
 	if err == nil {
 		err = errors.Join(vfs.Sync(l.fs, l.dir), vfs.Sync(l.fs, filepath.Dir(l.dir)))
 	}
@@ -82,13 +98,16 @@ func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
 		_ = l.fs.RemoveAll(l.path(fresh.Generation)) // for the room; it may not exist
 		return Mark{}, err
 	}
+	l.notePart(0, s.KeyID())
 	l.moveTo(mark)
 	return mark, nil
 }
 
 // Append adds changes, durably. After an error, the ledger is as it was.
 func (l *Ledger) Append(write func(io.Writer) error) (Mark, error) {
-	mark, err := l.extend(l.mark, 0, write)
+	s := l.Keys.NewSeal()
+	l.notePart(l.mark.Bytes, s.KeyID()) // even if it fails, and leaves some bytes behind
+	mark, err := l.extend(l.mark, 0, s, write)
 	if err == nil {
 		l.moveTo(mark)
 	} else if errors.Is(err, fs.ErrNotExist) {
@@ -97,13 +116,16 @@ func (l *Ledger) Append(write func(io.Writer) error) (Mark, error) {
 	return mark, err
 }
 
-func (l *Ledger) extend(mark Mark, flag int, write func(io.Writer) error) (Mark, error) {
+func (l *Ledger) extend(mark Mark, flag int, s *seal.Seal, write func(io.Writer) error) (Mark, error) {
 	file, err := l.fs.Open(l.path(mark.Generation), vfs.Direct|os.O_WRONLY|flag)
 	if err != nil {
 		return mark, err
 	}
 	w := vfs.NewWriter(summed{file, &mark})
-	err = write(w)
+	sealed, err := s.Writer(w)
+	if err == nil {
+		err = write(sealed)
+	}
 	if err == nil {
 		err = errors.Join(w.Flush(), file.Sync())
 	}
@@ -143,7 +165,12 @@ func (l *Ledger) Read(mark Mark, read func(io.Reader) error) error {
 	found := Mark{Generation: mark.Generation}
 	r := vfs.NewReader(io.LimitReader(summed{file, &found}, mark.Bytes))
 	for at := int64(0); at < mark.Bytes; at = found.Bytes - int64(r.SkipPadding()) {
-		if err := read(r); err != nil {
+		part, sealedBy, err := l.Keys.Reader(r)
+		if err == nil {
+			err = read(part)
+		}
+		l.notePart(at, sealedBy)
+		if err != nil {
 			return fmt.Errorf("%s: %w", file.Name(), err)
 		}
 	}

@@ -1,0 +1,82 @@
+package pki
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"slices"
+)
+
+// A StorageKey encrypts meters' keys in a node's data directory. It travels in the node's
+// credential, which is the one secret that every node has outside that directory.
+//
+// It is derived from the authority's key and the node's id, so a lost credential can be issued again,
+// and a rotation of the authority replaces it. A credential from before there were storage
+// keys derives one from its own private key. A renewal keeps every earlier one.
+type StorageKey = [32]byte
+
+const storageKeyBlock = "REWEAVE STORAGE KEY"
+
+func deriveStorageKey(privateKey any, node uint32) (StorageKey, error) {
+	secret, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	if err != nil {
+		return StorageKey{}, err
+	}
+	key, err := hkdf.Key(sha256.New, secret, nil, fmt.Sprint("reweave storage key of node ", node), len(StorageKey{}))
+	if err != nil {
+		return StorageKey{}, err
+	}
+	return StorageKey(key), nil
+}
+
+// StorageKey returns the one that a node's credential gets, if it is issued now.
+func (a *Authority) StorageKey(node uint32) (StorageKey, error) {
+	return deriveStorageKey(a.pair.PrivateKey, node)
+}
+
+// StorageKeys returns a node's, with the one for new data first.
+func (c *Credential) StorageKeys() []StorageKey {
+	c.current()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.storageKeys)
+}
+
+// Succeed gives a new credential the storage keys of the one that it renews, which the node's data may still need.
+func (c *Credential) Succeed(old *Credential) {
+	inherited := old.StorageKeys()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range inherited {
+		if !slices.Contains(c.storageKeys, key) {
+			c.storageKeys = append(c.storageKeys, key)
+		}
+	}
+}
+
+func (c *Credential) readStorageKeys(text []byte) error {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != storageKeyBlock {
+			continue
+		}
+		if len(block.Bytes) != len(StorageKey{}) {
+			return fmt.Errorf("a storage key has %d bytes", len(block.Bytes))
+		}
+		c.storageKeys = append(c.storageKeys, StorageKey(block.Bytes))
+	}
+	if len(c.storageKeys) > 0 || c.identity.Role != Node {
+		return nil
+	}
+	own, err := deriveStorageKey(c.pair.PrivateKey, c.identity.NodeID())
+	c.storageKeys = []StorageKey{own}
+	return err
+}
+
+func appendStorageKeys(text []byte, keys []StorageKey) []byte {
+	for _, key := range keys {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: storageKeyBlock, Bytes: key[:]})...)
+	}
+	return text
+}

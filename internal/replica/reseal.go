@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"fernmoor.example/reweave/internal/store/seal"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// When a Host is first allowed to encrypt, or gets a new storage key, all that it has stored is outdated.
+// The trimmer then checkpoints every group, and deletes the log up to the first segment under the new key.
+
+// outdated reports whether the group has a checkpoint that must be written again, even if its state is the same.
+func (g *Group) outdated() bool {
+	id := g.sealedBy.Load()
+	return id != nil && g.host.cfg.Keys.Outdated(*id)
+}
+
+// resealer finishes that work, and tells the operator.
+type resealer struct {
+	*Host
+	key seal.KeyID // the current one, as last seen
+	// unchecked is set while some file may not be under that key, and moving if one was known not to be.
+	unchecked, moving bool
+}
+
+func newResealer(h *Host) *resealer {
+	r := &resealer{Host: h, key: h.cfg.Keys.Current(), unchecked: true}
+	if h.log.OutdatedBefore() != 0 {
+		r.key = 0
+	}
+	return r
+}
+
+func (r *resealer) look() {
+	if current := r.cfg.Keys.Current(); current != r.key {
+		r.key, r.unchecked, r.moving = current, true, true
+		r.cfg.Logger.Info("encrypting the stored keys of meters")
+	}
+	waits := func(g *Group) bool { return !g.loaded.Load() || g.outdated() }
+	if !r.unchecked || r.log.OutdatedBefore() != 0 || slices.ContainsFunc(r.inOrder(), waits) {
+		return
+	}
+	if err := r.resealSetAside(); err != nil {
+		r.cfg.Logger.Warn("cannot encrypt a replica that was set aside, so delete it", "error", err)
+	} else if r.moving {
+		r.cfg.Logger.Info("the stored keys of meters are encrypted")
+	}
+	r.unchecked, r.moving = false, false
+}
+
+func (r *resealer) resealSetAside() error {
+	names, err := r.cfg.FS.List(r.path(asideDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, vfs.PartialSuffix) {
+			err = errors.Join(err, r.resealFile(r.path(asideDir, name)))
+		}
+	}
+	return err
+}
+
+func (r *resealer) resealFile(path string) error {
+	old, err := r.cfg.FS.Open(path, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	content, id, err := r.cfg.Keys.Reader(vfs.Contents(old))
+	if err != nil || !r.cfg.Keys.Outdated(id) {
+		return err
+	}
+	return vfs.Replace(r.cfg.FS, path, 0, func(file io.Writer) error {
+		w, err := r.cfg.Keys.NewSeal().Writer(file)
+		if err == nil {
+			_, err = io.Copy(w, content)
+		}
+		return err
+	})
+}

@@ -1,0 +1,58 @@
+package formats
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+// filesWithKeys searches the nodes' directories for the text that every test key begins with.
+func (s *site) filesWithKeys() (paths []string) {
+	s.check(filepath.WalkDir(string(s.Dir), func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path) // a running node deletes files
+		if bytes.Contains(content, []byte("TEST KEY")) && filepath.Base(path) != "README" {
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	return paths
+}
+
+// The stored credentials have no storage keys, until they are renewed.
+func TestStoredKeysAreEncryptedOnceTheUpgradeIsFinalAndOutlastARenewal(t *testing.T) {
+	golden := versions[len(versions)-1]
+	s := openStored(t, golden)
+	aside := filepath.Join(s.Dir.NodeData(1), "replicas", "set-aside", "group-0")
+	s.check(os.MkdirAll(filepath.Dir(aside), 0o700))
+	s.check(os.WriteFile(aside, []byte("TEST KEY"), 0o600))
+	if len(s.filesWithKeys()) < 4 {
+		t.Fatalf("before the upgrade is final, only %v have keys", s.filesWithKeys())
+	}
+	s.finalize()
+	for _, n := range s.Nodes() {
+		await.Until(s, "a node to say that it is done", func() bool { return bytes.Contains(must(os.ReadFile(n.Log)), []byte("keys of meters are encrypted")) })
+	}
+	if paths := s.filesWithKeys(); len(paths) > 0 {
+		t.Fatalf("%v still have keys", paths)
+	}
+
+	issuer := provision.Issuer{Authority: must(pki.LoadAuthority(s.Dir.Authority())), Servers: s.Servers(), ValidFor: pki.DefaultValidity}
+	for _, n := range s.Nodes() {
+		n.Kill()
+		s.check(issuer.Renew(s.Dir.NodeCredential(n.ID), nil))
+	}
+	for _, n := range s.Nodes() {
+		s.check(n.Start())
+	}
+	noDeliveredCounterReopens(t, golden, s)
+	s.wantNoDamageLogged()
+	if paths := s.filesWithKeys(); len(paths) > 0 {
+		t.Errorf("%v have keys", paths)
+	}
+}
