@@ -1,0 +1,155 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, the wrong guesses, and the choice.
+An entry describes the code as it was when the entry was written. [The manual](../README.md#documentation) describes today's product.
+
+## Frames and repair
+
+| entry | outcome |
+|---|---|
+| [frame-layout](frame-layout.md) | How the bits that `lean` and `strong` have beyond the reading are divided among tag, chunk checks and checksum. |
+| [codes-reading](codes-reading.md) | What the literature on error-locating codes offered, before the frame was designed. |
+| [spread](spread.md) | `spread` is `lean` with its bits reordered, so that only the holder of the keys need tell the two apart. |
+| [solver](solver.md) | The solver eliminates over GF(2), with precomputed columns and rows of one word. |
+| [symbol-damage](symbol-damage.md) | The exact bits on which a wrong LoRa symbol lands. |
+| [counters-and-habits](counters-and-habits.md) | What was still lost after the first solver, and how much of it the same risk budget could buy. |
+| [grouping](grouping.md) | Copies are grouped by bands of their content, and strays meet at a node chosen by their radio channel. |
+| [reading-lengths](reading-lengths.md) | One cluster takes several lengths of reading. |
+| [risk-budget](risk-budget.md) | A station may spend on tag trials only while it has spent less than is left. |
+| [plain-risk](plain-risk.md) | A `plain` frame's far counter is tried only for a meter that is overdue, which brings it under the cap. |
+
+## Repair from history
+
+| entry | outcome |
+|---|---|
+| [predicting-readings](predicting-readings.md) | The predictor groups bytes by how they change, and knows no payload format. |
+| [decoding-with-a-prediction](decoding-with-a-prediction.md) | How a predicted reading becomes equations, within the search's time. |
+| [history-on-the-cluster](history-on-the-cluster.md) | Each meter's last readings are a table in its shard's state. |
+| [sender-index](sender-index.md) | A frame with a damaged address finds its sender by an index of expected cipher text. |
+| [unpredictable-overload](unpredictable-overload.md) | The work that history wasted on fleets which it cannot predict, and what was removed. |
+
+## The shard
+
+| entry | outcome |
+|---|---|
+| [meter-table](meter-table.md) | Sessions are flat rows in chunks of huge pages. |
+| [registry](registry.md) | A meter is listed in a home shard that its EUI chooses, which orders its changes of keys. |
+| [gaps-and-digests](gaps-and-digests.md) | Open counters are kept in pages of 128, and digests tell a repeat from a reused counter. |
+| [twins-and-tombstones](twins-and-tombstones.md) | Two meters may not share an address and key, and an ended session leaves a tombstone on disk. |
+| [late-keys](late-keys.md) | Frames that come before their keys are kept in a third feed. |
+| [following-joins](following-joins.md) | A join's keys are registered as a pending session. |
+| [accounts](accounts.md) | Rescued and lost readings are counted in the replicated state. |
+| [a-new-leaders-clock](a-new-leaders-clock.md) | A new leader runs the shard's clock on from the moment at which its log last grew. |
+
+## Replication and failures
+
+| entry | outcome |
+|---|---|
+| [rejoin](rejoin.md) | After a start, a replica's vote counts only in a unanimous election, since its disk may be old. |
+| [marks](marks.md) | A mark in shared memory tells a restart from a restored disk. |
+| [rosters](rosters.md) | A mark counts only beside a witness that knows of no later life of its node. |
+| [demotion](demotion.md) | Why three nodes cannot avoid every wait, and why an absent voter keeps its vote as long as its mark lasts. |
+| [blank-votes](blank-votes.md) | A replica that remembers nothing is promoted only once it has a committed floor. |
+| [failover](failover.md) | Reports go round a cut link, and a deaf or slow node gives up its work. |
+| [late-nodes](late-nodes.md) | A group's timeout counts only if the whole node is silent. |
+| [slow-disks](slow-disks.md) | Keeping the deadline when the majority needs a slow disk, and bounding the log by its time to replay. |
+| [slack](slack.md) | Where two seconds of slack in the deadline were found. |
+| [starting-after-a-power-cut](starting-after-a-power-cut.md) | Stations wait until a starting node's shards have leaders. |
+| [full-and-blocked-replicas](full-and-blocked-replicas.md) | A full replica asks the others what it may trim, and has a spare file for rewrites. |
+| [offsets-after-loss](offsets-after-loss.md) | After an accepted loss, offsets jump past the lost ones. |
+| [placement](placement.md) | Replicas are placed by a pure function that spans zones and moves little. |
+
+## Storage and formats
+
+| entry | outcome |
+|---|---|
+| [log-store](log-store.md) | All groups share one log of their own design, after Pebble was measured for it. |
+| [feed-store](feed-store.md) | Feeds are blocks of one size, the same on every replica. |
+| [bytes-on-disk](bytes-on-disk.md) | Feeds are compressed a megabyte at a time. |
+| [mending-feeds](mending-feeds.md) | A damaged feed fetches only its bad blocks from a peer. |
+| [index-by-meter](index-by-meter.md) | A Bloom filter in each pack finds one meter's records. |
+| [backup](backup.md) | A backup is each shard's snapshot. |
+| [frozen-formats](frozen-formats.md) | Golden files hold each release to what earlier ones stored. |
+| [upgrade-levels](upgrade-levels.md) | New rules begin at one entry of the log, once the operator has made the upgrade final. |
+
+## Overload
+
+| entry | outcome |
+|---|---|
+| [one-overload-controller](one-overload-controller.md) | One pure function sets the limit, a level and the search's share, in place of the rules in the four entries below. |
+| [admission](admission.md) | The limit on reports in flight is a time's worth of recent throughput, after two collapses. |
+| [level-past-the-limit](level-past-the-limit.md) | Why throughput swung past the limit, and the lot by which stations choose what to send. |
+| [search-in-overload](search-in-overload.md) | Cheap searches are a better use of a core than further reports. |
+| [a-storms-searches](a-storms-searches.md) | Which searches a storm can afford, and in what order. |
+| [storms](storms.md) | Carrying three times the worst storm. |
+
+## Cost and scale
+
+| entry | outcome |
+|---|---|
+| [pulse-and-transport](pulse-and-transport.md) | Nodes work in pulses, and stations speak a framed protocol in place of gRPC. |
+| [rounds](rounds.md) | Groups run in rounds, and not each on its own goroutine. |
+| [parts-of-a-node](parts-of-a-node.md) | The node was divided into parts that a simulation can run. |
+| [cost-of-a-report](cost-of-a-report.md) | What a report costs from its leader to its consumer, and checkpoints of changed rows. |
+| [a-flat-profile](a-flat-profile.md) | What was left to save once no stage stood out. |
+| [winning-back-cpu](winning-back-cpu.md) | Winning back the CPU that history and packed feeds had cost. |
+| [scaling-out](scaling-out.md) | The first runs on 24 nodes. |
+| [ten-times-fernmoor](ten-times-fernmoor.md) | 270M meters on 12 nodes, with history. |
+| [tools-at-ten-times](tools-at-ten-times.md) | Which tools grow faster than their input. |
+
+## Stations, consumers and outside systems
+
+| entry | outcome |
+|---|---|
+| [station-client](station-client.md) | How a station's client finds another node within a second. |
+| [station-spool](station-spool.md) | The spool writes at once, and syncs only what lingers. |
+| [agent-outages](agent-outages.md) | The agent offers a report first and writes it on another goroutine, so a stalled disk stops nothing. |
+| [downlink-path](downlink-path.md) | How the network server gets each frame once, and its answer reaches the meter. |
+| [subscriptions](subscriptions.md) | A subscription commits its position before it sends, and lists what is in doubt. |
+| [forwarders](forwarders.md) | How each forwarder carries 30,000 readings a second, and MQTT's pace. |
+| [kafka-and-partitions](kafka-and-partitions.md) | Kafka's cursors are a compacted topic, and PostgreSQL's rows go to any partition that covers them. |
+| [mixed-keys](mixed-keys.md) | The cluster refuses a pair of keys of which only one has changed. |
+| [meter-lists](meter-lists.md) | A doubtful row of a meter list is refused, and not guessed at. |
+
+## Operators
+
+| entry | outcome |
+|---|---|
+| [status-verdicts](status-verdicts.md) | What `status` may call healthy, and which advice it gives. |
+| [alerts](alerts.md) | Every node runs the same judgement as `status`, and exports the result. |
+| [metrics-of-shared-totals](metrics-of-shared-totals.md) | Only a shard's leader exports the growth of its totals. |
+| [dashboard-viewer](dashboard-viewer.md) | The dashboard is a viewer on the operator's machine. |
+| [dashboard-in-use](dashboard-in-use.md) | What trials in a browser changed in the dashboard. |
+| [shadow-pilot](shadow-pilot.md) | The pilot estimates the gain from the damage that `plain` copies show. |
+| [credentials](credentials.md) | Each holder has one file, and no holder needs a right clock. |
+| [barred-nodes](barred-nodes.md) | Clients weigh the nodes' word on which nodes are barred. |
+
+## Testing and measuring
+
+| entry | outcome |
+|---|---|
+| [audit](audit.md) | The audit runs online, and keeps fingerprints. |
+| [fault-tests](fault-tests.md) | The fault tests know only the API and the docs. |
+| [simulating-clusters](simulating-clusters.md) | Whole nodes run under a seeded scheduler. |
+| [simulated-fleet](simulated-fleet.md) | A fleet and its log are worked out from a seed, and not stored. |
+| [simulated-payloads](simulated-payloads.md) | How simulated readings follow one another. |
+| [scoring-history](scoring-history.md) | `sim score` runs real leaders and a real pool on a virtual clock. |
+| [held-out-damage](held-out-damage.md) | One damage model was kept from the solver, to test for tuning. |
+| [fair-rivals](fair-rivals.md) | How the rival methods were made as strong as their papers allow. |
+| [jetstream-comparison](jetstream-comparison.md) | How the comparison with NATS JetStream was made fair. |
+| [load-generator](load-generator.md) | The load is open-loop, through the public client, with every answer checked. |
+| [reusing-a-registered-fleet](reusing-a-registered-fleet.md) | Many runs can use one registered fleet. |
+| [ci-time](ci-time.md) | Steps without a clock run side by side. |
+| [final-review](final-review.md) | What a fresh reading of the first server found. |
+
+## Records of runs
+
+| entry | outcome |
+|---|---|
+| [baseline](baseline.md) | The first whole system, 96ee495, against which later ones are measured. |
+| [earlier-figures](earlier-figures.md) | Figures from early commits that were not measured again. |
+| [separate-machines](separate-machines.md) | The first checks on separate machines. |
+| [thirty-minutes](thirty-minutes.md) | Thirty minutes at Fernmoor's load, and pulses that follow one node's clock. |
+| [against-the-second-release](against-the-second-release.md) | Every run against 62d01fb. |
+| [the-last-measurements](the-last-measurements.md) | The last measurements of d50e014. |
+| [third-release-check](third-release-check.md) | The independent check of d50e014, from what its clients saw. |
