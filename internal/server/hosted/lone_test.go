@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -59,7 +60,8 @@ func startLone(t *testing.T, cfg Config) *lone {
 		Accept: func(r routing.Request, group int) bool { return l.Accept(r, group, false) },
 	})
 	cfg.Historian = historian.New(historian.Config{FS: cfg.FS, Workers: 1, Process: cfg.Process, Path: filepath.Join(cfg.Dir, "models"), Logger: cfg.Logger})
-	cfg.Pool = search.New(search.Config{Format: cfg.Format, Shards: 1, Node: 1, Workers: 1, MaxBytes: 1 << 20, Now: cfg.Process.Now, Wake: func() {}, Dropped: func() {}})
+	cfg.Pool = search.New(search.Config{Format: cfg.Format, Shards: 1, Node: 1, Workers: 1, MaxBytes: 1 << 20, Now: cfg.Process.Now, Wake: func() {}, Dropped: func() {},
+		Level: func() admit.Level { return admit.Calm }})
 	l.Set = must(Open(cfg, replica.Config{Transport: noPeers{}}))
 	l.shard = l.Start(0).Shard
 	t.Cleanup(func() {
