@@ -99,9 +99,9 @@ func (p *parts) final() bool { return p.level >= entry.Third }
 // Limits are the sizes at which a shard begins to drop, split or put off something. A zero
 // stands for the usual one. A simulation shrinks them, so that rare paths become common.
 type Limits struct {
-	UsualGaps, MostGaps, GapsOfOneSession, Digests, LatestDigests int // see counters.Limits
-	StretchFrames                                                 int // kept frames that expire together
-	MostGathered, MostSettled, MostFarFrames, EntryBytes          int // see leader.Limits
+	UsualGaps, MostGaps, GapsOfOneSession, Digests, LatestDigests  int // see counters.Limits
+	StretchFrames                                                  int // kept frames that expire together
+	MostGathered, MostSettled, MostFarFrames, FarWraps, EntryBytes int // see leader.Limits
 }
 
 // SetLimits is for a new State. They must be the same on every replica, and for as long as its data lasts.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"math"
 
 	"fernmoor.example/reweave/frame"
@@ -28,7 +29,7 @@ func (t *trials) far(wrap int64, thorough bool) bool {
 		t.gaps = make([][]uint32, len(t.meters))
 		for i, m := range t.meters {
 			if m.Gaps != nil {
-				t.gaps[i] = m.Gaps.Matching(m.ID, t.layout, t.data, int(ahead))
+				t.gaps[i] = m.Gaps.Matching(m.ID, t.layout, t.data, int(min(ahead, cmp.Or(t.lastWrap, ahead))))
 			}
 		}
 	}
@@ -75,15 +76,21 @@ func (m *Meter) unusedBehind(l *frame.Layout, data []byte) []uint32 {
 // FarSearch makes the Far guesses for one frame, a few at a time. What it finds
 // is only a lead for a Settler, and delivers nothing, so its trials carry no risk.
 // The zero value is at the start.
-type FarSearch struct{ wraps int64 }
+type FarSearch struct {
+	// MostWraps, if set, ends it sooner than is usual.
+	MostWraps int
+	wraps     int64
+}
 
 // Step goes on where the last step stopped, for about so many trials. The result
 // is Starved if guesses are left.
 func (s *FarSearch) Step(l *frame.Layout, data []byte, meters []Meter, work int) Result {
 	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: math.MaxInt}
-	for range max(1, work/max(1, len(meters))) {
+	wraps := max(1, work/max(1, len(meters)))
+	t.lastWrap = s.wraps + int64(wraps)
+	for range wraps {
 		s.wraps++
-		if !t.far(s.wraps, true) {
+		if !t.far(s.wraps, true) || s.wraps == int64(s.MostWraps) {
 			return t.Result
 		}
 	}

@@ -123,6 +123,7 @@ type trials struct {
 	meters    []Meter
 	allowance int
 	gaps      [][]uint32 // by meter, once Far needs them
+	lastWrap  int64      // if it is known, gaps need go no further
 }
 
 // try makes one trial, if fcnt is a counter at all, and reports whether the

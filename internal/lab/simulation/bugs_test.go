@@ -18,39 +18,53 @@ const randomRun = "Test(Single|Overlapping)Faults"
 
 var bugs = []bug{
 	// A review planted these ten, of which gentler runs caught four.
-	{"the window forgets deliveries over 64 counters back", randomRun, []edit{{"core/shard/session.go", "hi<<by|lo>>(64-by)", "hi<<by"}}},
-	{"a late frame closes the rest of its outage", randomRun, []edit{{"core/shard/gaps.go", "g.openUpTo(first, before.end())", "g.openUpTo(first, g.end())"}}},
+	{"the window forgets deliveries over 64 counters back", randomRun, []edit{{"core/shard/counters/window.go", "hi<<by|lo>>(64-by)", "hi<<by"}}},
+	{"a late frame closes the rest of its outage", randomRun, []edit{{"core/shard/counters/gaps.go", "g.open(run{first, before.end()})", "g.open(run{first, g.end()})"}}},
 	{"frames that wait for keys are trimmed", randomRun, []edit{{"server/hosted/upkeep.go", "Load().kept.First,", "Load().kept.End,"}}},
-	{"an import skips the frames that were kept before its counter", randomRun, []edit{{"core/shard/put.go", "if !stored && !inherits {", "if stored && !inherits {"}}},
-	{"a replaced session's day counts from the shard's beginning", randomRun, []edit{{"core/shard/registry.go", "s.clock + Grace", "Grace"}}},
+	{"an import skips the frames that were kept before its counter", randomRun, []edit{{"core/shard/put.go", "if p.isNew() && l.kept", "if false && l.kept"}}},
+	{"a replaced session's day counts from the shard's beginning", randomRun, []edit{{"core/shard/sessions/store.go", "clock + Grace", "Grace"}}},
 	{"a subscription sends before it commits", randomRun, []edit{{"server/feedserver/subscribe.go", "f.pump(ctx, granted.Load,", "f.pump(ctx, f.feed.End,"}}},
 	{"a segment goes once its first block is confirmed", randomRun, []edit{
 		{"store/feed/trim.go", "f.files.packedEnd(after - 1)", "f.files.packedEnd(first)"},
 		{"store/feed/trim.go", "r.block(after - 1)", "r.block(first)"},
 	}},
-	{"a checkpoint misses a used counter", randomRun, []edit{{"core/shard/counters.go", "highest counter\n\tm := session(s.sessions.editVolatile(r))", "highest counter\n\tm := session(s.sessions.at(r))"}}},
-	{"a checkpoint omits a subscription's sent offset", randomRun, []edit{{"core/shard/image.go", "c.confirmed, c.sent,", "c.confirmed, c.confirmed,"}}},
+	{"a checkpoint misses a used counter", randomRun, []edit{{"core/shard/counters/counters.go", "highest counter\n\tw := s.edit(r)", "highest counter\n\tw := s.at(r)"}}},
+	{"a checkpoint omits a subscription's sent offset", randomRun, []edit{{"core/shard/consumers/image.go", "[]byte(c.name)), c.fields()...)", "[]byte(c.name)), &c.confirmed, &c.confirmed, &c.holder, &c.stream, &c.began)"}}},
 	{"a replica answers one record early", randomRun, []edit{
 		{"replica/consensus/ready.go", "c.held[n].after < end", "c.held[n].after <= end"},
 		withoutAssertions,
 	}},
 
 	// These were faults of a release.
-	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/retry.go", "l.keepOwing(pop(&r.frames).addr)", "pop(&r.frames)"}}},
-	{"frames lose their claim when an EUI is corrected", randomRun, []edit{{"core/shard/twins.go", "s.handOnArrears(other, r)", ""}}},
-	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/apply.go", "if s.final() && (f.Reason == api.Reason_REASON_UNKNOWN_METER", "if false && (f.Reason == api.Reason_REASON_UNKNOWN_METER"}}},
+	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/leader/retry.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
+	{"frames lose their claim when an EUI is corrected", randomRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
+	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.final() && !d.sessions.At(o.Session).Usable() {", "if false {"}}},
 	{"a mark counts though its node has since lived elsewhere", randomRun, []edit{
-		{"replica/consensus/election.go", "c.admitLives()", "for _, p := range c.peers {\np.fence = p.boot\n}"},
+		{"replica/consensus/roster.go", "\t\tr.add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
+		{"replica/consensus/roster.go", "c.mark.roster.join(theirs)", "c.mark.roster.join(theirs)\nif m.Trust == Suspect && m.Commit == 0 {\nc.mark.roster.add(admission{from, lifeOf(c.peer(from).boot), c.Term + 1})\n}"},
 		withoutAssertions,
 	}},
+
+	// These were written after the random runs, to see whether they find what nobody had listed.
+	{"a tombstone in memory closes nothing", randomRun, []edit{{"core/shard/put.go", "{p.archived, p.recent}", "{p.archived}"}}},
+	{"a session that moves to another row leaves its gaps", randomRun, []edit{{"core/shard/counters/counters.go", "s.gaps.Rekey(uint32(from), uint32(to))", "s.gaps.drop(from)"}}},
+	{"a session that is added again ends with its old grace", randomRun, []edit{{"core/shard/lifecycle.go", "l.sessions.DropExpiries(early)", ""}}},
+	{"kept frames expire after a day", randomRun, []edit{{"core/shard/kept/store.go", "For = 72 * time.Hour", "For = 24 * time.Hour"}}},
+	{"a frame that is kept just after its import is not tried", randomRun, []edit{{"core/shard/steps.go", "case s.Changes != d.kept.ChangesAt(addr) &&", "case false &&"}}},
+	{"a filled gap is not checkpointed", randomRun, []edit{{"core/shard/counters/gaps.go", "g, i := gap(gs.Edit(at)),", "g, i := gap(gs.At(at)),"}}},
+	{"a snapshot lacks the kept frames", randomRun, []edit{{"server/hosted/image.go", "Needed: im.keptState.First}", "Needed: im.keptState.End}"}}},
+	{"readings go once the last consumer has confirmed them", randomRun, []edit{{"core/shard/consumers/consumers.go", "min(s.needed, c.oldestNeeded())", "min(s.needed, s.consumers[0].oldestNeeded())"}}},
+	{"a new holder is not told what is in doubt", randomRun, []edit{{"core/shard/consumers/consumers.go", "c.doubt(span{c.confirmed, c.sent})", ""}}},
+	{"a report that its shard refused is acknowledged", randomRun, []edit{{"server/intake/intake.go", "reason, o.Some = o.Some[0].Reason, o.Some[1:]", "o.Some = o.Some[1:]"}}},
+	{"a mark vouches for a disk whose log is older", randomRun, []edit{{"replica/consensus/mark.go", "(s.log.holds(m.Last) || compacted ||", "(true || compacted ||"}, withoutAssertions}},
+	{"a packed reading loses a bit of its address", randomRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
+	{"history ages by the time of day", randomRun, []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},
 
 	// These need a staged scenario, or check more than the promises.
 	{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted", "!belongs && (wanted || true)"}}},
 	{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
 	{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
-	{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{
-		{"core/shard/keeper.go", "taken: k.firstDue, ownFrom: k.dueEnd(), retried: k.firstDue", "taken: k.dueEnd(), ownFrom: k.dueEnd(), retried: k.dueEnd()"},
-	}},
+	{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{{"core/shard/leader/keep.go", "taken: first, ownFrom: end, retried: first", "taken: end, ownFrom: end, retried: end"}}},
 	{"no detour", "TestNoStationMovesForOneCutLink", []edit{{"server/routing/detour.go", "Store(chosen)", "Store(chosen * 0)"}}},
 	{"unconfirmed readings are trimmed", "TestStalledConsumerFillsAllDisks", []edit{{"server/hosted/upkeep.go", "Needed: s.summary.Load().needed,", "Needed: math.MaxUint64,"}}},
 	{"a request of an earlier term is served", "TestCommandOfAnEarlierTermUndoesNothing", []edit{{"server/hosted/group.go", " && r.Term == h.claimed.GetTerm()", ""}}},
@@ -59,8 +73,8 @@ var bugs = []bug{
 	{"a leader queues without limit", "TestLeaderThatCannotCommitTakesFewCommands", []edit{{"server/hosted/term.go", "> maxUnsent", "> maxUnsent<<20"}}},
 	{"a stranded node keeps its reports", "TestNodeThatIsCutOffAnswersBeforeReportsTimeOut", []edit{{"server/steering/watch.go", "w.Router.AbandonReports()", "_ = w.Router"}}},
 	{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
-	{"the archive is not searched", "TestArchivedCountersStayClosed", []edit{{"core/shard/put.go", "if old != nil && !live", "if old != nil && false"}}},
-	{"a put that a spill has overtaken is applied", "TestArchivedCountersStayClosed", []edit{{"core/shard/apply.go", "GetSpills() != s.spills", "GetSpills() > s.spills"}}},
+	{"the archive is not searched", "TestArchivedCountersStayClosed", []edit{{"core/shard/put.go", "p.archived, _ = archived.Of(m)", ""}}},
+	{"a put that a spill has overtaken is applied", "TestArchivedCountersStayClosed", []edit{{"core/shard/commands.go", "GetSpills() != l.tombstones", "GetSpills() > l.tombstones"}}},
 	{"a snapshot lacks its tombstones", "TestArchiveMovesWithItsShard", []edit{{"store/archive/image.go", "im.archive.merged(lacked,", "im.archive.merged(nil,"}}},
 	{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},

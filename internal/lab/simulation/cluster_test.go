@@ -43,6 +43,8 @@ type shape struct {
 	// copies that are, and noise how many reports of nothing come with each transmission.
 	fleetSize            int
 	rate, damaged, noise float64
+	// predictable says that each of its readings follows from the last, so that history helps to repair them.
+	predictable bool
 	// cohortFrames has the number of frames that each cohort may send.
 	cohortFrames []int
 	// lodgers says that some meters come and go throughout.
@@ -52,12 +54,15 @@ type shape struct {
 
 	usualSync, pulse, deadAfter time.Duration
 	keepHistory, keepVote       time.Duration
+	// compareEvery is the number of entries from one look at a whole state to the next.
+	compareEvery uint64
 	// logSizedFor, if set, makes the log as short as on a disk of that size.
 	logSizedFor int64
 	// These are as in node.Config.
 	keptBytes                 uint64
 	recentBytes, waitingBytes int
 	burial                    shard.Burial
+	limits                    shard.Limits
 }
 
 // cluster is one run.
@@ -82,6 +87,7 @@ type cluster struct {
 	chores                 *loop.Group // of the operator
 	stations               []*station
 	billing, archive       *consumer
+	verdictCursors         []uint64
 	subscribers            []*subscriber
 
 	meters []*meter // the fleet
@@ -113,7 +119,7 @@ func newCluster(seed uint64) *cluster {
 	c.shape = shape{
 		nodes: pick(c, 3, 3, 3, 4, 4, 6), diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2,
 		usualSync: ms + c.spell(20*ms), pulse: 50 * ms, deadAfter: 12 * time.Second, keepHistory: time.Hour,
-		recentBytes: 4 << 20, waitingBytes: 8 << 20,
+		recentBytes: 4 << 20, waitingBytes: 8 << 20, compareEvery: 256,
 	}
 	if seed%2 == 0 { // or else no run would be long enough for a demotion
 		c.keepVote = 5 * time.Second
@@ -332,23 +338,38 @@ func (c *cluster) drain() {
 	}
 	c.wait(ms)
 	c.await("every verdict", patience, resolved)
-	c.excuseOpenFaults()
+	c.excuseAtTheEnd()
 	c.sendSecondFrames()
 	c.await("every reading", patience, func() bool {
 		if !resolved() {
 			return false
 		}
+		c.excuseAtTheEnd()
 		c.excuseWhatFoundNoRoom()
 		return c.history.Pending().Readings == 0
 	})
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
-	c.do("the readings afresh", func() {
+	c.do("the feeds afresh", func() {
 		for shard, placement := range c.topology().Shards {
 			for _, id := range placement.Nodes {
-				c.readAfresh(id, uint32(shard), c.archive.cursors[shard], c.billing.cursors[shard])
+				from := c.archive.cursors[shard]
+				if c.hasAllHistory() {
+					c.see("history: is read again")
+					from = 0
+					c.readVerdictsAfresh(id, uint32(shard))
+				}
+				c.readAfresh(id, uint32(shard), from, c.billing.cursors[shard])
 			}
 		}
 	})
+}
+
+// hasAllHistory reports whether nothing has yet been old enough to delete, and every disk has had room for it.
+// That is known only of a random run, whose faults say what they spoil.
+func (c *cluster) hasAllHistory() bool {
+	const fits = 10_000 // verdicts, on each shard's part of a disk
+	return c.nextFault != nil && !c.replicas.forked && c.calendar()+clockSlack < c.keepHistory && c.history.Progress().Verdicts < fits*int64(c.shards) && c.diskBytes >= int64(c.shards)*16<<20 &&
+		!slices.ContainsFunc(c.machines, func(m *machine) bool { return m.spoilt })
 }
 
 // describe lets time pass, so it is for a run that has failed.
@@ -372,6 +393,9 @@ func (c *cluster) describe() (text string) {
 	for _, m := range c.machines {
 		s := c.statusOf(m)
 		fmt.Fprintf(&b, "node %d: answers %t, %d KB used, alerts %q\n", m.id, s != nil, m.disk.Used()>>10, s.GetAlerts())
+		if m.disk.Used() > m.disk.Capacity/2 {
+			fmt.Fprintf(&b, "  its disk has, in KB: %v\n", m.usage(c.clients))
+		}
 		for _, r := range s.GetReplicas() {
 			if !r.Ready {
 				fmt.Fprintf(&b, "  group %d, voters %v: %s\n", r.Group, r.Voters, r.Waiting)

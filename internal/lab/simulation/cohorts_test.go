@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -52,6 +53,9 @@ var steps = []step{
 	{"are imported", 2, (*cohort).importRightly},
 	{"are imported with mistakes", 0.7, (*cohort).importWrongly},
 	{"are imported twice under two EUIs", 0.2, (*cohort).importTwins},
+	{"get a new AppSKey before their new address", 0.3, (*cohort).mixKeys},
+	{"get new firmware", 0.3, (*cohort).changeProfile},
+	{"go back to their old keys", 0.3, (*cohort).goBack},
 	{"are removed", 1, (*cohort).remove},
 }
 
@@ -133,15 +137,15 @@ func (k *cohort) sendOne(s *session, spooled bool, within time.Duration) {
 	}
 }
 
+// mostCounters keeps a session within reach of the search for its counter, whichever it was imported with.
+const mostCounters = 20_000
+
 // jump passes many counters. A station that is offline hears a few of them, in pairs.
 func (k *cohort) jump(some []*resident) {
 	for _, r := range some[:min(len(some), 8)] {
-		for parts := 1 + k.IntN(4); parts > 0; parts-- {
+		for parts := 1 + k.IntN(4); parts > 0 && r.top-r.first < mostCounters; parts-- {
 			r.next = min(r.next+uint64(k.about(10, 600)), lastCounter)
 			r.top = max(r.top, r.next)
-			if r.first < 16 && r.top > 400 { // OPEN FAULT
-				k.history.Restarted(r.eui)
-			}
 			k.sendOne(r.session, parts > 1, time.Second)
 			k.sendOne(r.session, parts > 1, time.Second)
 		}
@@ -178,6 +182,7 @@ func (k *cohort) restart(some []*resident) {
 	for _, r := range some[:min(len(some), 4)] {
 		if r.lastEUI != 0 {
 			r.next = pick(k.cluster, 0, r.next-min(r.next, uint64(k.about(1, 300))))
+			r.disturbed = true
 			k.history.Restarted(r.eui)
 		}
 	}
@@ -196,6 +201,19 @@ func (k *cohort) rekey(some []*resident) {
 	if k.chance(0.5) {
 		k.importRightly(some)
 	}
+}
+
+// goBack undoes a join that was a mistake, as docs/meters.md says: the meter is removed, and imported with its old session.
+func (k *cohort) goBack(some []*resident) {
+	some = slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return len(r.replaced) == 0 || r.row == nil })
+	k.remove(some)
+	for _, r := range some {
+		k.abandon("its session has ended", r.session)
+		last := len(r.replaced) - 1
+		r.session, r.replaced = r.replaced[last], r.replaced[:last]
+		r.ended, r.replacedAt = false, 0
+	}
+	k.importRightly(some)
 }
 
 // importRightly also corrects mistakes, as docs/meters.md says.
@@ -235,6 +253,44 @@ func (k *cohort) importTwins(some []*resident) {
 	}
 }
 
+// mixKeys is what sync may read while an operator changes the keys in turn. No frame may be decrypted with the new one.
+func (k *cohort) mixKeys(some []*resident) {
+	request := &api.PutMetersRequest{}
+	for _, r := range some {
+		if r.listedRightly() && !r.row.Pending { // only a current session is compared
+			row := listing(r.eui, r.Session)
+			row.AppSKey, row.NextFcnt, row.KeysChangeTogether = k.randomBytes(16), r.row.NextFcnt, true
+			request.Meters, r.suspended = append(request.Meters, row), true
+			k.postpone(r.session)
+		}
+	}
+	if len(request.Meters) > 0 {
+		k.putMeters(request)
+	}
+}
+
+// changeProfile needs no import, from level 3 on. A session keeps to one of the profiles that share
+// lean's code, since a frame in another of those is found only if its counter is near.
+func (k *cohort) changeProfile(some []*resident) {
+	for _, r := range some {
+		if k.final && r.Profile != frame.Plain {
+			if r.Profile != frame.Strong {
+				r.leanCode = r.Profile
+			}
+			r.leanCode = cmp.Or(r.leanCode, pick(k.cluster, frame.Lean, frame.Spread))
+			r.Profile = pick(k.cluster, frame.Strong, r.leanCode)
+		}
+	}
+}
+
+func (k *cohort) putMeters(request *api.PutMetersRequest) {
+	k.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+		request.Ticket = ticket
+		_, err := admin.PutMeters(ctx, request)
+		return err
+	})
+}
+
 // put imports a list in batches, which overlap. Its counters are the present ones, or some that are out of date.
 func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 	behind, unknown := pick(k.cluster, 0, 0, 0, 3, uint64(math.MaxUint64)), k.chance(0.1)
@@ -252,11 +308,7 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 			request.Meters = append(request.Meters, row)
 		}
 		calls.Go(func() {
-			k.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
-				request.Ticket = ticket
-				_, err := admin.PutMeters(ctx, request)
-				return err
-			})
+			k.putMeters(request)
 			for _, r := range batch {
 				k.afterPut(r.session)
 			}
@@ -275,6 +327,10 @@ func (k *cohort) remove(some []*resident) {
 		k.beforeRemoval(r.session)
 		for _, old := range r.replaced {
 			k.abandon("its session has ended", old)
+			if old.row != nil {
+				k.beforeRemoval(old)
+				old.removedAt = min(old.removedAt, old.replacedAt+graceFor)
+			}
 		}
 	}
 	if len(some) == 0 {
@@ -286,6 +342,10 @@ func (k *cohort) remove(some []*resident) {
 		return err
 	})
 	for _, r := range some {
-		k.afterRemoval(r.session, wasFinal)
+		for _, s := range append(r.replaced, r.session) {
+			if s.row != nil {
+				k.afterRemoval(s, wasFinal)
+			}
+		}
 	}
 }

@@ -65,19 +65,17 @@ func (c *cluster) confirm(k *consumer) {
 // readVerdicts is no registered consumer, so its verdicts may age out while it cannot reach them.
 func (c *cluster) readVerdicts() {
 	reader := c.history.VerdictReader("verdicts")
+	c.verdictCursors = make([]uint64, c.shards)
 	for shard := range uint32(c.shards) {
 		reader.Resume(shard, 0)
-		cursor, caughtUpAt := new(uint64), time.Duration(0)
+		cursor, caughtUpAt := &c.verdictCursors[shard], time.Duration(0)
 		take := func(stream *call) error {
 			var batch api.VerdictBatch
 			if err := stream.RecvMsg(&batch); err != nil {
 				return err
 			}
 			for _, v := range batch.Verdicts {
-				c.rename(&v.DevEui, &v.Session)
-				if v.Reason != api.Reason_REASON_UNSPECIFIED {
-					c.see(unrecoverable(v.Reason))
-				}
+				c.reviewVerdict(v)
 			}
 			reader.Verdicts(c.wall(), &batch)
 			if *cursor = batch.NextOffset; batch.NextOffset == batch.EndOffset {
@@ -164,18 +162,44 @@ func (c *cluster) readAfresh(node, shard uint32, from, to uint64) {
 	reader := c.history.Reader("afresh")
 	reader.Resume(shard, from)
 	reader.ServedBy(shard, nodeName(node))
-	for began := c.Now(); from < to; loop.Sleep(c.ctx, c.clients, 200*ms) {
-		err := c.readFrom(node, api.Feed_ReadReadings_FullMethodName, &api.Cursor{Shard: shard, Offset: from}, func(stream *call) (bool, error) {
-			var batch api.ReadingBatch
-			err := stream.RecvMsg(&batch)
-			if err == nil {
-				reader.Readings(c.wall(), c.review(&batch))
-				from = batch.NextOffset
+	c.readRange(node, api.Feed_ReadReadings_FullMethodName, &api.Cursor{Shard: shard, Offset: from}, to, func(stream *call) (uint64, error) {
+		var batch api.ReadingBatch
+		err := stream.RecvMsg(&batch)
+		if err == nil {
+			reader.Readings(c.wall(), c.review(&batch))
+		}
+		return batch.NextOffset, err
+	})
+}
+
+// readVerdictsAfresh requires it to give all of the shard's verdicts.
+func (c *cluster) readVerdictsAfresh(node, shard uint32) {
+	reader := c.history.VerdictReader("afresh")
+	reader.Resume(shard, 0)
+	reader.ServedBy(shard, nodeName(node))
+	c.readRange(node, api.Feed_ReadVerdicts_FullMethodName, &api.Cursor{Shard: shard}, c.verdictCursors[shard], func(stream *call) (uint64, error) {
+		var batch api.VerdictBatch
+		err := stream.RecvMsg(&batch)
+		if err == nil {
+			for _, v := range batch.Verdicts {
+				c.rename(&v.DevEui, &v.Session)
 			}
-			return from < to, err
+			reader.Verdicts(c.wall(), &batch)
+		}
+		return batch.NextOffset, err
+	})
+}
+
+// readRange moves a cursor up to an offset. take returns the cursor after a batch.
+func (c *cluster) readRange(node uint32, method string, at *api.Cursor, to uint64, take func(*call) (uint64, error)) {
+	for began := c.Now(); at.Offset < to; {
+		err := c.readFrom(node, method, at, func(stream *call) (bool, error) {
+			next, err := take(stream)
+			at.Offset = max(at.Offset, next)
+			return at.Offset < to, err
 		})
-		if err != nil && (status.Code(err) != codes.Unavailable || c.Now()-began > patience) {
-			c.fail("lost: node %d does not give the unconfirmed readings of shard %d from %d: %v", node, shard, from, err)
+		if err != nil && (status.Code(err) != codes.Unavailable || c.Now()-began > patience || !loop.Sleep(c.ctx, c.clients, 200*ms)) {
+			c.fail("lost: node %d does not give shard %d from offset %d in %s: %v", node, at.Shard, at.Offset, method, err)
 		}
 	}
 }

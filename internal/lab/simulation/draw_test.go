@@ -50,16 +50,35 @@ func sometimes[T any](c *cluster, share float64, limit *T, small T) {
 	}
 }
 
+// shrinkShards makes full tables common. Nearly all runs have few digests, which are most of what a checkpoint would cost.
+func (c *cluster) shrinkShards() {
+	l := &c.limits
+	sometimes(c, 0.95, &l.Digests, c.about(64, 16<<10))
+	sometimes(c, 0.97, &l.FarWraps, 128) // which covers mostCounters, at a thirtieth of the cost
+	sometimes(c, 0.7, &l.LatestDigests, c.about(1, 256))
+	if c.chance(0.15) {
+		l.UsualGaps = c.about(1, 32)
+		l.MostGaps = l.UsualGaps * c.about(1, 8)
+	}
+	sometimes(c, 0.1, &l.GapsOfOneSession, c.about(1, 8))
+	sometimes(c, 0.7, &l.StretchFrames, c.about(4, 512))
+	sometimes(c, 0.4, &l.MostGathered, c.about(64, 2048))
+	sometimes(c, 0.3, &l.MostSettled, c.about(32, 512))
+	sometimes(c, 0.3, &l.MostFarFrames, c.about(16, 512))
+	sometimes(c, 0.4, &l.EntryBytes, c.about(1<<10, 32<<10))
+}
+
 // vary draws a random run's traffic and limits, and returns how long it runs before the first fault.
 func (c *cluster) vary() (warmUp time.Duration) {
 	c.rate, c.damaged, c.noise = float64(c.about(15, 80)), pick(c, 0.05, 0.2, 0.2, 0.5), pick(c, 0, 0, 0.25)
 	if c.nodes <= 4 && c.chance(0.1) { // so that the feeds turn over
 		c.rate = 250 * float64(c.shards)
 	}
-	c.fleetSize, c.diskBytes = int(c.rate)*c.about(4, 12), int64(c.shards)*16<<20
+	c.fleetSize, c.diskBytes = int(c.rate)*c.about(3, 10), int64(c.shards)*16<<20
 	for range c.IntN(5) {
 		c.cohortFrames = append(c.cohortFrames, c.about(60, 2400))
 	}
+	c.predictable, c.compareEvery = c.chance(0.1), 16
 	c.nextFault = drawFrom(c, faults, func(fault) float64 { return 1 })
 
 	sometimes(c, 0.2, &c.level, 2)
@@ -68,6 +87,7 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	sometimes(c, 0.5, &c.recentBytes, c.shards*c.about(4<<10, 256<<10))
 	c.waitingBytes = c.about(256<<10, 4<<20)
 	sometimes(c, 0.1, &c.keptBytes, uint64(c.about(8<<10, 256<<10)))
+	c.shrinkShards()
 	if !c.lodgers && c.chance(0.6) { // ended sessions' rows are freed at once, or after a leap
 		c.burial = shard.Burial{After: pick(c, 300*ms, 0, 0, 0), Sweep: 300 * ms, SpillAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
 	}

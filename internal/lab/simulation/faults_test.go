@@ -75,6 +75,7 @@ var faults = []fault{
 	{name: "rotten in its feeds", spoils: true, begin: func(c *cluster, m *machine) { c.note("rot in %s", m.disk.Rot(dataDir+"/feeds")) }},
 	// Any number of disks may lose the same old verdict, since no consumer needs it.
 	{name: "rotten in its history", begin: func(c *cluster, m *machine) {
+		m.spoilt = true
 		c.note("rot in %s", m.disk.Rot(fmt.Sprintf("%s/feeds/%d/verdicts", dataDir, c.IntN(c.shards))))
 	}},
 }

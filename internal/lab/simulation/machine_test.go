@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -121,8 +122,8 @@ func (m *machine) start() {
 	m.life, m.off = l, false
 	cfg := node.Config{
 		Settings: node.Settings{Dir: dataDir, StationRate: 5000, History: c.keepHistory, KeptBytes: c.keptBytes, DeadAfter: c.deadAfter, KeepVote: c.keepVote, Pulse: c.pulse},
-		ID:       m.id, Cores: 2, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Burial: c.burial,
-		WaitingBytes: c.waitingBytes, Inspect: l.inspect,
+		ID:       m.id, Cores: 2, FeedSegmentBlocks: feedSegmentBlocks, RecentBytes: c.recentBytes, LogSizedFor: c.logSizedFor, Burial: c.burial, Limits: c.limits,
+		WaitingBytes: c.waitingBytes, WithoutModels: !c.predictable, Inspect: l.inspect,
 		Memory: machineMemory, MemoryUsed: func() uint64 { return m.memoryUsed },
 		StorageKeys: m.storageKeys,
 		FS:          m.disk.Mount(l), Process: l, Network: l, Marks: l, Logger: slog.New(lifeLog{life: l}),
@@ -187,6 +188,18 @@ func (m *machine) unplug() {
 	m.off = true
 	clear(m.marks)
 	m.disk.Crash()
+}
+
+// usage adds up the sizes of its files by folder. It cannot wait, so it ends the disk's delays.
+func (m *machine) usage(p loop.Process) map[string]int64 {
+	m.disk.Delay = nil
+	files, sizes := m.disk.Mount(p), map[string]int64{}
+	for _, name := range m.disk.Files(dataDir) {
+		if info, err := files.Stat(name); err == nil {
+			sizes[path.Dir(name)+"/*"+path.Ext(name)] += info.Size >> 10
+		}
+	}
+	return sizes
 }
 
 // restore gives a node that is down an old disk, or an empty one.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ type meter struct {
 	eui     uint64
 	session frame.Session
 	fcnt    uint32
+	reading []byte          // its last
 	sent    []*transmission // in its present session
 	// While its keys are on their way to the cluster, early has what it has sent.
 	unknown bool
@@ -129,7 +131,7 @@ func (c *cluster) play(ctx context.Context) {
 }
 
 func (c *cluster) transmit(m *meter) {
-	tx, damaged := c.encode(m.eui, &m.session, m.fcnt, m.unknown), c.damaged
+	tx, damaged := c.encode(m.eui, &m.session, m.fcnt, c.nextReading(m), m.unknown), c.damaged
 	m.fcnt++
 	if m.sent = append(m.sent, tx); m.unknown {
 		m.early, c.aroundRejoins, damaged = append(m.early, tx.origin), append(c.aroundRejoins, tx), 0
@@ -137,9 +139,21 @@ func (c *cluster) transmit(m *meter) {
 	c.broadcast(tx, damaged, time.Second)
 }
 
-// encode makes a new reading, and tells the audit. One that may be kept has no deadline.
-func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, mayBeKept bool) *transmission {
-	uplink := frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: c.randomBytes(frame.DefaultReadingLen)}
+// nextReading is random, or else a register that rises a little, among bytes that stay as they are.
+func (c *cluster) nextReading(m *meter) []byte {
+	if !c.predictable || m.reading == nil {
+		m.reading = c.randomReading()
+	} else {
+		binary.BigEndian.PutUint32(m.reading[4:], binary.BigEndian.Uint32(m.reading[4:])+c.Uint32N(200))
+	}
+	return m.reading
+}
+
+func (c *cluster) randomReading() []byte { return c.randomBytes(frame.DefaultReadingLen) }
+
+// encode makes a frame, and tells the audit. One that may be kept has no deadline.
+func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, reading []byte, mayBeKept bool) *transmission {
+	uplink := frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: reading}
 	sent, profile, err := frame.Default().Encode(nil, s, uplink)
 	c.check(err)
 	phy, err := frame.AppendPHYPayload(nil, s, uplink)

@@ -18,11 +18,7 @@ import (
 // The audit sees a fault only once it has harmed a consumer, which may take more luck than a run
 // has. The checks here look inside the replicas, and fail at the entry that causes it.
 
-const (
-	// compareEvery is the number of entries from one look at a whole state to the next.
-	compareEvery  = 16
-	readKeptEvery = 2 * time.Second
-)
+const readKeptEvery = 2 * time.Second
 
 // replicas is what the first replica of each shard had at each index of its log.
 type replicas struct {
@@ -57,8 +53,11 @@ func (l *life) inspect(in hosted.Inspection) {
 		l.shards = append(l.shards, in.Replica)
 	}
 	now, at := &applied{node: l.id, index: in.Index, entry: maphash.Bytes(entrySeed, in.Entry)}, position{in.Shard, in.Index}
-	if in.Index%compareEvery == 0 {
-		now.totals, now.digest, now.forgotten = in.State.Totals(), digestOf(in), 0
+	if in.Index%c.compareEvery == 0 {
+		now.totals, now.digest, now.forgotten = in.State.Totals(), in.State.Digest(), in.State.ForgottenCounters()
+		if c.replicas.at[at] == nil { // the others must have the same digest
+			c.checkState(in)
+		}
 		if latest := c.replicas.latest[in.Shard]; latest == nil || latest.index < in.Index {
 			c.replicas.latest[in.Shard] = now
 		}
@@ -73,13 +72,13 @@ func (l *life) inspect(in hosted.Inspection) {
 	}
 }
 
-func digestOf(in hosted.Inspection) uint64 {
-	var h maphash.Hash
-	h.SetSeed(entrySeed)
-	for _, lag := range in.State.Lags() {
-		_, _ = h.Write(must(lag.MarshalVT()))
+func (c *cluster) checkState(in hosted.Inspection) {
+	if err := in.State.Check(); err != nil {
+		c.fail("broken: at index %d of shard %d: %v", in.Index, in.Shard, err)
 	}
-	return h.Sum64()
+	if k := in.State.Kept(); c.level == 0 && k.Added != k.Waiting+k.Delivered+k.Duplicates+k.Expired {
+		c.fail("lost: at index %d of shard %d, the kept frames do not add up: %+v", in.Index, in.Shard, k)
+	}
 }
 
 // readKept requires every frame that waits to be on the node's disk, unless something has befallen that.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -23,6 +24,8 @@ const (
 	windowCounters = 128
 	// A frame at most plainStep ahead needs no second one to bear out its counter.
 	plainStep = 32
+	// paidBehind is how far below its meter's counter a kept frame is believed by itself.
+	paidBehind = 4 * 256
 	// lastCounter leaves two for the frames that end a run.
 	lastCounter = math.MaxUint32 - 2
 )
@@ -34,7 +37,9 @@ type session struct {
 	// The meter began at counter first, is at next, and has never been as far as top.
 	first, next, top uint64
 	sent             map[uint32][]*transmission
-	inOrder          []*transmission
+	// leanCode is the profile that it has had beside strong, if it has changed.
+	leanCode frame.Profile
+	inOrder  []*transmission
 
 	// row is how the operator has listed it, or is listing it, or nil. lastEUI is what it had last.
 	row     *api.Meter
@@ -44,10 +49,16 @@ type session struct {
 	closedAt    time.Duration
 	// These are times on the calendar, or 0, at which the operator began to replace or remove it.
 	replacedAt, removedAt time.Duration
+	// otherRowEndedAt is when it was first removed under an EUI that it then changed. That row leaves a tombstone too.
+	otherRowEndedAt time.Duration
 	// topAtRemoval is where a tombstone would have it.
 	topAtRemoval uint64
 	// removedEarly says that it was removed before the upgrade was final, for which the mends of that wait.
 	removedEarly bool
+	// suspended says that it may be, since it was last put with another AppSKey.
+	suspended bool
+	// disturbed says that its frames may have been kept even after its first import.
+	disturbed bool
 	// ended says that it will deliver nothing more for sure.
 	ended bool
 	// story is what has happened to it, for the account of a failure.
@@ -89,7 +100,7 @@ func (c *cluster) beginSession(eui uint64, keys frame.Session, counter uint64) *
 
 // listedRightly reports whether its frames are delivered under its own EUI.
 func (s *session) listedRightly() bool {
-	return s.row != nil && s.row.DevEui == s.eui && s.row.Fport == uint32(s.Usual.Port)
+	return s.row != nil && s.row.DevEui == s.eui && s.row.Fport == uint32(s.Usual.Port) && !s.suspended
 }
 
 // wide reports whether some frame of it may have to wait for a second.
@@ -116,7 +127,7 @@ func everyFrame(*transmission) bool { return true }
 // newFrame makes a session's next one.
 func (c *cluster) newFrame(s *session) *transmission {
 	fcnt := uint32(s.next)
-	tx := c.encode(s.eui, &s.Session, fcnt, true)
+	tx := c.encode(s.eui, &s.Session, fcnt, c.randomReading(), true)
 	switch {
 	case s.ended:
 		c.forgo("its session has ended", tx)
@@ -129,9 +140,6 @@ func (c *cluster) newFrame(s *session) *transmission {
 	}
 	s.sent[fcnt], s.inOrder = append(s.sent[fcnt], tx), append(s.inOrder, tx)
 	s.next++
-	if s.first < 16 && s.next > 400 { // OPEN FAULT: a repeat of an early frame may be called a reset
-		c.history.Restarted(s.eui)
-	}
 	s.top = max(s.top, s.next)
 	return tx
 }
@@ -150,10 +158,14 @@ func (c *cluster) afterPut(s *session) {
 	if s.lastEUI == 0 {
 		s.closedAt = c.calendar()
 	}
-	if s.removedAt > 0 && (c.burial.After > 0 || c.calendar()-s.removedAt > rowLasts-clockSlack) {
+	if s.lastEUI != 0 && s.lastEUI != s.row.DevEui && s.otherRowEndedAt == 0 {
+		s.otherRowEndedAt = s.removedAt
+	}
+	if s.removedAt > 0 && (c.burial.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
 		c.forgoWhere("a tombstone has closed its counter", s, func(tx *transmission) bool { return uint64(tx.fcnt) < s.topAtRemoval })
 	}
-	s.lastEUI, s.removedAt = s.row.DevEui, 0
+	s.lastEUI, s.removedAt, s.suspended = s.row.DevEui, 0, false
+	s.disturbed = s.disturbed || !s.listedRightly()
 	if s.listedRightly() && !s.wide() {
 		for _, tx := range s.inOrder {
 			if tx.stored {
@@ -167,6 +179,11 @@ func (c *cluster) afterPut(s *session) {
 func (c *cluster) beforeRemoval(s *session) {
 	c.tell(s, "removal begins")
 	s.removedAt = c.calendar()
+	c.postpone(s)
+}
+
+func (c *cluster) postpone(s *session) {
+	s.disturbed = true
 	for _, tx := range s.inOrder {
 		c.history.Postpone(tx.origin)
 	}
@@ -189,6 +206,7 @@ func (c *cluster) noteLeap() {
 	now := c.calendar()
 	for _, s := range c.sessions {
 		if s.replacedAt > 0 && now-s.replacedAt > graceFor-clockSlack {
+			s.disturbed = true
 			c.abandon("its session was replaced a day ago", s)
 		}
 		c.forgoWhere("it was kept for three days", s, func(tx *transmission) bool { return tx.heardAt > 0 && now-tx.heardAt > keptFor-clockSlack })
@@ -213,7 +231,7 @@ func (c *cluster) review(batch *api.ReadingBatch) *api.ReadingBatch {
 		if n.goneAt > 0 && !heardBy(n.goneAt) {
 			c.fail("meter %016x was removed before any station heard its counter %d, which is at shard %d offset %d", r.DevEui, r.Fcnt, batch.Shard, r.Offset)
 		}
-		if c.closesImportedCounters() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt) {
+		if !n.disturbed && !n.wide() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt) {
 			c.fail("meter %016x was imported at counter %d before any station heard its counter %d, which is at shard %d offset %d", r.DevEui, n.closedBelow, r.Fcnt, batch.Shard, r.Offset)
 		}
 		for _, tx := range n.sent[r.Fcnt] {
@@ -224,7 +242,21 @@ func (c *cluster) review(batch *api.ReadingBatch) *api.ReadingBatch {
 	return batch
 }
 
-func (c *cluster) closesImportedCounters() bool { return false }
+// reviewVerdict checks that a reason is true, as far as the model knows, and gives the meter its true name.
+func (c *cluster) reviewVerdict(v *api.Verdict) {
+	if v.Reason != api.Reason_REASON_UNSPECIFIED {
+		c.see(unrecoverable(v.Reason))
+	}
+	// A frame from the first counters of a session that came later may be old, or from a meter that has
+	// restarted, and nothing tells which. At level 2 a shard guesses the same of one that it has delivered.
+	const firstCounters = 16
+	if n := c.names[v.Session]; n != nil && v.Reason == api.Reason_REASON_COUNTER_RESET && v.Fcnt < firstCounters && n.wide() {
+		if c.level != 0 || uint64(v.Fcnt) < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
+			c.history.Restarted(n.eui)
+		}
+	}
+	c.rename(&v.DevEui, &v.Session)
+}
 
 // rename leaves alone a name that no import has had, so that the audit finds it wrong.
 func (c *cluster) rename(eui, id *uint64) {
@@ -238,16 +270,18 @@ func (s *session) owes() bool {
 	return slices.ContainsFunc(s.inOrder, (*transmission).owed)
 }
 
-// excuseOpenFaults names the faults of the product that are known, and not yet mended.
-func (c *cluster) excuseOpenFaults() {
+// excuseAtTheEnd is for the rules that can be judged only once every frame is stored.
+func (c *cluster) excuseAtTheEnd() {
 	for _, s := range c.sessions {
+		// The search for such a counter is not paid from the risk budget, so its find needs a second frame: see docs/risk.md.
+		c.forgoWhere("it waits alone, far behind its meter", s, func(tx *transmission) bool {
+			return tx.owed() && tx.profile != frame.Plain && uint64(tx.fcnt)+paidBehind < s.top && !slices.ContainsFunc(s.inOrder, func(other *transmission) bool {
+				return other.owed() && other.fcnt != tx.fcnt && max(other.fcnt, tx.fcnt)-min(other.fcnt, tx.fcnt) <= windowCounters
+			})
+		})
 		if s.removedEarly {
 			c.forgoWhere("it met a removal at level 2", s, everyFrame)
 		}
-		if s.topAtRemoval > 0 && (s.wide() || s.closedBelow > s.first) {
-			c.forgoWhere("OPEN FAULT: a removal closes old counters that were open", s, everyFrame)
-		}
-		c.forgoWhere("OPEN FAULT: a kept frame over four wraps behind is not tried again", s, func(tx *transmission) bool { return uint64(tx.fcnt)+4*256 < s.top })
 	}
 }
 

@@ -95,7 +95,7 @@ func (c *cluster) comeAndGo() {
 }
 
 func (c *cluster) sendClean(l *lodger) {
-	tx := c.encode(l.eui, &l.session, l.fcnt, false)
+	tx := c.encode(l.eui, &l.session, l.fcnt, c.randomReading(), false)
 	l.fcnt++
 	l.replay = func() { pick(c, c.stations...).hear(newReport(tx.frame), tx) }
 	l.replay()

@@ -53,6 +53,8 @@ type Config struct {
 	Burial            shard.Burial
 	Limits            shard.Limits
 	LogSizedFor       int64 // a disk of so many bytes
+	// WithoutModels spares a simulation the fitting of models to readings that are random.
+	WithoutModels bool
 	// Inspect is nil, but in a simulation, which checks the replicas after each entry.
 	Inspect func(hosted.Inspection)
 

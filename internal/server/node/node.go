@@ -78,7 +78,7 @@ func (n *Node) Open() (err error) {
 	models := historian.New(historian.Config{
 		FS: n.FS, Workers: n.searchWorkers(), Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
 		Busy:     n.atLeast(admit.Defer),
-		Starting: func() bool { return n.watcher.Assessment().Mustering },
+		Starting: func() bool { return n.WithoutModels || n.watcher.Assessment().Mustering },
 	})
 	waitingBytes := cmp.Or(n.WaitingBytes, space.WaitingRoom(n.Memory))
 	n.searcher = searcher.New(

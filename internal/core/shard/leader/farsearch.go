@@ -191,6 +191,7 @@ func (k *retries) stepFarSearch(one *farSearch) (trials int) {
 	one.turns++
 	layout, name := k.layoutOf(f.report), f.name
 	meters := k.keptMetersAt(layout, one.addr)
+	f.MostWraps = k.limits.FarWraps
 	result := f.Step(layout, f.report.Frame(), meters, searchTurn)
 	if result.Starved {
 		return result.Failed + 1

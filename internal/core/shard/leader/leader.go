@@ -81,12 +81,14 @@ type Limits struct {
 	MostGathered, MostSettled int
 	// MostFarFrames are searched for their counters at a time.
 	MostFarFrames int
+	// FarWraps, if set, is how many wraps of the counter bits such a search goes.
+	FarWraps int
 	// EntryBytes is the size at which an entry is closed.
 	EntryBytes int
 }
 
 func (l Limits) orUsual() Limits {
-	return Limits{cmp.Or(l.MostGathered, 1<<17), cmp.Or(l.MostSettled, 4096), cmp.Or(l.MostFarFrames, 1<<16), cmp.Or(l.EntryBytes, entry.UsualBytes)}
+	return Limits{cmp.Or(l.MostGathered, 1<<17), cmp.Or(l.MostSettled, 4096), cmp.Or(l.MostFarFrames, 1<<16), l.FarWraps, cmp.Or(l.EntryBytes, entry.UsualBytes)}
 }
 
 // MaxCommand is the size of the largest command.
