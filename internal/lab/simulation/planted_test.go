@@ -16,15 +16,16 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 )
 
-var countSeeds = flag.Bool("catches", false, "run every seed with each bug, to count those that catch it")
+var catches = flag.Int("catches", 1, "how many seeds to find for each bug, if there are so many")
 
 // coresForABug is few, since a run that ends at its first failure wastes the seeds that are under way.
 const coresForABug = 4
 
 // TestPlantedBugsAreCaught builds the simulation again with each of the bugs, and requires it to fail.
-// It gives up the others as soon as one goes unnoticed, unless it is to count seeds.
+// With -failfast, it gives up the others as soon as one goes unnoticed.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	overlays := map[string]string{}
 	for _, b := range bugs {
@@ -33,7 +34,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Errorf("%q cannot be planted: %v. Plant it again by its behaviour, in bugs_test.go", b.name, err)
 		}
 	}
-	if t.Failed() && !*countSeeds {
+	failFast := flag.Lookup("test.failfast").Value.String() == "true"
+	if t.Failed() && failFast {
 		return
 	}
 	ctx, giveUp := context.WithCancel(context.Background())
@@ -47,15 +49,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			places <- struct{}{}
 			defer func() { <-places }()
+			began := time.Now()
 			symptoms, err := b.hunt(ctx, t.TempDir(), overlays[b.name])
 			switch {
 			case len(symptoms) > 0:
-				t.Logf("%d caught it, first %s", len(symptoms), symptoms[0])
+				t.Logf("%d caught it after %v, first %s", len(symptoms), time.Since(began).Round(time.Second), symptoms[0])
 			case ctx.Err() != nil:
 				t.Skip("another has failed")
 			default:
 				t.Error(err)
-				if !*countSeeds {
+				if failFast {
 					giveUp()
 				}
 			}
@@ -86,7 +89,7 @@ func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, 
 	var last string
 	for lines := bufio.NewScanner(out); lines.Scan(); last = lines.Text() {
 		if symptom := failure.FindString(lines.Text()); symptom != "" {
-			if symptoms = append(symptoms, symptom); !*countSeeds {
+			if symptoms = append(symptoms, symptom); len(symptoms) == *catches {
 				break
 			}
 		}
