@@ -101,11 +101,14 @@ const burstMarks = 4
 // has its size. It is right for an intact frame of the fleet.
 func (ls Lengths) Guess(data []byte) *Layout {
 	lean, strong := ls.Layouts(len(data))
-	if lean == nil || strong == nil {
-		if lean == nil {
-			return strong
-		}
+	switch {
+	case strong == nil:
 		return lean
+	case lean == nil: // but an explicit full frame may have any size
+		if explicit := LayoutOf(Lean, len(data)); explicit != nil && !strong.Intact(data) && explicit.Intact(data) {
+			return explicit
+		}
+		return strong
 	}
 	if strong.Intact(data) || strong.Marks(data).Count() <= burstMarks && !lean.Intact(data) {
 		return strong

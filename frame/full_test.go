@@ -165,3 +165,10 @@ func TestStrongKeepsToTheDwellLimitOfUS915(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIntactFullFrameOfStrongsSizeGetsNoMarks(t *testing.T) {
+	data, _, _ := frame.Default().Encode(nil, &frame.Session{Profile: frame.Full}, frame.Uplink{Payload: make([]byte, 40), FOpts: make([]byte, 5), SF: 9})
+	if l := (frame.Lengths{40}).Guess(data); len(data) != frame.Default().Layout(frame.Strong).Size() || l.Marks(data) != 0 {
+		t.Errorf("a frame of %d bytes is taken for %v", len(data), l.Profile())
+	}
+}

@@ -63,7 +63,7 @@ type shape struct {
 }
 
 var (
-	bitBursts     = shape{bursts: 0.65, length: 56, before: 0.06}
+	bitBursts     = shape{bursts: 0.65, length: 40, before: 0.06}
 	lostTail      = shape{bursts: 0.5, length: 1e9}
 	symbolBursts  = shape{bursts: 0.6, length: 3.3}
 	sparseSymbols = shape{bursts: 3, length: 1.4}

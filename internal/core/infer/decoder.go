@@ -19,7 +19,8 @@ type decoder struct {
 	copies []heard
 	heard  [maxCopies]heard
 
-	plan        *plan
+	plan        plan
+	sparing     bool // see repair.Hints
 	work, limit int
 	sure        bool // an offer is so likely that looking further is wasted
 
@@ -41,7 +42,7 @@ type decoder struct {
 // candidates returns what the copies may have been if m sent them, likeliest
 // first. Full and Deep leave out what Quick gives, if that was tried. The result is valid
 // until the next call.
-func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Shares, effort repair.Effort, quickTried bool) []repair.Candidate {
+func (d *decoder) candidates(copies []repair.Copy, m *Match, hints *repair.Hints, effort repair.Effort, quickTried bool) []repair.Candidate {
 	if d.of != m.Layout {
 		d.of, d.code = m.Layout, codeFor(m.Layout)
 	}
@@ -59,8 +60,8 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, shares repair.Share
 	for i := range d.ones {
 		d.ones[i] = d.prediction.Bytes[i].Ones()
 	}
-	d.shares, d.work, d.offers, d.offered = shares, 0, d.offers[:0], d.offered[:0]
-	d.views, d.groupNorm = d.views[:0], neverCost
+	d.shares, d.work, d.offers, d.offered = hints.DamagePrior.Shares(), 0, d.offers[:0], d.offered[:0]
+	d.views, d.groupNorm, d.sparing = d.views[:0], neverCost, hints.Sparing
 	d.search(repair.Quick, 0)
 	if effort != repair.Quick {
 		if quickTried {

@@ -1,6 +1,9 @@
 package infer
 
-import "fernmoor.example/reweave/internal/core/repair"
+import (
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+)
 
 // This file says which views each effort takes, and how long it stays with each.
 
@@ -16,8 +19,12 @@ type plan struct {
 var plans = [...]plan{
 	repair.Quick: {candidates: 8, least: -7, work: 60_000, rarest: 0.07, rounds: 1},
 	repair.Full:  {candidates: 64, least: -14, work: 450_000, rarest: 0.01, rounds: 4},
-	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 1_500_000, rarest: 0.01, rounds: 6},
+	repair.Deep:  {candidates: repair.MaxCandidates, least: leastOdds, work: 600_000, rarest: 0.01, rounds: 5},
 }
+
+// A lone copy of a full frame gets more rounds than its effort has, unless the search is sparing. They find one
+// in a hundred of the lost readings that have a leak. For groups and other profiles they find too little for their CPU.
+const loneFullWork = 1_300_000
 
 // A round takes every trail a step further, so that an unlikely guess on a likely one
 // waits for the easy solutions of all the others.
@@ -30,13 +37,16 @@ type round struct {
 	excess float32
 }
 
-var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {250, 6}, {700, 6}}
+var rounds = [...]round{{16, 2}, {16, 2}, {50, 2}, {150, 6}, {210, 6}, {600, 6}}
 
 func (d *decoder) done() bool { return d.sure || d.work >= d.limit }
 
 // search runs the rounds of an effort from the given one on.
 func (d *decoder) search(effort repair.Effort, from int) {
-	d.plan, d.sure = &plans[effort], false
+	d.plan, d.sure = plans[effort], false
+	if effort != repair.Quick && !d.sparing && len(d.copies) == 1 && d.layout.Profile() == frame.Full {
+		d.plan.work, d.plan.rounds = loneFullWork, len(rounds)
+	}
 	d.limit = d.work + d.plan.work
 	for r := from; r < d.plan.rounds && !d.done(); r++ {
 		for _, v := range d.views {

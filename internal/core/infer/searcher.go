@@ -80,7 +80,7 @@ func (s *Searcher) usual(l *frame.Layout, copies []repair.Copy, m *Match, hints 
 		s.decoder.expected = s.decoder.expected[:0]
 		return plain
 	}
-	s.out = append(s.out[:0], s.decoder.candidates(copies, m, hints.DamagePrior.Shares(), effort, len(plain) == 0)...)
+	s.out = append(s.out[:0], s.decoder.candidates(copies, m, &hints, effort, len(plain) == 0)...)
 	if s.decoder.sure || m.Certain() && effort != repair.Quick && !s.needsBlind(m) {
 		return s.out
 	}

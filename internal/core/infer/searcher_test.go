@@ -135,7 +135,7 @@ func TestCandidatesAreTheSendersIntactFramesAndNoneComesTwice(t *testing.T) {
 				}
 				var all [][]byte
 				for _, effort := range []repair.Effort{repair.Quick, repair.Deep} {
-					for _, c := range r.searcher.decoder.candidates(sent.copies, m, r.hints.DamagePrior.Shares(), effort, true) {
+					for _, c := range r.searcher.decoder.candidates(sent.copies, m, &r.hints, effort, true) {
 						l := r.layout
 						if !l.Intact(c.Frame) || l.Addr(c.Frame) != m.Addr || l.Counter(c.Frame) != m.FCnt&0xff {
 							t.Fatalf("%s, %d bytes: %x is not a frame of the sender's", p, n, c.Frame)

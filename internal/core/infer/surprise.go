@@ -1,5 +1,7 @@
 package infer
 
+import "fernmoor.example/reweave/frame"
+
 // A surprise is a run of bytes that the meter really sent although the prediction
 // all but ruled them out, as with a leak or an alarm. It looks just like a burst,
 // so the search supposes one and then the other.
@@ -18,10 +20,14 @@ const (
 // surprises are runs of a reading's bytes, in order, that could have had any value.
 type surprises []span
 
-// cost returns that of a reading having them, without their values. It is low for
-// how rare they are, since such readings matter most.
-func (s surprises) cost() (cost float32) {
-	const first, later, perByte = 6, 2, 0.5
+// surpriseCost returns that of a reading having some, without their values. It is low for how rare they are,
+// since such readings matter most. Full has the equations to take it lower still. In lean that would lose ordinary readings.
+func (c *code) surpriseCost(s surprises) (cost float32) {
+	const perByte = 0.5
+	first, later := float32(10), float32(5)
+	if c.layout.Profile() == frame.Full {
+		first, later = 6, 2
+	}
 	for _, run := range s {
 		cost += later + perByte*float32(run.to-run.from)
 	}

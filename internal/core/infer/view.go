@@ -64,11 +64,11 @@ func (d *decoder) look(base int, helped bool, sent surprises) *view {
 		}
 	}
 	v.mended.reset(v.base)
-	v.baseCost = sent.cost() + v.readingCost()
+	v.baseCost = d.surpriseCost(sent) + v.readingCost()
 	var last *heard
 	weigh := func(h *heard) {
 		if last == nil {
-			v.cost = sent.cost() + d.fromPrediction(v, h)
+			v.cost = d.surpriseCost(sent) + d.fromPrediction(v, h)
 		} else {
 			v.cost += d.fromCopy(v, last, h)
 		}

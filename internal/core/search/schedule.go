@@ -49,7 +49,7 @@ var lanes = [laneCount]struct {
 }
 
 const (
-	// maxFulls is how many Full searches a group gets. At about 400 µs each, or 1.5 ms if Deep,
+	// maxFulls is how many Full searches a group gets. At about 400 µs each, or at most 1.3 ms,
 	// and 40 µs for each voter's Quick one, that keeps any transmission under about 5 ms.
 	maxFulls = 3
 	// A search this late is shed. Its reading would be near the 10 s deadline.

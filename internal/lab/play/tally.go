@@ -25,8 +25,9 @@ type tally struct {
 
 // A shape is all that a frame's airtime depends on, but for its profile.
 type shape struct {
-	format *frame.Format
-	sf     int
+	format    *frame.Format
+	sf, fopts int
+	adrAckReq bool
 }
 
 func newTally(fleet sim.Fleet, window time.Duration) *tally {
@@ -39,7 +40,7 @@ func (y *tally) add(t sim.Transmission) {
 	if t.Noise || len(t.Copies) == 0 {
 		return
 	}
-	y.sent[shape{y.fleet.FormatOf(&t), t.SF}]++
+	y.sent[shape{y.fleet.FormatOf(&t), t.SF, len(t.FOpts), t.ADRACKReq}]++
 	if y.window == 0 {
 		y.judge(t.Copies)
 		return
@@ -80,7 +81,8 @@ func (y *tally) finish() {
 // airtime is how long the meters were on the air, had they all used the profile.
 func (y *tally) airtime(p frame.Profile) (seconds float64) {
 	for s, n := range y.sent {
-		seconds += float64(n) * s.format.Layout(p).Airtime(s.sf).Seconds()
+		size := sim.Fleet{Format: s.format, Profile: p}.OnAirSize(&sim.Transmission{SF: s.sf, FOpts: make([]byte, s.fopts), ADRACKReq: s.adrAckReq})
+		seconds += float64(n) * frame.Airtime(size, s.sf).Seconds()
 	}
 	return seconds
 }

@@ -12,10 +12,13 @@ const Predicted = '~'
 // creditHistory marks the solved bytes in which history had every bit of the reading right.
 func creditHistory(origins string, r *api.Reading) string {
 	format, profile := frame.FormatOf(len(r.Payload)), frame.Profile(r.Profile-api.Profile_PROFILE_PLAIN)
-	if format == nil || len(r.ExpectedPayload) != len(r.Payload) || !profile.Valid() || profile == frame.Plain {
+	if format == nil || len(r.ExpectedPayload) != len(r.Payload) || !profile.Valid() {
 		return origins
 	}
-	layout := format.Layout(profile)
+	layout := format.Sized(profile, len(r.RebuiltFrame))
+	if layout == nil {
+		return origins
+	}
 	var carries, missed [frame.MaxSize]bool
 	for bit := range 8 * len(r.Payload) {
 		at := layout.ReadingBit(bit) / 8
