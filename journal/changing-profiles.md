@@ -22,12 +22,16 @@ at any time, so it also removes a special case.
 A session is listed for `verify` once for each way of reading the frame, with one of three ranks. Every trial is still counted where it
 was, so the sum in `docs/risk.md` did not change. What needed care was not to spend it.
 
-- Unlikely candidates are nine tenths of all failed trials. They get only the profile last heard. So a meter's first frame in new
+- Most failed trials are on unlikely candidates. They get only the profile last heard. So a meter's first frame in new
   firmware is repaired only if its candidate is likely. That is one frame in a meter's life, against twice the trials for a whole
   fleet during the weeks of a change.
 - Foreign frames, and frames that wait for late keys, meet other meters at their address. A profile that is neither sent nor registered is
   tried only if the counter is near, which one such frame in eight is. Three more ways thus cost 3/8 of a trial, and not 3.
 - The 4,096 far guesses go to the profile last heard alone. The free search in the background also covers the registered one.
+- At first that search left out all other profiles. The cluster simulation then lost the frames of a meter that was updated during 28 unheard
+  frames, and a backlog in the old profile. It now covers them for 64 wraps of the counter, after all the rest, which makes a foreign frame's search 5% longer.
+  Taking them first doubled the time to find a stale counter. What
+  it finds was not paid for, so like any lead it waits for a second frame.
 
 The ranks are strict, and not mixed with the distance of the counter. The first trial of a clean frame is made before the
 budget is asked, on the promise that a failure is made again and counted. If a lower rank could come first and succeed, that failure would go uncounted.

@@ -20,8 +20,8 @@ So a `full` frame is an intact `lean` frame to everything that has no key, as a 
 message. The check bytes are the running low bytes of one CRC, so the equations nest: those for one byte hold in a frame with two.
 Where registered lengths are under five bytes apart, the solver takes the fewest, and is never wrong.
 
-The nested code lost nothing against the plain longer checksum. With the old solver and random payloads it gave 56.6 / 72.3 on `bytes`,
-over all six rates, against the trial's 56.0 / 71.6 for 56 bytes at every rate.
+The nested code lost nothing against the plain longer checksum. With the old solver and random payloads it gave 56.6 / 72.3 and 55.9 / 71.2 on `bytes`,
+on two seeds and over all six rates, against the trial's 56.0 / 71.6 for 56 bytes at every rate.
 
 ## Unusual uplinks
 
@@ -46,7 +46,7 @@ tables only for a frame that shows a meter's address.
 ## Why `spread` lost on weak links
 
 There a burst grows by five bytes a dB, and one lost copy in five has over 22 damaged bytes. `spread` has 1.8 unpredictable bits in
-every byte, so about 22 bytes use up its 43 equations wherever they fall. `lean` has none in its first 43 bytes, so a burst of any length is
+every byte, so about 23 bytes use up its 43 equations wherever they fall. `lean` has none in its first 43 bytes, so a burst of any length is
 mended if it misses the tail. Even spacing is best only while bursts are short. The older models seldom made such long ones.
 
 No burst hits both ends of a frame, so slots there shorten what a long burst meets. But a short burst on such a cluster shows
@@ -82,8 +82,12 @@ decoder had to give the rest. Each change by itself, with 24 and 12:
 | Two more unknowns allowed in a guess | 98.0 | 89.1 | 87.1 |
 | More bursts expected | 98.0 | 88.7 | 86.9 |
 
-We took the cheaper surprises, bursts of 56 bits in place of 40, and the draws as one more round of Deep, which runs only while the budget and the CPU
-have room. Then 16 and 16 gave 98.4, 90.7 and 87.9, and 24 and 12 gave 98.2, 91.1 and 88.0. The first was chosen, as nearly all lost readings are ordinary ones.
+With the cheaper surprises, longer bursts and one more round of draws, 16 and 16 gave 98.4, 90.7 and 87.9, and 24 and 12 gave 98.2, 91.1 and 88.0.
+The first was chosen, as nearly all lost readings are ordinary ones.
+
+We first gave those changes to every profile, and looked at the CPU only later. In a storm of ordinary water readings they made `lean`'s search 27% dearer
+and `spread`'s 15%, and `lean` recovered 0.15 less. So the cheaper surprises are now for `full` alone, the further round for its lone copies while the search is not
+behind, and the longer bursts are gone. With that round only in Deep, a storm of leaks gave 93.9, and with it in Full too 94.2.
 
 Part of the gain on `weak-bursts` is an accident of that model, whose bursts never hang over an end. Under `weak-fades`, which do, all
 orders were within 0.5 of 99. We paid about 1.6 points on leaks for 3.6 on a kind of damage that may or may not be real, because a format cannot be changed later.
@@ -105,7 +109,7 @@ some 5,000 pairs, tested by about 25 long XORs. Eliminating for each pair, as `s
 | Homes | 58.1 / 72.7 | 77.3 / 84.8 | 1.20 / 2.57 |
 
 By itself, on 5,000 lost, the search for two runs gave 0.7 / 0.5 and 3.1 / 2.0, and the deeper bursts over the address 0.2 / 0.1 on both. Leaving no
-spare equations lost 0.6 on `symbols`, as wrong solutions used up the work. Three more bits of depth gave 0.4, for nearly twice the trials.
+spare equations lost 0.6 on `symbols`, presumably because wrong solutions used up the work. Three more bits of depth gave 0.4, for nearly twice the trials.
 
 Two runs add about 60 µs to a lost reading on `bytes`. So they are left out while the search is behind, and for copies whose sender history
 would have known, which are mostly noise. At first they shared Full's limit on work, and were silently skipped for one frame in six; a test with

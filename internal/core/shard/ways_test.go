@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -149,4 +150,29 @@ func TestOtherProfilesWaitForTheFinalUpgrade(t *testing.T) {
 	if row := r.state.sessions.At(0); len(r.readings) != 1 || row[record.UsualAt] != 0 {
 		t.Errorf("the last release would read the header's flags as %#x", row[record.UsualAt])
 	}
+}
+
+func TestAMeterThatChangesItsProfileWhileUnheardIsFound(t *testing.T) {
+	for _, unheard := range []uint32{40, 1000, 10_000} {
+		r, before, after := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Full, 0)
+		r.put(before)
+		r.offer(r.heard(before, 0, 0))
+		r.offerFrom(1, r.heard(after, unheard, 0))
+		r.run(5 * time.Second)
+		r.wantCounters(before, 0) // nothing has paid for the trials that found it
+		r.offerFrom(1, r.heard(after, unheard+3, 0))
+		r.run(5 * time.Second)
+		r.wantCounters(before, 0, unheard, unheard+3)
+	}
+}
+
+func TestABacklogInTheOldProfileIsDeliveredAfterTheChange(t *testing.T) {
+	r, before, after := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Spread, 0)
+	r.put(after)
+	r.offer(r.heard(after, 100, 0))
+	for fcnt := uint32(10); fcnt < 90; fcnt += 10 {
+		r.offerFrom(1, r.heard(before, fcnt, 0))
+	}
+	r.run(5 * time.Second)
+	r.wantCounters(before, 100, 10, 20, 30, 40, 50, 60, 70, 80)
 }

@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -14,13 +15,16 @@ const (
 	plainFarWraps, plainFarWrapsBehind = 16, 2
 	// A FarSearch looks this many times further for a counter that nobody knows.
 	unknownFactor = 16
+	// It looks only so far for a Remote way, which is half a year of readings, or a foreign frame would take four times as long.
+	remoteWraps = 64
 	// nearWraps of a frame with a tag are about ten days of readings.
 	nearWraps = 4
 )
 
-// far tries each meter's counters that are so many wraps from its Window, and
-// reports whether the search should go on.
-func (t *trials) far(wrap int64, thorough bool) bool {
+// far tries each meter's counters that are so many wraps from its Window, and reports whether the search
+// should go on. With Expected it is for those ways alone, with Possible for those too, and with Remote for the rest.
+func (t *trials) far(wrap int64, odds Odds) bool {
+	thorough := odds != Expected
 	ahead, behind := int64(farWraps), int64(farWrapsBehind)
 	if t.layout.Profile() == frame.Plain {
 		ahead, behind = plainFarWraps, plainFarWrapsBehind
@@ -36,8 +40,11 @@ func (t *trials) far(wrap int64, thorough bool) bool {
 	more := false
 	for i := range t.meters {
 		m := &t.meters[i]
-		if m.Odds == Remote || m.Odds == Possible && !thorough || !t.layout.HasForm(t.data, m.Session) {
+		if m.Odds > odds || odds == Remote && (m.Odds != Remote || wrap > remoteWraps) || !t.layout.HasForm(t.data, m.Session) {
 			continue
+		}
+		if wrap == 1 && !m.worth(t.Counter, m.Next) && t.try(i, t.guess(m.Next)) { // the Window left it out
+			return false
 		}
 		if wrap > ahead && (!thorough || !m.CounterUnknown || wrap > unknownFactor*ahead) {
 			continue
@@ -80,19 +87,29 @@ type FarSearch struct {
 	// MostWraps, if set, ends it sooner than is usual.
 	MostWraps int
 	wraps     int64
+	// remote is set once it has only the Remote ways left. They go last, so that they slow no likelier search.
+	remote bool
 }
 
 // Step goes on where the last step stopped, for about so many trials. The result
 // is Starved if guesses are left.
 func (s *FarSearch) Step(l *frame.Layout, data []byte, meters []Meter, work int) Result {
 	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: math.MaxInt}
-	wraps := max(1, work/max(1, len(meters)))
+	wraps, odds := max(1, work/max(1, len(meters))), Possible
+	if s.remote {
+		odds = Remote
+	}
 	t.lastWrap = s.wraps + int64(wraps)
 	for range wraps {
 		s.wraps++
-		if !t.far(s.wraps, true) || s.wraps == int64(s.MostWraps) {
+		if t.far(s.wraps, odds) && s.wraps != int64(s.MostWraps) {
+			continue
+		}
+		if t.OK || s.remote || !slices.ContainsFunc(meters, func(m Meter) bool { return m.Odds == Remote }) {
 			return t.Result
 		}
+		s.wraps, s.remote = 0, true
+		break
 	}
 	t.Starved = true
 	return t.Result

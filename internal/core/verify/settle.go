@@ -240,7 +240,8 @@ func (s *Settler) judgeTagged() {
 		}
 		g := s.guesses[i][0]
 		m := &f.Meters[g.meter]
-		onlyALead := slices.Contains(s.leads, Match{m.ID, g.fcnt}) && CounterOf(f.Layout, f.Data).guess(m.Next) != int64(g.fcnt) &&
+		counter := CounterOf(f.Layout, f.Data)
+		onlyALead := slices.Contains(s.leads, Match{m.ID, g.fcnt}) && (counter.guess(m.Next) != int64(g.fcnt) || !m.worth(counter, m.Next)) &&
 			!slices.Contains(m.unusedBehind(f.Layout, f.Data), g.fcnt)
 		if !onlyALead || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind) {
 			s.prove(i, g)

@@ -43,6 +43,7 @@ const (
 	// Possible gets the Window, and a FarSearch.
 	Possible
 	// Remote gets the Window only if its counter is Near, so seven foreign frames in eight cost it nothing.
+	// A FarSearch makes up for the rest.
 	Remote
 )
 
@@ -106,7 +107,7 @@ type Result struct {
 func Try(l *frame.Layout, data []byte, meters []Meter, reach Reach, allowance int) Result {
 	t := trials{Counter: CounterOf(l, data), layout: l, data: data, meters: meters, allowance: allowance}
 	if reach == Far {
-		for wrap := int64(1); t.far(wrap, false); {
+		for wrap := int64(1); t.far(wrap, Expected); {
 			wrap++
 		}
 	} else {
