@@ -54,9 +54,6 @@ func (r *rig) startAgents(dir string) (stop func()) {
 	for range 100 {
 		h := r.newHousehold("behind an agent", d, nil)
 		h.session.Usual.Confirmed = false
-		if r.program == *earlierProgram {
-			h.length, h.session.Profile = frame.DefaultReadingLen, pick(d, profiles[:frame.Spread])
-		}
 		h.put(h.row())
 		meters = append(meters, h)
 	}
@@ -105,9 +102,6 @@ func (r *rig) inDoubt(forwarder *api.Consumer, h *household, phy string) bool {
 
 func (r *rig) checkNetworkServer(server *semtechtest.NetworkServer, sent map[string]*household) {
 	missing, doubted := maps.Clone(sent), 0
-	if r.program == *earlierProgram { // whose agent sends a plain frame's datagram only once
-		maps.DeleteFunc(missing, func(_ string, h *household) bool { return h.session.Profile == frame.Plain })
-	}
 	within(patience, func() bool {
 		for _, u := range server.TakeUplinks() {
 			delete(missing, string(u.Data))

@@ -48,7 +48,7 @@ func TestTwoDamagedFeedsBesideADeadNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := checkpointing
 			s.unwitnessed = true
-			run(t, demoting(s), func(r *rig) {
+			besideAnAbsentNode(t, s, func(r *rig, awaitAbsence func(*node)) {
 				a, b, whole := r.three()
 				for _, n := range []*node{a, b} {
 					n.pause()
@@ -57,7 +57,7 @@ func TestTwoDamagedFeedsBesideADeadNode(t *testing.T) {
 				}
 				r.awaitReady(r.nodes...)
 				r.kill(whole)
-				r.awaitDemotion(whole)
+				awaitAbsence(whole)
 				r.readOldReadingsOn(a)
 				r.withoutMajority(func() {
 					r.kill(b)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -210,6 +211,13 @@ func (n *node) leads() (shards int) {
 func demoting(s setup) setup {
 	s.serveFlags = append(slices.Clone(s.serveFlags), "--keep-vote", "5s")
 	return s
+}
+
+// besideAnAbsentNode runs faults twice: once that node has lost its vote, and while it still has it, as it does by default.
+func besideAnAbsentNode(t *testing.T, s setup, faults func(r *rig, awaitAbsence func(*node))) {
+	t.Parallel()
+	t.Run("demoted", func(t *testing.T) { run(t, demoting(s), func(r *rig) { faults(r, r.awaitDemotion) }) })
+	t.Run("voter", func(t *testing.T) { run(t, s, func(r *rig) { faults(r, func(*node) { time.Sleep(longAbsence) }) }) })
 }
 
 // awaitDemotion waits until no group counts a node among its voters.

@@ -192,10 +192,10 @@ func TestSecondRestart(t *testing.T) {
 	t.Parallel()
 	for _, o := range []outage{killed, isolated} {
 		t.Run(o.name, func(t *testing.T) {
-			run(t, demoting(setup{}), func(r *rig) {
+			besideAnAbsentNode(t, setup{}, func(r *rig, awaitAbsence func(*node)) {
 				a, b, c := r.three()
 				o.begin(a)
-				r.awaitDemotion(a)
+				awaitAbsence(a)
 				for _, n := range []*node{b, c} {
 					r.withoutMajority(func() {
 						r.kill(n)

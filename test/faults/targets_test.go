@@ -95,10 +95,7 @@ func (r *rig) startTargets() (check func()) {
 	}
 	t.followFeed()
 	t.followBroker()
-	forwarded := map[string]string{"postgres": *targetDatabase, "mqtt": "mqtt://" + *targetBroker}
-	if r.program != *earlierProgram {
-		forwarded["kafka"] = t.followKafka()
-	}
+	forwarded := map[string]string{"postgres": *targetDatabase, "mqtt": "mqtt://" + *targetBroker, "kafka": t.followKafka()}
 	crashing, stop := context.WithCancel(r.ctx)
 	r.Cleanup(stop)
 	var crashers sync.WaitGroup
@@ -137,9 +134,7 @@ func (r *rig) startTargets() (check func()) {
 		t.checkSubscriber()
 		t.checkBroker()
 		t.checkDatabase()
-		if forwarded["kafka"] != "" {
-			t.compare("Kafka", t.committed, nil, false)
-		}
+		t.compare("Kafka", t.committed, nil, false)
 	}
 }
 

@@ -113,6 +113,7 @@ func (s session) damaged(fcnt uint32, count int) *api.Report {
 
 // site is a running cluster with the stored cluster's file names.
 type site struct {
+	final bool // the test has made its upgrade final
 	*testing.T
 	*localcluster.Cluster
 	ctx   context.Context

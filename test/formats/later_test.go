@@ -95,11 +95,10 @@ func (s *site) laterAnswers(answers map[string]proto.Message) {
 }
 
 func TestKeptFramesAndUnusedCountersAreStillThere(t *testing.T) {
-	inEachVersion(t, func(t *testing.T, golden string) {
+	atEachLevel(t, func(t *testing.T, golden string, s *site) {
 		if !hasLaterMeters(golden) {
 			t.Skip("that release kept neither")
 		}
-		s := openStored(t, golden)
 		want := map[string]bool{}
 		expect := func(one session, fcnt uint32) { want[string(one.payload(fcnt))] = true }
 		for round := range 2 {

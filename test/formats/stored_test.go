@@ -83,19 +83,38 @@ func delivered(totals []*api.ShardTotals) (readings int) {
 	return readings
 }
 
-// addFingerprints completes the answer of a release that gave none.
-func addFingerprints(stored, now *api.MeterInfo) {
-	for i, session := range stored.Sessions[:min(len(stored.Sessions), len(now.Sessions))] {
-		if session.AppSKeyFingerprint == nil {
-			session.AppSKeyFingerprint = now.Sessions[i].AppSKeyFingerprint
+// addFingerprints completes the answer of a release that gave none, from the keys that its meters were given.
+func addFingerprints(stored *api.MeterInfo) {
+	all := slices.Concat(sessionsOf(0), sessionsOf(1))
+	for round := range 2 {
+		all = append(all, laterMetersOf(round).typed, laterMetersOf(round).offered)
+	}
+	for _, info := range stored.Sessions {
+		for _, one := range all {
+			if uint32(one.Addr) == info.DevAddr && info.State != api.SessionState_SESSION_STATE_ENDED {
+				fingerprint := one.AppSKey.Fingerprint()
+				info.AppSKeyFingerprint = fingerprint[:]
+			}
 		}
 	}
 }
 
-func TestTheStoredClusterOpensWhole(t *testing.T) { inEachVersion(t, theStoredClusterOpensWhole) }
+// atEachLevel tests each stored cluster as it opens, and again once its upgrade has been made final.
+func atEachLevel(t *testing.T, test func(t *testing.T, golden string, s *site)) {
+	inEachVersion(t, func(t *testing.T, golden string) {
+		t.Parallel()
+		t.Run("as-stored", func(t *testing.T) { test(t, golden, openStored(t, golden)) })
+		t.Run("final", func(t *testing.T) {
+			s := openStored(t, golden)
+			s.finalize()
+			test(t, golden, s)
+		})
+	})
+}
 
-func theStoredClusterOpensWhole(t *testing.T, golden string) {
-	s := openStored(t, golden)
+func TestTheStoredClusterOpensWhole(t *testing.T) { atEachLevel(t, theStoredClusterOpensWhole) }
+
+func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 	before := s.storedTotals()
 	answers := s.answers(before)
 	if hasLaterMeters(golden) {
@@ -105,7 +124,10 @@ func theStoredClusterOpensWhole(t *testing.T, golden string) {
 		want := got.ProtoReflect().New().Interface()
 		s.storedAnswer(name, want)
 		if meter, is := want.(*api.MeterInfo); is {
-			addFingerprints(meter, got.(*api.MeterInfo))
+			addFingerprints(meter)
+		}
+		if top, is := want.(*api.Topology); is && s.final {
+			want = topology.Raise(top, topology.Level)
 		}
 		if !proto.Equal(got, want) {
 			t.Errorf("%s has changed:\n got %.2000v\nwant %.2000v", name, got, want)
@@ -149,6 +171,7 @@ func (s *site) finalize() {
 		_, err := s.admin.ChangeTopology(s.ctx, &api.TopologyChange{Change: &api.TopologyChange_Finalize{Finalize: topology.Level}})
 		return err == nil
 	})
+	s.final = true
 }
 
 // A node gets round a file that it cannot read, so only its log tells.
@@ -164,17 +187,7 @@ func (s *site) wantNoDamageLogged() {
 	}
 }
 
-func TestNoDeliveredCounterReopens(t *testing.T) {
-	inEachVersion(t, func(t *testing.T, golden string) { noDeliveredCounterReopens(t, golden, openStored(t, golden)) })
-}
-
-func TestNoDeliveredCounterReopensOnceTheUpgradeIsFinal(t *testing.T) {
-	inEachVersion(t, func(t *testing.T, golden string) {
-		s := openStored(t, golden)
-		s.finalize()
-		noDeliveredCounterReopens(t, golden, s)
-	})
-}
+func TestNoDeliveredCounterReopens(t *testing.T) { atEachLevel(t, noDeliveredCounterReopens) }
 
 func noDeliveredCounterReopens(t *testing.T, golden string, s *site) {
 	before := s.storedTotals()

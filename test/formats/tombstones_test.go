@@ -75,11 +75,10 @@ func (s *site) reviveBuried() map[string]bool {
 }
 
 func TestArchivedCountersStayClosed(t *testing.T) {
-	inEachVersion(t, func(t *testing.T, golden string) {
+	atEachLevel(t, func(t *testing.T, golden string, s *site) {
 		if !hasLaterMeters(golden) {
 			t.Skip("that release had no archive")
 		}
-		s := openStored(t, golden)
 		s.wantNewReadings(s.storedTotals(), s.reviveBuried())
 	})
 }

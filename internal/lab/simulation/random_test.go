@@ -73,17 +73,18 @@ func (c *cluster) warmUp(d time.Duration) {
 }
 
 // randomRuns says what its runs never reached. With enough of them, it fails if that is something that it is there for.
-func randomRuns(t *testing.T, play func(*cluster) error) {
+func randomRuns(t *testing.T, play func(*cluster) error, alsoWanted ...string) {
 	total := forSeeds(t, *seeds, play)
 	t.Logf("what happened:%s", total.table())
 	t.Logf("no seed reached: %q", total.unseen(everyOutcome()...))
 	missed := total.unseen("node: crashes", "meter: rejoins", stationMoved, snapshotInstalled, spanInDoubt, "time: leaps", "operator: makes an upgrade final")
+	missed = append(missed, total.unseen(alsoWanted...)...)
 	if *seeds >= 50 && !t.Failed() && (total.recovered == 0 || len(missed) > 0) {
 		t.Errorf("%d readings were recovered, and these never happened: %q", total.recovered, missed)
 	}
 }
 
-func TestSingleFaults(t *testing.T) { randomRuns(t, singleFaults) }
+func TestSingleFaults(t *testing.T) { randomRuns(t, singleFaults, replicaDropped) }
 
 func TestOverlappingFaults(t *testing.T) { randomRuns(t, overlappingFaults) }
 
