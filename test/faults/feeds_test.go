@@ -191,8 +191,12 @@ func readFromNode[B any, P batch[B]](ctx context.Context, open openFeed[B], shar
 
 // readVerdictsFromNode begins again if a small disk ages verdicts out under it.
 func (r *rig) readVerdictsFromNode(ctx context.Context, feed api.FeedClient, name string, shard uint32, done func(uint64) bool) error {
+	from := oldest
+	if attached() && r.diskBytes == 0 { // no verdict is as old as --history, whatever the nodes' clocks say
+		from = new(uint64)
+	}
 	for {
-		err := readFromNode(ctx, feed.ReadVerdicts, shard, oldest, r.history.VerdictReader(name).Verdicts, done)
+		err := readFromNode(ctx, feed.ReadVerdicts, shard, from, r.history.VerdictReader(name).Verdicts, done)
 		if r.diskBytes == 0 || status.Code(err) != codes.OutOfRange {
 			return err
 		}

@@ -254,7 +254,6 @@ func (r *rig) drain() {
 func (r *rig) finish() {
 	r.drain()
 	if attached() {
-		r.must(readExcuses(*runningExcuses, r.history))
 		r.findNodes()
 		r.noteStalls()
 	}

@@ -28,6 +28,7 @@ var (
 	runningLives    = flag.Int("lives", 100, "with -cluster: meters' stories to play at a time")
 	runningProgram  = flag.String("program", "", "with -cluster: also run agents and a forwarder, from this `file`")
 	runningExcuses  = flag.String("excuses", "", "with -cluster: a `file`, read at the end, of periods with no majority, as lines of two Unix times")
+	runningIdlers   = flag.Int("idlers", 0, "with -cluster, of three nodes: consumers that stop reading from the first node")
 	runningStalled  = flag.Duration("stalled", 0, "with -cluster, whose disks may then fill: confirm all readings after this long")
 )
 
@@ -87,6 +88,10 @@ func TestRunningCluster(t *testing.T) {
 		if *targetDatabase != "" {
 			checkTargets = r.startTargets()
 		}
+		if !upgrading {
+			r.addLoad(r.startClerks())
+		}
+		checkIdlers, checkSilences := r.startIdlers(r.nodes[0], *runningIdlers), r.watchSilences()
 		r.note("playing")
 		stalled, began := *runningStalled > 0, time.Now()
 		const every = 5 * time.Second
@@ -100,14 +105,27 @@ func TestRunningCluster(t *testing.T) {
 				upgrading = false
 				r.note("the upgrade has been made final")
 				r.addLoad(r.startLives(*runningLives))
+				r.addLoad(r.startClerks())
 			}
 			p, waits := r.history.Progress(), r.history.Interval()
 			r.note("%d reports, %d refusals, owed %+v; worst acknowledgement %.0f ms, verdict %.0f ms; %d kinds of violation; %v",
 				p.Reports, p.Refusals, r.history.Pending(), waits.AckMaxMs, waits.ResolveMaxMs, len(p.Violations), r.machine.since(time.Now().Add(-every)))
 		}
+		excused, err := readExcuses(*runningExcuses)
+		r.must(err)
+		for _, p := range excused {
+			r.history.Excuse(p.from, p.to)
+		}
+		if *runningStalled == 0 { // or else full disks may refuse
+			checkSilences(excused)
+		}
+		if upgrading {
+			r.Error("the upgrade was never made final")
+		}
+		r.drain()
+		r.stopLoad = func() {}
+		checkIdlers()
 		if checkTargets != nil {
-			r.drain()
-			r.stopLoad = func() {}
 			checkTargets()
 		}
 	})
@@ -132,23 +150,23 @@ func (r *rig) noteStalls() {
 	}
 }
 
-func readExcuses(path string, history *audit.Auditor) error {
+func readExcuses(path string) (excused []period, err error) {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // nothing is excused
+		return nil, nil // nothing is excused
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	lines := bufio.NewScanner(file)
 	for lines.Scan() {
 		var from, to float64
 		if _, err := fmt.Sscan(lines.Text(), &from, &to); err != nil {
-			return fmt.Errorf("%s: %q is not two Unix times: %w", path, lines.Text(), err)
+			return nil, fmt.Errorf("%s: %q is not two Unix times: %w", path, lines.Text(), err)
 		}
-		history.Excuse(time.UnixMilli(int64(from*1000)), time.UnixMilli(int64(to*1000)))
+		excused = append(excused, period{time.UnixMilli(int64(from * 1000)), time.UnixMilli(int64(to * 1000))})
 	}
-	return lines.Err()
+	return excused, lines.Err()
 }
 
 // TestRealLossIsCaught checks the checker. No system survives all of its disks
