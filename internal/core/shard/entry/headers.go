@@ -151,6 +151,7 @@ type headerWriter struct {
 	stations, channels column.Index
 	latest             []record.Drift // by the station's number
 
+	warmed  byte
 	pending []byte // the headers of the entry so far
 }
 
@@ -164,8 +165,13 @@ func (w *headerWriter) appendHeaders(dst []byte) []byte {
 	dst = le.AppendUint32(append(dst, w.turn), uint32(2*count))
 	w.turn = nextTurn(w.turn)
 	names := len(dst)
-	for i := range count { // by itself, so that its cache misses overlap
+	for i := range count { // this loop and the next stand alone, so that their cache misses overlap
 		dst = le.AppendUint16(dst, w.numberOf(w.header(i).Station()))
+	}
+	for at := names; at < len(dst); at += 2 {
+		if number := int(le.Uint16(dst[at:])); number < len(w.latest) {
+			w.warmed += byte(w.latest[number].ID)
+		}
 	}
 	dst = append(dst, 0, 0, 0, 0)
 	rest := len(dst)

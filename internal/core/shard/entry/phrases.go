@@ -2,6 +2,7 @@ package entry
 
 import (
 	"bytes"
+	"math/bits"
 
 	"fernmoor.example/reweave/internal/core/shard/codec"
 )
@@ -110,7 +111,7 @@ type phraseWriter struct {
 	phrases
 	// guesses are names by a phrase's hash. The ring itself says whether one is still right.
 	// They come in pairs, so that two phrases in steady use seldom evict each other.
-	guesses [][2]uint16
+	guesses [][2]guess
 
 	// The entry's phrases so far, each after its length, and their hashes.
 	text    []byte
@@ -118,8 +119,11 @@ type phraseWriter struct {
 	guessed []byte // scratch
 }
 
+// guess has more bits of the hash, which spare a new phrase a visit to the ring.
+type guess struct{ name, check uint16 }
+
 func (p *phrases) newWriter() phraseWriter {
-	w := phraseWriter{phrases: *p, guesses: make([][2]uint16, max(1, p.size/16))}
+	w := phraseWriter{phrases: *p, guesses: make([][2]guess, 1<<bits.Len(uint(p.size/16)))}
 	w.ring = bytes.Clone(p.ring)
 	return w
 }
@@ -132,14 +136,27 @@ func (w *phraseWriter) put(phrase []byte) {
 	} else {
 		hash = codec.Mix(codec.Join(phrase...))
 	}
-	w.text, w.hashes = codec.AppendSmall(w.text, phrase), append(w.hashes, uint32(hash>>32*uint64(len(w.guesses))>>32))
+	w.text, w.hashes = codec.AppendSmall(w.text, phrase), append(w.hashes, uint32(hash>>32))
+}
+
+// guess returns a hash's pair, and the name that the hash had last, or 0.
+func (w *phraseWriter) guess(hash uint32) (pair *[2]guess, name uint16) {
+	pair = &w.guesses[int(hash)&(len(w.guesses)-1)]
+	if pair[1].check == uint16(hash>>16) {
+		name = pair[1].name
+	}
+	if pair[0].check == uint16(hash>>16) {
+		name = pair[0].name
+	}
+	return pair, name
 }
 
 // appendPhrases ends the entry.
 func (w *phraseWriter) appendPhrases(dst []byte) []byte {
 	guessed := w.guessed[:0]
 	for _, hash := range w.hashes {
-		guessed = le.AppendUint16(guessed, w.guesses[hash][0])
+		_, name := w.guess(hash)
+		guessed = le.AppendUint16(guessed, name)
 	}
 	w.warm(guessed)
 	dst = codec.AppendLarge(le.AppendUint32(dst, uint32(w.end)), guessed)
@@ -147,17 +164,17 @@ func (w *phraseWriter) appendPhrases(dst []byte) []byte {
 	dst = append(dst, 0, 0, 0, 0)
 	spelled, text := len(dst), w.text
 	for i, hash := range w.hashes {
-		phrase, guess := phraseAt(text, 0), &w.guesses[hash]
+		phrase := phraseAt(text, 0)
 		text = text[1+len(phrase):]
-		name := guess[0]
+		pair, name := w.guess(hash) // which an earlier phrase of this entry may have changed
+		latest := guess{name, uint16(hash >> 16)}
 		if !w.standsFor(name, phrase) {
-			name = guess[1]
-			if w.standsFor(name, phrase) {
-				*guess = [2]uint16{name, guess[0]}
-			} else {
-				name, dst, *guess = 0, codec.AppendSmall(dst, phrase), [2]uint16{w.add(phrase), guess[0]}
-			}
+			name, latest.name, dst = 0, w.add(phrase), codec.AppendSmall(dst, phrase)
 		}
+		if pair[0].check != latest.check {
+			pair[1] = pair[0]
+		}
+		pair[0] = latest
 		le.PutUint16(dst[names+2*i:], name)
 	}
 	le.PutUint32(dst[spelled-4:], uint32(len(dst)-spelled))

@@ -124,8 +124,8 @@ func (s *searches) isFaint(h *held.Copy, layout *frame.Layout) bool {
 	}
 	// Only damage at a frame's end can change these bits of its prefix.
 	shown := int(layout.Addr(h.Report.Frame()) >> (32 - frame.PrefixBits))
-	for prefix, sessions := range s.shard.Sessions.Prefixes() {
-		if sessions > 0 && (prefix^shown)>>layout.Spec().FoldedAddrBits == 0 {
+	for _, prefix := range s.shard.Sessions.PrefixesInUse() {
+		if (prefix^shown)>>layout.Spec().FoldedAddrBits == 0 {
 			return false
 		}
 	}

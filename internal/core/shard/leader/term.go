@@ -107,8 +107,8 @@ func isCopy(layout *frame.Layout, heard, verified []byte, lately bool) bool {
 // warmMeters reads the sessions at some addresses, under every prefix in use.
 func (t *term) warmMeters(count int, addr func(int) frame.NwkAddr) {
 	t.addrs = t.addrs[:0]
-	for prefix, sessions := range t.shard.Sessions.Prefixes() {
-		for i := 0; sessions > 0 && i < count; i++ {
+	for _, prefix := range t.shard.Sessions.PrefixesInUse() {
+		for i := range count {
 			t.addrs = append(t.addrs, uint64(addr(i).WithPrefix(prefix)))
 		}
 	}

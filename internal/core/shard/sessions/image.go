@@ -34,7 +34,10 @@ func (s *Store) AppendKinds(head []byte) []byte { return s.kinds.append(head) }
 func (s *Store) ReadKinds(c *codec.Cursor) { s.kinds.read(c) }
 
 // Loaded works out what follows from a table that has just been read.
-func (s *Store) Loaded() { s.live, s.prefixes, s.conflicts = s.survey() }
+func (s *Store) Loaded() {
+	s.live, s.prefixes, s.conflicts = s.survey()
+	s.listPrefixes()
+}
 
 func (s *Store) survey() (live uint64, prefixes repair.Prefixes, conflicts map[table.Row]bool) {
 	conflicts = map[table.Row]bool{}

@@ -91,9 +91,20 @@ func (s *Store) revive(r table.Row, meter *api.Meter, keepHeader bool) (wasEnded
 	if wasEnded = m.Is(record.Ended); wasEnded {
 		m.Set(record.Ended, false)
 		s.live++
-		s.prefixes[m.Addr().Prefix()]++
+		if s.prefixes[m.Addr().Prefix()]++; s.prefixes[m.Addr().Prefix()] == 1 {
+			s.listPrefixes()
+		}
 	}
 	return wasEnded
+}
+
+func (s *Store) listPrefixes() {
+	s.inUse = s.inUse[:0]
+	for prefix, sessions := range &s.prefixes {
+		if sessions > 0 {
+			s.inUse = append(s.inUse, prefix)
+		}
+	}
 }
 
 // NoteProfile takes that of a session's newest reading.
@@ -164,7 +175,9 @@ func (s *Store) end(r table.Row) (conflicting []table.Row) {
 	m.Set(^(record.LastUsed | record.HeardEarlier), false)
 	m.Set(record.Ended, true)
 	s.live--
-	s.prefixes[m.Addr().Prefix()]--
+	if s.prefixes[m.Addr().Prefix()]--; s.prefixes[m.Addr().Prefix()] == 0 {
+		s.listPrefixes()
+	}
 	delete(s.conflicts, r)
 	for _, other := range conflicting {
 		s.noteConflicts(other)

@@ -33,6 +33,7 @@ type View struct {
 	// These follow from the rows.
 	live      uint64
 	prefixes  repair.Prefixes
+	inUse     []int              // the prefixes that have any, in order
 	conflicts map[table.Row]bool // those with record.KeyConflict
 }
 
@@ -54,6 +55,9 @@ func (v *View) Live() uint64 { return v.live }
 // Prefixes returns how many of those have each address prefix.
 func (v *View) Prefixes() *repair.Prefixes { return &v.prefixes }
 
+// PrefixesInUse returns those that any has, which are far fewer to go through.
+func (v *View) PrefixesInUse() []int { return v.inUse }
+
 // At returns a row, which is valid until the next command.
 func (v *View) At(r table.Row) record.Session { return v.rows.At(r) }
 
@@ -63,10 +67,7 @@ func (v *View) Find(addr frame.DevAddr) iter.Seq[table.Row] { return v.rows.Find
 // FindNwkAddr yields the rows at an address under every prefix in use.
 func (v *View) FindNwkAddr(addr frame.NwkAddr) iter.Seq[table.Row] {
 	return func(yield func(table.Row) bool) {
-		for prefix, sessions := range &v.prefixes {
-			if sessions == 0 {
-				continue
-			}
+		for _, prefix := range v.inUse {
 			for r := range v.Find(addr.WithPrefix(prefix)) {
 				if !yield(r) {
 					return

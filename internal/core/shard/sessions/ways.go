@@ -33,8 +33,11 @@ func (s Ways) formatsOf(all []otherFormat, m record.Session) []otherFormat {
 
 // HeaderFor returns the bare header of a session's readings of some length, if it has such.
 func (s Ways) HeaderFor(m record.Session, readingLen int) (record.Usual, bool) {
-	var space [1 + MaxOtherFormats]otherFormat
-	for _, f := range s.formatsOf(space[:0], m) {
+	k := s.v.kindOf(m)
+	if readingLen == cmp.Or(int(k.readingLen), s.v.format.ReadingLen()) {
+		return m.Usual(), true
+	}
+	for _, f := range k.otherFormats() {
 		if int(f.readingLen) == readingLen {
 			return f.usual, true
 		}
@@ -88,6 +91,11 @@ func (s Ways) AppendIn(ways []Way, m record.Session, layout *frame.Layout, p fra
 
 // Expected returns the first of a session's ways, if such a frame is expected of it.
 func (s Ways) Expected(m record.Session, layout *frame.Layout) (record.Usual, bool) {
+	if p := m.Sending(); layout.Profile() == frame.Lean && (p == frame.Lean || p == frame.Spread) { // as most are, which spares listing the others
+		if header, ok := s.HeaderFor(m, layout.ReadingLen()); ok {
+			return header.In(p, 0), true
+		}
+	}
 	var space [MostWays]Way
 	if ways := s.Append(space[:0], m, layout); len(ways) > 0 && ways[0].Odds <= verify.Expected {
 		return ways[0].Usual, true
@@ -98,6 +106,9 @@ func (s Ways) Expected(m record.Session, layout *frame.Layout) (record.Usual, bo
 // MayUse reports whether a session's frames can have a layout's size, in a profile
 // that it sends or is registered with, or with a usual reading in any other.
 func (s Ways) MayUse(m record.Session, layout *frame.Layout) bool {
+	if _, expected := s.Expected(m, layout); expected && layout.Profile() == frame.Lean {
+		return !m.Is(record.Ended)
+	}
 	var space [MostWays]Way
 	explicit := record.Usual{}.In(frame.Full, frame.Explicit)
 	return !m.Is(record.Ended) && (m.Uses(frame.Full) && layout.Profile() == frame.Lean ||
