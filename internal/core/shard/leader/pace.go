@@ -34,13 +34,25 @@ func (s *searches) pace() Pace {
 
 func (s *searches) pressed() bool { return s.pace().Wait > 0 }
 
+// postponement says whether a copy waits to be searched.
+type postponement uint8
+
+const (
+	notPostponed postponement = iota
+	postponedForSiblings
+	// postponedAsFaint is for one that a Choosy search wants only beside a better copy.
+	postponedAsFaint
+)
+
 // want has a copy searched, now or later.
-func (s *searches) want(r *SearchRequest) {
-	r.postponed = s.pressed()
-	if r.postponed {
-		s.postponed = append(s.postponed, r)
-	} else {
+func (s *searches) want(r *SearchRequest, faint bool) {
+	if !s.pressed() {
 		s.search(r, nil)
+		return
+	}
+	r.postponed, s.postponed = postponedForSiblings, append(s.postponed, r)
+	if faint {
+		r.postponed = postponedAsFaint
 	}
 }
 
@@ -88,16 +100,18 @@ func (s *searches) warmRequests(requests []*SearchRequest, pace Pace) {
 	s.warmMeters(len(waiting), func(i int) frame.NwkAddr { return waiting[i].addr })
 }
 
-func (r *SearchRequest) waits() bool { return r.postponed && r.Finding() == nil }
+func (r *SearchRequest) waits() bool { return r.postponed != notPostponed && r.Finding() == nil }
 
 // goesAlone reports whether a copy is passed on for its own sake.
-func (r *SearchRequest) goesAlone(pace Pace) bool { return r.waits() && (!pace.Choosy || !r.faint) }
+func (r *SearchRequest) goesAlone(pace Pace) bool {
+	return r.waits() && (!pace.Choosy || r.postponed != postponedAsFaint)
+}
 
 // search looks up what the search needs of the meters at a copy's address,
 // unless that has just been done for a neighbour there.
 func (s *searches) search(r, neighbour *SearchRequest) {
 	layout, size := s.layoutOf(r.Report), len(r.Report.Frame())
-	r.postponed, r.Spare, r.Solvent = false, s.Budget.Spare(), s.Budget.Solvent()
+	r.postponed, r.Spare, r.Solvent = notPostponed, s.Budget.Spare(), s.Budget.Solvent()
 	s.out.Suspects = append(s.out.Suspects, r)
 	if _, delivered := s.shard.Arrivals.Sender(layout, r.Report.Frame()); delivered {
 		return // the search will only pass it on

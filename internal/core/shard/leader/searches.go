@@ -14,23 +14,23 @@ import (
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
-// SearchRequest is a held copy that the leader wants explained.
+// SearchRequest is a held copy that the leader wants explained. Its fields are in an order that takes
+// 80 bytes, which space.HeldBytes counts on.
 type SearchRequest struct {
 	*held.Copy
+	// Senders are the meters at the address that it shows whose next reading can be predicted.
+	Senders []infer.Sender
+	finding atomic.Pointer[[]byte]
+	next    *SearchRequest // in its requestIndex
+	// Counters are those of the meters there, unless it is Foreign.
+	Counters repair.Counters
+	addr     frame.NwkAddr
 	// Foreign says that it is too unlike the fleet's frames to be searched alone.
 	Foreign bool
 	// Spare says that the risk budget could afford the least likely candidates when it came,
 	// and Solvent that it was at least not low.
 	Spare, Solvent bool
-	// Counters are those of the meters at the address that it shows, unless it is Foreign.
-	Counters repair.Counters
-	// Senders are the meters there whose next reading can be predicted.
-	Senders []infer.Sender
-	finding atomic.Pointer[[]byte]
-
-	addr             frame.NwkAddr
-	postponed, faint bool
-	next             *SearchRequest // in its requestIndex
+	postponed      postponement
 }
 
 // Finding returns the encoded finding once the leader has found the copy's
@@ -79,10 +79,10 @@ func (s *searches) watch(h *held.Copy) {
 	if faint && !s.shard.Sessions.AnyAtNwkAddr(addr) {
 		return
 	}
-	r := &SearchRequest{Copy: h, addr: addr, faint: faint}
+	r := &SearchRequest{Copy: h, addr: addr}
 	s.requests.add(r)
 	if repairable {
-		s.want(r)
+		s.want(r, faint)
 	}
 }
 
