@@ -2353,6 +2353,11 @@ type ShardTotals struct {
 	KeptRoomUsed float64 `protobuf:"fixed64,35,opt,name=kept_room_used,json=keptRoomUsed,proto3" json:"kept_room_used,omitempty"`
 	// Those that wait, and expire within 24 hours.
 	KeptExpiring uint64 `protobuf:"varint,36,opt,name=kept_expiring,json=keptExpiring,proto3" json:"kept_expiring,omitempty"`
+	// kept_added is always kept_waiting + kept_delivered + kept_duplicates + kept_expired.
+	// A duplicate is a frame whose counter had its reading from another. Until an
+	// upgrade is final, duplicates are left out of both.
+	KeptAdded      uint64 `protobuf:"varint,37,opt,name=kept_added,json=keptAdded,proto3" json:"kept_added,omitempty"`
+	KeptDuplicates uint64 `protobuf:"varint,38,opt,name=kept_duplicates,json=keptDuplicates,proto3" json:"kept_duplicates,omitempty"`
 	// Readings that were counted as rescued, and those of them whose clean copy came after all.
 	Rescues          uint64 `protobuf:"varint,40,opt,name=rescues,proto3" json:"rescues,omitempty"`
 	RescuesTakenBack uint64 `protobuf:"varint,41,opt,name=rescues_taken_back,json=rescuesTakenBack,proto3" json:"rescues_taken_back,omitempty"`
@@ -2519,6 +2524,20 @@ func (x *ShardTotals) GetKeptRoomUsed() float64 {
 func (x *ShardTotals) GetKeptExpiring() uint64 {
 	if x != nil {
 		return x.KeptExpiring
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptAdded() uint64 {
+	if x != nil {
+		return x.KeptAdded
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetKeptDuplicates() uint64 {
+	if x != nil {
+		return x.KeptDuplicates
 	}
 	return 0
 }
@@ -3380,7 +3399,7 @@ const file_admin_proto_rawDesc = "" +
 	"\tstalled_s\x18\x06 \x03(\v2\x1f.reweave.v1.Trend.StalledSEntryR\bstalledS\x1a;\n" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x97\a\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xdf\a\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -3400,7 +3419,10 @@ const file_admin_proto_rawDesc = "" +
 	"\fkept_dropped\x18! \x01(\x04R\vkeptDropped\x12\"\n" +
 	"\rkept_oldest_s\x18\" \x01(\x01R\vkeptOldestS\x12$\n" +
 	"\x0ekept_room_used\x18# \x01(\x01R\fkeptRoomUsed\x12#\n" +
-	"\rkept_expiring\x18$ \x01(\x04R\fkeptExpiring\x12\x18\n" +
+	"\rkept_expiring\x18$ \x01(\x04R\fkeptExpiring\x12\x1d\n" +
+	"\n" +
+	"kept_added\x18% \x01(\x04R\tkeptAdded\x12'\n" +
+	"\x0fkept_duplicates\x18& \x01(\x04R\x0ekeptDuplicates\x12\x18\n" +
 	"\arescues\x18( \x01(\x04R\arescues\x12,\n" +
 	"\x12rescues_taken_back\x18) \x01(\x04R\x10rescuesTakenBack\x12\x16\n" +
 	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +

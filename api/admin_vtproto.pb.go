@@ -2166,6 +2166,20 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.KeptDuplicates != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDuplicates))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.KeptAdded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptAdded))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.KeptExpiring != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptExpiring))
 		i--
@@ -3761,6 +3775,12 @@ func (m *ShardTotals) SizeVT() (n int) {
 	}
 	if m.KeptExpiring != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptExpiring))
+	}
+	if m.KeptAdded != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptAdded))
+	}
+	if m.KeptDuplicates != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptDuplicates))
 	}
 	if m.Rescues != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rescues))
@@ -9424,6 +9444,44 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptExpiring |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 37:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptAdded", wireType)
+			}
+			m.KeptAdded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptAdded |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptDuplicates", wireType)
+			}
+			m.KeptDuplicates = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptDuplicates |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

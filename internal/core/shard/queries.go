@@ -24,7 +24,7 @@ func (s *State) Totals() *api.ShardTotals {
 	k := s.kept.Counts()
 	all := &api.ShardTotals{
 		Held:        uint64(s.held.Count()),
-		KeptWaiting: k.Waiting, KeptDelivered: k.Delivered, KeptExpired: k.Expired, KeptDropped: k.Dropped,
+		KeptAdded: k.Added, KeptWaiting: k.Waiting, KeptDelivered: k.Delivered, KeptDuplicates: k.Duplicates, KeptExpired: k.Expired, KeptDropped: k.Dropped,
 	}
 	s.sessions.Describe(all)
 	s.totals.Describe(all)

@@ -24,6 +24,7 @@ type counts struct {
 	clean, recovered, verdicts               uint64
 	unrecoverable                            [reasons]uint64
 	airtimeUs, recoveredUs, asPlainUs        uint64
+	keptAdded, keptDuplicates                uint64
 	keptDelivered, keptExpired, keptDropped  uint64
 	rescues, rescuesBack, losses, lossesBack uint64
 	elections                                uint64
@@ -60,6 +61,8 @@ func (c *counts) add(before, now *api.ShardTotals) {
 	c.rescuesBack += growth(before.RescuesTakenBack, now.RescuesTakenBack)
 	c.losses += growth(before.Losses, now.Losses)
 	c.lossesBack += growth(before.LossesTakenBack, now.LossesTakenBack)
+	c.keptAdded += growth(before.KeptAdded, now.KeptAdded)
+	c.keptDuplicates += growth(before.KeptDuplicates, now.KeptDuplicates)
 	c.keptDelivered += growth(before.KeptDelivered, now.KeptDelivered)
 	c.keptExpired += growth(before.KeptExpired, now.KeptExpired)
 	c.keptDropped += growth(before.KeptDropped, now.KeptDropped)

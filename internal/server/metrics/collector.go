@@ -128,7 +128,8 @@ func (e emitter) kept(s *api.NodeStatus, c counts) {
 	e.gauge("reweave_kept_expiring_frames", "Those of them that expire within 24 hours.", expiring)
 	e.gauge("reweave_kept_oldest_seconds", "How long the oldest of them has waited.", oldest)
 	e.gauge("reweave_kept_room_used_ratio", "The most of its room for them that any station has used. At 1 its frames are dropped.", used)
-	for outcome, frames := range map[string]uint64{"delivered": c.keptDelivered, "expired": c.keptExpired, "dropped": c.keptDropped} {
+	e.counter("reweave_kept_frames_added_total", "Frames that were kept under this node's lead.", float64(c.keptAdded))
+	for outcome, frames := range map[string]uint64{"delivered": c.keptDelivered, "duplicate": c.keptDuplicates, "expired": c.keptExpired, "dropped": c.keptDropped} {
 		e.counter("reweave_kept_frames_ended_total", "Frames whose wait ended, or that found no room, under this node's lead.", float64(frames), "outcome", outcome)
 	}
 }
