@@ -142,6 +142,9 @@ func theStoredClusterOpensWhole(t *testing.T, golden string, s *site) {
 		want := before[shard]
 		want.Unrecoverable[api.Reason_REASON_TOO_DAMAGED] += want.Held
 		want.Verdicts, want.Held = want.Verdicts+want.Held, 0
+		if want.KeptAdded == 0 { // its release did not give this total, which follows from the others
+			want.KeptAdded = want.KeptWaiting + want.KeptDelivered + want.KeptExpired
+		}
 		if got.KeptOldestS >= want.KeptOldestS { // time has passed, and the disk is another
 			want.KeptOldestS, want.KeptRoomUsed = got.KeptOldestS, got.KeptRoomUsed
 		}

@@ -23,7 +23,7 @@ func (s *State) Final() bool { return s.final() }
 func (s *State) Totals() *api.ShardTotals {
 	k := s.kept.Counts()
 	all := &api.ShardTotals{
-		Held:        uint64(s.held.Count()),
+		Held:      uint64(s.held.Count()),
 		KeptAdded: k.Added, KeptWaiting: k.Waiting, KeptDelivered: k.Delivered, KeptDuplicates: k.Duplicates, KeptExpired: k.Expired, KeptDropped: k.Dropped,
 	}
 	s.sessions.Describe(all)
