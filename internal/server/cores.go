@@ -18,7 +18,7 @@ const (
 	crowded, crowdedLasts = 0.7, 2 * time.Second
 )
 
-// governor chooses how many threads may run goroutines: one, two, or one for each core. Whenever a goroutine
+// governor chooses how many threads may run goroutines: one, two, or enough for all cores. Whenever a goroutine
 // becomes ready, Go wakes a spare thread to look for work. On a calm node that is a large part of all its CPU.
 type governor struct {
 	crowdedUntil [3]time.Duration // by the number of threads
@@ -39,23 +39,32 @@ func (g *governor) threads(now time.Duration, used float64, least, all int) int 
 	return all
 }
 
+// mostThreads is more than the cores. A thread that waits for the disk keeps its place for up to 20 ms, which left an eighth of
+// a saturated node's cores idle. Under a quota of CPU time, more threads would only get the whole process stopped sooner.
+func mostThreads() int {
+	if cores < runtime.NumCPU() {
+		return cores
+	}
+	return cores + min(cores, 3)
+}
+
 func (s *server) governThreads(ctx context.Context) {
 	defer runtime.GOMAXPROCS(cores)
 	var g governor
 	var at, spent time.Duration
-	n := s.node.Load()
+	n, most := s.node.Load(), mostThreads()
 	for ticker, rising := loop.NewTicker(loop.System, governEvery), false; ctx.Err() == nil; rising = !ticker.Wait(ctx, n.Quickened()) {
 		now, least := loop.System.Now(), 2
 		switch {
 		case rising || n.Pressed(): // how far a load will rise is not known yet
-			least = cores
+			least = most
 		case n.Idle():
 			least = 1
 		}
 		var usage syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on bad arguments
 		total := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-		runtime.GOMAXPROCS(g.threads(now, float64(total-spent)/float64(now-at), least, cores)) // the same number again costs nothing
+		runtime.GOMAXPROCS(g.threads(now, float64(total-spent)/float64(now-at), least, most)) // the same number again costs nothing
 		at, spent = now, total
 	}
 }
