@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -104,6 +105,7 @@ type node struct {
 // cluster is Hosts on real files, joined by direct calls.
 type cluster struct {
 	loading time.Duration // between a host's opening and its groups' start
+	process loop.Process  // of the hosts that start from now on
 
 	testing.TB
 	dir       string
@@ -156,7 +158,7 @@ func (c *cluster) path(id replica.NodeID, names ...string) string {
 func (c *cluster) start(ids ...replica.NodeID) {
 	for _, id := range ids {
 		logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", id)
-		h, err := replica.Open(replica.Config{ID: id, Dir: c.path(id), Transport: link{c, id}, Logger: logger, DiskBytes: c.diskBytes, KeepVote: timing.DemoteSilent})
+		h, err := replica.Open(replica.Config{ID: id, Dir: c.path(id), Transport: link{c, id}, Logger: logger, Process: c.process, DiskBytes: c.diskBytes, KeepVote: timing.DemoteSilent})
 		c.must(err)
 		time.Sleep(c.loading)
 		n := &node{Host: h}

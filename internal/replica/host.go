@@ -153,6 +153,7 @@ func Open(cfg Config) (*Host, error) {
 	h.every(consensus.TickInterval, t.checkpoint)
 	h.every(consensus.TickInterval, t.release)
 	h.every(retryInterval, t.prepare)
+	h.every(renewEvery, t.renew)
 	h.every(retryInterval, newResealer(h).look)
 	return h, nil
 }

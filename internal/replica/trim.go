@@ -39,6 +39,8 @@ type trimmer struct {
 	// turn is where the log's head stood at the last checkpoint.
 	turn    uint64
 	failing bool
+	// renewedAt is where it stood at the last call of renew, which owns it.
+	renewedAt uint64
 
 	cycle sync.Mutex
 	// growth is how much the log grew in the last whole minCycle.
@@ -144,6 +146,18 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	}
 	loop.Sleep(t.ctx, t.cfg.Process, retryInterval)
 	return false
+}
+
+// renewEvery bounds how long a quiet node's log and checkpoints hold what has expired elsewhere, to twice as long.
+const renewEvery = 3 * time.Hour
+
+// renew replaces a log that still has something from before the last call.
+func (t *trimmer) renew() {
+	oldest, head := t.log.Bounds()
+	if oldest < t.renewedAt {
+		t.log.Outdate()
+	}
+	t.renewedAt = head
 }
 
 // prepare keeps spare segments ready, unless the log is all but idle, or the disk is full.

@@ -36,6 +36,7 @@ type Log struct {
 	queued batch
 	// head is the position of the next record, and limit the end of its segment.
 	head, limit uint64
+	stale       uint64    // the head at the last Outdate
 	lastBatch   uint64    // its size
 	segments    []segment // oldest first
 	spares      []vfs.File
@@ -197,10 +198,22 @@ func (l *Log) OutdatedBefore() uint64 {
 	return l.outdatedBefore()
 }
 
+// Outdate has all that the log now holds count as outdated, whatever its key.
+func (l *Log) Outdate() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stale = l.head
+}
+
+// outdated takes a segment's start and key. It needs l.mu.
+func (l *Log) outdated(start uint64, key seal.KeyID) bool {
+	return start < l.stale || l.opts.Keys.Outdated(key)
+}
+
 func (l *Log) outdatedBefore() uint64 {
 	next := uint64(math.MaxUint64)
 	for _, s := range slices.Backward(l.segments) {
-		if l.opts.Keys.Outdated(s.seal.KeyID()) {
+		if l.outdated(s.start, s.seal.KeyID()) {
 			return next
 		}
 		next = s.start
@@ -214,7 +227,7 @@ func (l *Log) Release(before uint64) error {
 	l.mu.Lock()
 	for len(l.segments) > 1 && l.segments[1].start <= min(before, l.Durable()) {
 		l.spares = append(l.spares, l.segments[0].file)
-		if l.segments[1].start-l.segments[0].start > 2*uint64(l.opts.SegmentSize) || l.opts.Keys.Outdated(l.segments[0].seal.KeyID()) {
+		if l.segments[1].start-l.segments[0].start > 2*uint64(l.opts.SegmentSize) || l.outdated(l.segments[0].start, l.segments[0].seal.KeyID()) {
 			// It is too large or too revealing to keep, and without it the older files would be replayed with a gap.
 			surplus, l.spares = append(surplus, l.spares...), nil
 		}

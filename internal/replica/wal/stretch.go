@@ -53,7 +53,7 @@ func (l *Log) makeRoom(offset int, size uint64) {
 	}
 	hurried := l.hurry && offset == 0
 	switch {
-	case hurried || l.opts.Keys.Outdated(l.sealedBy):
+	case hurried || l.outdated(l.start, l.sealedBy):
 		l.limit = l.head
 	case l.head+room <= l.limit:
 		return
