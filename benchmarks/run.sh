@@ -9,7 +9,7 @@ cd "$(dirname "$0")/.."
 # it. A run that breaks a promise is printed too, and fails the script at the end.
 failed=0
 record() {
-	local label=$1 fields=$2 file=$RESULTS/$1-$SEED.json ok=true
+	local label=$1 fields=$2 file=$RESULTS/$1-$SEED${PROGRAM:+-${PROGRAM##*/}}.json ok=true
 	shift 2
 	"$@" >"$file" || { ok=false failed=1; }
 	jq -c --arg run "$label" --argjson seed "$SEED" --argjson ok $ok \
@@ -21,7 +21,7 @@ usual='reports, acked, refused, recovered_share, airtime_per_reading, ack_p50_ms
 # play LABEL MORE-FIELDS SCENARIO DEFAULT-DURATION FLAGS...
 play() {
 	record "$1" "$usual${2:+, $2}" "${reweave:-bin/reweave}" sim run --json --profile "$PROFILE" --seed "$SEED" --meters "$METERS" \
-		--cores-per-node "$CORES" --scenario "$3" --duration "${DURATION:-$4}" --rate "${rate:-$RATE}" "${@:5}"
+		--cores-per-node "$CORES" --scenario "$3" --duration "${DURATION:-$4}" --rate "${rate:-$RATE}" ${PROGRAM:+--program "$PROGRAM"} "${@:5}"
 }
 
 bench_main() {
@@ -82,9 +82,14 @@ bench_rejoin() {
 }
 
 bench_peak() {
-	for rate in ${RATES:-204000 270000 340000}; do
+	for rate in ${RATES:-270000 340000 405000}; do
 		play "peak-$rate" 'acked_per_s: [.timeline[].acked_per_s | round]' normal 60s --timeline "${INTERVAL:-5s}"
 	done
+}
+
+# bench_idle has all stations and a consumer connected, and a report every few seconds.
+bench_idle() {
+	rate=0.3 play idle 'node_cores: ([.timeline[1:][].node_cores[]] | sort | .[length / 2 | floor])' normal 40s --timeline "${INTERVAL:-5s}"
 }
 
 # bench_disk gives the nodes a loop device of their own, and prints what each replica wrote to
@@ -129,7 +134,7 @@ bench_jetstream() {
 }
 
 bench_pulse() {
-	for pulse in ${PULSES:-10ms 20ms 30ms}; do
+	for pulse in ${PULSES:-20ms 40ms 80ms}; do
 		for linger in ${LINGERS:-2ms 5ms 10ms}; do
 			play "pulse-$pulse-linger-$linger" '' normal 20s --serve-flags="--pulse $pulse" --linger "$linger"
 		done
