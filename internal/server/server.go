@@ -35,6 +35,7 @@ type Config struct {
 // server is a node's node.Network.
 type server struct {
 	Config
+	governor governor
 	*peers
 	gate   *gate
 	roster *roster.Roster
@@ -79,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.gate, s.peers = newGate(n.Topology, s.roster), newPeers(cfg.Credential, n.Topology, listener.Addr())
-	n.HangUp = s.hangUp
+	n.HangUp, n.Full = s.hangUp, s.governor.full.Load
 	if kept, err := marks.Open(marks.Path(marks.Dir, n.Cluster, id)); err != nil {
 		s.Logger.Warn("cannot keep marks in memory: after a restart this node will count as on an old disk", "error", err)
 	} else {

@@ -53,7 +53,7 @@ type Config struct {
 	Arrivals  *shard.Arrivals
 	Historian *historian.Historian
 	Metrics   *metrics.Node
-	// Strained reports whether reports are queueing at the node.
+	// Strained reports whether the node is short of CPU.
 	Strained func() bool
 	// Applied hears of each entry that a shard has applied.
 	Applied func(shard int)

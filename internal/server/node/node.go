@@ -94,7 +94,7 @@ func (n *Node) Open() (err error) {
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
 		Burial: n.Burial, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
-		Applied: n.feeds.Applied, Strained: n.atLeast(admit.Defer), Keys: keys,
+		Applied: n.feeds.Applied, Strained: n.shortOfCPU, Keys: keys,
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
@@ -159,6 +159,9 @@ func (n *Node) Idle() bool { return n.pulse.Idle() }
 
 // Quickened signals that reports have begun to come faster.
 func (n *Node) Quickened() <-chan struct{} { return n.pulse.Quickened() }
+
+// shortOfCPU is true before reports queue too, so that putting off the packing of feeds can spare them that.
+func (n *Node) shortOfCPU() bool { return n.intake.Level() >= admit.Defer || n.Full != nil && n.Full() }
 
 // Pressed reports whether the node has work waiting for all its cores.
 func (n *Node) Pressed() bool {
