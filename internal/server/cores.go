@@ -73,12 +73,17 @@ func (s *server) governThreads(ctx context.Context) {
 		case n.Idle():
 			least = 1
 		}
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on bad arguments
-		total := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		total := cpuTime()
 		used := float64(total-spent) / float64(now-at)
 		s.governor.weigh(used / float64(cores))
 		runtime.GOMAXPROCS(s.governor.threads(now, used, least, most)) // the same number again costs nothing
 		at, spent = now, total
 	}
+}
+
+// cpuTime returns all the processor time that the process has had.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only on bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

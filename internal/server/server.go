@@ -59,7 +59,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stopHTTP()
 	n, err := node.Join(ctx, node.Config{
 		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger, Burial: cfg.Burial,
-		FS: vfs.System, Process: loop.System, Network: s, Cores: cores, Memory: memory(), MemoryUsed: memoryUsed,
+		FS: vfs.System, Process: loop.System, Network: s, Cores: cores, CPUTime: cpuTime, Memory: memory(), MemoryUsed: memoryUsed,
 		StorageKeys: cfg.Credential.StorageKeys,
 	})
 	if err != nil {

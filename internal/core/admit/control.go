@@ -36,6 +36,8 @@ type Signals struct {
 	SearchWait time.Duration
 	// Searched is all the time for which a usual worker of the search has ever wanted a core.
 	Searched time.Duration
+	// CPU is all the processor time that the node has ever had.
+	CPU time.Duration
 }
 
 // Decision is what the whole node acts on until the next pulse.
@@ -43,7 +45,7 @@ type Decision struct {
 	Level Level
 	// Limit is the reports in flight at which live ones begin to be refused, and BacklogLimit that at which backlog is.
 	Limit, BacklogLimit int
-	// SearchShare is the part of the node's CPU that the search gets even if reports want it.
+	// SearchShare is the CPU, in cores, that the search gets even if reports want it.
 	// SearchSpare is the part of the cores on which it may use the time that reports leave.
 	SearchShare, SearchSpare float64
 }
@@ -99,9 +101,10 @@ const (
 // readings for its CPU than further reports do, and it is worthless once past its deadline. So its share grows
 // with its wait, from nothing at shareFrom to mostShare at timing.SearchOverdue. In lasting overload that settles where the
 // search just keeps up, with no swing. A node that refuses may be short of disk and not of CPU, hence leastShare.
+// The share is of the CPU that the node really gets, which on a shared or throttled machine is far less than its cores.
 const (
 	shareFrom             = 500 * time.Millisecond
-	leastShare, mostShare = 0.05, 0.3
+	leastShare, mostShare = 0.05, 0.25
 	// Go polls the network only on a core with nothing to run. So the search leaves half of them alone, unless it is late.
 	usualSpare = 0.5
 )
@@ -111,10 +114,11 @@ const (
 type Controller struct {
 	at, sampledAt time.Duration
 	acked         uint64
-	searched      time.Duration
+	searched, cpu time.Duration
 
 	rate, best float64       // acknowledgements a second
 	searchUse  float64       // the share of its time for which a worker has lately wanted a core
+	cores      float64       // that the node has lately used
 	late       time.Duration // how late the last few pulses have been
 	spent      time.Duration // of burstFor
 	pressure   float64
@@ -153,6 +157,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	default:
 		d.SearchSpare = usualSpare
 	}
+	d.SearchShare *= c.cores
 	return c, d
 }
 
@@ -164,7 +169,8 @@ func (c *Controller) sample(s Signals) {
 	c.rate += (float64(s.Acked-c.acked)/span - c.rate) * min(span/rateLasts.Seconds(), 1)
 	c.best = max(c.rate, c.best*(1-rateEvery.Seconds()/bestLasts.Seconds()))
 	c.searchUse = (c.searchUse + (s.Searched-c.searched).Seconds()/span) / 2
-	c.sampledAt, c.acked, c.searched = s.Now, s.Acked, s.Searched
+	c.cores = (c.cores + (s.CPU-c.cpu).Seconds()/span) / 2
+	c.sampledAt, c.acked, c.searched, c.cpu = s.Now, s.Acked, s.Searched, s.CPU
 }
 
 func (c *Controller) pressureOfSearch(s Signals) float64 {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -30,7 +31,7 @@ type node struct {
 // play offers reports for a time, and returns how many a second were acknowledged.
 func (n *node) play(offered float64, lasts time.Duration) (acked float64) {
 	for end := n.Now + lasts; n.Now < end; {
-		n.Now += pulse
+		n.Now, n.CPU = n.Now+pulse, n.CPU+pulse // one core
 		n.Waiting = int(n.queue)
 		taken := min(offered*pulse.Seconds(), max(0, float64(max(n.Limit, lowestLimit))-n.queue))
 		n.queue, n.refused = n.queue+taken, n.refused+offered*pulse.Seconds()-taken
@@ -70,7 +71,7 @@ func TestAFailoverRefusesNothingAndTheSearchWaitsForTheReports(t *testing.T) {
 func TestLastingOverloadSettlesWithAShortQueueAndASearchThatKeepsUp(t *testing.T) {
 	for seed := range uint64(200) {
 		dice := rand.New(rand.NewPCG(seed, 0))
-		n := &node{capacity: 10_000 + 400_000*dice.Float64(), searchCost: 0.4 * dice.Float64()}
+		n := &node{capacity: 10_000 + 400_000*dice.Float64(), searchCost: 0.3 * dice.Float64()}
 		n.play(n.capacity*dice.Float64(), 10*time.Second)
 		offered, want := n.capacity*(1.5+3*dice.Float64()), n.capacity/(1+n.searchCost)
 		n.play(offered, 30*time.Second)
@@ -89,7 +90,7 @@ func TestLastingOverloadSettlesWithAShortQueueAndASearchThatKeepsUp(t *testing.T
 
 func TestASearchThatCannotKeepUpRefusesNoReport(t *testing.T) {
 	n := &node{capacity: 100_000, searchCost: 5} // a flood of noise
-	n.play(65_000, time.Minute)
+	n.play(70_000, time.Minute)
 	if n.refused > 0 || n.Level != Defer || n.SearchShare != mostShare || n.SearchSpare != 1 {
 		t.Errorf("%.0f refused, with %+v", n.refused, n.Decision)
 	}
@@ -146,6 +147,19 @@ func TestASearchThatFillsItsWorkersAsksForBatchUntilThatIsPlainlyNeedless(t *tes
 	}{{0.6, Calm}, {0.9, Batch}, {0.6, Batch}, {0.3, Calm}} {
 		if c, d = steadily(c, Signals{}, pulse, 1000, step.use); d.Level != step.want {
 			t.Errorf("with workers busy for %v of the time, the level is %v, want %v", step.use, d.Level, step.want)
+		}
+	}
+}
+
+func TestTheSearchsShareIsOfTheCPUThatTheNodeGets(t *testing.T) {
+	for _, cores := range []float64{1.0 / 3, 4} {
+		var c Controller
+		var d Decision
+		for now := pulse; now < 5*time.Second; now += pulse {
+			c, d = c.Next(Signals{Now: now, CPU: time.Duration(cores * float64(now)), SearchWait: time.Minute})
+		}
+		if math.Abs(d.SearchShare-mostShare*cores) > 0.001 {
+			t.Errorf("a node that gets %.2f cores gives the search %.2f", cores, d.SearchShare)
 		}
 	}
 }

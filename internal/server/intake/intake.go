@@ -44,8 +44,8 @@ type Config struct {
 	Store func(shard int, reports []byte, done func(Outcome))
 	// Servers returns the addresses that stations may move to.
 	Servers func() []string
-	// SearchLoad, if set, gives the search's part of admit.Signals.
-	SearchLoad func() (wait, searched time.Duration)
+	// AddSignals, if set, fills in the overload controller's signals of the search and the CPU.
+	AddSignals func(*admit.Signals)
 	// Acked and Refused feed the metrics.
 	Acked   func(wait time.Duration)
 	Refused func(reason api.RefusalReason, reports int)

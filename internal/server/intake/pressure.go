@@ -36,8 +36,8 @@ func (in *Intake) control(now time.Duration) {
 		Now: now, InFlight: likeTheMedian(in.depths), Waiting: likeTheMedian(in.waiting),
 		Acked: in.acked.Load(), RoundTrip: time.Duration(in.roundTrip.Load()),
 	}
-	if in.cfg.SearchLoad != nil {
-		s.SearchWait, s.Searched = in.cfg.SearchLoad()
+	if in.cfg.AddSignals != nil {
+		in.cfg.AddSignals(&s)
 	}
 	in.gauge.Update(s)
 }

@@ -35,6 +35,8 @@ type Config struct {
 	// Cluster tells its data directory from another cluster's.
 	Cluster []byte
 	Cores   int
+	// CPUTime returns all the processor time that the node has had. If it is nil, the node counts as having all its cores.
+	CPUTime func() time.Duration
 	// Memory is the bytes that its machine or container has, or 0 if that is unknown.
 	Memory uint64
 	// MemoryUsed, if set, returns the bytes of that which are in use, without garbage.

@@ -82,7 +82,7 @@ func (n *Node) Open() (err error) {
 	})
 	waitingBytes := cmp.Or(n.WaitingBytes, space.WaitingRoom(n.Memory))
 	n.searcher = searcher.New(
-		searcher.Node{Process: n.Process, Cores: n.Cores, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
+		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
 		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.searchWorkers(), MaxBytes: waitingBytes})
 	n.feeds = feedserver.New(feedserver.Config{
 		Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp,
@@ -150,7 +150,7 @@ func (n *Node) openFront() {
 	n.intake = intake.New(intake.Config{
 		Process: n.Process, Format: n.format, Shards: n.shards, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.Servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
-		SearchLoad: func() (wait, searched time.Duration) { return n.searcher.Load() },
+		AddSignals: n.addSignals,
 	})
 }
 
@@ -166,6 +166,14 @@ func (n *Node) shortOfCPU() bool { return n.intake.Level() >= admit.Defer || n.F
 // Pressed reports whether the node has work waiting for all its cores.
 func (n *Node) Pressed() bool {
 	return !n.watcher.Assessment().Started || n.Importing() || n.intake.Level() >= admit.Batch
+}
+
+// addSignals tells the overload controller what the intake does not know.
+func (n *Node) addSignals(s *admit.Signals) {
+	s.SearchWait, s.Searched = n.searcher.Load()
+	if s.CPU = s.Now * time.Duration(n.Cores); n.CPUTime != nil {
+		s.CPU = n.CPUTime()
+	}
 }
 
 // atLeast returns a function that reports whether the overload controller has reached a level.

@@ -19,7 +19,6 @@ import (
 // Node is the parts of a node that the search uses.
 type Node struct {
 	Process   loop.Process
-	Cores     int
 	Mesh      *mesh.Mesh
 	Router    *routing.Router
 	Intake    *intake.Intake

@@ -72,7 +72,7 @@ func (s *Searcher) search(ctx context.Context, worker *search.Worker, wanted fun
 func (s *Searcher) giveWay(ctx context.Context, worked time.Duration) {
 	for p := s.node.Process; ; worked = 0 {
 		d := s.node.Intake.Decision()
-		if s.share.pay(p.Now(), worked, d.SearchShare*float64(s.node.Cores)) {
+		if s.share.pay(p.Now(), worked, d.SearchShare) {
 			return
 		}
 		if d.SearchSpare > 0 {
