@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // readBytes is the most that one station is read in a pulse: about 400 reports.
@@ -101,12 +102,12 @@ func (ps *pollers) watch(ready func()) {
 	for _, p := range *all {
 		sets = append(sets, unix.PollFd{Fd: int32(p.epoll), Events: unix.POLLIN})
 	}
-	go func() {
+	loop.System.Go(func() { // only a real process has pollers
 		time.Sleep(leastWait)
 		_, _ = unix.Poll(sets, -1) // if it is interrupted, a pulse comes for nothing
 		ps.watching.Store(false)
 		ready()
-	}()
+	})
 }
 
 func (ps *pollers) write() { ps.each((*poller).write) }
