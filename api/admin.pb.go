@@ -113,8 +113,11 @@ type Meter struct {
 	// while an operator changes them in turn. If that is the AppSKey, the session is also
 	// suspended, until it is put again or replaced. Put it without this to confirm the change.
 	KeysChangeTogether bool `protobuf:"varint,15,opt,name=keys_change_together,json=keysChangeTogether,proto3" json:"keys_change_together,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The seconds from one reading to the next, by which missing ones are counted. With 0, none is
+	// expected. If absent, the meter keeps its interval, and a new one has none.
+	IntervalS     *uint32 `protobuf:"varint,30,opt,name=interval_s,json=intervalS,proto3,oneof" json:"interval_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meter) Reset() {
@@ -250,6 +253,13 @@ func (x *Meter) GetKeysChangeTogether() bool {
 		return x.KeysChangeTogether
 	}
 	return false
+}
+
+func (x *Meter) GetIntervalS() uint32 {
+	if x != nil && x.IntervalS != nil {
+		return *x.IntervalS
+	}
+	return 0
 }
 
 // UplinkFormat is a header and a length, which a meter's frames may leave out.
@@ -894,6 +904,7 @@ type SessionInfo struct {
 	// The profile of its latest readings, which shows whether new firmware has reached
 	// it. Unspecified until the session's first reading at format level 3.
 	Sends         Profile `protobuf:"varint,20,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
+	IntervalS     uint32  `protobuf:"varint,30,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1049,13 @@ func (x *SessionInfo) GetSends() Profile {
 		return x.Sends
 	}
 	return Profile_PROFILE_UNSPECIFIED
+}
+
+func (x *SessionInfo) GetIntervalS() uint32 {
+	if x != nil {
+		return x.IntervalS
+	}
+	return 0
 }
 
 type ExplainRequest struct {
@@ -1342,7 +1360,10 @@ type ListMetersRequest struct {
 	// If set, only the current sessions that have had a reading, but none from this day on.
 	SilentSinceDay uint32 `protobuf:"varint,4,opt,name=silent_since_day,json=silentSinceDay,proto3" json:"silent_since_day,omitempty"`
 	// Count the sessions, and list none.
-	CountOnly     bool `protobuf:"varint,5,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	CountOnly bool `protobuf:"varint,5,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
+	// With silent_since_day: the present time. A meter with an interval is then
+	// silent if its last two readings are missing, whatever the day.
+	NowUnixMs     int64 `protobuf:"varint,30,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1433,13 @@ func (x *ListMetersRequest) GetCountOnly() bool {
 	return false
 }
 
+func (x *ListMetersRequest) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
 type MeterPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []*ListedSession       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
@@ -1479,9 +1507,14 @@ type ListedSession struct {
 	Info    *SessionInfo  `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
 	Trouble *MeterTrouble `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Of its latest reading, in days from 1970; 0 if none is known.
-	LastDay       uint32 `protobuf:"varint,3,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastDay uint32 `protobuf:"varint,3,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	// These are of a meter with an interval: its latest reading, if any, the station that
+	// brought that first, and the readings that have been due since, if now_unix_ms was given.
+	LastReadingUnixMs int64  `protobuf:"varint,30,opt,name=last_reading_unix_ms,json=lastReadingUnixMs,proto3" json:"last_reading_unix_ms,omitempty"`
+	LastStation       uint64 `protobuf:"fixed64,31,opt,name=last_station,json=lastStation,proto3" json:"last_station,omitempty"`
+	Overdue           uint64 `protobuf:"varint,32,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListedSession) Reset() {
@@ -1531,6 +1564,27 @@ func (x *ListedSession) GetTrouble() *MeterTrouble {
 func (x *ListedSession) GetLastDay() uint32 {
 	if x != nil {
 		return x.LastDay
+	}
+	return 0
+}
+
+func (x *ListedSession) GetLastReadingUnixMs() int64 {
+	if x != nil {
+		return x.LastReadingUnixMs
+	}
+	return 0
+}
+
+func (x *ListedSession) GetLastStation() uint64 {
+	if x != nil {
+		return x.LastStation
+	}
+	return 0
+}
+
+func (x *ListedSession) GetOverdue() uint64 {
+	if x != nil {
+		return x.Overdue
 	}
 	return 0
 }
@@ -2368,8 +2422,13 @@ type ShardTotals struct {
 	AirtimeRetriesUs uint64 `protobuf:"varint,44,opt,name=airtime_retries_us,json=airtimeRetriesUs,proto3" json:"airtime_retries_us,omitempty"`
 	// How often a live session has been given another AppSKey.
 	AppKeyChanges uint64 `protobuf:"varint,60,opt,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in Tally. Those of meters that are still silent, and the two counts below, are up to 20 s old.
+	Unheard uint64 `protobuf:"varint,50,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// Current sessions that have an interval, and those of them that have missed their last two readings.
+	ScheduledMeters uint64 `protobuf:"varint,51,opt,name=scheduled_meters,json=scheduledMeters,proto3" json:"scheduled_meters,omitempty"`
+	SilentMeters    uint64 `protobuf:"varint,52,opt,name=silent_meters,json=silentMeters,proto3" json:"silent_meters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
@@ -2580,6 +2639,27 @@ func (x *ShardTotals) GetAirtimeRetriesUs() uint64 {
 func (x *ShardTotals) GetAppKeyChanges() uint64 {
 	if x != nil {
 		return x.AppKeyChanges
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetUnheard() uint64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetScheduledMeters() uint64 {
+	if x != nil {
+		return x.ScheduledMeters
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetSilentMeters() uint64 {
+	if x != nil {
+		return x.SilentMeters
 	}
 	return 0
 }
@@ -3206,7 +3286,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\x80\x04\n" +
+	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xb3\x04\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -3223,8 +3303,11 @@ const file_admin_proto_rawDesc = "" +
 	"\rother_formats\x18\f \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x12'\n" +
 	"\x0fcounter_unknown\x18\r \x01(\bR\x0ecounterUnknown\x12\x18\n" +
 	"\apending\x18\x0e \x01(\bR\apending\x120\n" +
-	"\x14keys_change_together\x18\x0f \x01(\bR\x12keysChangeTogetherB\a\n" +
-	"\x05_type\"y\n" +
+	"\x14keys_change_together\x18\x0f \x01(\bR\x12keysChangeTogether\x12\"\n" +
+	"\n" +
+	"interval_s\x18\x1e \x01(\rH\x01R\tintervalS\x88\x01\x01B\a\n" +
+	"\x05_typeB\r\n" +
+	"\v_interval_s\"y\n" +
 	"\fUplinkFormat\x12#\n" +
 	"\rreading_bytes\x18\x01 \x01(\rR\freadingBytes\x12\x14\n" +
 	"\x05fport\x18\x02 \x01(\rR\x05fport\x12\x1c\n" +
@@ -3265,7 +3348,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xb3\x04\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xd2\x04\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -3283,7 +3366,9 @@ const file_admin_proto_rawDesc = "" +
 	"\rother_formats\x18\r \x03(\v2\x18.reweave.v1.UplinkFormatR\fotherFormats\x121\n" +
 	"\x15app_s_key_fingerprint\x18\x0e \x01(\fR\x12appSKeyFingerprint\x12\x1c\n" +
 	"\tsuspended\x18\x0f \x01(\bR\tsuspended\x12)\n" +
-	"\x05sends\x18\x14 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sends\"W\n" +
+	"\x05sends\x18\x14 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sends\x12\x1d\n" +
+	"\n" +
+	"interval_s\x18\x1e \x01(\rR\tintervalS\"W\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +
@@ -3306,7 +3391,7 @@ const file_admin_proto_rawDesc = "" +
 	"\bfailures\x18\x03 \x03(\v2\x13.reweave.v1.VerdictR\bfailures\x121\n" +
 	"\x15readings_from_unix_ms\x18\x04 \x01(\x03R\x12readingsFromUnixMs\x121\n" +
 	"\x15failures_from_unix_ms\x18\x05 \x01(\x03R\x12failuresFromUnixMs\x12\x1a\n" +
-	"\bcomplete\x18\x06 \x01(\bR\bcomplete\"\xbf\x01\n" +
+	"\bcomplete\x18\x06 \x01(\bR\bcomplete\"\xdf\x01\n" +
 	"\x11ListMetersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x127\n" +
@@ -3314,15 +3399,19 @@ const file_admin_proto_rawDesc = "" +
 	"worse_than\x18\x03 \x01(\v2\x18.reweave.v1.MeterTroubleR\tworseThan\x12(\n" +
 	"\x10silent_since_day\x18\x04 \x01(\rR\x0esilentSinceDay\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x05 \x01(\bR\tcountOnly\"l\n" +
+	"count_only\x18\x05 \x01(\bR\tcountOnly\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x1e \x01(\x03R\tnowUnixMs\"l\n" +
 	"\tMeterPage\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.reweave.v1.ListedSessionR\bsessions\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\x8b\x01\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xf9\x01\n" +
 	"\rListedSession\x12+\n" +
 	"\x04info\x18\x01 \x01(\v2\x17.reweave.v1.SessionInfoR\x04info\x122\n" +
 	"\atrouble\x18\x02 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x12\x19\n" +
-	"\blast_day\x18\x03 \x01(\rR\alastDay\"N\n" +
+	"\blast_day\x18\x03 \x01(\rR\alastDay\x12/\n" +
+	"\x14last_reading_unix_ms\x18\x1e \x01(\x03R\x11lastReadingUnixMs\x12!\n" +
+	"\flast_station\x18\x1f \x01(\x06R\vlastStation\x12\x18\n" +
+	"\aoverdue\x18  \x01(\x04R\aoverdue\"N\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12%\n" +
 	"\x0eauthority_step\x18\x1e \x01(\rR\rauthorityStep\"o\n" +
@@ -3399,7 +3488,7 @@ const file_admin_proto_rawDesc = "" +
 	"\tstalled_s\x18\x06 \x03(\v2\x1f.reweave.v1.Trend.StalledSEntryR\bstalledS\x1a;\n" +
 	"\rStalledSEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xdf\a\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xc9\b\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bsessions\x18\x01 \x01(\x04R\bsessions\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12%\n" +
@@ -3428,7 +3517,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x06losses\x18* \x01(\x04R\x06losses\x12*\n" +
 	"\x11losses_taken_back\x18+ \x01(\x04R\x0flossesTakenBack\x12,\n" +
 	"\x12airtime_retries_us\x18, \x01(\x04R\x10airtimeRetriesUs\x12&\n" +
-	"\x0fapp_key_changes\x18< \x01(\x04R\rappKeyChanges\"d\n" +
+	"\x0fapp_key_changes\x18< \x01(\x04R\rappKeyChanges\x12\x18\n" +
+	"\aunheard\x182 \x01(\x04R\aunheard\x12)\n" +
+	"\x10scheduled_meters\x183 \x01(\x04R\x0fscheduledMeters\x12#\n" +
+	"\rsilent_meters\x184 \x01(\x04R\fsilentMeters\"d\n" +
 	"\vConsumerLag\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\roldest_needed\x18\x02 \x01(\x04R\foldestNeeded\x12\x1c\n" +

@@ -50,6 +50,13 @@ func (m *Meter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IntervalS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IntervalS))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.KeysChangeTogether {
 		i--
 		if m.KeysChangeTogether {
@@ -754,6 +761,13 @@ func (m *SessionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IntervalS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntervalS))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Sends != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sends))
 		i--
@@ -1177,6 +1191,13 @@ func (m *ListMetersRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NowUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.CountOnly {
 		i--
 		if m.CountOnly {
@@ -1299,6 +1320,28 @@ func (m *ListedSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Overdue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Overdue))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LastStation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastStation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf9
+	}
+	if m.LastReadingUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReadingUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LastDay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDay))
@@ -2131,6 +2174,27 @@ func (m *ShardTotals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.SilentMeters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMeters))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.ScheduledMeters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScheduledMeters))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Unheard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unheard))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AirtimeRetriesUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AirtimeRetriesUs))
 		i--
@@ -2955,6 +3019,9 @@ func (m *Meter) SizeVT() (n int) {
 	if m.KeysChangeTogether {
 		n += 2
 	}
+	if m.IntervalS != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IntervalS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3221,6 +3288,9 @@ func (m *SessionInfo) SizeVT() (n int) {
 	if m.Sends != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sends))
 	}
+	if m.IntervalS != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntervalS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3355,6 +3425,9 @@ func (m *ListMetersRequest) SizeVT() (n int) {
 	if m.CountOnly {
 		n += 2
 	}
+	if m.NowUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3397,6 +3470,15 @@ func (m *ListedSession) SizeVT() (n int) {
 	}
 	if m.LastDay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDay))
+	}
+	if m.LastReadingUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastReadingUnixMs))
+	}
+	if m.LastStation != 0 {
+		n += 10
+	}
+	if m.Overdue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Overdue))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3796,6 +3878,15 @@ func (m *ShardTotals) SizeVT() (n int) {
 	}
 	if m.AirtimeRetriesUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AirtimeRetriesUs))
+	}
+	if m.Unheard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unheard))
+	}
+	if m.ScheduledMeters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScheduledMeters))
+	}
+	if m.SilentMeters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentMeters))
 	}
 	if m.AppKeyChanges != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppKeyChanges))
@@ -4404,6 +4495,26 @@ func (m *Meter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeysChangeTogether = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalS", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IntervalS = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5930,6 +6041,25 @@ func (m *SessionInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalS", wireType)
+			}
+			m.IntervalS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntervalS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6705,6 +6835,25 @@ func (m *ListMetersRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CountOnly = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NowUnixMs", wireType)
+			}
+			m.NowUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NowUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6966,6 +7115,54 @@ func (m *ListedSession) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastDay |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReadingUnixMs", wireType)
+			}
+			m.LastReadingUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastReadingUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStation", wireType)
+			}
+			m.LastStation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastStation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
+			}
+			m.Overdue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Overdue |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9577,6 +9774,63 @@ func (m *ShardTotals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AirtimeRetriesUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			m.Unheard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unheard |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScheduledMeters", wireType)
+			}
+			m.ScheduledMeters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScheduledMeters |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMeters", wireType)
+			}
+			m.SilentMeters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentMeters |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

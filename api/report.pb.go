@@ -33,8 +33,11 @@ type Tally struct {
 	AirtimeUs uint64 `protobuf:"varint,4,opt,name=airtime_us,json=airtimeUs,proto3" json:"airtime_us,omitempty"`
 	// What they would have taken as plain frames, with each rescued one sent twice.
 	AirtimeWithoutUs uint64 `protobuf:"varint,5,opt,name=airtime_without_us,json=airtimeWithoutUs,proto3" json:"airtime_without_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Readings that were due by their meters' intervals and have not come, beyond the lost ones:
+	// no counter shows them, since the meter is still silent or did not send. The missing readings are both together.
+	Unheard       uint64 `protobuf:"varint,6,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
@@ -102,14 +105,23 @@ func (x *Tally) GetAirtimeWithoutUs() uint64 {
 	return 0
 }
 
+func (x *Tally) GetUnheard() uint64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return 0
+}
+
 type AccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first day, counted from 1 January 1970 in UTC. 0 is for all.
 	SinceDay uint32 `protobuf:"varint,1,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
 	// The last day. 0 is for none.
-	UntilDay      uint32 `protobuf:"varint,2,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UntilDay uint32 `protobuf:"varint,2,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
+	// If set, the silent meters are counted too, as by ListMetersRequest.
+	SilentSinceDay uint32 `protobuf:"varint,3,opt,name=silent_since_day,json=silentSinceDay,proto3" json:"silent_since_day,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AccountsRequest) Reset() {
@@ -156,6 +168,13 @@ func (x *AccountsRequest) GetUntilDay() uint32 {
 	return 0
 }
 
+func (x *AccountsRequest) GetSilentSinceDay() uint32 {
+	if x != nil {
+		return x.SilentSinceDay
+	}
+	return 0
+}
+
 // Accounts divide readings in three ways. Old days are merged into day 0, which
 // only a request for all includes.
 type Accounts struct {
@@ -163,12 +182,17 @@ type Accounts struct {
 	Days     []*DayAccount          `protobuf:"bytes,1,rep,name=days,proto3" json:"days,omitempty"`
 	Types    []*TypeAccount         `protobuf:"bytes,2,rep,name=types,proto3" json:"types,omitempty"`
 	Stations []*StationAccount      `protobuf:"bytes,3,rep,name=stations,proto3" json:"stations,omitempty"`
-	// The first day that no shard has merged, for days and types, and for stations.
+	// The first day that is known apart from the earlier ones, for days and types, and for stations.
 	// If since_day is earlier but not 0, the accounts start here. 0 if none is merged.
 	DaysFrom     uint32 `protobuf:"varint,4,opt,name=days_from,json=daysFrom,proto3" json:"days_from,omitempty"`
 	StationsFrom uint32 `protobuf:"varint,5,opt,name=stations_from,json=stationsFrom,proto3" json:"stations_from,omitempty"`
 	// The request's. A node of an earlier release leaves it 0, and counts the later days too.
-	UntilDay      uint32 `protobuf:"varint,6,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
+	UntilDay uint32 `protobuf:"varint,6,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
+	// If set, the days and types, or the stations, start on this day, which is later than was asked for.
+	DaysSince     uint32 `protobuf:"varint,7,opt,name=days_since,json=daysSince,proto3" json:"days_since,omitempty"`
+	StationsSince uint32 `protobuf:"varint,8,opt,name=stations_since,json=stationsSince,proto3" json:"stations_since,omitempty"`
+	// Absent unless it was asked for, and every node runs a release that counts them here.
+	SilentMeters  *uint64 `protobuf:"varint,9,opt,name=silent_meters,json=silentMeters,proto3,oneof" json:"silent_meters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +265,27 @@ func (x *Accounts) GetStationsFrom() uint32 {
 func (x *Accounts) GetUntilDay() uint32 {
 	if x != nil {
 		return x.UntilDay
+	}
+	return 0
+}
+
+func (x *Accounts) GetDaysSince() uint32 {
+	if x != nil {
+		return x.DaysSince
+	}
+	return 0
+}
+
+func (x *Accounts) GetStationsSince() uint32 {
+	if x != nil {
+		return x.StationsSince
+	}
+	return 0
+}
+
+func (x *Accounts) GetSilentMeters() uint64 {
+	if x != nil && x.SilentMeters != nil {
+		return *x.SilentMeters
 	}
 	return 0
 }
@@ -350,14 +395,17 @@ func (x *TypeAccount) GetTally() *Tally {
 }
 
 // StationAccount has the readings that a station brought first, and the losses that those showed.
+// What a meter with an interval misses counts for the station that brought its last reading before.
 type StationAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for what no station brought.
 	Station         uint64 `protobuf:"fixed64,1,opt,name=station,proto3" json:"station,omitempty"`
 	Tally           *Tally `protobuf:"bytes,2,opt,name=tally,proto3" json:"tally,omitempty"`
 	LastReadingUnix int64  `protobuf:"varint,3,opt,name=last_reading_unix,json=lastReadingUnix,proto3" json:"last_reading_unix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Meters with an interval that are silent now, and whose last reading it brought.
+	SilentMeters  uint64 `protobuf:"varint,4,opt,name=silent_meters,json=silentMeters,proto3" json:"silent_meters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StationAccount) Reset() {
@@ -411,40 +459,55 @@ func (x *StationAccount) GetLastReadingUnix() int64 {
 	return 0
 }
 
+func (x *StationAccount) GetSilentMeters() uint64 {
+	if x != nil {
+		return x.SilentMeters
+	}
+	return 0
+}
+
 var File_report_proto protoreflect.FileDescriptor
 
 const file_report_proto_rawDesc = "" +
 	"\n" +
 	"\freport.proto\x12\n" +
-	"reweave.v1\"\xa0\x01\n" +
+	"reweave.v1\"\xba\x01\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\tdelivered\x18\x01 \x01(\x04R\tdelivered\x12\x18\n" +
 	"\arescued\x18\x02 \x01(\x04R\arescued\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\x04R\x04lost\x12\x1d\n" +
 	"\n" +
 	"airtime_us\x18\x04 \x01(\x04R\tairtimeUs\x12,\n" +
-	"\x12airtime_without_us\x18\x05 \x01(\x04R\x10airtimeWithoutUs\"K\n" +
+	"\x12airtime_without_us\x18\x05 \x01(\x04R\x10airtimeWithoutUs\x12\x18\n" +
+	"\aunheard\x18\x06 \x01(\x04R\aunheard\"u\n" +
 	"\x0fAccountsRequest\x12\x1b\n" +
 	"\tsince_day\x18\x01 \x01(\rR\bsinceDay\x12\x1b\n" +
-	"\tuntil_day\x18\x02 \x01(\rR\buntilDay\"\xfc\x01\n" +
+	"\tuntil_day\x18\x02 \x01(\rR\buntilDay\x12(\n" +
+	"\x10silent_since_day\x18\x03 \x01(\rR\x0esilentSinceDay\"\xfe\x02\n" +
 	"\bAccounts\x12*\n" +
 	"\x04days\x18\x01 \x03(\v2\x16.reweave.v1.DayAccountR\x04days\x12-\n" +
 	"\x05types\x18\x02 \x03(\v2\x17.reweave.v1.TypeAccountR\x05types\x126\n" +
 	"\bstations\x18\x03 \x03(\v2\x1a.reweave.v1.StationAccountR\bstations\x12\x1b\n" +
 	"\tdays_from\x18\x04 \x01(\rR\bdaysFrom\x12#\n" +
 	"\rstations_from\x18\x05 \x01(\rR\fstationsFrom\x12\x1b\n" +
-	"\tuntil_day\x18\x06 \x01(\rR\buntilDay\"G\n" +
+	"\tuntil_day\x18\x06 \x01(\rR\buntilDay\x12\x1d\n" +
+	"\n" +
+	"days_since\x18\a \x01(\rR\tdaysSince\x12%\n" +
+	"\x0estations_since\x18\b \x01(\rR\rstationsSince\x12(\n" +
+	"\rsilent_meters\x18\t \x01(\x04H\x00R\fsilentMeters\x88\x01\x01B\x10\n" +
+	"\x0e_silent_meters\"G\n" +
 	"\n" +
 	"DayAccount\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12'\n" +
 	"\x05tally\x18\x02 \x01(\v2\x11.reweave.v1.TallyR\x05tally\"J\n" +
 	"\vTypeAccount\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12'\n" +
-	"\x05tally\x18\x02 \x01(\v2\x11.reweave.v1.TallyR\x05tally\"\x7f\n" +
+	"\x05tally\x18\x02 \x01(\v2\x11.reweave.v1.TallyR\x05tally\"\xa4\x01\n" +
 	"\x0eStationAccount\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12'\n" +
 	"\x05tally\x18\x02 \x01(\v2\x11.reweave.v1.TallyR\x05tally\x12*\n" +
-	"\x11last_reading_unix\x18\x03 \x01(\x03R\x0flastReadingUnixB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
+	"\x11last_reading_unix\x18\x03 \x01(\x03R\x0flastReadingUnix\x12#\n" +
+	"\rsilent_meters\x18\x04 \x01(\x04R\fsilentMetersB\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 
 var (
 	file_report_proto_rawDescOnce sync.Once
@@ -486,6 +549,7 @@ func file_report_proto_init() {
 	if File_report_proto != nil {
 		return
 	}
+	file_report_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

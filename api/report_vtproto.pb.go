@@ -49,6 +49,11 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unheard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unheard))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AirtimeWithoutUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AirtimeWithoutUs))
 		i--
@@ -107,6 +112,11 @@ func (m *AccountsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilentSinceDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentSinceDay))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.UntilDay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilDay))
 		i--
@@ -149,6 +159,21 @@ func (m *Accounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilentMeters != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SilentMeters))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.StationsSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StationsSince))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.DaysSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DaysSince))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UntilDay != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilDay))
@@ -332,6 +357,11 @@ func (m *StationAccount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilentMeters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentMeters))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastReadingUnix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReadingUnix))
 		i--
@@ -377,6 +407,9 @@ func (m *Tally) SizeVT() (n int) {
 	if m.AirtimeWithoutUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AirtimeWithoutUs))
 	}
+	if m.Unheard != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Unheard))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -392,6 +425,9 @@ func (m *AccountsRequest) SizeVT() (n int) {
 	}
 	if m.UntilDay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilDay))
+	}
+	if m.SilentSinceDay != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentSinceDay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -429,6 +465,15 @@ func (m *Accounts) SizeVT() (n int) {
 	}
 	if m.UntilDay != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilDay))
+	}
+	if m.DaysSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DaysSince))
+	}
+	if m.StationsSince != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StationsSince))
+	}
+	if m.SilentMeters != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SilentMeters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -484,6 +529,9 @@ func (m *StationAccount) SizeVT() (n int) {
 	}
 	if m.LastReadingUnix != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastReadingUnix))
+	}
+	if m.SilentMeters != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentMeters))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -613,6 +661,25 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unheard", wireType)
+			}
+			m.Unheard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Unheard |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -698,6 +765,25 @@ func (m *AccountsRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UntilDay |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentSinceDay", wireType)
+			}
+			m.SilentSinceDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentSinceDay |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -912,6 +998,64 @@ func (m *Accounts) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DaysSince", wireType)
+			}
+			m.DaysSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DaysSince |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StationsSince", wireType)
+			}
+			m.StationsSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StationsSince |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMeters", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SilentMeters = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1249,6 +1393,25 @@ func (m *StationAccount) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastReadingUnix |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentMeters", wireType)
+			}
+			m.SilentMeters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentMeters |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,15 +7,28 @@ func (t *Tally) Add(other *Tally) {
 	t.Delivered += other.GetDelivered()
 	t.Rescued += other.GetRescued()
 	t.Lost += other.GetLost()
+	t.Unheard += other.GetUnheard()
 	t.AirtimeUs += other.GetAirtimeUs()
 	t.AirtimeWithoutUs += other.GetAirtimeWithoutUs()
 }
+
+// Missing returns the expected readings that have not come.
+func (t *Tally) Missing() uint64 { return t.GetLost() + t.GetUnheard() }
+
+// DayMs is the length of a day.
+const DayMs = 24 * 3600 * 1000
+
+// DayOf counts days from 1 January 1970, in UTC.
+func DayOf(unixMs int64) uint32 { return uint32(max(unixMs/DayMs, 0)) }
+
+// MaxIntervalS is the longest interval that a meter may have: 100 days.
+const MaxIntervalS = 100 * 24 * 3600
 
 // Tally returns a shard's readings since the cluster was made.
 func (t *ShardTotals) Tally() *Tally {
 	return &Tally{
 		Delivered: t.GetReadingsClean() + t.GetReadingsRecovered(),
-		Rescued:   t.GetRescues() - t.GetRescuesTakenBack(), Lost: t.GetLosses() - t.GetLossesTakenBack(),
+		Rescued:   t.GetRescues() - t.GetRescuesTakenBack(), Lost: t.GetLosses() - t.GetLossesTakenBack(), Unheard: t.GetUnheard(),
 		AirtimeUs: t.GetAirtimeUs(), AirtimeWithoutUs: t.GetAirtimeAsPlainUs() + t.GetAirtimeRetriesUs(),
 	}
 }

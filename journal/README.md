@@ -38,6 +38,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [twins-and-tombstones](twins-and-tombstones.md) | Two meters may not share an address and key, and an ended session leaves a tombstone on disk. |
 | [late-keys](late-keys.md) | Frames that come before their keys are kept in a third feed. |
 | [following-joins](following-joins.md) | A join's keys are registered as a pending session. |
+| [expected-readings](expected-readings.md) | A shard knows when each meter with an interval was last heard, and works out what it owes when asked. |
 | [accounts](accounts.md) | Rescued and lost readings are counted in the replicated state. |
 | [a-new-leaders-clock](a-new-leaders-clock.md) | A new leader runs the shard's clock on from the moment at which its log last grew. |
 

@@ -37,3 +37,19 @@ the bytes that are to be compared, so all copies are cut into the same lines, at
 One test runs the real command against three nodes: it pauses the command, sends 20 frames a second
 under a wrong key, and stops the station. The rest use a scripted cluster, at widths from 320 to
 1,280 px. The lists raised a view of 18,000 stations from 1.5 MB to 2.1 MB.
+
+## A second trial
+
+Fifteen more faults came from using the page as a newcomer would. Most had one of four causes.
+
+| cause | what was done | what was not |
+|---|---|---|
+| The page had two notions of the period: the form's and the address's | An export submits the form first, and the report asks again every few seconds | Refreshing every second: a report visits every shard |
+| Times were local, in a form that the page's own fields refused | Everything is UTC, since reports count UTC days, and the fields take what is printed | Naming the local zone: a history and a report of "the same day" would still differ |
+| A link's token replaced the stored one before anyone had checked it | It stays in its own tab until the viewer accepts it | Putting the token in a packet's address, which is made to be passed on |
+| Tables kept their columns on a phone | Under 640 px a row becomes a few labelled lines | Shadows alone: a counter that is cut off still reads as another number |
+
+After an outage, stations send their newest reports first, so for a moment every meter shows a gap, and the page said that 88% of readings were lost.
+Nodes now note when a station last offered backlog, and the same gaps are called a backlog while a tenth of the stations do. They still make the cluster degraded, so a real loss is not hidden, only less loudly named.
+
+The first screenshot of the real demo showed a report 30 s behind its cards. Its pause was a multiple of the time that an answer took, and an answer counted silent meters by listing every session. That count now comes with the accounts.

@@ -33,11 +33,11 @@ func (c *metersHistoryCmd) Run(ctx context.Context) error {
 
 type metersExportCmd struct {
 	connection
-	Silent bool `help:"Only the meters that have had a reading, but none yesterday or today."`
+	Silent bool `help:"Only the silent meters: those that have missed their last two readings, or that have no interval and had none yesterday or today."`
 }
 
 func (c *metersExportCmd) Run(ctx context.Context) error {
-	request := new(api.ListMetersRequest)
+	request := &api.ListMetersRequest{NowUnixMs: time.Now().UnixMilli()}
 	if c.Silent {
 		request = report.Silent(time.Now())
 	}

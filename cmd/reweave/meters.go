@@ -38,9 +38,19 @@ type profileFlags struct {
 	Confirmed bool   `help:"They stand for confirmed uplinks."`
 	ADR       bool   `help:"They stand for uplinks with the ADR bit."`
 
-	ReadingBytes *uint32 `placeholder:"N" help:"Length of the usual reading. Without it a known meter keeps its own, and a new one has the cluster's."`
-	OtherFormats string  `placeholder:"BYTES@PORT" help:"Up to three more lengths that the meter sends in its profile, such as '96@3 12@4+confirmed'."`
-	Type         *string `placeholder:"NAME" help:"A name shared by meters whose readings have one layout. Without it a known meter keeps its own."`
+	ReadingBytes *uint32  `placeholder:"N" help:"Length of the usual reading. Without it a known meter keeps its own, and a new one has the cluster's."`
+	OtherFormats string   `placeholder:"BYTES@PORT" help:"Up to three more lengths that the meter sends in its profile, such as '96@3 12@4+confirmed'."`
+	Type         *string  `placeholder:"NAME" help:"A name shared by meters whose readings have one layout. Without it a known meter keeps its own."`
+	Interval     interval `placeholder:"TIME" help:"How often it sends, such as 15m, or none. Reports count the readings that are missing by this. Without it a known meter keeps its own."`
+}
+
+// interval is nil unless the flag is given.
+type interval struct{ seconds *uint32 }
+
+// UnmarshalText is called by kong.
+func (i *interval) UnmarshalText(text []byte) (err error) {
+	i.seconds, err = meterlist.ParseInterval(string(text))
+	return err
 }
 
 // Validate is called by kong.
@@ -52,7 +62,7 @@ func (f *profileFlags) Validate() error {
 }
 
 func (f *profileFlags) defaults() meterlist.Defaults {
-	d := meterlist.Defaults{FPort: 1, Confirmed: f.Confirmed, ADR: f.ADR, Type: f.Type, OtherFormats: f.OtherFormats}
+	d := meterlist.Defaults{FPort: 1, Confirmed: f.Confirmed, ADR: f.ADR, Type: f.Type, OtherFormats: f.OtherFormats, IntervalS: f.Interval.seconds}
 	d.Profile, _ = meterlist.ParseProfile(f.Profile) // none gives "unspecified"
 	if f.Fport != nil {
 		d.FPort = *f.Fport
@@ -181,7 +191,7 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 			return err
 		}
 		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSENDS\tSTATE")
+		fmt.Fprintln(table, "SESSION\tDEV ADDR\tSHARD\tPROFILE\tPORT\tCONFIRMED\tADR\tNEXT FCNT\tBYTES\tOTHER FORMATS\tTYPE\tSENDS\tINTERVAL\tSTATE")
 		for _, s := range info.Sessions {
 			state := strings.ToLower(strings.TrimPrefix(s.State.String(), "SESSION_STATE_"))
 			if s.Suspended {
@@ -190,8 +200,8 @@ func (c *metersShowCmd) Run(ctx context.Context) error {
 			if s.CounterReset {
 				state += ", and its counter was reset: the meter needs new keys"
 			}
-			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%d\t%s\t%s\t%s\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt,
-				cmp.Or(s.ReadingBytes, top.ReadingBytes), cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), cmp.Or(report.Sends(s), "-"), state)
+			fmt.Fprintf(table, "%016x\t%s\t%d\t%s\t%d\t%t\t%t\t%d\t%d\t%s\t%s\t%s\t%s\t%s\n", s.Session, frame.DevAddr(s.DevAddr), s.Shard, explain.ProfileName(s.Profile), s.Fport, s.Confirmed, s.Adr, s.NextFcnt,
+				cmp.Or(s.ReadingBytes, top.ReadingBytes), cmp.Or(meterlist.OtherFormats(s), "-"), cmp.Or(s.Type, "-"), cmp.Or(report.Sends(s), "-"), cmp.Or(meterlist.Interval(s), "-"), state)
 		}
 		return table.Flush()
 	})

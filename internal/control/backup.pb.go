@@ -116,8 +116,10 @@ type BackupHead struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TakenUnix int64                  `protobuf:"varint,1,opt,name=taken_unix,json=takenUnix,proto3" json:"taken_unix,omitempty"`
 	// As in its file.
-	Authority     []byte        `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
-	Topology      *api.Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	Authority []byte        `protobuf:"bytes,2,opt,name=authority,proto3" json:"authority,omitempty"`
+	Topology  *api.Topology `protobuf:"bytes,3,opt,name=topology,proto3" json:"topology,omitempty"`
+	// The shards are followed by Days, and an empty one. Third level only.
+	HasDays       bool `protobuf:"varint,30,opt,name=has_days,json=hasDays,proto3" json:"has_days,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *BackupHead) GetTopology() *api.Topology {
 	return nil
 }
 
+func (x *BackupHead) GetHasDays() bool {
+	if x != nil {
+		return x.HasDays
+	}
+	return false
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -181,13 +190,14 @@ const file_backup_proto_rawDesc = "" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"{\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x96\x01\n" +
 	"\n" +
 	"BackupHead\x12\x1d\n" +
 	"\n" +
 	"taken_unix\x18\x01 \x01(\x03R\ttakenUnix\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\x120\n" +
-	"\btopology\x18\x03 \x01(\v2\x14.reweave.v1.TopologyR\btopology2R\n" +
+	"\btopology\x18\x03 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12\x19\n" +
+	"\bhas_days\x18\x1e \x01(\bR\ahasDays2R\n" +
 	"\x06Backup\x12H\n" +
 	"\x06Export\x12!.reweave.control.v1.ExportRequest\x1a\x19.reweave.control.v1.Chunk0\x01B+Z)fernmoor.example/reweave/internal/controlb\x06proto3"
 

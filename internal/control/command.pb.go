@@ -109,6 +109,8 @@ type Command struct {
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// On the steps of a call that changes meters. Only the leader reads it.
 	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// On the same: the time of the call. A shard has no calendar, and needs one to say which readings are overdue.
+	UnixMs int64 `protobuf:"varint,90,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// On put and describe, in a shard that has an archive.
 	Exhumed       *Exhumed `protobuf:"bytes,60,opt,name=exhumed,proto3" json:"exhumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -373,6 +375,13 @@ func (x *Command) GetTicket() *Ticket {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *Command) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 func (x *Command) GetExhumed() *Exhumed {
@@ -756,7 +765,9 @@ type Put struct {
 	KeepType   []bool `protobuf:"varint,3,rep,packed,name=keep_type,json=keepType,proto3" json:"keep_type,omitempty"`
 	KeepLength []bool `protobuf:"varint,4,rep,packed,name=keep_length,json=keepLength,proto3" json:"keep_length,omitempty"`
 	// For each meter: it has another session, which this one replaces only if it is new.
-	Replaces      []bool `protobuf:"varint,5,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces []bool `protobuf:"varint,5,rep,packed,name=replaces,proto3" json:"replaces,omitempty"`
+	// For each meter: its interval applies to a live session too.
+	SetInterval   []bool `protobuf:"varint,30,rep,packed,name=set_interval,json=setInterval,proto3" json:"set_interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +833,13 @@ func (x *Put) GetKeepLength() []bool {
 func (x *Put) GetReplaces() []bool {
 	if x != nil {
 		return x.Replaces
+	}
+	return nil
+}
+
+func (x *Put) GetSetInterval() []bool {
+	if x != nil {
+		return x.SetInterval
 	}
 	return nil
 }
@@ -1581,7 +1599,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xa6\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xbf\n" +
 	"\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
@@ -1612,7 +1630,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05raise\x18\x13 \x01(\rH\x00R\x05raise\x12>\n" +
 	"\vadd_lengths\x18( \x01(\v2\x1b.reweave.control.v1.LengthsH\x00R\n" +
 	"addLengths\x122\n" +
-	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x125\n" +
+	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x12\x17\n" +
+	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x125\n" +
 	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
 	"\x02op\".\n" +
 	"\aLengths\x12#\n" +
@@ -1629,14 +1648,15 @@ const file_command_proto_rawDesc = "" +
 	"\bshort_id\x18\x03 \x01(\aR\ashortId\x12\x18\n" +
 	"\apending\x18\x04 \x01(\bR\apending\"A\n" +
 	"\vSessionRefs\x122\n" +
-	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"\xaf\x01\n" +
+	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"\xd2\x01\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
 	"\tkeep_type\x18\x03 \x03(\bR\bkeepType\x12\x1f\n" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
-	"\breplaces\x18\x05 \x03(\bR\breplaces\"\xac\x01\n" +
+	"\breplaces\x18\x05 \x03(\bR\breplaces\x12!\n" +
+	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\"\xac\x01\n" +
 	"\fAppKeyChange\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +

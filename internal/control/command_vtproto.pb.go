@@ -60,6 +60,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Exhumed != nil {
 		size, err := m.Exhumed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -866,6 +873,21 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SetInterval) > 0 {
+		for iNdEx := len(m.SetInterval) - 1; iNdEx >= 0; iNdEx-- {
+			i--
+			if m.SetInterval[iNdEx] {
+				dAtA[i] = 1
+			} else {
+				dAtA[i] = 0
+			}
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SetInterval)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.Replaces) > 0 {
 		for iNdEx := len(m.Replaces) - 1; iNdEx >= 0; iNdEx-- {
@@ -1694,12 +1716,14 @@ func (m *Put) ResetVT() {
 		f2 := m.KeepType[:0]
 		f3 := m.KeepLength[:0]
 		f4 := m.Replaces[:0]
+		f5 := m.SetInterval[:0]
 		m.Reset()
 		m.Meters = f0
 		m.KeepSettings = f1
 		m.KeepType = f2
 		m.KeepLength = f3
 		m.Replaces = f4
+		m.SetInterval = f5
 	}
 }
 func (m *Put) ReturnToVTPool() {
@@ -1727,6 +1751,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.Exhumed != nil {
 		l = m.Exhumed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2142,6 +2169,9 @@ func (m *Put) SizeVT() (n int) {
 	}
 	if len(m.Replaces) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Replaces))) + len(m.Replaces)*1
+	}
+	if len(m.SetInterval) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.SetInterval))) + len(m.SetInterval)*1
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3449,6 +3479,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Command_Suspend{Suspend: v}
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4281,6 +4330,76 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+		case 30:
+			if wireType == 0 {
+				var v int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SetInterval = append(m.SetInterval, bool(v != 0))
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen
+				if elementCount != 0 && len(m.SetInterval) == 0 && cap(m.SetInterval) < elementCount {
+					m.SetInterval = make([]bool, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SetInterval = append(m.SetInterval, bool(v != 0))
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetInterval", wireType)
 			}
 		default:
 			iNdEx = preIndex

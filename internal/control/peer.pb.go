@@ -554,12 +554,13 @@ func (x *HistoryRequest) GetDevAddrs() []uint32 {
 }
 
 type ShardAccountsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	SinceDay      uint32                 `protobuf:"varint,2,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
-	UntilDay      uint32                 `protobuf:"varint,3,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	SinceDay       uint32                 `protobuf:"varint,2,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
+	UntilDay       uint32                 `protobuf:"varint,3,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
+	SilentSinceDay uint32                 `protobuf:"varint,4,opt,name=silent_since_day,json=silentSinceDay,proto3" json:"silent_since_day,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardAccountsRequest) Reset() {
@@ -613,6 +614,199 @@ func (x *ShardAccountsRequest) GetUntilDay() uint32 {
 	return 0
 }
 
+func (x *ShardAccountsRequest) GetSilentSinceDay() uint32 {
+	if x != nil {
+		return x.SilentSinceDay
+	}
+	return 0
+}
+
+type ListDaysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDaysRequest) Reset() {
+	*x = ListDaysRequest{}
+	mi := &file_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDaysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDaysRequest) ProtoMessage() {}
+
+func (x *ListDaysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDaysRequest.ProtoReflect.Descriptor instead.
+func (*ListDaysRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{11}
+}
+
+type DayList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By day.
+	AsOfUnixMs    map[uint32]int64 `protobuf:"bytes,1,rep,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DayList) Reset() {
+	*x = DayList{}
+	mi := &file_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DayList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DayList) ProtoMessage() {}
+
+func (x *DayList) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DayList.ProtoReflect.Descriptor instead.
+func (*DayList) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DayList) GetAsOfUnixMs() map[uint32]int64 {
+	if x != nil {
+		return x.AsOfUnixMs
+	}
+	return nil
+}
+
+type DayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Day           uint32                 `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DayRequest) Reset() {
+	*x = DayRequest{}
+	mi := &file_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DayRequest) ProtoMessage() {}
+
+func (x *DayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DayRequest.ProtoReflect.Descriptor instead.
+func (*DayRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DayRequest) GetDay() uint32 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+// Day is the accounts of one day, summed over all shards at some time.
+type Day struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Day           uint32                 `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"`
+	AsOfUnixMs    int64                  `protobuf:"varint,2,opt,name=as_of_unix_ms,json=asOfUnixMs,proto3" json:"as_of_unix_ms,omitempty"`
+	Accounts      *api.Accounts          `protobuf:"bytes,3,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Day) Reset() {
+	*x = Day{}
+	mi := &file_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Day) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Day) ProtoMessage() {}
+
+func (x *Day) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Day.ProtoReflect.Descriptor instead.
+func (*Day) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Day) GetDay() uint32 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *Day) GetAsOfUnixMs() int64 {
+	if x != nil {
+		return x.AsOfUnixMs
+	}
+	return 0
+}
+
+func (x *Day) GetAccounts() *api.Accounts {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 // Beacon is what each node tells every other, ten times a second and whenever
 // it gains or loses a group.
 type Beacon struct {
@@ -644,7 +838,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +850,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +863,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Beacon) GetTopologyVersion() uint64 {
@@ -776,7 +970,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +982,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +995,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lead) GetGroup() uint32 {
@@ -840,7 +1034,7 @@ type Candidates struct {
 
 func (x *Candidates) Reset() {
 	*x = Candidates{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +1046,7 @@ func (x *Candidates) String() string {
 func (*Candidates) ProtoMessage() {}
 
 func (x *Candidates) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +1059,7 @@ func (x *Candidates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidates.ProtoReflect.Descriptor instead.
 func (*Candidates) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Candidates) GetCandidates() []*Candidate {
@@ -906,7 +1100,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1112,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1125,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Candidate) GetFrame() []byte {
@@ -959,7 +1153,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1165,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1178,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resolution) GetHeld() []uint64 {
@@ -1016,7 +1210,7 @@ type Stray struct {
 
 func (x *Stray) Reset() {
 	*x = Stray{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1222,7 @@ func (x *Stray) String() string {
 func (*Stray) ProtoMessage() {}
 
 func (x *Stray) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1235,7 @@ func (x *Stray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stray.ProtoReflect.Descriptor instead.
 func (*Stray) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stray) GetShard() uint32 {
@@ -1109,11 +1303,27 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x02of\x18\x02 \x01(\v2\x1f.reweave.v1.MeterHistoryRequestR\x02of\x12\x1b\n" +
-	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"f\n" +
+	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"\x90\x01\n" +
 	"\x14ShardAccountsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tsince_day\x18\x02 \x01(\rR\bsinceDay\x12\x1b\n" +
-	"\tuntil_day\x18\x03 \x01(\rR\buntilDay\"\x9b\x03\n" +
+	"\tuntil_day\x18\x03 \x01(\rR\buntilDay\x12(\n" +
+	"\x10silent_since_day\x18\x04 \x01(\rR\x0esilentSinceDay\"\x11\n" +
+	"\x0fListDaysRequest\"\x98\x01\n" +
+	"\aDayList\x12N\n" +
+	"\ras_of_unix_ms\x18\x01 \x03(\v2+.reweave.control.v1.DayList.AsOfUnixMsEntryR\n" +
+	"asOfUnixMs\x1a=\n" +
+	"\x0fAsOfUnixMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x1e\n" +
+	"\n" +
+	"DayRequest\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\rR\x03day\"l\n" +
+	"\x03Day\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\rR\x03day\x12!\n" +
+	"\ras_of_unix_ms\x18\x02 \x01(\x03R\n" +
+	"asOfUnixMs\x120\n" +
+	"\baccounts\x18\x03 \x01(\v2\x14.reweave.v1.AccountsR\baccounts\"\x9b\x03\n" +
 	"\x06Beacon\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12.\n" +
 	"\x05leads\x18\x02 \x03(\v2\x18.reweave.control.v1.LeadR\x05leads\x12\x14\n" +
@@ -1153,7 +1363,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
-	"\x06sender\x18\x04 \x01(\rR\x06sender2\x85\b\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender2\x96\t\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
@@ -1161,7 +1371,9 @@ const file_peer_proto_rawDesc = "" +
 	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12K\n" +
 	"\fDecryptAgain\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12D\n" +
 	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12R\n" +
-	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12F\n" +
+	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12L\n" +
+	"\bListDays\x12#.reweave.control.v1.ListDaysRequest\x1a\x1b.reweave.control.v1.DayList\x12A\n" +
+	"\x06GetDay\x12\x1e.reweave.control.v1.DayRequest\x1a\x17.reweave.control.v1.Day\x12F\n" +
 	"\x05Force\x12\x1d.reweave.v1.AcceptLossRequest\x1a\x1e.reweave.v1.AcceptLossResponse\x12<\n" +
 	"\x05Vouch\x12\x18.reweave.v1.VouchRequest\x1a\x19.reweave.v1.VouchResponse\x12C\n" +
 	"\bGetClock\x12\x1c.reweave.v1.GetTicketRequest\x1a\x19.reweave.control.v1.Clock\x12M\n" +
@@ -1182,7 +1394,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                    // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),              // 1: reweave.control.v1.BlocksRequest
@@ -1195,71 +1407,82 @@ var file_peer_proto_goTypes = []any{
 	(*TraceRequest)(nil),               // 8: reweave.control.v1.TraceRequest
 	(*HistoryRequest)(nil),             // 9: reweave.control.v1.HistoryRequest
 	(*ShardAccountsRequest)(nil),       // 10: reweave.control.v1.ShardAccountsRequest
-	(*Beacon)(nil),                     // 11: reweave.control.v1.Beacon
-	(*Lead)(nil),                       // 12: reweave.control.v1.Lead
-	(*Candidates)(nil),                 // 13: reweave.control.v1.Candidates
-	(*Candidate)(nil),                  // 14: reweave.control.v1.Candidate
-	(*Resolution)(nil),                 // 15: reweave.control.v1.Resolution
-	(*Stray)(nil),                      // 16: reweave.control.v1.Stray
-	(*api.SessionInfo)(nil),            // 17: reweave.v1.SessionInfo
-	(*api.MeterHistoryRequest)(nil),    // 18: reweave.v1.MeterHistoryRequest
-	(*api.GetTopologyRequest)(nil),     // 19: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),          // 20: reweave.v1.StatusRequest
-	(*api.CorrectReadingsRequest)(nil), // 21: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),      // 22: reweave.v1.ListMetersRequest
-	(*api.AcceptLossRequest)(nil),      // 23: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),           // 24: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),       // 25: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),               // 26: reweave.v1.Topology
-	(*api.NodeStatus)(nil),             // 27: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),            // 28: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),           // 29: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),            // 30: reweave.v1.Corrections
-	(*api.MeterPage)(nil),              // 31: reweave.v1.MeterPage
-	(*api.Accounts)(nil),               // 32: reweave.v1.Accounts
-	(*api.AcceptLossResponse)(nil),     // 33: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),          // 34: reweave.v1.VouchResponse
+	(*ListDaysRequest)(nil),            // 11: reweave.control.v1.ListDaysRequest
+	(*DayList)(nil),                    // 12: reweave.control.v1.DayList
+	(*DayRequest)(nil),                 // 13: reweave.control.v1.DayRequest
+	(*Day)(nil),                        // 14: reweave.control.v1.Day
+	(*Beacon)(nil),                     // 15: reweave.control.v1.Beacon
+	(*Lead)(nil),                       // 16: reweave.control.v1.Lead
+	(*Candidates)(nil),                 // 17: reweave.control.v1.Candidates
+	(*Candidate)(nil),                  // 18: reweave.control.v1.Candidate
+	(*Resolution)(nil),                 // 19: reweave.control.v1.Resolution
+	(*Stray)(nil),                      // 20: reweave.control.v1.Stray
+	nil,                                // 21: reweave.control.v1.DayList.AsOfUnixMsEntry
+	(*api.SessionInfo)(nil),            // 22: reweave.v1.SessionInfo
+	(*api.MeterHistoryRequest)(nil),    // 23: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),               // 24: reweave.v1.Accounts
+	(*api.GetTopologyRequest)(nil),     // 25: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),          // 26: reweave.v1.StatusRequest
+	(*api.CorrectReadingsRequest)(nil), // 27: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),      // 28: reweave.v1.ListMetersRequest
+	(*api.AcceptLossRequest)(nil),      // 29: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),           // 30: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),       // 31: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),               // 32: reweave.v1.Topology
+	(*api.NodeStatus)(nil),             // 33: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),            // 34: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),           // 35: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),            // 36: reweave.v1.Corrections
+	(*api.MeterPage)(nil),              // 37: reweave.v1.MeterPage
+	(*api.AcceptLossResponse)(nil),     // 38: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),          // 39: reweave.v1.VouchResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
 	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
-	17, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	18, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	12, // 4: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
-	14, // 5: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	19, // 6: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	20, // 7: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	8,  // 8: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	9,  // 9: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	21, // 10: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
-	22, // 11: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	10, // 12: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	23, // 13: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	24, // 14: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	25, // 15: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 16: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 17: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 18: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 19: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	26, // 20: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	27, // 21: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	28, // 22: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	29, // 23: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	30, // 24: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	31, // 25: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	32, // 26: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	33, // 27: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	34, // 28: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	7,  // 29: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 30: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 31: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	4,  // 32: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 33: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	20, // [20:34] is the sub-list for method output_type
-	6,  // [6:20] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	22, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	23, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	21, // 4: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
+	24, // 5: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
+	16, // 6: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
+	18, // 7: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
+	25, // 8: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	26, // 9: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	8,  // 10: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	9,  // 11: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	27, // 12: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	28, // 13: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	10, // 14: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 15: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 16: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	29, // 17: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	30, // 18: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	31, // 19: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 20: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 21: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 22: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 23: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	32, // 24: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	33, // 25: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	34, // 26: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	35, // 27: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	36, // 28: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	37, // 29: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	24, // 30: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 31: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 32: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	38, // 33: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	39, // 34: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	7,  // 35: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 36: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 37: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	4,  // 38: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 39: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	24, // [24:40] is the sub-list for method output_type
+	8,  // [8:24] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1273,7 +1496,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

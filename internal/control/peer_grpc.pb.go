@@ -27,6 +27,8 @@ const (
 	Peer_DecryptAgain_FullMethodName     = "/reweave.control.v1.Peer/DecryptAgain"
 	Peer_ListSessions_FullMethodName     = "/reweave.control.v1.Peer/ListSessions"
 	Peer_GetShardAccounts_FullMethodName = "/reweave.control.v1.Peer/GetShardAccounts"
+	Peer_ListDays_FullMethodName         = "/reweave.control.v1.Peer/ListDays"
+	Peer_GetDay_FullMethodName           = "/reweave.control.v1.Peer/GetDay"
 	Peer_Force_FullMethodName            = "/reweave.control.v1.Peer/Force"
 	Peer_Vouch_FullMethodName            = "/reweave.control.v1.Peer/Vouch"
 	Peer_GetClock_FullMethodName         = "/reweave.control.v1.Peer/GetClock"
@@ -49,6 +51,9 @@ type PeerClient interface {
 	DecryptAgain(ctx context.Context, in *api.CorrectReadingsRequest, opts ...grpc.CallOption) (*api.Corrections, error)
 	ListSessions(ctx context.Context, in *api.ListMetersRequest, opts ...grpc.CallOption) (*api.MeterPage, error)
 	GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error)
+	// These read the node's day book.
+	ListDays(ctx context.Context, in *ListDaysRequest, opts ...grpc.CallOption) (*DayList, error)
+	GetDay(ctx context.Context, in *DayRequest, opts ...grpc.CallOption) (*Day, error)
 	Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(ctx context.Context, in *api.VouchRequest, opts ...grpc.CallOption) (*api.VouchResponse, error)
@@ -139,6 +144,26 @@ func (c *peerClient) GetShardAccounts(ctx context.Context, in *ShardAccountsRequ
 	return out, nil
 }
 
+func (c *peerClient) ListDays(ctx context.Context, in *ListDaysRequest, opts ...grpc.CallOption) (*DayList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DayList)
+	err := c.cc.Invoke(ctx, Peer_ListDays_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) GetDay(ctx context.Context, in *DayRequest, opts ...grpc.CallOption) (*Day, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Day)
+	err := c.cc.Invoke(ctx, Peer_GetDay_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) Force(ctx context.Context, in *api.AcceptLossRequest, opts ...grpc.CallOption) (*api.AcceptLossResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.AcceptLossResponse)
@@ -222,6 +247,9 @@ type PeerServer interface {
 	DecryptAgain(context.Context, *api.CorrectReadingsRequest) (*api.Corrections, error)
 	ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
 	GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error)
+	// These read the node's day book.
+	ListDays(context.Context, *ListDaysRequest) (*DayList, error)
+	GetDay(context.Context, *DayRequest) (*Day, error)
 	Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error)
 	// The word is about the node that is called, and names none.
 	Vouch(context.Context, *api.VouchRequest) (*api.VouchResponse, error)
@@ -262,6 +290,12 @@ func (UnimplementedPeerServer) ListSessions(context.Context, *api.ListMetersRequ
 }
 func (UnimplementedPeerServer) GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetShardAccounts not implemented")
+}
+func (UnimplementedPeerServer) ListDays(context.Context, *ListDaysRequest) (*DayList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListDays not implemented")
+}
+func (UnimplementedPeerServer) GetDay(context.Context, *DayRequest) (*Day, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetDay not implemented")
 }
 func (UnimplementedPeerServer) Force(context.Context, *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Force not implemented")
@@ -431,6 +465,42 @@ func _Peer_GetShardAccounts_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ListDays_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListDaysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ListDays(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ListDays_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ListDays(ctx, req.(*ListDaysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_GetDay_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetDay(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetDay_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetDay(ctx, req.(*DayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_Force_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(api.AcceptLossRequest)
 	if err := dec(in); err != nil {
@@ -591,6 +661,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetShardAccounts",
 			Handler:    _Peer_GetShardAccounts_Handler,
+		},
+		{
+			MethodName: "ListDays",
+			Handler:    _Peer_ListDays_Handler,
+		},
+		{
+			MethodName: "GetDay",
+			Handler:    _Peer_GetDay_Handler,
 		},
 		{
 			MethodName: "Force",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,10 +22,10 @@ type Shards struct {
 	Process loop.Process
 }
 
-// Under returns the same way, with a ticket on each command.
-func (s Shards) Under(ticket *Ticket) Shards {
+// Under returns the same way, with a ticket and the time on each command.
+func (s Shards) Under(ticket *Ticket, now time.Time) Shards {
 	return Shards{s.Count, func(ctx context.Context, shard int, command *Command) (*Result, error) {
-		return s.Execute(ctx, shard, &Command{Op: command.Op, Ticket: ticket})
+		return s.Execute(ctx, shard, &Command{Op: command.Op, Ticket: ticket, UnixMs: now.UnixMilli()})
 	}, s.Process}
 }
 

@@ -92,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	s.node.Store(n)
 	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(n.Topology().Shards))
-	return n.Run(ctx, s.paceCollector, s.governThreads, s.collapseHeap, s.watchCluster, s.keepRoster, func(life context.Context) { s.accept(life, listener) })
+	return n.Run(ctx, s.paceCollector, s.governThreads, s.collapseHeap, s.watchCluster, s.keepRoster, n.KeepDays, func(life context.Context) { s.accept(life, listener) })
 }
 
 // TopologyChanged implements node.Network.

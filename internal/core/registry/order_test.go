@@ -39,7 +39,7 @@ func TestACallThatWasHeldUpUndoesNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c, g := newCluster(3)
 		whole := func(join uint32, profile api.Profile) {
-			if err := removeOrPut(Registry{Shards: g.Shards.Under(c.ticket())}, join, profile); err != nil {
+			if err := removeOrPut(Registry{Shards: g.Shards.Under(c.ticket(), time.Time{})}, join, profile); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -60,7 +60,7 @@ func TestACallThatWasHeldUpUndoesNothing(t *testing.T) {
 				<-release
 			}
 			return c.execute(ctx, number, command)
-		}}.Under(c.ticket())}
+		}}.Under(c.ticket(), time.Time{})}
 		late := joins.Draw(t, "the late call")
 		running.Go(func() {
 			_ = removeOrPut(slow, late, api.Profile_PROFILE_LEAN)

@@ -39,6 +39,9 @@ func (g Registry) check(meters []*api.Meter) error {
 		if g.NotFinal && m.Profile == api.Profile_PROFILE_FULL {
 			return status.Errorf(codes.FailedPrecondition, "meter %s: the profile full needs the upgrade to be final: run 'reweave cluster finalize' first", frame.EUI64(m.DevEui))
 		}
+		if g.NotFinal && m.GetIntervalS() > 0 {
+			return status.Errorf(codes.FailedPrecondition, "meter %s: an interval needs the upgrade to be final: run 'reweave cluster finalize' first", frame.EUI64(m.DevEui))
+		}
 		from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
 		if other, seen := senders[from]; seen && other != m.DevEui {
 			return status.Errorf(codes.InvalidArgument, "meters %s and %s have the same address and network key, so their frames could not be told apart",

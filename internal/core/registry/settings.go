@@ -26,6 +26,8 @@ func checkMeter(m *api.Meter) error {
 		return fmt.Errorf("a type is one line of at most %d bytes", shard.MaxTypeBytes)
 	case m.ReadingBytes > frame.MaxReadingLen:
 		return errLength
+	case m.GetIntervalS() > api.MaxIntervalS:
+		return errors.New("an interval is at most 100 days")
 	}
 	return checkOtherFormats(m)
 }
@@ -57,13 +59,13 @@ func checkOtherFormats(m *api.Meter) error {
 // completed is a meter with all its settings, and which of them the caller left out.
 type completed struct {
 	*api.Meter
-	noProfile, noType, noLength bool
-	replaces                    bool // its meter has another session
+	noProfile, noType, noLength, noInterval bool
+	replaces                                bool // its meter has another session
 }
 
 // complete gives m the settings that it lacks, from its earlier session if it had one.
 func complete(m *api.Meter, was *api.SessionInfo) completed {
-	c := completed{Meter: m, noProfile: m.Profile == api.Profile_PROFILE_UNSPECIFIED, noType: m.Type == nil, noLength: m.ReadingBytes == 0}
+	c := completed{Meter: m, noProfile: m.Profile == api.Profile_PROFILE_UNSPECIFIED, noType: m.Type == nil, noLength: m.ReadingBytes == 0, noInterval: m.IntervalS == nil}
 	switch {
 	case c.noProfile && was == nil:
 		m.Profile = api.Profile_PROFILE_PLAIN
@@ -72,6 +74,9 @@ func complete(m *api.Meter, was *api.SessionInfo) completed {
 	}
 	if c.noType && was.GetType() != "" {
 		m.Type = &was.Type
+	}
+	if c.noInterval && was.GetIntervalS() > 0 {
+		m.IntervalS = &was.IntervalS
 	}
 	if c.noLength {
 		m.ReadingBytes = was.GetReadingBytes()
@@ -82,7 +87,7 @@ func complete(m *api.Meter, was *api.SessionInfo) completed {
 func settingsOf(m *api.Meter) *api.SessionInfo {
 	return &api.SessionInfo{
 		Profile: m.Profile, Fport: m.Fport, Confirmed: m.Confirmed, Adr: m.Adr,
-		Type: m.GetType(), ReadingBytes: m.ReadingBytes, OtherFormats: m.OtherFormats,
+		Type: m.GetType(), ReadingBytes: m.ReadingBytes, OtherFormats: m.OtherFormats, IntervalS: m.GetIntervalS(),
 	}
 }
 
@@ -91,7 +96,7 @@ func putCommand(meters []completed) *control.Command {
 	for _, m := range meters {
 		put.Meters, put.KeepSettings = append(put.Meters, m.Meter), append(put.KeepSettings, m.noProfile)
 		put.KeepType, put.KeepLength = append(put.KeepType, m.noType), append(put.KeepLength, m.noLength)
-		put.Replaces = append(put.Replaces, m.replaces)
+		put.Replaces, put.SetInterval = append(put.Replaces, m.replaces), append(put.SetInterval, !m.noInterval)
 	}
 	return &control.Command{Op: &control.Command_Put{Put: put}}
 }

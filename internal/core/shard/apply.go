@@ -138,4 +138,5 @@ func (d *delivery) prefetchSession(r table.Row) {
 	d.ahead.AddRow(d.sessions.Table(), r)
 	d.counters.Prefetch(&d.ahead, r)
 	d.traces.Prefetch(&d.ahead, r)
+	d.accounts.Schedule.PrefetchBeat(&d.ahead, r)
 }

@@ -9,6 +9,7 @@ import (
 
 // execute runs a command whose offsets are positions.
 func (l *lifecycle) execute(command *control.Command) *control.Result {
+	l.nowMs = command.UnixMs
 	if sessions.AsksAboutTombstones(command) && command.Exhumed.GetSpills() != l.tombstones.Batches {
 		return sessions.Stale
 	}

@@ -59,6 +59,9 @@ func (p *parts) tables() table.Tables {
 	if p.level == entry.First {
 		return first
 	}
+	if p.final() {
+		first = append(first, p.accounts.Schedule.Beats())
+	}
 	return slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
 }
 
@@ -97,6 +100,7 @@ func (p *parts) appendHead(head []byte, v variant) []byte {
 		head = part.append(head)
 	}
 	if v == thirdLevel {
+		head = p.accounts.Schedule.AppendHead(p.sessions.AppendIntervals(head))
 		return codec.AppendWords(codec.AppendFields(head, p.thirdLevelFields()...), wholeRange[:]...)
 	}
 	if p.tombstones.Batches > 0 {
@@ -140,6 +144,8 @@ func (p *parts) readHead(c *codec.Cursor, v variant) error {
 		part.read(c)
 	}
 	if v == thirdLevel {
+		p.sessions.ReadIntervals(c)
+		p.accounts.Schedule.ReadHead(c)
 		c.Words(p.thirdLevelFields()...)
 		if hashes := [2]uint64{c.U64(), c.U64()}; hashes != wholeRange && !c.Short {
 			return fmt.Errorf("%w: a shard has been split", errors.ErrUnsupported)

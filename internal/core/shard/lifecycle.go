@@ -14,12 +14,17 @@ import (
 type lifecycle struct {
 	*parts
 	archive sessions.Archive
+	// nowMs is the time of the command that is running, or 0 if it has none.
+	nowMs int64
 }
 
 func (l *lifecycle) supersede(refs []*control.SessionRef) *control.Result {
 	for _, ref := range refs {
-		if r, ok := l.sessions.LookUp(ref); ok && l.sessions.Supersede(r, l.clock) {
-			l.sessionChanged(r)
+		if r, ok := l.sessions.LookUp(ref); ok {
+			l.accounts.Schedule.StopExpecting(r, l.nowMs)
+			if l.sessions.Supersede(r, l.clock) {
+				l.sessionChanged(r)
+			}
 		}
 	}
 	return &control.Result{}
@@ -55,6 +60,7 @@ func (l *lifecycle) endExpired() {
 }
 
 func (l *lifecycle) endSession(r table.Row) {
+	l.accounts.Schedule.StopExpecting(r, l.nowMs)
 	switch {
 	case l.sessions.At(r).Is(record.Ended):
 		return
@@ -89,6 +95,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		l.sessions.Shrink()
 		l.counters.FollowRows()
 		l.traces.Truncate(l.sessions.Rows())
+		l.accounts.Schedule.Truncate(l.sessions.Rows())
 	}
 	if most := int(work.GetSpillAt()); most > 0 && l.tombstones.Count() >= most {
 		l.tombstones.MoveTo(l.archive)
@@ -102,6 +109,7 @@ func (l *lifecycle) moveDown(from table.Row) {
 		l.counters.Move(from, to)
 		l.kept.SessionMoved(from, to)
 		l.traces.Move(from, to)
+		l.accounts.Schedule.MoveSession(from, to)
 	}
 }
 

@@ -49,6 +49,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		p := l.pastOf(m, archived)
 		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
+		keep.Interval = !l.final() || p.live && !flagged(put.SetInterval, i)
 		switch {
 		case l.level == entry.First:
 			legacy{l.parts}.put(m, &p, keep)
@@ -61,6 +62,9 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 			result.Outdated = append(result.Outdated, record.RefOf(m))
 		case !l.putOne(m, &p, keep, result):
 			return sessions.ErrTooManyKinds
+		case m.GetIntervalS() > 0 && !m.Pending: // a pending session may never be used
+			r, _ := l.sessions.RowOf(p.Origin)
+			l.accounts.Schedule.Expect(r, l.nowMs, flagged(put.Replaces, i))
 		}
 	}
 	return result
@@ -88,6 +92,9 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 		result.AppKeyChanges = l.appendAppKeyChange(result.AppKeyChanges, r, m)
 	} else {
 		l.joinPast(r, p)
+	}
+	if p.live && !keep.Interval && l.sessions.IntervalMs(was) != 1000*int64(m.GetIntervalS()) {
+		l.accounts.Schedule.StopExpecting(r, l.nowMs)
 	}
 	l.start(r, m, kind, keep.Header)
 	if p.isNew() && l.kept.Counts().Waiting > 0 {
@@ -142,7 +149,7 @@ func (l *lifecycle) start(r table.Row, m *api.Meter, kind uint16, keepHeader boo
 	was := [record.SessionBytes]byte(l.sessions.At(r))
 	revived := l.sessions.Start(r, m, kind, keepHeader)
 	l.counters.Register(r, m.CounterUnknown, revived, l.clock)
-	l.accounts.CountPassed(r, m.NextFcnt)
+	l.accounts.CountPassed(r, m.NextFcnt, l.nowMs)
 	l.accounts.BeforeSlide(r, m.NextFcnt)
 	l.counters.Raise(r, m.NextFcnt, l.clock)
 	if was != [record.SessionBytes]byte(l.sessions.At(r)) {

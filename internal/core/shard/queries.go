@@ -35,6 +35,9 @@ func (s *State) Totals() *api.ShardTotals {
 // Accounts returns the shard's readings of some days. A day, type or station may come more than once.
 func (s *State) Accounts(r *api.AccountsRequest) *api.Accounts { return s.accounts.Between(r) }
 
+// SurveyOverdue takes a survey of the silent meters further, and reports whether it is done.
+func (s *State) SurveyOverdue(o *stats.Overdue) bool { return s.accounts.Schedule.Survey(o) }
+
 // Kept returns how the kept frames stand.
 func (s *State) Kept() kept.Summary { return s.kept.Summary(s.clock) }
 
@@ -94,15 +97,15 @@ func (p *parts) addToPage(page *api.MeterPage, request *api.ListMetersRequest, r
 	one := new(api.MeterTrouble)
 	for _, r := range rows {
 		m := p.sessions.At(r)
-		silent := !m.Is(record.Superseded) && m.LastDay() > 0 && uint32(m.LastDay()) < request.SilentSinceDay
-		if !m.Live() || request.SilentSinceDay > 0 && !silent || request.WorseThan != nil && api.WorstFirst(stats.Trouble(m, one), request.WorseThan) >= 0 {
+		if !m.Live() || request.SilentSinceDay > 0 && !p.accounts.Schedule.Silent(r, request) || request.WorseThan != nil && api.WorstFirst(stats.Trouble(m, one), request.WorseThan) >= 0 {
 			continue
 		}
 		page.Count++
 		if !request.CountOnly {
 			info := p.sessions.Info(m)
 			info.Shard = request.Shard
-			page.Sessions = append(page.Sessions, &api.ListedSession{Info: info, Trouble: stats.Trouble(m, new(api.MeterTrouble)), LastDay: uint32(m.LastDay())})
+			listed := &api.ListedSession{Info: info, Trouble: stats.Trouble(m, new(api.MeterTrouble)), LastDay: uint32(m.LastDay())}
+			page.Sessions = append(page.Sessions, p.accounts.Schedule.DescribeBeat(r, request.NowUnixMs, listed))
 		}
 	}
 }

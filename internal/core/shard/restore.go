@@ -46,7 +46,8 @@ func (s *State) Close(d Delivery) {
 
 func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 	if p.isOpen(r, fcnt) {
-		p.accounts.CountPassed(r, fcnt) // a later reading takes such a loss back
+		p.accounts.CountPassed(r, fcnt, 0) // a later reading takes such a loss back
+		p.accounts.Schedule.AssumeOnTime(r, fcnt+1)
 		p.accounts.BeforeSlide(r, fcnt+1)
 	}
 	p.counters.Close(r, fcnt, p.clock)

@@ -24,6 +24,7 @@ var AwaitingFinal = []string{
 	"Frames that are kept for late keys can still be lost when imports overlap, an EUI is corrected or a meter is removed.",
 	"Readings carry no fingerprint of their AppSKey, and what relays pass on is not decrypted.",
 	"Meters' keys are stored in the clear.",
+	"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
 }
 
 // LevelOf returns the level of formats that a cluster writes.

@@ -33,6 +33,7 @@ type Backup struct {
 	Authority *pki.Authority
 	Topology  *api.Topology
 	rest      *reader
+	hasDays   bool
 }
 
 // Open begins to read a backup.
@@ -49,7 +50,7 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 		return nil, fmt.Errorf("its cluster had formats of level %d, and this release reads up to %d", level, topology.Level)
 	}
 	authority, err := pki.ParseAuthority(head.Authority)
-	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r}, err
+	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r, head.HasDays}, err
 }
 
 // Witness is a consumer that outlived the cluster, and knows what was delivered after the backup.
@@ -130,6 +131,11 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 	for number := range r.Topology.Shards {
 		if err := r.restoreShard(ctx, number, &snapshot{reader: from.rest}); err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
+		}
+	}
+	if from.hasDays {
+		if err := r.restoreDays(dir, from.rest); err != nil {
+			return err
 		}
 	}
 	if err := from.rest.end(); err != nil {

@@ -43,7 +43,7 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	if err != nil {
 		return err
 	}
-	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top}
+	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top, HasDays: top.Level > topology.LastLevel}
 	head.Authority, err = authority.MarshalText()
 	if err != nil {
 		return err
@@ -60,6 +60,11 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 		order := append([]uint32{placement.Nodes[0]}, slices.Sorted(maps.Keys(nodes))...)
 		if err := copyShard(ctx, w, nodes, order, uint32(number)); err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
+		}
+	}
+	if head.HasDays {
+		if err := copyDays(ctx, w, nodes); err != nil {
+			return err
 		}
 	}
 	return w.close()

@@ -266,7 +266,7 @@ func TestBrowserSelectsAndExportsRows(t *testing.T) {
 	b.until(`/70b3d57ed0000001\s+strong\s+3/.test(getSelection())`)
 
 	b.catchDownloads()
-	for file, has := range map[string]string{"worst.csv": "dev_eui,lost", "stations.csv": "last_seen", "report.csv": "by,name", "report.html": "<svg"} {
+	for file, has := range map[string]string{"worst.csv": "dev_eui,lost", "stations.csv": "last_seen", "report.csv": "by,name", "report.html": "<svg", "silent.csv": "last_station"} {
 		b.click(fmt.Sprintf("[data-save=%q]", file))
 		b.until(fmt.Sprintf("saved.includes(%q)", has))
 	}
@@ -301,5 +301,5 @@ func TestBrowserShowsALossWhenEveryStationStops(t *testing.T) {
 	b := open(t, serve(t, c).Link())
 	b.sees("#problems", "No station has reported")
 	b.sees("#lost", "overdue")
-	b.sees("#accounts", "no reading yesterday or today: 24")
+	b.sees("#accounts", "Silent meters: 24")
 }

@@ -161,6 +161,7 @@ func TestBrowserTracesOneMeter(t *testing.T) {
 		s.offer(station, second, fcnt, began.Add(20*time.Minute+time.Duration(fcnt)*time.Second/3), 0)
 	}
 	b.sees("#accounts", "5,208 delivered")
+	b.sees("#meters", "None so far")
 	if worst := must(report.FindWorst(t.Context(), s.admin, 0)); len(worst.Meters) > 0 {
 		t.Errorf("the worst served are %v", worst)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -76,6 +77,32 @@ func (v *Viewer) report(ctx context.Context, form url.Values) (any, error) {
 
 func (v *Viewer) worst(ctx context.Context, _ url.Values) (any, error) {
 	return report.FindWorst(ctx, v.source, exportedMeters)
+}
+
+// silentMeters is written as it is read from the cluster.
+type silentMeters func(io.Writer) error
+
+func (write silentMeters) WriteCSV(w io.Writer) error { return write(w) }
+
+func (v *Viewer) silent(ctx context.Context, _ url.Values) (any, error) {
+	return silentMeters(func(w io.Writer) error {
+		// A browser is handed the file whole, from this process's memory.
+		const mostBytes = 64 << 20
+		_, err := report.Export(ctx, v.source, report.Silent(time.Now()), &limited{w, mostBytes})
+		return err
+	}), nil
+}
+
+type limited struct {
+	io.Writer
+	left int
+}
+
+func (l *limited) Write(p []byte) (int, error) {
+	if l.left -= len(p); l.left < 0 {
+		return 0, badInput(errors.New("too many meters are silent for a browser: use `reweave meters export --silent`"))
+	}
+	return l.Writer.Write(p)
 }
 
 func (v *Viewer) stations(ctx context.Context, _ url.Values) (any, error) {

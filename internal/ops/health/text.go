@@ -63,6 +63,10 @@ func (r Report) String() string {
 	}
 	t := r.Totals
 	fmt.Fprintf(w, "\nReadings\t%s\n", t.Summary())
+	fmt.Fprintf(w, "Expected readings\t%s\n", t.Collection())
+	if t.Scheduled > 0 {
+		fmt.Fprintf(w, "Silent meters\t%s of the %s that have an interval\n", count(t.Silent), count(t.Scheduled))
+	}
 	if t.Overdue > 0 {
 		fmt.Fprintf(w, "Overdue readings\tabout %s, which are lost unless they come later\n", count(t.Overdue))
 	}

@@ -17,6 +17,10 @@ type Totals struct {
 	// Overdue estimates the readings that are missing, though no gap in a counter shows them yet. They may still come.
 	Overdue uint64 `json:"overdue"`
 
+	// Scheduled counts the meters that have an interval, and Silent those of them that have missed their last two readings.
+	Scheduled uint64 `json:"scheduled_meters"`
+	Silent    uint64 `json:"silent_meters"`
+
 	Sessions  uint64 `json:"sessions"`
 	Held      uint64 `json:"held_copies"`
 	Clean     uint64 `json:"readings_clean"`
@@ -44,6 +48,8 @@ func (t *Totals) add(shard *api.ShardTotals) {
 	t.verdicts += shard.GetVerdicts()
 	t.Sessions += shard.GetSessions()
 	t.AppKeyChanges += shard.GetAppKeyChanges()
+	t.Scheduled += shard.GetScheduledMeters()
+	t.Silent += shard.GetSilentMeters()
 	t.Held += shard.GetHeld()
 	t.Kept.Waiting += shard.GetKeptWaiting()
 	t.Kept.Delivered += shard.GetKeptDelivered()

@@ -41,7 +41,7 @@ func trafficProblems(status *api.ClusterStatus, totals Totals, now time.Time) (p
 	if misregistered { // or else the kept frames are likely a neighbour's
 		overdue += totals.Kept.Waiting
 	}
-	problems = slices.Concat(silent, stationsGone(status, now), missed, payloadsGarbled(status), consumersStalled(trends))
+	problems = slices.Concat(silent, stationsGone(status, now), metersSilent(totals), missed, payloadsGarbled(status), consumersStalled(trends))
 	for i := range problems {
 		problems[i].State, problems[i].Traffic = Degraded, true
 	}
@@ -71,7 +71,6 @@ func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Prob
 			unrecoverable[api.Reason(reason)] += reports
 		}
 	}
-	large := func(part, whole uint64) bool { return part >= leastCount && part*troubleShare >= whole }
 	tell := func(part, whole uint64, things, fate string) string {
 		share := humanize.FtoaWithDigits(100*float64(part)/float64(max(whole, part)), 2)
 		return fmt.Sprintf("In the last %v, %s%% of %s (%s) %s.", inSeconds(seconds), share, things, count(part), fate)
@@ -101,6 +100,18 @@ func readingsMissed(trends map[uint32]*api.Trend, backlogs int) (problems []Prob
 		}
 	}
 	return problems, misregistered
+}
+
+func large(part, whole uint64) bool { return part >= leastCount && part*troubleShare >= whole }
+
+func metersSilent(t Totals) []Problem {
+	if !large(t.Silent, t.Scheduled) {
+		return nil
+	}
+	return []Problem{{Kind: "meters_silent",
+		What: fmt.Sprintf("%s of the %s meters with an interval have missed their last two readings.", count(t.Silent), count(t.Scheduled)),
+		Risk: Losing, Data: "Readings are missing, unless stations still keep them or they wait for their meters' keys.",
+		Do: "`reweave stations list` shows which stations last heard them, and `reweave meters export --silent` lists them."}}
 }
 
 func inSeconds(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }

@@ -39,6 +39,7 @@ const (
 	confirmed
 	adr
 	readingBytes
+	interval
 	otherFormats // last, since it builds on the usual format
 	columns
 )
@@ -57,7 +58,7 @@ var meanings = map[string]column{
 	"isdisabled": disabled, "resetsfcnt": restartsCounter, "skipfcntcheck": restartsCounter,
 	"brandid": brand, "modelid": model, "deviceprofilename": model, "type": deviceType, "reweavetype": deviceType,
 	"profile": profile, "fport": fPort, "confirmed": confirmed, "adr": adr,
-	"readingbytes": readingBytes, "otherformats": otherFormats,
+	"readingbytes": readingBytes, "otherformats": otherFormats, "interval": interval,
 }
 
 func (c column) isNamed(name string) bool {
@@ -125,7 +126,7 @@ var fields = func() *header {
 		pendingAddr: "the pending dev_addr", pendingAppSKey: "the pending app_s_key", pendingNwkSKey: "the pending network key",
 		macVersion: "lorawan_version", longCounter: "supports_32_bit_f_cnt", multicast: "multicast", brand: "brand_id", model: "the model", deviceType: "type",
 		disabled: "is_disabled", restartsCounter: "resets_f_cnt or skip_fcnt_check",
-		profile: "profile", fPort: "fport", confirmed: "confirmed", adr: "adr", readingBytes: "reading_bytes", otherFormats: "other_formats",
+		profile: "profile", fPort: "fport", confirmed: "confirmed", adr: "adr", readingBytes: "reading_bytes", otherFormats: "other_formats", interval: "interval",
 	}}
 	for c := range h.at {
 		h.at[c] = c

@@ -165,9 +165,10 @@ func fingerprint(m *api.Meter) uint64 {
 		addr, next uint32
 		profile    api.Profile
 		deviceType string
+		intervalS  uint32
 		formats    [1 + maxOtherFormats]format
 	}
-	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), [1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}}}
+	c := content{m.DevEui, [16]byte(m.NwkSKey), [16]byte(m.AppSKey), m.DevAddr, m.NextFcnt, m.Profile, m.GetType(), m.GetIntervalS(), [1 + maxOtherFormats]format{{m.ReadingBytes, m.Fport, m.Confirmed, m.Adr}}}
 	for i, f := range m.OtherFormats {
 		c.formats[1+i] = format{f.ReadingBytes, f.Fport, f.Confirmed, f.Adr}
 	}

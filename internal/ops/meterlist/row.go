@@ -14,7 +14,7 @@ import (
 
 // Defaults stands in for absent columns and empty cells. With no profile, a
 // known meter keeps its own, with its usual header, and a new one is plain.
-// Likewise it keeps its type and its length.
+// Likewise it keeps its type, its length and its interval.
 type Defaults struct {
 	Profile        api.Profile
 	FPort          uint8
@@ -22,6 +22,7 @@ type Defaults struct {
 	Type           *string
 	ReadingBytes   uint32
 	OtherFormats   string // as in a cell
+	IntervalS      *uint32
 	// NewMeters says that a meter with no counter has sent nothing yet. Otherwise its counter is unknown.
 	NewMeters bool
 	// Rules outrank the settings above. Unless they are nil, a meter with no type has its model for one.
@@ -192,7 +193,7 @@ func (h *header) parseSettings(row []string, d *Defaults, m *api.Meter) (err err
 		d, formatsFrom = rule, "its rule's other_formats"
 	}
 	m.Profile, m.Fport, m.Confirmed, m.Adr = d.Profile, uint32(d.FPort), d.Confirmed, d.ADR
-	m.ReadingBytes, m.OtherFormats = d.ReadingBytes, nil
+	m.ReadingBytes, m.OtherFormats, m.IntervalS = d.ReadingBytes, nil, d.IntervalS
 	for c := profile; c < columns; c++ {
 		if text := h.cell(row, c); text != "" {
 			if err := h.parseSetting(c, text, m); err != nil {
@@ -226,6 +227,8 @@ func (h *header) parseSetting(c column, text string, m *api.Meter) (err error) {
 		m.Adr, err = parseYesNo(text)
 	case readingBytes:
 		m.ReadingBytes, err = parseLength(text)
+	case interval:
+		m.IntervalS, err = ParseInterval(text)
 	case otherFormats:
 		m.OtherFormats, err = parseOtherFormats(text, m)
 	}

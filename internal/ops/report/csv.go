@@ -13,12 +13,15 @@ import (
 // The rows of any one kind add up to the total.
 func (r Report) WriteCSV(w io.Writer) error {
 	out := csv.NewWriter(w)
-	_ = out.Write([]string{"by", "name", "since", "delivered", "rescued", "lost", "airtime_saved_s", "airtime_saved_share", "until"}) // Error gives any
+	_ = out.Write([]string{"by", "name", "since", "delivered", "rescued", "lost", "airtime_saved_s", "airtime_saved_share", "until",
+		"missing", "collected_share", "collected_share_without_recovery"}) // Error gives any
+	share := func(s float64) string { return strconv.FormatFloat(s, 'f', 5, 64) }
 	write := func(by, since, until string, rows ...Row) {
 		for _, row := range rows {
 			_ = out.Write([]string{
 				by, inert(row.Name), since, fmt.Sprint(row.Delivered), fmt.Sprint(row.Rescued), fmt.Sprint(row.Lost),
-				strconv.FormatFloat(row.AirtimeSavedS, 'f', 3, 64), strconv.FormatFloat(row.AirtimeSavedShare, 'f', 5, 64), until,
+				strconv.FormatFloat(row.AirtimeSavedS, 'f', 3, 64), share(row.AirtimeSavedShare), until,
+				fmt.Sprint(row.Missing), share(row.CollectedShare), share(row.CollectedWithoutRecovery),
 			})
 		}
 	}

@@ -8,7 +8,11 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -22,28 +26,39 @@ type Registry interface {
 	ListMeters(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
 }
 
-// eachPage visits every shard's pages. visit may narrow the request for the later ones.
+// eachPage visits every shard's pages, one at a time but in no order. visit may narrow the request for the later ones.
 func eachPage(ctx context.Context, from Registry, top *api.Topology, request *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
+	const shardsAtOnce = 6
+	var mu sync.Mutex
+	shards, ctx := errgroup.WithContext(ctx)
+	shards.SetLimit(shardsAtOnce)
 	for shard := range top.Shards {
-		request.Shard = uint32(shard)
-		for more := true; more; more = request.From != 0 {
-			page, err := from.ListMeters(ctx, request)
-			if err == nil {
-				err = visit(page)
+		shards.Go(func() error {
+			for next, more := uint32(0), true; more; more = next != 0 {
+				mu.Lock()
+				asked := proto.CloneOf(request)
+				mu.Unlock()
+				asked.Shard, asked.From = uint32(shard), next
+				page, err := from.ListMeters(ctx, asked)
+				if err == nil {
+					mu.Lock()
+					next, err = page.Next, visit(page)
+					mu.Unlock()
+				}
+				if err != nil {
+					return err
+				}
 			}
-			if err != nil {
-				return err
-			}
-			request.From = page.Next
-		}
+			return nil
+		})
 	}
-	return nil
+	return shards.Wait()
 }
 
-// Silent asks for the meters that have had a reading, but none yesterday or today.
-// No gap in their counters shows what they have lost.
+// Silent asks for the meters that have missed their last two readings. Of those with
+// no interval, it asks for the ones that have had a reading, but none yesterday or today.
 func Silent(now time.Time) *api.ListMetersRequest {
-	return &api.ListMetersRequest{SilentSinceDay: uint32(now.Unix()/daySeconds - 1)}
+	return &api.ListMetersRequest{SilentSinceDay: dayOf(now) - 1, NowUnixMs: now.UnixMilli()}
 }
 
 func countSilent(ctx context.Context, from Registry, now time.Time) (meters uint64, err error) {
@@ -78,6 +93,7 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 	_ = out.Write([]string{ // Error gives any
 		"dev_eui", "dev_addr", "session", "superseded", "type", "profile", "fport", "confirmed", "adr",
 		"reading_bytes", "other_formats", "next_fcnt", "counter_reset", "last_reading", "sends",
+		"interval", "last_reading_time", "last_station", "overdue",
 	})
 	err = eachPage(ctx, from, top, request, func(page *api.MeterPage) error {
 		for _, listed := range page.Sessions {
@@ -85,17 +101,29 @@ func Export(ctx context.Context, from Registry, request *api.ListMetersRequest, 
 			if listed.LastDay > 0 {
 				lastDay = dayName(listed.LastDay)
 			}
-			_ = out.Write([]string{
+			_ = out.Write(append([]string{
 				frame.EUI64(listed.Trouble.GetDevEui()).String(), s.DevAddr, s.ID, fmt.Sprint(info.State == api.SessionState_SESSION_STATE_SUPERSEDED),
 				inert(s.Type), s.Profile, fmt.Sprint(info.Fport), fmt.Sprint(info.Confirmed), fmt.Sprint(info.Adr),
 				fmt.Sprint(cmp.Or(info.ReadingBytes, top.ReadingBytes)), meterlist.OtherFormats(info), fmt.Sprint(s.NextFCnt), fmt.Sprint(s.CounterReset), lastDay, Sends(info),
-			})
+			}, scheduleCells(listed)...))
 		}
 		sessions += len(page.Sessions)
 		out.Flush()
 		return out.Error()
 	})
 	return sessions, err
+}
+
+// scheduleCells are empty where nothing is known.
+func scheduleCells(s *api.ListedSession) []string {
+	cells := []string{meterlist.Interval(s.Info), "", "", ""}
+	if s.LastReadingUnixMs > 0 {
+		cells[1], cells[2] = stamp(timeOf(s.LastReadingUnixMs)), frame.EUI64(s.LastStation).String()
+	}
+	if s.Info.IntervalS > 0 {
+		cells[3] = fmt.Sprint(s.Overdue)
+	}
+	return cells
 }
 
 // WorstMeter has a session's lost readings among its last 128 counters, and about as long a count of its rescued ones.

@@ -10,7 +10,7 @@ import (
 var pageText string
 
 var page = template.Must(template.New("page").Funcs(template.FuncMap{
-	"count": count, "percent": percent, "label": Row.label, "saved": Figures.saved, "share": Figures.share,
+	"count": count, "percent": percent, "label": Row.label, "saved": Figures.saved,
 }).Parse(pageText))
 
 // plot has a bar for each day, in a box of 100 by 100.
@@ -50,7 +50,7 @@ func (r Report) WritePage(w io.Writer) error {
 	}{r, r.period(), []plot{
 		r.plot("Delivered", "delivered", func(f Figures) float64 { return float64(f.Delivered) }, func(n float64) string { return count(uint64(n)) }),
 		r.plot("Rescued, of those sent", "rescued", func(f Figures) float64 { return f.share(f.Rescued) }, percent),
-		r.plot("Lost, of those sent", "lost", func(f Figures) float64 { return f.share(f.Lost) }, percent),
+		r.plot("Missing, of those expected", "lost", func(f Figures) float64 { return f.ofExpected(f.Missing) }, percent),
 		r.plot("Airtime saved", "saved", func(f Figures) float64 { return f.AirtimeSavedShare }, percent),
 	}, r.divisions()})
 }

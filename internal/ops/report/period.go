@@ -31,7 +31,7 @@ func (p Period) request() (*api.AccountsRequest, error) {
 	return r, p.Check()
 }
 
-func dayOf(t time.Time) uint32 { return uint32(max(t.Unix()/daySeconds, 0)) }
+func dayOf(t time.Time) uint32 { return api.DayOf(t.UnixMilli()) }
 
 func dayName(day uint32) string {
 	if day == 0 {

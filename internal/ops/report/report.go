@@ -19,6 +19,11 @@ type Figures struct {
 	Delivered uint64 `json:"delivered"`
 	Rescued   uint64 `json:"rescued"`
 	Lost      uint64 `json:"lost"`
+	// Missing are the expected readings that have not come: the lost ones, and those that were due by their meters' intervals.
+	Missing uint64 `json:"missing"`
+	// CollectedShare is the delivered, of the delivered and missing. CollectedWithoutRecovery leaves out the rescued.
+	CollectedShare           float64 `json:"collected_share"`
+	CollectedWithoutRecovery float64 `json:"collected_share_without_recovery"`
 	// AirtimeSaved is against plain frames with one retry for each rescued reading. It is negative where longer
 	// frames cost more than those, and an upper bound otherwise: a meter skips its retry only if it is answered in time.
 	AirtimeSavedS     float64 `json:"airtime_saved_s"`
@@ -28,7 +33,22 @@ type Figures struct {
 // FiguresOf takes a tally, which may be nil.
 func FiguresOf(t *api.Tally) Figures {
 	saved := float64(t.GetAirtimeWithoutUs()) - float64(t.GetAirtimeUs())
-	return Figures{t.GetDelivered(), t.GetRescued(), t.GetLost(), saved / 1e6, saved / float64(max(t.GetAirtimeWithoutUs(), 1))}
+	f := Figures{
+		Delivered: t.GetDelivered(), Rescued: t.GetRescued(), Lost: t.GetLost(), Missing: t.Missing(),
+		AirtimeSavedS: saved / 1e6, AirtimeSavedShare: saved / float64(max(t.GetAirtimeWithoutUs(), 1)),
+	}
+	f.CollectedShare, f.CollectedWithoutRecovery = f.ofExpected(f.Delivered), f.ofExpected(f.Delivered-min(f.Rescued, f.Delivered))
+	return f
+}
+
+func (f Figures) ofExpected(n uint64) float64 {
+	return float64(n) / float64(max(f.Delivered+f.Missing, 1))
+}
+
+// Collection says in a line how many of the expected readings came.
+func (f Figures) Collection() string {
+	return fmt.Sprintf("%s of %s came, and %s would have without recovery; %s missing",
+		percent(f.CollectedShare), count(f.Delivered+f.Missing), percent(f.CollectedWithoutRecovery), count(f.Missing))
 }
 
 // share is of the readings that were sent.
@@ -44,6 +64,8 @@ func (f Figures) Summary() string {
 type Row struct {
 	Name string `json:"name"`
 	Figures
+	// Silent is of a station: the meters with an interval that are silent now, and whose last reading it brought.
+	Silent uint64 `json:"silent_meters,omitempty"`
 
 	// Only a day's row has these.
 	day   uint32
@@ -58,11 +80,11 @@ type Report struct {
 	// Until is the last day, if one was asked for.
 	Until string `json:"until,omitempty"`
 	Figures
-	// Silent counts the meters that have stopped, whose losses no counter shows yet.
+	// Silent counts the meters that have stopped, whatever the period.
 	Silent uint64 `json:"silent_meters"`
 	// Days are in order. The first is named "earlier" if it has readings whose day is no longer known.
 	Days []Row `json:"days"`
-	// Types and Stations have those with the most lost readings first. A name is empty for none.
+	// Types and Stations have those with the most missing readings first. A name is empty for none.
 	Types    []Row `json:"types"`
 	Stations []Row `json:"stations"`
 	// Daily has an entry for each of the Days, in a report from AskDaily.
@@ -81,12 +103,15 @@ func Ask(ctx context.Context, from Source, period Period, now time.Time) (r Repo
 	if err != nil {
 		return r, err
 	}
+	request.SilentSinceDay = Silent(now).SilentSinceDay
 	accounts, err := askAccounts(ctx, from, request)
 	if err != nil {
 		return r, err
 	}
 	r = New(request, accounts, now)
-	r.Silent, err = countSilent(ctx, from, now)
+	if r.Silent = accounts.GetSilentMeters(); accounts.SilentMeters == nil { // some node runs the last release
+		r.Silent, err = countSilent(ctx, from, now)
+	}
 	return r, err
 }
 
@@ -111,11 +136,11 @@ func everyDay(accounts []*api.DayAccount, first, last uint32) []Row {
 		if a.Day > 0 {
 			first, last = min(first, a.Day), max(last, a.Day)
 		} else {
-			rows = append(rows, Row{dayName(0), FiguresOf(a.Tally), 0, a.Tally})
+			rows = append(rows, Row{Name: dayName(0), Figures: FiguresOf(a.Tally), tally: a.Tally})
 		}
 	}
 	for day := first; day <= last; day++ {
-		rows = append(rows, Row{dayName(day), FiguresOf(tallies[day]), day, tallies[day]})
+		rows = append(rows, Row{Name: dayName(day), Figures: FiguresOf(tallies[day]), day: day, tally: tallies[day]})
 	}
 	return rows
 }
@@ -123,8 +148,8 @@ func everyDay(accounts []*api.DayAccount, first, last uint32) []Row {
 // New makes a report of the answer to a request.
 func New(asked *api.AccountsRequest, accounts *api.Accounts, now time.Time) Report {
 	r, total := Report{Types: []Row{}, Stations: []Row{}}, new(api.Tally)
-	start := func(from uint32) (day uint32, name string) {
-		day = asked.SinceDay
+	start := func(from, since uint32) (day uint32, name string) {
+		day = max(asked.SinceDay, since)
 		if asked.SplitsMerged(from) {
 			day = from
 		}
@@ -133,10 +158,10 @@ func New(asked *api.AccountsRequest, accounts *api.Accounts, now time.Time) Repo
 		}
 		return day, name
 	}
-	first, since := start(accounts.DaysFrom)
+	first, since := start(accounts.DaysFrom, accounts.DaysSince)
 	last := dayOf(now)
 	r.Since = since
-	_, r.StationsSince = start(accounts.StationsFrom)
+	_, r.StationsSince = start(accounts.StationsFrom, accounts.StationsSince)
 	if asked.UntilDay > 0 {
 		r.Until, last = dayName(asked.UntilDay), min(last, asked.UntilDay)
 	}
@@ -148,14 +173,16 @@ func New(asked *api.AccountsRequest, accounts *api.Accounts, now time.Time) Repo
 		r.Types = append(r.Types, Row{Name: a.Type, Figures: FiguresOf(a.Tally)})
 	}
 	for _, a := range accounts.Stations {
-		row := Row{Figures: FiguresOf(a.Tally)}
+		row := Row{Figures: FiguresOf(a.Tally), Silent: a.SilentMeters}
 		if a.Station != 0 {
 			row.Name = frame.EUI64(a.Station).String()
 		}
 		r.Stations = append(r.Stations, row)
 	}
 	for _, rows := range [][]Row{r.Types, r.Stations} {
-		slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Or(cmp.Compare(b.Lost, a.Lost), cmp.Compare(b.Rescued, a.Rescued)) })
+		slices.SortStableFunc(rows, func(a, b Row) int {
+			return cmp.Or(cmp.Compare(b.Missing, a.Missing), cmp.Compare(b.Rescued, a.Rescued))
+		})
 	}
 	r.Figures = FiguresOf(total)
 	return r

@@ -24,7 +24,7 @@ func TestNamesStayText(t *testing.T) {
 		t.Fatal(err)
 	}
 	records, err := csv.NewReader(strings.NewReader(table.String())).ReadAll()
-	if want := []string{"type", "'" + name, "", "96", "4", "4", "-9.000", "-0.08654", ""}; err != nil || !slices.Equal(records[3], want) {
+	if want := []string{"type", "'" + name, "", "96", "4", "4", "-9.000", "-0.08654", "", "4", "0.96000", "0.92000"}; err != nil || !slices.Equal(records[3], want) {
 		t.Errorf("%v in the CSV\n%s", err, &table)
 	}
 	if text := r.String(); strings.Contains(text, "\x1b") || !strings.Contains(text, "96 delivered, 4 rescued (4.00%), 4 lost (4.00%)") {

@@ -24,6 +24,8 @@ type Station struct {
 	Damaged uint64 `json:"damaged"`
 	Refused uint64 `json:"refused"`
 	Figures
+	// Silent counts the meters with an interval that are silent now, and whose last reading it brought.
+	Silent uint64 `json:"silent_meters"`
 }
 
 // Stations has the longest silent first.
@@ -36,7 +38,7 @@ func NewStations(cluster *api.ClusterStatus, accounts *api.Accounts) Stations {
 	all := map[uint64]Station{}
 	for _, a := range accounts.GetStations() {
 		if a.Station != 0 {
-			all[a.Station] = Station{EUI: frame.EUI64(a.Station), LastSeen: timeOf(1000 * a.LastReadingUnix), Figures: FiguresOf(a.Tally)}
+			all[a.Station] = Station{EUI: frame.EUI64(a.Station), LastSeen: timeOf(1000 * a.LastReadingUnix), Figures: FiguresOf(a.Tally), Silent: a.SilentMeters}
 		}
 	}
 	for _, node := range cluster.Nodes {
@@ -56,10 +58,10 @@ func NewStations(cluster *api.ClusterStatus, accounts *api.Accounts) Stations {
 }
 
 func (all Stations) records() iter.Seq[[]string] {
-	records := [][]string{{"station", "connected", "last_seen", "reports", "damaged", "refused", "delivered", "rescued", "lost"}}
+	records := [][]string{{"station", "connected", "last_seen", "reports", "damaged", "refused", "delivered", "rescued", "lost", "missing", "silent_meters"}}
 	for _, s := range all.Stations {
 		record := []string{s.EUI.String(), fmt.Sprint(s.Connected), stamp(s.LastSeen)}
-		for _, n := range []uint64{s.Reports, s.Damaged, s.Refused, s.Delivered, s.Rescued, s.Lost} {
+		for _, n := range []uint64{s.Reports, s.Damaged, s.Refused, s.Delivered, s.Rescued, s.Lost, s.Missing, s.Silent} {
 			record = append(record, fmt.Sprint(n))
 		}
 		records = append(records, record)

@@ -24,9 +24,9 @@ func (r Row) label() string { return cmp.Or(Printable(r.Name), "(none)") }
 // String is the report as `reweave report` prints it.
 func (r Report) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%s: %s.\nAirtime saved: %s.\n", r.period(), r.Summary(), r.saved())
+	fmt.Fprintf(&b, "%s: %s.\nExpected readings: %s.\nAirtime saved: %s.\n", r.period(), r.Summary(), r.Collection(), r.saved())
 	if r.Silent > 0 {
-		fmt.Fprintf(&b, "Meters with no reading yesterday or today: %s. `reweave meters export --silent` lists them.\n", count(r.Silent))
+		fmt.Fprintf(&b, "Silent meters, which have missed two intervals, or have none and no reading yesterday or today: %s. `reweave meters export --silent` lists them.\n", count(r.Silent))
 	}
 	for _, d := range r.divisions() {
 		rows := d.Rows
@@ -34,16 +34,17 @@ func (r Report) String() string {
 			rows = rows[:min(len(rows), textRows)]
 		}
 		table := newTable(&b)
-		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tLOST SHARE\tAIRTIME SAVED\n", strings.ToUpper(d.By))
+		fmt.Fprintf(table, "\n%s\tDELIVERED\tRESCUED\tLOST\tMISSING\tCOLLECTED\tWITHOUT RECOVERY\tAIRTIME SAVED\n", strings.ToUpper(d.By))
 		for _, row := range rows {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost), percent(row.share(row.Lost)), row.saved())
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row.label(), count(row.Delivered), count(row.Rescued), count(row.Lost),
+				count(row.Missing), percent(row.CollectedShare), percent(row.CollectedWithoutRecovery), row.saved())
 		}
 		table.Flush()
 		if more := len(d.Rows) - len(rows); more > 0 {
 			fmt.Fprintf(&b, "--csv and --json have %s more.\n", count(uint64(more)))
 		}
 		if d.Since != r.Since {
-			fmt.Fprintf(&b, "These are since %s: earlier days are kept only as one sum, which a report without --since has.\n", d.Since)
+			fmt.Fprintf(&b, "These are since %s: any earlier days are kept only as one sum, which a report without --since and --until has.\n", d.Since)
 		}
 	}
 	return b.String()

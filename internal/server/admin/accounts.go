@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/peers"
 )
@@ -32,46 +33,56 @@ func readState[T any](ctx context.Context, p PeerService, number uint32, read fu
 
 // GetAccounts implements api.AdminServer.
 func (s Service) GetAccounts(ctx context.Context, r *api.AccountsRequest) (*api.Accounts, error) {
-	all, err := s.sumAccounts(ctx, r.SinceDay, r.UntilDay)
+	all, err := s.sumAccounts(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	all.UntilDay = r.UntilDay
 	// Shards merge their days at different times, and all must start at one.
 	if r.SplitsMerged(all.DaysFrom) {
-		later, err := s.sumAccounts(ctx, all.DaysFrom, r.UntilDay)
+		known, first, err := s.sumSince(ctx, r, all.DaysFrom)
 		if err != nil {
 			return nil, err
 		}
-		all.Days, all.Types = later.Days, later.Types
+		all.Days, all.Types, all.DaysFrom, all.DaysSince = known.Days, known.Types, first, laterThanAsked(r, first)
 	}
 	if r.SplitsMerged(all.StationsFrom) {
-		later, err := s.sumAccounts(ctx, all.StationsFrom, r.UntilDay)
+		known, first, err := s.sumSince(ctx, r, all.StationsFrom)
 		if err != nil {
 			return nil, err
 		}
-		all.Stations = later.Stations
+		all.Stations, all.StationsFrom, all.StationsSince = known.Stations, first, laterThanAsked(r, first)
 	}
 	return all, nil
 }
 
-func (s Service) sumAccounts(ctx context.Context, sinceDay, untilDay uint32) (*api.Accounts, error) {
+func laterThanAsked(r *api.AccountsRequest, first uint32) uint32 {
+	if first > r.SinceDay {
+		return first
+	}
+	return 0
+}
+
+func (s Service) sumAccounts(ctx context.Context, r *api.AccountsRequest) (*api.Accounts, error) {
 	const atOnce = 4
 	var mu sync.Mutex
-	sum := newAccountSum()
+	var silent uint64
+	sum, allCounted := newAccountSum(), true
 	calls, ctx := loop.WithGroup(ctx, s.Process)
 	for first := range uint32(atOnce) {
 		calls.Try(func() error {
 			for number := first; number < uint32(s.Shards); number += atOnce {
-				part, err := peers.AskLeader(ctx, s.Peers, number, control.PeerClient.GetShardAccounts, &control.ShardAccountsRequest{Shard: number, SinceDay: sinceDay, UntilDay: untilDay})
+				part, err := peers.AskLeader(ctx, s.Peers, number, control.PeerClient.GetShardAccounts,
+					&control.ShardAccountsRequest{Shard: number, SinceDay: r.SinceDay, UntilDay: r.UntilDay, SilentSinceDay: r.SilentSinceDay})
 				if err != nil {
 					return err
 				}
-				if part.UntilDay != untilDay {
+				if part.UntilDay != r.UntilDay {
 					return status.Error(codes.FailedPrecondition, "a report can have a last day once every node runs this release")
 				}
 				mu.Lock()
 				sum.add(part)
+				silent, allCounted = silent+part.GetSilentMeters(), allCounted && part.SilentMeters != nil
 				mu.Unlock()
 			}
 			return nil
@@ -80,18 +91,33 @@ func (s Service) sumAccounts(ctx context.Context, sinceDay, untilDay uint32) (*a
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	return sum.accounts(), nil
+	all := sum.accounts()
+	if allCounted {
+		all.SilentMeters = &silent
+	}
+	return all, nil
 }
 
 // GetShardAccounts implements control.PeerServer.
 func (p PeerService) GetShardAccounts(ctx context.Context, r *control.ShardAccountsRequest) (*api.Accounts, error) {
-	all, err := readState(ctx, p, r.Shard, func(s *shard.State) *api.Accounts {
-		return s.Accounts(&api.AccountsRequest{SinceDay: r.SinceDay, UntilDay: r.UntilDay})
-	})
-	if err != nil {
-		return nil, err
+	request := &api.AccountsRequest{SinceDay: r.SinceDay, UntilDay: r.UntilDay, SilentSinceDay: r.SilentSinceDay}
+	// What silent meters owe is worked out a stretch at a time, so as not to hold up the shard.
+	overdue := stats.NewOverdue(request, p.Process.Wall().UnixMilli())
+	var all *api.Accounts
+	for all == nil {
+		var err error
+		all, err = readState(ctx, p, r.Shard, func(s *shard.State) *api.Accounts {
+			if !s.SurveyOverdue(overdue) {
+				return nil
+			}
+			return s.Accounts(request)
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	sum := newAccountSum().add(all).accounts()
-	sum.UntilDay = all.UntilDay
+	owed := overdue.Accounts()
+	sum := newAccountSum().add(all).add(owed).accounts()
+	sum.UntilDay, sum.SilentMeters = all.UntilDay, owed.SilentMeters
 	return sum, nil
 }

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/server/daybook"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -34,6 +35,7 @@ type Node struct {
 	Intake    *intake.Intake
 	Historian *historian.Historian
 	Replicas  *hosted.Set
+	Days      *daybook.Book
 	// Assessment returns the node's latest judgement of itself.
 	Assessment func() *fitness.Assessment
 	// PlacementAlerts says why silent nodes keep their replicas.

@@ -46,7 +46,7 @@ func usage() (cpuSeconds float64, resident uint64) {
 
 // GetStatus implements control.PeerServer.
 func (p PeerService) GetStatus(_ context.Context, r *api.StatusRequest) (*api.NodeStatus, error) {
-	return p.status(r), nil
+	return p.Status(r), nil
 }
 
 // GetStatus implements api.AdminServer.
@@ -77,11 +77,7 @@ func (s Service) clusterStatus(ctx context.Context, r *api.StatusRequest) *api.C
 }
 
 // Status describes this node.
-func (n *Node) Status(detail bool) *api.NodeStatus {
-	return n.status(&api.StatusRequest{Detail: detail})
-}
-
-func (n *Node) status(r *api.StatusRequest) *api.NodeStatus {
+func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	d := n.Replicas.Disk()
 	s := &api.NodeStatus{
 		Id: n.ID, Ready: n.Assessment().Ready, Version: version(), UptimeS: n.Process.Now().Seconds(),
@@ -115,16 +111,6 @@ func (n *Node) addDetail(s *api.NodeStatus) {
 	slices.SortFunc(s.RecentRecoveries, func(a, b *api.Reading) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
 	s.WorstMeters = s.WorstMeters[:min(shard.WorstListed, len(s.WorstMeters))]
 	s.RecentRecoveries = s.RecentRecoveries[:min(most, len(s.RecentRecoveries))]
-}
-
-// Remind logs the notices, for an operator who runs neither status nor
-// Prometheus.
-func (n *Node) Remind(ctx context.Context) {
-	loop.Every(ctx, n.Process, time.Hour, func() {
-		for _, notice := range n.notices() {
-			n.Logger.Warn(notice)
-		}
-	})
 }
 
 // notices are the alerts about what harms nothing yet.

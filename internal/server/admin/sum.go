@@ -40,6 +40,9 @@ func (s *accountSum) add(part *api.Accounts) *accountSum {
 	}
 	for _, a := range part.Stations {
 		sum := addAccount(s.stations, a.Station, a)
+		if sum != a {
+			sum.SilentMeters += a.SilentMeters
+		}
 		sum.LastReadingUnix = max(sum.LastReadingUnix, a.LastReadingUnix)
 	}
 	s.daysFrom, s.stationsFrom = max(s.daysFrom, part.DaysFrom), max(s.stationsFrom, part.StationsFrom)

@@ -55,7 +55,7 @@ func underTicket[Response any](ctx context.Context, s Service, given []byte, cal
 	} else if len(given) > maxTicket || ticket.UnmarshalVT(given) != nil {
 		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
 	}
-	response, err := call(registry.Registry{Shards: s.Router.Shards().Under(ticket)})
+	response, err := call(registry.Registry{Shards: s.Router.Shards().Under(ticket, s.Process.Wall())})
 	if len(given) == 0 && status.Code(err) == codes.Aborted {
 		err = status.Error(codes.Unavailable, "another call or a new leader came between this call's steps: try again")
 	}

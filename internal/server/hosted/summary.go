@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
 )
@@ -30,9 +31,11 @@ type summary struct {
 	needed    uint64 // it never falls, and may be ahead of the state
 	current   bool
 	prefixes  repair.Prefixes
-	kept      shard.Kept
-	droppedAt time.Duration // when its leader last had no room for a frame
-	deletable positions     // the history before these has passed its age
+	// overdue is the last survey of the silent meters, and surveying the next.
+	overdue, surveying *stats.Overdue
+	kept               shard.Kept
+	droppedAt          time.Duration // when its leader last had no room for a frame
+	deletable          positions     // the history before these has passed its age
 	// clockUnsaved says that records would expire later if the shard were restarted now.
 	clockUnsaved bool
 }
@@ -80,6 +83,7 @@ func (s *Shard) summarize() {
 	}
 	now.looks, now.totals.AppKeyChanges = s.state.PayloadLooks(), s.state.AppKeyChanges()
 	s.summarizeKept(now)
+	s.summarizeOverdue(now)
 	s.expire(now)
 	s.summary.Store(now)
 	s.budget.SetRate(env.Process.Now(), rate)
@@ -101,6 +105,19 @@ func (s *Shard) summarizeKept(now *summary) {
 	if s.leading && now.kept.Dropped > was.kept.Dropped {
 		now.droppedAt = now.at
 	}
+}
+
+// summarizeOverdue goes round the meters with an interval, in about 15 s for a fleet of 27M.
+func (s *Shard) summarizeOverdue(now *summary) {
+	was := s.summary.Load()
+	now.overdue, now.surveying = was.overdue, was.surveying
+	if now.surveying == nil {
+		now.surveying = stats.NewOverdue(nil, s.env.Process.Wall().UnixMilli())
+	}
+	if s.state.SurveyOverdue(now.surveying) {
+		now.overdue, now.surveying = now.surveying, nil
+	}
+	now.overdue.AddTo(now.totals)
 }
 
 // Worst returns its worst-served meters, if it leads.

@@ -65,7 +65,7 @@ func (s *Shard) forgetRemoved(ctx context.Context, part, parts int) {
 	if !s.Visit(func(state *shard.State) { struck = state.Struck(part, parts); close(read) }) || !env.Process.Wait(ctx, read, patience) || len(struck) == 0 {
 		return
 	}
-	err := registry.Registry{Shards: env.Router.Shards().Under(ticket)}.Forget(ctx, struck)
+	err := registry.Registry{Shards: env.Router.Shards().Under(ticket, env.Process.Wall())}.Forget(ctx, struck)
 	env.Logger.Debug("looked for removed meters to forget", "shard", s.number, "sessions", len(struck), "error", err)
 }
 

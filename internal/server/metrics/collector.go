@@ -28,6 +28,7 @@ func (c statusCollector) Collect(ch chan<- prometheus.Metric) {
 	out.health(c.node.health.Load())
 	out.risk(s, c.node.plainTrials.Load())
 	out.groups(s)
+	out.expected(s)
 	out.kept(s, led)
 	out.led(led)
 }
@@ -113,6 +114,22 @@ func (e emitter) groups(s *api.NodeStatus) {
 		e.gauge("reweave_consumer_stalled_seconds", "The longest that readings of one of those shards have waited while it confirmed none.",
 			stalled[name], "consumer", name)
 	}
+}
+
+// expected gives gauges, since a late reading takes a missing one back.
+func (e emitter) expected(s *api.NodeStatus) {
+	var all api.Tally
+	var silent uint64
+	for _, r := range s.Replicas {
+		if r.Leader == s.Id {
+			all.Add(r.Totals.Tally())
+			silent += r.Totals.GetSilentMeters()
+		}
+	}
+	for outcome, readings := range map[string]uint64{"heard_clean": all.Delivered - all.Rescued, "rescued": all.Rescued, "missing": all.Missing()} {
+		e.gauge("reweave_expected_readings", "All readings that were ever expected, in the shards that this node leads.", float64(readings), "outcome", outcome)
+	}
+	e.gauge("reweave_silent_meters", "Meters that have missed their last two readings, in the shards that this node leads.", float64(silent))
 }
 
 func (e emitter) kept(s *api.NodeStatus, c counts) {

@@ -21,6 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/admin"
+	"fernmoor.example/reweave/internal/server/daybook"
 	"fernmoor.example/reweave/internal/server/feedserver"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -116,12 +117,13 @@ func (n *Node) Open() (err error) {
 	n.admin = &admin.Node{
 		ID: n.ID, Shards: n.shards, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
+		Days:       daybook.In(n.FS, n.Dir),
 		Assessment: n.watcher.Assessment, PlacementAlerts: placer.Alerts, Describe: n.Network.Describe,
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, steered.FollowLengths,
-		n.admin.Remind, models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
+		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	n.tasks = append(n.tasks, followKeys)
 	for range n.searchWorkers() {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Help)
@@ -131,7 +133,7 @@ func (n *Node) Open() (err error) {
 
 // openFront builds the way from the stations to the leaders. What it calls of later parts, it calls only once the node runs.
 func (n *Node) openFront() {
-	n.metrics = metrics.New(func() *api.NodeStatus { return n.admin.Status(false) })
+	n.metrics = metrics.New(func() *api.NodeStatus { return n.admin.Status(&api.StatusRequest{}) })
 	n.mesh = mesh.New(mesh.Config{
 		Process: n.Process,
 		Dial: func(ctx context.Context, peer uint32) (net.Conn, error) {

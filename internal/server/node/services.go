@@ -52,6 +52,9 @@ func (n *Node) ClusterStatus(ctx context.Context) *api.ClusterStatus {
 	return status
 }
 
+// KeepDays keeps the accounts of past days until ctx ends.
+func (n *Node) KeepDays(ctx context.Context) { n.admin.KeepDays(ctx) }
+
 // Ready reports whether another node may be stopped.
 func (n *Node) Ready() bool { return n.watcher.Assessment().Ready }
 

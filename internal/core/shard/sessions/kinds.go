@@ -1,6 +1,7 @@
 package sessions
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,13 +25,14 @@ const (
 
 // ErrTooManyKinds is the result of a put for whose settings there is no room.
 var ErrTooManyKinds = control.Failure(codes.ResourceExhausted,
-	fmt.Sprintf("meters may have at most %d combinations of type, reading length and other formats", maxKinds))
+	fmt.Sprintf("meters may have at most %d combinations of type, reading length, other formats and interval", maxKinds))
 
 // kind is the settings that whole fleets have in common. A session's row has only its number.
 type kind struct {
 	deviceType string
 	readingLen uint8 // 0 stands for the cluster's
 	others     [MaxOtherFormats]otherFormat
+	intervalS  uint32 // 0 for none, as always before the third level
 }
 
 // otherFormat is a further uplink that a meter sends in its profile. The zero one is none.
@@ -48,7 +50,7 @@ func (k *kind) otherFormats() []otherFormat {
 }
 
 func (k *kind) describe(info *api.SessionInfo) {
-	info.Type, info.ReadingBytes = k.deviceType, uint32(k.readingLen)
+	info.Type, info.ReadingBytes, info.IntervalS = k.deviceType, uint32(k.readingLen), k.intervalS
 	for _, f := range k.otherFormats() {
 		header := f.usual.Header()
 		info.OtherFormats = append(info.OtherFormats, &api.UplinkFormat{
@@ -109,6 +111,37 @@ func (ks *kinds) read(c *codec.Cursor) {
 	}
 }
 
+// AppendIntervals appends the interval of each kind from number 1, in seconds (8 each).
+func (s *Store) AppendIntervals(head []byte) []byte {
+	for _, k := range s.kinds.byNumber[1:] {
+		head = codec.AppendWords(head, uint64(k.intervalS))
+	}
+	return head
+}
+
+// ReadIntervals reads what AppendIntervals wrote, after ReadKinds.
+func (s *Store) ReadIntervals(c *codec.Cursor) {
+	s.kinds.numbers = newKinds().numbers
+	for n := 1; n < len(s.kinds.byNumber); n++ {
+		k := &s.kinds.byNumber[n]
+		if k.intervalS = uint32(min(c.U64(), api.MaxIntervalS)); *k != (kind{}) {
+			s.kinds.numbers[*k] = uint16(n)
+		}
+	}
+}
+
+// IntervalMs returns how often a session's meter sends, or 0.
+func (v *View) IntervalMs(m record.Session) int64 { return 1000 * int64(v.kindOf(m).intervalS) }
+
+// LeastIntervalMs is at most the interval of any session that has one.
+func (v *View) LeastIntervalMs() int64 {
+	least := uint32(api.MaxIntervalS)
+	for i := range v.kinds.byNumber {
+		least = min(least, cmp.Or(v.kinds.byNumber[i].intervalS, least))
+	}
+	return 1000 * int64(least)
+}
+
 // kindOf returns a session's kind, which is valid until the next command.
 func (v *View) kindOf(m record.Session) *kind {
 	if n := int(m.Kind()); n < len(v.kinds.byNumber) {
@@ -118,12 +151,15 @@ func (v *View) kindOf(m record.Session) *kind {
 }
 
 // Keeps says which of a live session's settings a put leaves as they are.
-type Keeps struct{ Header, Type, Length bool }
+type Keeps struct{ Header, Type, Length, Interval bool }
 
 // with returns the kind with m's settings, but for those that it keeps.
 func (k kind) with(m *api.Meter, keep Keeps) kind {
 	if !keep.Type {
 		k.deviceType = m.GetType()[:min(len(m.GetType()), MaxTypeBytes)]
+	}
+	if !keep.Interval {
+		k.intervalS = min(m.GetIntervalS(), api.MaxIntervalS)
 	}
 	if !keep.Length {
 		k.readingLen = uint8(m.ReadingBytes)

@@ -22,7 +22,10 @@ const rescueAfter = timing.Hold
 type Sessions struct {
 	Rows   *table.Table
 	TypeOf func(record.Session) string
-	IsOpen func(r table.Row, fcnt uint32) bool
+	// IntervalMs is 0 for a session with none. LeastIntervalMs is at most that of any that has one.
+	IntervalMs      func(record.Session) int64
+	LeastIntervalMs func() int64
+	IsOpen          func(r table.Row, fcnt uint32) bool
 }
 
 // Accounts count a shard's readings, from the second level on.
@@ -46,6 +49,8 @@ type Accounts struct {
 	// lost, for as long as that has left the window.
 	unheard notes
 
+	Schedule Schedule
+
 	rescued, lost takenBack
 	retryAirtime  uint64 // µs
 }
@@ -60,7 +65,9 @@ type namedType struct {
 
 // NewAccounts returns empty ones.
 func NewAccounts(sessions Sessions) *Accounts {
-	return &Accounts{sessions: sessions, types: newBook(), stations: newBook(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
+	as := &Accounts{sessions: sessions, types: newBook(), stations: newBook(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
+	as.Schedule = newSchedule(as)
+	return as
 }
 
 // open returns an origin's account in each book.
@@ -92,7 +99,7 @@ func (as *Accounts) typeOf(m record.Session) uint16 {
 }
 
 func (as *Accounts) originOf(m record.Session, first record.Report) origin {
-	return origin{first.Station(), as.typeOf(m), dayOf(first.UnixMs())}
+	return origin{station: first.Station(), deviceType: as.typeOf(m), day: dayOf(first.UnixMs())}
 }
 
 // CountReading enters one that has been delivered.
@@ -102,7 +109,11 @@ func (as *Accounts) CountReading(r table.Row, fcnt uint32, first record.Report, 
 	if uint16(o.day) > m.LastDay() {
 		le.PutUint16(as.sessions.Rows.EditVolatile(r)[record.LastDayAt:], uint16(o.day))
 	}
-	for _, a := range as.open(o) {
+	accounts := as.open(o)
+	if fcnt+1 == m.Next() {
+		as.Schedule.noteStation(r, accounts[1])
+	}
+	for _, a := range accounts {
 		a.add(deliveredAt, 1)
 		a.add(airtimeAt, air.spent)
 		a.add(airtimeWithoutAt, air.asPlain)
@@ -189,7 +200,7 @@ func (as *Accounts) Between(r *api.AccountsRequest) *api.Accounts {
 
 // Describe fills in what the accounts know of a shard's totals.
 func (as *Accounts) Describe(t *api.ShardTotals) {
-	t.AirtimeRetriesUs = as.retryAirtime
+	t.AirtimeRetriesUs, t.Unheard = as.retryAirtime, as.Schedule.unheard
 	t.Rescues, t.RescuesTakenBack, t.Losses, t.LossesTakenBack = as.rescued.counted, as.rescued.back, as.lost.counted, as.lost.back
 }
 

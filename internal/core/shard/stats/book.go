@@ -18,7 +18,7 @@ func dayOf(unixMs int64) day {
 
 // account is a row of a book: one day's readings of one station or device type.
 //
-//	| owner (8) | day (2) | 1 (2) | last reading, Unix s (4) | the figures (8 each) | 0 (8) |
+//	| owner (8) | day (2) | 1, plus any station's number (2) | last reading, Unix s (4) | the figures (8 each) |
 type account []byte
 
 // figure is a place in an account. They are those of api.Tally.
@@ -30,6 +30,7 @@ const (
 	lostAt
 	airtimeAt
 	airtimeWithoutAt
+	unheardAt
 )
 
 // accountBytes is a cache line.
@@ -47,9 +48,12 @@ func (a account) get(f figure) uint64    { return le.Uint64(a[f:]) }
 func (a account) add(f figure, n uint64) { le.PutUint64(a[f:], a.get(f)+n) }
 func (a account) sub(f figure, n uint64) { le.PutUint64(a[f:], a.get(f)-n) }
 
+func (a account) stationNumber() uint16     { return le.Uint16(a[10:]) - 1 }
+func (a account) setStationNumber(n uint16) { le.PutUint16(a[10:], n+1) }
+
 func (a account) tally() *api.Tally {
 	return &api.Tally{
-		Delivered: a.get(deliveredAt), Rescued: a.get(rescuedAt), Lost: a.get(lostAt),
+		Delivered: a.get(deliveredAt), Rescued: a.get(rescuedAt), Lost: a.get(lostAt), Unheard: a.get(unheardAt),
 		AirtimeUs: a.get(airtimeAt), AirtimeWithoutUs: a.get(airtimeWithoutAt),
 	}
 }
@@ -62,7 +66,7 @@ type book struct {
 	*table.Table
 	leastDays int
 	merged    day       // the last day that went into day 0
-	hand      table.Row // where findLoss looks next
+	hand      table.Row // where find looks next
 	days      []day     // those after merged that have an account, in order
 }
 
@@ -121,22 +125,22 @@ func (b *book) mergeOldest() {
 		b.Remove(r)
 		sum := b.open(old.owner(), 0)
 		sum.see(old.lastReading())
-		for f := deliveredAt; f <= airtimeWithoutAt; f += 8 {
+		for f := deliveredAt; f <= unheardAt; f += 8 {
 			sum.add(f, old.get(f))
 		}
 	}
 }
 
-// findLoss returns an account with a lost reading, of which there must be one. It
+// find returns an account with a lost or an unheard reading, of which there must be one. It
 // prefers the owner's first from a day on, since a gap shows after the readings in it were sent.
-func (b *book) findLoss(owner uint64, from day) account {
+func (b *book) find(f figure, owner uint64, from day) account {
 	const daysAhead = 8
 	for d := from; d-from < daysAhead; d++ {
-		if r, ok := b.lookUp(owner, d); ok && account(b.At(r)).get(lostAt) > 0 {
+		if r, ok := b.lookUp(owner, d); ok && account(b.At(r)).get(f) > 0 {
 			return b.Edit(r)
 		}
 	}
-	for account(b.At(b.hand)).get(lostAt) == 0 {
+	for account(b.At(b.hand)).get(f) == 0 {
 		b.hand = (b.hand + 1) % table.Row(b.Rows())
 	}
 	return b.Edit(b.hand)

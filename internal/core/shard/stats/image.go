@@ -49,9 +49,9 @@ func (as *Accounts) Loaded() {
 	as.rebuilt.fill(&as.rescues)
 }
 
-// Check returns an error unless each book adds up to the totals.
+// Check returns an error unless each book adds up to the totals, and only current sessions with an interval have a beat.
 func (as *Accounts) Check(t *Totals) error {
-	want := [...]uint64{t.Readings(), as.rescued.counted - as.rescued.back, as.lost.counted - as.lost.back, t.airtime, t.airtimePlain + as.retryAirtime}
+	want := [...]uint64{t.Readings(), as.rescued.counted - as.rescued.back, as.lost.counted - as.lost.back, t.airtime, t.airtimePlain + as.retryAirtime, as.Schedule.unheard}
 	for _, b := range []*book{&as.types, &as.stations} {
 		var sums [len(want)]uint64
 		b.between(0, 0, func(a account) {
@@ -62,6 +62,9 @@ func (as *Accounts) Check(t *Totals) error {
 		if sums != want {
 			return fmt.Errorf("a book of accounts adds up to %v, and the totals are %v", sums, want)
 		}
+	}
+	if err := as.Schedule.check(); err != nil {
+		return err
 	}
 	for _, one := range as.Tables() {
 		if err := one.Check(); err != nil {

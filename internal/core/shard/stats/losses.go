@@ -32,10 +32,19 @@ func Trouble(m record.Session, t *api.MeterTrouble) *api.MeterTrouble {
 
 // BeforeTake must come before an open counter is taken. It counts the gap that this shows, or the loss that it takes back.
 func (as *Accounts) BeforeTake(r table.Row, fcnt uint32, first record.Report) {
-	if m := record.Session(as.sessions.Rows.At(r)); fcnt != m.Next() {
+	m := record.Session(as.sessions.Rows.At(r))
+	if intervalMs := as.sessions.IntervalMs(m); intervalMs > 0 && !m.Is(record.Superseded) {
+		as.Schedule.beforeScheduled(r, m, fcnt, first, intervalMs)
+	} else if fcnt != m.Next() {
 		as.countGap(r, m, fcnt, as.originOf(m, first))
 	}
 	as.BeforeSlide(r, fcnt+1)
+}
+
+func (as *Accounts) countGapIfAny(r table.Row, m record.Session, fcnt uint32, o origin) {
+	if fcnt != m.Next() {
+		as.countGap(r, m, fcnt, o)
+	}
 }
 
 func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origin) {
@@ -66,12 +75,15 @@ func (as *Accounts) countGap(r table.Row, m record.Session, fcnt uint32, o origi
 }
 
 // CountPassed must come before a session's next counter is raised with no reading, as by a put.
-func (as *Accounts) CountPassed(r table.Row, next uint32) {
+func (as *Accounts) CountPassed(r table.Row, next uint32, nowMs int64) {
 	m := record.Session(as.sessions.Rows.At(r))
 	if _, inWindow := lowestDelivered(m); inWindow || m.Is(record.HeardEarlier) {
 		o := origin{deviceType: as.typeOf(m)}
 		if days := as.types.days; len(days) > 0 {
 			o.day = days[len(days)-1]
+		}
+		if as.Schedule.of(r).isSet() && next > m.Next() && nowMs > 0 {
+			o = as.Schedule.passedOrigin(r, m, next-m.Next(), nowMs)
 		}
 		as.lose(m, m.Next(), next, o)
 	}
@@ -99,9 +111,7 @@ func (as *Accounts) lose(m record.Session, from, to uint32, o origin) {
 		return
 	}
 	as.lost.counted += uint64(to - from)
-	for _, a := range as.open(o) {
-		a.add(lostAt, uint64(to-from))
-	}
+	as.enter(o, lostAt, uint64(to-from))
 	as.losses.push(m.ID(), from, to-1, o)
 }
 
@@ -109,10 +119,27 @@ func (as *Accounts) takeLossBack(m record.Session, fcnt uint32, o origin) {
 	if as.lost.back == as.lost.counted { // the gap is from before the accounts began
 		return
 	}
-	if n := as.losses.about(m.ID(), fcnt); n != nil {
-		o = n.origin()
+	if n, own := as.losses.about(m.ID(), fcnt), o; n != nil {
+		if o = n.origin(); own.ownDay {
+			o.day = own.day
+		}
 	}
 	as.lost.back++
-	as.types.findLoss(uint64(o.deviceType), o.day).sub(lostAt, 1)
-	as.stations.findLoss(o.station, o.day).sub(lostAt, 1)
+	as.types.find(lostAt, uint64(o.deviceType), o.day).sub(lostAt, 1)
+	as.stations.find(lostAt, o.station, o.day).sub(lostAt, 1)
+}
+
+// enter adds to a figure of an origin's accounts, and shares it out over days if the origin has times.
+func (as *Accounts) enter(o origin, f figure, n uint64) {
+	for n > 0 {
+		part := n
+		if o.stepMs > 0 {
+			o.day, part = dayOf(o.firstMs), min(n, uint64((api.DayMs-1-max(o.firstMs, 0)%api.DayMs)/o.stepMs+1))
+			o.firstMs += int64(part) * o.stepMs
+		}
+		for _, a := range as.open(o) {
+			a.add(f, part)
+		}
+		n -= part
+	}
 }

@@ -28,12 +28,16 @@ type origin struct {
 	station    uint64
 	deviceType uint16
 	day        day
+	// If stepMs is set, readings are shared out over the days on which they were due: one at firstMs, and one each step after it.
+	firstMs, stepMs int64
+	// ownDay says that a late reading's loss was booked on its own day, and not on that of the reading which showed it.
+	ownDay bool
 }
 
 func (n note) first() uint32 { return le.Uint32(n[8:]) }
 func (n note) last() uint32  { return le.Uint32(n[12:]) }
 func (n note) origin() origin {
-	return origin{le.Uint64(n[16:]), le.Uint16(n[24:]), day(le.Uint16(n[26:]))}
+	return origin{station: le.Uint64(n[16:]), deviceType: le.Uint16(n[24:]), day: day(le.Uint16(n[26:]))}
 }
 func (n note) airtime() uint64      { return uint64(le.Uint32(n[28:])) }
 func (n note) clock() time.Duration { return time.Duration(le.Uint64(n[32:])) }

@@ -1,7 +1,7 @@
 // The main figures, each with its rate over the last minutes on a scale of its own.
 
 import { $, fill, surface } from "./draw.js";
-import { count, percent, short } from "./numbers.js";
+import { count, percent, plural, short } from "./numbers.js";
 
 const smoothOver = 3; // points
 const gapMs = 6000; // a longer silence breaks the line
@@ -12,7 +12,7 @@ export function showRates(history, { totals, problems }) {
   const ofSent = (n) => `${percent(n / (totals.delivered + totals.lost || 1), 2)} of those sent`;
   const failed = Object.entries(totals.reports_unrecoverable ?? {}).filter(([reason]) => reason !== "noise").sort((a, b) => b[1] - a[1]);
   const cards = {
-    clean: [totals.readings_clean, `of ${short(totals.delivered)} delivered: an undamaged copy came first`],
+    clean: [totals.readings_clean, `of ${short(totals.delivered)} readings delivered: an undamaged copy came first`],
     recovered: [totals.readings_recovered, "the rest of those delivered: rebuilt from damaged copies"],
     rescued: [totals.rescued, `${ofSent(totals.rescued)}: recovered, and no clean copy ever came`],
     lost: [totals.lost + totals.overdue, problems.some((p) => p.kind === "backlog") ?
@@ -22,10 +22,14 @@ export function showRates(history, { totals, problems }) {
     failed: [failed.reduce((sum, [, n]) => sum + n, 0), failed.map(([reason, n]) => `${short(n)} ${reason.replaceAll("_", " ")}`).join(", ")],
     airtime_saved: [totals.airtime_saved_share, "against plain frames, with a retry for each rescue"],
   };
+  const expected = totals.delivered + totals.missing > 0;
+  fill($("#collected b"), expected ? percent(totals.collected_share, 2) : "–");
+  fill($("#collected .note"), `${percent(totals.collected_share_without_recovery, 2)} without recovery. ${short(totals.missing)} missing, ` +
+    (totals.scheduled_meters ? `and ${plural(totals.silent_meters, "meter")} silent` : "by gaps alone: no meter has an interval"));
   for (const [key, [total, note]] of Object.entries(cards)) {
     const isShare = key === "airtime_saved", format = isShare ? (share) => percent(share, 1) : short;
     fill($(`#${key} b`), format(total));
-    fill($(`#${key} .figure span`), isShare ? "at most" : `${recent.length ? count(lately(key)) : "–"} a second now`);
+    fill($(`#${key} .figure span`), isShare ? "at most" : `${recent.length ? count(lately(key)) : "–"} a second`);
     fill($(`#${key} .note`), note);
     chart($(`#${key} canvas`), history.map((p) => [p.unix_ms, p[key]]), format);
   }

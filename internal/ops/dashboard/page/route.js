@@ -31,10 +31,10 @@ export function showAnswer(container, ...asked) {
   return fillWithAnswer(container, ...asked);
 }
 
-// keepAnswer is showAnswer, and asks again for as long as the signal lasts. It pauses for twenty
+// keepAnswer is showAnswer, and asks again for as long as the signal lasts. It pauses for ten
 // times as long as an answer took, so that a large fleet's report costs the cluster little.
 export function keepAnswer(container, question, form, signal, draw) {
-  const leastPauseMs = 2000, pauseFactor = 20, mostPauseMs = 60_000;
+  const leastPauseMs = 2000, pauseFactor = 10, mostPauseMs = 30_000;
   const repeat = async (show) => {
     const began = Date.now();
     if (show === showAnswer || !document.hidden) await show(container, question, form, signal, draw);

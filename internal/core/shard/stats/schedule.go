@@ -1,0 +1,239 @@
+package stats
+
+import (
+	"math"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// A meter with an interval owes a reading for each that passes. Its expected readings that
+// never came are counted in one of three ways, and never in two:
+//
+//	lost      its counter has passed them, as for any meter
+//	unheard   it was heard again, or its session was replaced or ended, with too few counters used
+//	overdue   it is still silent. These are not stored, but worked out from its beat when someone asks
+//
+// All three count for the days on which they were due, and for the station that last heard the
+// meter, so a day's figures stay as they are when a silent meter comes back.
+
+// beat is when a meter with an interval was last heard. The table has one for each session's row, up
+// to the last that needs one. Zeros stand for a session that owes nothing.
+//
+//	| time, in quarters of a second, which wraps (4) | station's number (2) | flags and owed (2) |
+type beat []byte
+
+const (
+	beatBytes, tickMs = 8, 250
+
+	// beatKnown says that the meter has been in service. Until then its silence is not booked, since lists are imported before meters are fitted.
+	beatKnown = 1 << 15
+	// beatExact says that the time is a reading's.
+	beatExact = 1 << 14
+	// The rest counts the unheard readings that were booked at its return. A meter that kept them may send them next.
+	mostOwed = beatExact - 1
+
+	// longestSilence bounds what a leap of the clock can book.
+	longestSilence = 430 * api.DayMs
+)
+
+func (b beat) isSet() bool         { return b != nil && le.Uint32(b) != 0 }
+func (b beat) station() uint16     { return le.Uint16(b[4:]) }
+func (b beat) is(flag uint16) bool { return le.Uint16(b[6:])&flag != 0 }
+func (b beat) owed() uint16        { return le.Uint16(b[6:]) & mostOwed }
+
+// unixMs takes a time within 17 years of its own.
+func (b beat) unixMs(near int64) int64 {
+	return (near/tickMs + int64(int32(le.Uint32(b)-uint32(near/tickMs)))) * tickMs
+}
+
+func (b beat) set(unixMs int64, station, flagsAndOwed uint16) {
+	le.PutUint32(b, max(uint32(unixMs/tickMs), 1))
+	le.PutUint16(b[4:], station)
+	le.PutUint16(b[6:], flagsAndOwed)
+}
+
+// dueIn returns how many readings a meter misses by a silence. Each may be half an interval late.
+func dueIn(silenceMs, intervalMs int64) uint64 {
+	if 2*silenceMs < 3*intervalMs { // which spares nearly every reading a division
+		return 0
+	}
+	return uint64(max(min(silenceMs, longestSilence)-intervalMs/2, 0) / intervalMs)
+}
+
+// Schedule is the part of the accounts that knows which readings are due. It has the beats, and numbers their stations from 1.
+type Schedule struct {
+	accounts *Accounts
+	sessions Sessions
+
+	beats    *table.Table
+	stations []uint64
+	numbers  map[uint64]uint16
+	unheard  uint64 // in all
+}
+
+func newSchedule(as *Accounts) Schedule {
+	return Schedule{accounts: as, sessions: as.sessions, beats: table.New(beatBytes, nil), numbers: map[uint64]uint16{}}
+}
+
+// of returns nil for a row that has no beat.
+func (s *Schedule) of(r table.Row) beat {
+	if int(r) >= s.beats.Rows() {
+		return nil
+	}
+	return s.beats.At(r)
+}
+
+func (s *Schedule) edit(r table.Row) beat {
+	s.beats.Extend(int(r) + 1)
+	return s.beats.EditVolatile(r)
+}
+
+// numberOf returns 0 once every number is taken.
+func (s *Schedule) numberOf(station uint64) uint16 {
+	if s.numbers[station] == 0 && len(s.stations) < math.MaxUint16-1 {
+		s.stations = append(s.stations, station)
+		s.numbers[station] = uint16(len(s.stations))
+	}
+	return s.numbers[station]
+}
+
+func (s *Schedule) stationOf(number uint16) uint64 {
+	if number == 0 || int(number) > len(s.stations) {
+		return 0
+	}
+	return s.stations[number-1]
+}
+
+// silenceOrigin names the accounts of the readings that were due after a beat.
+func (s *Schedule) silenceOrigin(m record.Session, b beat, nowMs int64) origin {
+	step := s.sessions.IntervalMs(m)
+	return origin{station: s.stationOf(b.station()), deviceType: s.accounts.typeOf(m), day: dayOf(nowMs), firstMs: b.unixMs(nowMs) + step, stepMs: step}
+}
+
+// beforeScheduled is BeforeTake's counting for a meter with an interval.
+func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, first record.Report, intervalMs int64) {
+	b, nowMs := s.edit(r), first.UnixMs()
+	silenceMs, owed := nowMs-b.unixMs(nowMs), b.owed()
+	switch due := dueIn(silenceMs, intervalMs); {
+	case fcnt < m.Next() || !b.isSet() || !b.is(beatKnown):
+		o := s.accounts.originOf(m, first)
+		o.ownDay = true
+		s.accounts.countGapIfAny(r, m, fcnt, o)
+		if fcnt < m.Next() && b.isSet() && (b.is(beatExact) || 2*silenceMs < -intervalMs) {
+			return // it is late, and a later reading has set the beat
+		}
+	case due > 0 || fcnt > m.Next():
+		owed = s.countSilence(r, m, fcnt, first, due)
+	case 2*silenceMs >= intervalMs:
+		owed = 0
+	case owed > 0:
+		s.takeUnheardBack(s.accounts.originOf(m, first), nowMs-int64(owed)*intervalMs)
+		owed--
+	}
+	b.set(nowMs, b.station(), beatKnown|beatExact|owed)
+}
+
+// countSilence books what a meter has missed before a reading, and returns how much of that no counter shows.
+func (s *Schedule) countSilence(r table.Row, m record.Session, fcnt uint32, first record.Report, due uint64) (unheard uint16) {
+	b, nowMs := s.of(r), first.UnixMs()
+	o, lostBefore := s.silenceOrigin(m, b, nowMs), s.accounts.lost.counted
+	if o.station == 0 {
+		o.station = first.Station()
+	}
+	if skipped := uint64(fcnt - m.Next()); skipped > due { // it has sent more often than it must
+		o.stepMs = min(max(nowMs-b.unixMs(nowMs), 0), longestSilence) / int64(skipped+1)
+		o.firstMs = nowMs - o.stepMs*int64(skipped)
+	}
+	s.accounts.countGapIfAny(r, m, fcnt, o)
+	lost := min(s.accounts.lost.counted-lostBefore, due)
+	o.firstMs += int64(lost) * o.stepMs
+	s.bookUnheard(o, due-lost)
+	return uint16(min(due-lost, mostOwed))
+}
+
+func (s *Schedule) bookUnheard(o origin, n uint64) {
+	s.unheard += n
+	s.accounts.enter(o, unheardAt, n)
+}
+
+func (s *Schedule) takeUnheardBack(o origin, dueMs int64) {
+	s.unheard--
+	s.accounts.types.find(unheardAt, uint64(o.deviceType), dayOf(dueMs)).sub(unheardAt, 1)
+	s.accounts.stations.find(unheardAt, o.station, dayOf(dueMs)).sub(unheardAt, 1)
+}
+
+// noteStation is for a session's newest reading, whose beat beforeScheduled has just set.
+// The station's number is kept in its account, which the reading visits anyway.
+func (s *Schedule) noteStation(r table.Row, station account) {
+	if b := s.of(r); b.isSet() {
+		if station.stationNumber() == 0 {
+			station.setStationNumber(s.numberOf(station.owner()))
+		}
+		le.PutUint16(b[4:], station.stationNumber())
+	}
+}
+
+// passedOrigin is for counters that a put passes. They are booked as lost, so the beat moves past them.
+func (s *Schedule) passedOrigin(r table.Row, m record.Session, passed uint32, nowMs int64) origin {
+	b := s.edit(r)
+	o, lastMs := s.silenceOrigin(m, b, nowMs), b.unixMs(nowMs)
+	o.stepMs = min(o.stepMs, min(max(nowMs-lastMs, 0), longestSilence)/int64(passed))
+	o.firstMs = lastMs + o.stepMs
+	b.set(lastMs+o.stepMs*int64(passed), b.station(), beatKnown)
+	return o
+}
+
+// AssumeOnTime is for a restore, which learns that a session's counters up to next were used, but not when.
+func (s *Schedule) AssumeOnTime(r table.Row, next uint32) {
+	if m := record.Session(s.sessions.Rows.At(r)); s.of(r).isSet() && next > m.Next() {
+		b := s.edit(r)
+		b.set(b.unixMs(0)+int64(next-m.Next())*s.sessions.IntervalMs(m), b.station(), beatKnown)
+	}
+}
+
+// Expect starts to expect a session's readings, if it has an interval and none are expected yet.
+// known says that its meter has been in service.
+func (s *Schedule) Expect(r table.Row, nowMs int64, known bool) {
+	m := record.Session(s.sessions.Rows.At(r))
+	if nowMs <= 0 || s.sessions.IntervalMs(m) == 0 || s.of(r).isSet() {
+		return
+	}
+	var flags uint16
+	if known || m.LastDay() > 0 {
+		flags = beatKnown
+	}
+	s.edit(r).set(nowMs, 0, flags)
+}
+
+// StopExpecting books a session's overdue readings for good. It must come before the session loses
+// its interval, is replaced or ends. With a time of 0 it books none.
+func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
+	b, m := s.of(r), record.Session(s.sessions.Rows.At(r))
+	if !b.isSet() {
+		return
+	}
+	if nowMs > 0 && b.is(beatKnown) {
+		s.bookUnheard(s.silenceOrigin(m, b, nowMs), overdueAt(b, nowMs, s.sessions.IntervalMs(m)))
+	}
+	clear(s.edit(r))
+}
+
+// MoveSession follows a session to a lower row.
+func (s *Schedule) MoveSession(from, to table.Row) {
+	if s.of(from).isSet() {
+		copy(s.edit(to), s.of(from))
+		clear(s.edit(from))
+	}
+}
+
+// Truncate follows a session table that has been cut short.
+func (s *Schedule) Truncate(rows int) { s.beats.Truncate(rows) }
+
+// PrefetchBeat adds a session's beat.
+func (s *Schedule) PrefetchBeat(p *table.Prefetch, r table.Row) {
+	if int(r) < s.beats.Rows() {
+		p.AddRow(s.beats, r)
+	}
+}
