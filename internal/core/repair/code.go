@@ -166,8 +166,28 @@ func codeOf(l *frame.Layout) *code {
 // Ready reports whether a search in l would start at once, with no tables to build.
 func Ready(l *frame.Layout) bool { return lazyCodeOf(l).code.Load() != nil }
 
+// Prepare builds all the tables that searches in a layout may need, which a node leaves until they do.
+func Prepare(l *frame.Layout) {
+	codeOf(l.Code())
+	c := codeOf(l)
+	for _, lines := range c.lines {
+		for _, ln := range lines {
+			if c.hasRuns() {
+				ln.runPairs.need(c, ln)
+			}
+		}
+	}
+}
+
 // TableBytes returns about how much memory the tables of a layout of lean's code take.
-func TableBytes(l *frame.Layout) int { return 1100*l.Size()*l.Size() + 30_000*l.Size() }
+func TableBytes(l *frame.Layout) int {
+	size := l.Size()
+	bytes := 1100*size*size + 30_000*size
+	if size <= runsBytes {
+		bytes += 1500 * size * size
+	}
+	return bytes
+}
 
 // Forget frees a layout's tables, once no search uses them.
 func Forget(l *frame.Layout) { codes.Delete(codeKey{l.Size(), l.Spec()}) }

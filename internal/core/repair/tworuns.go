@@ -51,6 +51,11 @@ func (c *code) runCells(ln *line) int {
 	return (c.global + counterBits - spare) / len(ln.cell(len(ln.anchors)/2))
 }
 
+// hasRuns reports whether a code is searched for two runs.
+func (c *code) hasRuns() bool { return !c.roomy() && c.layout.Size() <= runsBytes }
+
+func (p *runPairs) need(c *code, ln *line) { p.once.Do(func() { p.build(c, ln) }) }
+
 func (p *runPairs) build(c *code, ln *line) {
 	for pos, bit := range ln.bit {
 		p.columns = append(p.columns, supposed(c.columns[bit], ln.counters[pos]))
@@ -121,7 +126,7 @@ func (b *wordBasis) add(value, of uint64) {
 // twoRuns offers the pairs of bursts that explain the view's base, if it has the next counter of a meter at its address.
 func (s *search) twoRuns() {
 	c := s.view.counters
-	if s.sparing || c == nil || !c.listed() || s.priors.gains[0] < supposedGain || len(s.unknownPrefix) > 0 || s.layout.Size() > runsBytes {
+	if s.sparing || c == nil || !c.listed() || s.priors.gains[0] < supposedGain || len(s.unknownPrefix) > 0 || !s.hasRuns() {
 		return
 	}
 	// It has few solutions, so even Full can afford the least likely.
@@ -134,7 +139,7 @@ func (s *search) twoRuns() {
 		if s.priors.cost(ln.kinds) > runsRarest {
 			continue
 		}
-		ln.runPairs.once.Do(func() { ln.runPairs.build(s.code, ln) })
+		ln.runPairs.need(s.code, ln)
 		for i, next := range c.next[:min(c.meters, mostSupposed)] {
 			if c.cost(i) <= runsRarest {
 				s.runsFor(ln, supposed(s.view.syndrome, s.view.counter^next), least)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// unusualBytes holds the tables of some 40 sizes near the usual one, or of three of the longest.
+	// unusualBytes holds the tables of some 20 sizes near the usual one, or of three of the longest.
 	unusualBytes = 256 << 20
 	// keptIdle is how long such tables outlast their last use when others want the room.
 	// It bounds the time that frames of ever new sizes can make a node spend on building.

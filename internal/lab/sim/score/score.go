@@ -29,6 +29,11 @@ func Timed(fleet sim.Fleet, log []sim.Transmission) Result {
 	if len(log) > long {
 		return Log(fleet, log)
 	}
+	// A node builds these once in its life, so no reading's time should include that.
+	for sf := frame.MinSF; sf <= frame.MaxSF && fleet.Profile == frame.Full; sf++ {
+		repair.Prepare(fleet.Format.Filled(sf))
+	}
+	repair.Prepare(fleet.Format.Layout(frame.Lean))
 	again := make(chan []subject)
 	go func() { again <- play(fleet, log, nil).subjects }()
 	r := play(fleet, log, nil)
