@@ -83,3 +83,16 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestFullIsRefusedUntilTheUpgradeIsFinal(t *testing.T) {
+	_, g := newCluster(2)
+	meters := []*api.Meter{joined(1, 1), with(joined(2, 1), &api.Meter{Profile: api.Profile_PROFILE_FULL})}
+	g.NotFinal = true
+	if _, err := put(t, g, meters...); status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "cluster finalize") || len(sessionsOf(t, g, 1)) > 0 {
+		t.Fatalf("before the upgrade is final: %v", err)
+	}
+	g.NotFinal = false
+	if mustPut(t, g, meters...); sessionsOf(t, g, 2)[0].Profile != api.Profile_PROFILE_FULL {
+		t.Error("the meter has another profile")
+	}
+}
