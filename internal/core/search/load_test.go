@@ -87,3 +87,26 @@ func TestAPressedPoolSearchesLastWhereHistoryKnowsNoSender(t *testing.T) {
 		})
 	}
 }
+
+func TestABusyPoolRepairsWhatIsCheapFirstAndDropsNoFullSearch(t *testing.T) {
+	run(t, func(t *testing.T, r *rig) {
+		const copies = 1500
+		r.locked(func() { r.cost["full"] = 2 * time.Millisecond }) // a second's work for each pool
+		r.setLevel(admit.Defer)
+		for range copies {
+			r.hear(1, r.garble(r.send(frame.Lean), 10, 10+hopeless))
+		}
+		r.wait(500 * time.Millisecond)
+		sent := r.send(frame.Lean)
+		h := r.hear(1, r.garble(sent, 10, 12))
+		r.wait(50 * time.Millisecond)
+		r.recovered(t, sent, h)
+		if full := r.searches["full"]; full == 0 || full == copies {
+			t.Errorf("%d full searches have run, so the cheap one overtook none", full)
+		}
+		r.wait(1500 * time.Millisecond)
+		if r.searches["full"] != copies || r.dropped > 0 {
+			t.Errorf("searches %v, and %d dropped", r.searches, r.dropped)
+		}
+	})
+}

@@ -66,6 +66,18 @@ func TestMarkLeftOnAnotherMachineDoesNotCount(t *testing.T) {
 			w.cut[b.id][c.id], w.cut[c.id][b.id] = true, true
 			w.place(6-b.id-c.id, trio...)
 		},
+		"the witness's own mark is older": func(w *world, b, c *node) {
+			b.move(0, false)
+			b.start()
+			w.settle()
+			c.move(0, false)
+			c.start()
+			w.settle()
+			b.move(0, false)
+			b.start()
+			w.settle()
+			w.after(2900*ms, func() { c.move(0, false); c.start() })
+		},
 		"the witness votes on another machine too": func(w *world, b, c *node) {
 			w.intercept = func(_, to id, m consensus.Message) bool { return to == c.id && m.Kind == consensus.Append }
 			c.move(0, false)
