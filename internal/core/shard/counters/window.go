@@ -110,7 +110,8 @@ func (w window) showsReset(f *Frame, mayHaveJoinedLate bool) bool {
 	case f.FCnt < 2 && ends[f.FCnt] != 0:
 		return ends[f.FCnt] != f.micEnd()
 	case w.Is(record.Reset):
-		return true
+		// Without the first frames the flag may rest on the guess below, which is too little to call a reading's repeat a restart.
+		return mayHaveJoinedLate || ends[0] != 0 || ends[1] != 0
 	}
 	joinedLate := mayHaveJoinedLate && ends[0] == 0 && ends[1] == 0
 	return joinedLate && f.FCnt < small && w.Next()-f.FCnt > daysBack
