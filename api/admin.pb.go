@@ -3563,11 +3563,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x15SESSION_STATE_CURRENT\x10\x01\x12\x1c\n" +
 	"\x18SESSION_STATE_SUPERSEDED\x10\x02\x12\x17\n" +
 	"\x13SESSION_STATE_ENDED\x10\x03\x12\x19\n" +
-	"\x15SESSION_STATE_PENDING\x10\x042\x99\a\n" +
+	"\x15SESSION_STATE_PENDING\x10\x042\xeb\a\n" +
 	"\x05Admin\x12=\n" +
 	"\tGetTicket\x12\x1c.reweave.v1.GetTicketRequest\x1a\x12.reweave.v1.Ticket\x12H\n" +
 	"\tPutMeters\x12\x1c.reweave.v1.PutMetersRequest\x1a\x1d.reweave.v1.PutMetersResponse\x12Q\n" +
-	"\fRemoveMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12>\n" +
+	"\fRemoveMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12P\n" +
+	"\vEraseMeters\x12\x1f.reweave.v1.RemoveMetersRequest\x1a .reweave.v1.RemoveMetersResponse\x12>\n" +
 	"\bGetMeter\x12\x1b.reweave.v1.GetMeterRequest\x1a\x15.reweave.v1.MeterInfo\x12>\n" +
 	"\aExplain\x12\x1a.reweave.v1.ExplainRequest\x1a\x17.reweave.v1.Explanation\x12L\n" +
 	"\x0fGetMeterHistory\x12\x1f.reweave.v1.MeterHistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12N\n" +
@@ -3693,31 +3694,33 @@ var file_admin_proto_depIdxs = []int32{
 	3,  // 41: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
 	5,  // 42: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
 	9,  // 43: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 44: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	14, // 45: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	16, // 46: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	47, // 47: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	18, // 48: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	48, // 49: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	21, // 50: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	32, // 51: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	36, // 52: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	34, // 53: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 54: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 55: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 56: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 57: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	15, // 58: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	17, // 59: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	49, // 60: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	19, // 61: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	50, // 62: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	22, // 63: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	42, // 64: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	37, // 65: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	35, // 66: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	54, // [54:67] is the sub-list for method output_type
-	41, // [41:54] is the sub-list for method input_type
+	9,  // 44: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 45: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	14, // 46: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	16, // 47: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	47, // 48: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	18, // 49: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	48, // 50: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	21, // 51: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	32, // 52: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	36, // 53: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	34, // 54: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 55: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 56: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 57: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 58: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 59: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	15, // 60: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	17, // 61: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	49, // 62: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	19, // 63: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	50, // 64: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	22, // 65: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	42, // 66: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	37, // 67: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	35, // 68: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	55, // [55:69] is the sub-list for method output_type
+	41, // [41:55] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
 	41, // [41:41] is the sub-list for extension extendee
 	0,  // [0:41] is the sub-list for field type_name

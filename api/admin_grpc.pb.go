@@ -22,6 +22,7 @@ const (
 	Admin_GetTicket_FullMethodName       = "/reweave.v1.Admin/GetTicket"
 	Admin_PutMeters_FullMethodName       = "/reweave.v1.Admin/PutMeters"
 	Admin_RemoveMeters_FullMethodName    = "/reweave.v1.Admin/RemoveMeters"
+	Admin_EraseMeters_FullMethodName     = "/reweave.v1.Admin/EraseMeters"
 	Admin_GetMeter_FullMethodName        = "/reweave.v1.Admin/GetMeter"
 	Admin_Explain_FullMethodName         = "/reweave.v1.Admin/Explain"
 	Admin_GetMeterHistory_FullMethodName = "/reweave.v1.Admin/GetMeterHistory"
@@ -52,6 +53,9 @@ type AdminClient interface {
 	PutMeters(ctx context.Context, in *PutMetersRequest, opts ...grpc.CallOption) (*PutMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
+	// EraseMeters removes meters, and once it returns no call gives their readings or
+	// reports so far. It fails with FAILED_PRECONDITION while an upgrade is not final.
+	EraseMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error)
 	GetMeter(ctx context.Context, in *GetMeterRequest, opts ...grpc.CallOption) (*MeterInfo, error)
 	Explain(ctx context.Context, in *ExplainRequest, opts ...grpc.CallOption) (*Explanation, error)
 	GetMeterHistory(ctx context.Context, in *MeterHistoryRequest, opts ...grpc.CallOption) (*MeterHistory, error)
@@ -105,6 +109,16 @@ func (c *adminClient) RemoveMeters(ctx context.Context, in *RemoveMetersRequest,
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RemoveMetersResponse)
 	err := c.cc.Invoke(ctx, Admin_RemoveMeters_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) EraseMeters(ctx context.Context, in *RemoveMetersRequest, opts ...grpc.CallOption) (*RemoveMetersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveMetersResponse)
+	err := c.cc.Invoke(ctx, Admin_EraseMeters_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -229,6 +243,9 @@ type AdminServer interface {
 	PutMeters(context.Context, *PutMetersRequest) (*PutMetersResponse, error)
 	// RemoveMeters ends every session of up to 50,000 meters at once.
 	RemoveMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)
+	// EraseMeters removes meters, and once it returns no call gives their readings or
+	// reports so far. It fails with FAILED_PRECONDITION while an upgrade is not final.
+	EraseMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error)
 	GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error)
 	Explain(context.Context, *ExplainRequest) (*Explanation, error)
 	GetMeterHistory(context.Context, *MeterHistoryRequest) (*MeterHistory, error)
@@ -266,6 +283,9 @@ func (UnimplementedAdminServer) PutMeters(context.Context, *PutMetersRequest) (*
 }
 func (UnimplementedAdminServer) RemoveMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMeters not implemented")
+}
+func (UnimplementedAdminServer) EraseMeters(context.Context, *RemoveMetersRequest) (*RemoveMetersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EraseMeters not implemented")
 }
 func (UnimplementedAdminServer) GetMeter(context.Context, *GetMeterRequest) (*MeterInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetMeter not implemented")
@@ -368,6 +388,24 @@ func _Admin_RemoveMeters_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).RemoveMeters(ctx, req.(*RemoveMetersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_EraseMeters_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveMetersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).EraseMeters(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_EraseMeters_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).EraseMeters(ctx, req.(*RemoveMetersRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -570,6 +608,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveMeters",
 			Handler:    _Admin_RemoveMeters_Handler,
+		},
+		{
+			MethodName: "EraseMeters",
+			Handler:    _Admin_EraseMeters_Handler,
 		},
 		{
 			MethodName: "GetMeter",

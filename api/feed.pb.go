@@ -615,7 +615,9 @@ type Reading struct {
 	RelayedPayload []byte `protobuf:"bytes,22,opt,name=relayed_payload,json=relayedPayload,proto3" json:"relayed_payload,omitempty"`
 	// Set only by Admin.CorrectReadings, and never in a feed: this replaces the
 	// payload of the reading with the same session and counter.
-	Correction    bool `protobuf:"varint,23,opt,name=correction,proto3" json:"correction,omitempty"`
+	Correction bool `protobuf:"varint,23,opt,name=correction,proto3" json:"correction,omitempty"`
+	// Its meter has been erased, and only its offset is left. Pass over it.
+	Erased        bool `protobuf:"varint,24,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -790,6 +792,13 @@ func (x *Reading) GetCorrection() bool {
 	return false
 }
 
+func (x *Reading) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
 type Reception struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's EUI.
@@ -930,8 +939,10 @@ type Verdict struct {
 	// The standard frame of a confirmed uplink, if this report may be of a
 	// retransmission that awaits an answer. Other stations' copies of the first
 	// transmission may have it too.
-	PhyPayload    []byte `protobuf:"bytes,10,opt,name=phy_payload,json=phyPayload,proto3" json:"phy_payload,omitempty"`
-	TimeUnixMs    int64  `protobuf:"varint,11,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	PhyPayload []byte `protobuf:"bytes,10,opt,name=phy_payload,json=phyPayload,proto3" json:"phy_payload,omitempty"`
+	TimeUnixMs int64  `protobuf:"varint,11,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// It may be of a meter that has been erased, and only its offset is left. Pass over it.
+	Erased        bool `protobuf:"varint,20,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1052,13 @@ func (x *Verdict) GetTimeUnixMs() int64 {
 		return x.TimeUnixMs
 	}
 	return 0
+}
+
+func (x *Verdict) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
 }
 
 type ConsumerRequest struct {
@@ -1600,7 +1618,7 @@ const file_feed_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06replay\x18\x05 \x01(\bR\x06replay\x12+\n" +
 	"\bin_doubt\x18\x06 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\x12\x14\n" +
-	"\x05types\x18\a \x03(\tR\x05types\"\x9f\x05\n" +
+	"\x05types\x18\a \x03(\tR\x05types\"\xb7\x05\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -1628,7 +1646,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x0frelayed_payload\x18\x16 \x01(\fR\x0erelayedPayload\x12\x1e\n" +
 	"\n" +
 	"correction\x18\x17 \x01(\bR\n" +
-	"correctionB\b\n" +
+	"correction\x12\x16\n" +
+	"\x06erased\x18\x18 \x01(\bR\x06erasedB\b\n" +
 	"\x06_fport\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +
@@ -1639,7 +1658,7 @@ const file_feed_proto_rawDesc = "" +
 	"\vnext_offset\x18\x03 \x01(\x04R\n" +
 	"nextOffset\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x04 \x01(\x04R\tendOffset\"\xf1\x02\n" +
+	"end_offset\x18\x04 \x01(\x04R\tendOffset\"\x89\x03\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\astation\x18\x02 \x01(\x06R\astation\x12*\n" +
@@ -1654,7 +1673,8 @@ const file_feed_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"phyPayload\x12 \n" +
 	"\ftime_unix_ms\x18\v \x01(\x03R\n" +
-	"timeUnixMs\"?\n" +
+	"timeUnixMs\x12\x16\n" +
+	"\x06erased\x18\x14 \x01(\bR\x06erased\"?\n" +
 	"\x0fConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\"\x97\x01\n" +

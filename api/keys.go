@@ -16,10 +16,11 @@ func (x *Reading) Ciphertext() []byte {
 	return phy[min(afterPort+int(phy[ctrlAt]&0x0f), end):end:end]
 }
 
-// OwnReadings leaves out the frames in which relays pass on other devices' uplinks. It does not change its argument.
+// OwnReadings leaves out the frames in which relays pass on other devices' uplinks, and the places of erased readings. It does not change its argument.
 func OwnReadings(all []*Reading) []*Reading {
-	if !slices.ContainsFunc(all, (*Reading).GetRelayed) {
+	other := func(r *Reading) bool { return r.GetRelayed() || r.GetErased() }
+	if !slices.ContainsFunc(all, other) {
 		return all
 	}
-	return slices.DeleteFunc(slices.Clone(all), (*Reading).GetRelayed)
+	return slices.DeleteFunc(slices.Clone(all), other)
 }

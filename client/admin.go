@@ -156,8 +156,17 @@ func detailOf[Response any](err error) *Response {
 
 // RemoveMeters ends every session of some meters, and returns how many had one.
 func (c *Client) RemoveMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
+	return c.remove(ctx, api.Admin_RemoveMeters_FullMethodName, devEUIs)
+}
+
+// EraseMeters is RemoveMeters, and once it returns the cluster gives nobody those meters' readings or reports so far.
+func (c *Client) EraseMeters(ctx context.Context, devEUIs ...uint64) (removed int, err error) {
+	return c.remove(ctx, api.Admin_EraseMeters_FullMethodName, devEUIs)
+}
+
+func (c *Client) remove(ctx context.Context, method string, devEUIs []uint64) (removed int, err error) {
 	for part := range slices.Chunk(devEUIs, metersPerCall) {
-		r, aborted, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), api.Admin_RemoveMeters_FullMethodName, func(ticket []byte) api.Message {
+		r, aborted, err := callInOrder[api.RemoveMetersResponse](ctx, c, new(sync.RWMutex), method, func(ticket []byte) api.Message {
 			return &api.RemoveMetersRequest{DevEuis: part, Ticket: ticket}
 		})
 		if err != nil {

@@ -23,6 +23,7 @@ type metersCmd struct {
 	Add    metersPutCmd    `cmd:"" help:"Add one meter, with the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
 	Rekey  metersRekeyCmd  `cmd:"" help:"Give a known meter its new address, and the keys in REWEAVE_NWK_S_KEY and REWEAVE_APP_S_KEY."`
 	Remove metersRemoveCmd `cmd:"" help:"End every session of some meters."`
+	Erase  metersEraseCmd  `cmd:"" help:"Remove some meters, and erase their readings and reports. This cannot be undone."`
 	Show   metersShowCmd   `cmd:"" help:"List a meter's sessions, without their keys."`
 
 	Correct metersCorrectCmd `cmd:"" help:"Decrypt readings again after a wrong AppSKey has been replaced, and print the corrections."`
@@ -162,10 +163,7 @@ type metersRemoveCmd struct {
 }
 
 func (c *metersRemoveCmd) Run(ctx context.Context) error {
-	var euis []uint64
-	for _, eui := range c.DevEUIs {
-		euis = append(euis, uint64(eui))
-	}
+	euis := numbersOf(c.DevEUIs)
 	return c.with(func(admin *client.Client) error {
 		removed, err := admin.RemoveMeters(ctx, euis...)
 		if err == nil {

@@ -101,6 +101,8 @@ type Command struct {
 	//	*Command_Advance
 	//	*Command_Settle
 	//	*Command_Release
+	//	*Command_Erase
+	//	*Command_ForgetErasures
 	//	*Command_Ends
 	//	*Command_Change
 	//	*Command_Mark
@@ -325,6 +327,24 @@ func (x *Command) GetRelease() *Release {
 	return nil
 }
 
+func (x *Command) GetErase() *Erase {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Erase); ok {
+			return x.Erase
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetForgetErasures() *Aged {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ForgetErasures); ok {
+			return x.ForgetErasures
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetEnds() bool {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Ends); ok {
@@ -479,6 +499,16 @@ type Command_Release struct {
 	Release *Release `protobuf:"bytes,55,opt,name=release,proto3,oneof"`
 }
 
+type Command_Erase struct {
+	// Third level only.
+	Erase *Erase `protobuf:"bytes,70,opt,name=erase,proto3,oneof"`
+}
+
+type Command_ForgetErasures struct {
+	// From a shard's own leader.
+	ForgetErasures *Aged `protobuf:"bytes,71,opt,name=forget_erasures,json=forgetErasures,proto3,oneof"`
+}
+
 type Command_Ends struct {
 	// Asks for the ends of the feeds.
 	Ends bool `protobuf:"varint,15,opt,name=ends,proto3,oneof"`
@@ -541,6 +571,10 @@ func (*Command_Advance) isCommand_Op() {}
 func (*Command_Settle) isCommand_Op() {}
 
 func (*Command_Release) isCommand_Op() {}
+
+func (*Command_Erase) isCommand_Op() {}
+
+func (*Command_ForgetErasures) isCommand_Op() {}
 
 func (*Command_Ends) isCommand_Op() {}
 
@@ -913,6 +947,112 @@ func (x *AppKeyChange) GetNewFingerprint() []byte {
 	return nil
 }
 
+type Erase struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	// Those of their sessions that are in this shard.
+	Sessions      []*SessionRef `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erase) Reset() {
+	*x = Erase{}
+	mi := &file_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erase) ProtoMessage() {}
+
+func (x *Erase) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erase.ProtoReflect.Descriptor instead.
+func (*Erase) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Erase) GetDevEuis() []uint64 {
+	if x != nil {
+		return x.DevEuis
+	}
+	return nil
+}
+
+func (x *Erase) GetSessions() []*SessionRef {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+// Aged says before which positions a shard's history has passed its age.
+type Aged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Readings      uint64                 `protobuf:"varint,1,opt,name=readings,proto3" json:"readings,omitempty"`
+	Verdicts      uint64                 `protobuf:"varint,2,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aged) Reset() {
+	*x = Aged{}
+	mi := &file_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aged) ProtoMessage() {}
+
+func (x *Aged) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aged.ProtoReflect.Descriptor instead.
+func (*Aged) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Aged) GetReadings() uint64 {
+	if x != nil {
+		return x.Readings
+	}
+	return 0
+}
+
+func (x *Aged) GetVerdicts() uint64 {
+	if x != nil {
+		return x.Verdicts
+	}
+	return 0
+}
+
 type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []uint32               `protobuf:"varint,1,rep,packed,name=rows,proto3" json:"rows,omitempty"`
@@ -930,7 +1070,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1082,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1095,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -1005,7 +1145,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1157,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1170,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -1056,7 +1196,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1208,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1221,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -1101,7 +1241,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1253,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1266,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Position) GetName() string {
@@ -1157,7 +1297,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1309,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1322,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Claim) GetName() string {
@@ -1224,7 +1364,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1376,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1389,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Release) GetName() string {
@@ -1287,7 +1427,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1439,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1452,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Advance) GetName() string {
@@ -1360,7 +1500,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1512,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1525,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Settle) GetName() string {
@@ -1440,7 +1580,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1592,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1605,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1599,8 +1739,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xbf\n" +
-	"\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xb7\v\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1623,7 +1762,9 @@ const file_command_proto_rawDesc = "" +
 	"\x05claim\x18\f \x01(\v2\x19.reweave.control.v1.ClaimH\x00R\x05claim\x127\n" +
 	"\aadvance\x18\r \x01(\v2\x1b.reweave.control.v1.AdvanceH\x00R\aadvance\x124\n" +
 	"\x06settle\x18\x0e \x01(\v2\x1a.reweave.control.v1.SettleH\x00R\x06settle\x127\n" +
-	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x12\x14\n" +
+	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x121\n" +
+	"\x05erase\x18F \x01(\v2\x19.reweave.control.v1.EraseH\x00R\x05erase\x12C\n" +
+	"\x0fforget_erasures\x18G \x01(\v2\x18.reweave.control.v1.AgedH\x00R\x0eforgetErasures\x12\x14\n" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
 	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x12\x16\n" +
@@ -1661,7 +1802,13 @@ const file_command_proto_rawDesc = "" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
 	"\x0fold_fingerprint\x18\x03 \x01(\fR\x0eoldFingerprint\x12'\n" +
-	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"y\n" +
+	"\x0fnew_fingerprint\x18\x04 \x01(\fR\x0enewFingerprint\"^\n" +
+	"\x05Erase\x12\x19\n" +
+	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12:\n" +
+	"\bsessions\x18\x02 \x03(\v2\x1e.reweave.control.v1.SessionRefR\bsessions\">\n" +
+	"\x04Aged\x12\x1a\n" +
+	"\breadings\x18\x01 \x01(\x04R\breadings\x12\x1a\n" +
+	"\bverdicts\x18\x02 \x01(\x04R\bverdicts\"y\n" +
 	"\x04Rows\x12\x12\n" +
 	"\x04rows\x18\x01 \x03(\rR\x04rows\x12\x14\n" +
 	"\x05early\x18\x02 \x01(\x03R\x05early\x12\x19\n" +
@@ -1738,7 +1885,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -1748,28 +1895,30 @@ var file_command_proto_goTypes = []any{
 	(*SessionRefs)(nil),        // 5: reweave.control.v1.SessionRefs
 	(*Put)(nil),                // 6: reweave.control.v1.Put
 	(*AppKeyChange)(nil),       // 7: reweave.control.v1.AppKeyChange
-	(*Rows)(nil),               // 8: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 9: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 10: reweave.control.v1.Meters
-	(*Position)(nil),           // 11: reweave.control.v1.Position
-	(*Claim)(nil),              // 12: reweave.control.v1.Claim
-	(*Release)(nil),            // 13: reweave.control.v1.Release
-	(*Advance)(nil),            // 14: reweave.control.v1.Advance
-	(*Settle)(nil),             // 15: reweave.control.v1.Settle
-	(*Result)(nil),             // 16: reweave.control.v1.Result
-	nil,                        // 17: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 18: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 19: reweave.v1.Node
-	(*api.Meter)(nil),          // 20: reweave.v1.Meter
-	(*api.Span)(nil),           // 21: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 22: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 23: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 24: reweave.v1.KeyConflict
+	(*Erase)(nil),              // 8: reweave.control.v1.Erase
+	(*Aged)(nil),               // 9: reweave.control.v1.Aged
+	(*Rows)(nil),               // 10: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 11: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 12: reweave.control.v1.Meters
+	(*Position)(nil),           // 13: reweave.control.v1.Position
+	(*Claim)(nil),              // 14: reweave.control.v1.Claim
+	(*Release)(nil),            // 15: reweave.control.v1.Release
+	(*Advance)(nil),            // 16: reweave.control.v1.Advance
+	(*Settle)(nil),             // 17: reweave.control.v1.Settle
+	(*Result)(nil),             // 18: reweave.control.v1.Result
+	nil,                        // 19: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 20: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 21: reweave.v1.Node
+	(*api.Meter)(nil),          // 22: reweave.v1.Meter
+	(*api.Span)(nil),           // 23: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 24: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 25: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 26: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	5,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	10, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	10, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	12, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	12, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	5,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	5,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	6,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
@@ -1777,36 +1926,39 @@ var file_command_proto_depIdxs = []int32{
 	5,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
 	5,  // 8: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
 	5,  // 9: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	8,  // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	11, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	12, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	14, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	15, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	13, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	18, // 16: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	19, // 17: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 18: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	3,  // 19: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	9,  // 20: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	17, // 21: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	4,  // 22: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	20, // 23: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	4,  // 24: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	21, // 25: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 26: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 27: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	22, // 28: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	21, // 29: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	23, // 30: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	24, // 31: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 32: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	4,  // 33: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	7,  // 34: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	10, // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	13, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	14, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	16, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	17, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	15, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	8,  // 16: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	9,  // 17: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	20, // 18: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	21, // 19: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	2,  // 20: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	3,  // 21: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	11, // 22: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	19, // 23: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	4,  // 24: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	22, // 25: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	4,  // 26: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	4,  // 27: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	23, // 28: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 29: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	4,  // 30: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	24, // 31: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	23, // 32: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	25, // 33: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	26, // 34: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	4,  // 35: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	4,  // 36: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	7,  // 37: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1834,20 +1986,22 @@ func file_command_proto_init() {
 		(*Command_Advance)(nil),
 		(*Command_Settle)(nil),
 		(*Command_Release)(nil),
+		(*Command_Erase)(nil),
+		(*Command_ForgetErasures)(nil),
 		(*Command_Ends)(nil),
 		(*Command_Change)(nil),
 		(*Command_Mark)(nil),
 		(*Command_Raise)(nil),
 		(*Command_AddLengths)(nil),
 	}
-	file_command_proto_msgTypes[11].OneofWrappers = []any{}
+	file_command_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,25 @@ import (
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
 )
 
+func TestNoTargetGetsAnErasedMetersReadingsAndNoneIsHeldUpByThem(t *testing.T) {
+	t.Parallel()
+	c, server, broker, db, kafka := startCluster(t), semtechtest.NewNetworkServer(t), startMosquitto(t), startPostgres(t), startKafka(t)
+	targets := map[string][]string{"network-server": {server.Address()}, "mqtt": {broker.url()}, "postgres": {db.url}, "kafka": {kafka.ListenAddrs()[0], "--user", "ops"}}
+	for name := range targets {
+		c.reweave("consumers", "register", consumerName+"/"+name)
+	}
+	c.fiveMeters()(0)
+	c.readings(5)
+	c.reweave("meters", "erase", fleet.EUI(2).String())
+	published, topic := broker.subscribe(t), follow(t, kafka.ListenAddrs())
+	for name, args := range targets {
+		c.forward(append([]string{name}, args...)...)
+		await.Until(t, name+" to confirm all", func() bool { return c.unconfirmed(name) == 0 && len(c.inDoubt(name)) == 0 })
+	}
+	await.Until(t, "the other four readings", func() bool { return len(published()) == 4 && topic.count() == 4 && len(server.Record().Uplinks) == 4 })
+	db.awaitCount(t, 4, "reweave_readings")
+}
+
 // A relay sends a reading of its own, and then passes on another device's uplink.
 func TestEveryTargetGetsTheCiphertextAndTellsARelayedFrameFromAReading(t *testing.T) {
 	t.Parallel()

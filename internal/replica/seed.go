@@ -7,15 +7,15 @@ import (
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
-// Copy gives use the present state of the machine. No checkpoint
+// Copy has the group's goroutine capture an image of the machine, and gives it to use. No checkpoint
 // or snapshot is made until use returns.
-func (g *Group) Copy(ctx context.Context, use func(Image) error) error {
+func (g *Group) Copy(ctx context.Context, capture func() Image, use func(Image) error) error {
 	if !g.process.Wait(ctx, g.busy, loop.Forever) {
 		return ctx.Err()
 	}
 	defer g.busy.Release()
-	_, image, err := g.capture()
-	if err != nil {
+	var image Image
+	if err := g.call(func() { image = capture() }); err != nil {
 		return err
 	}
 	defer image.Release(false)

@@ -88,7 +88,7 @@ func (o *Order) Forget(now uint64) {
 
 // changedBy returns the meters that a command may change.
 func changedBy(c *control.Command) []uint64 {
-	euis := c.GetStrike().GetDevEuis()
+	euis := slices.Concat(c.GetStrike().GetDevEuis(), c.GetErase().GetDevEuis())
 	for _, m := range c.GetPut().GetMeters() {
 		euis = append(euis, m.DevEui)
 	}

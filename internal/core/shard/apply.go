@@ -53,6 +53,7 @@ func (s *State) apply(data []byte) error {
 			return fmt.Errorf("log entry: %w", err)
 		}
 		if len(ops) == 0 {
+			s.settleErasures()
 			return nil
 		}
 	}

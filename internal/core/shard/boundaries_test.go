@@ -35,7 +35,7 @@ func TestThePartsOfAShardDoNotKnowOfOneAnother(t *testing.T) {
 	const formats = "codec invariant record table "
 	may := map[string]string{
 		"codec": "", "invariant": "", "record": "codec", "table": "codec invariant", "arrivals": "codec", "pack": "codec record", "entry": formats,
-		"sessions": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats,
+		"sessions": formats, "counters": formats, "held": formats, "consumers": formats, "stats": formats, "erased": formats,
 		"kept":   formats + "counters", // for its receipts
 		"leader": formats + "entry arrivals sessions counters kept held stats",
 	}

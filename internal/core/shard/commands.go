@@ -35,6 +35,13 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		if l.final() {
 			return l.suspend(op.Suspend.GetRefs())
 		}
+	case *control.Command_Erase:
+		if l.final() {
+			return l.erase(op.Erase)
+		}
+		return control.Failure(codes.Unavailable, "this shard has yet to hear that the upgrade is final")
+	case *control.Command_ForgetErasures:
+		return l.forgetErasures(op.ForgetErasures)
 	case *control.Command_End:
 		return l.end(op.End.GetRefs())
 	case *control.Command_Bury:

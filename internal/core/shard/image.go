@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/store/ledger"
@@ -101,7 +102,7 @@ func (p *parts) appendHead(head []byte, v variant) []byte {
 	}
 	if v == thirdLevel {
 		head = p.accounts.Schedule.AppendHead(p.sessions.AppendIntervals(head))
-		return codec.AppendWords(codec.AppendFields(head, p.thirdLevelFields()...), wholeRange[:]...)
+		return p.erased.AppendHead(codec.AppendWords(codec.AppendFields(head, p.thirdLevelFields()...), wholeRange[:]...))
 	}
 	if p.tombstones.Batches > 0 {
 		head = codec.AppendWords(head, p.tombstones.Batches)
@@ -150,6 +151,7 @@ func (p *parts) readHead(c *codec.Cursor, v variant) error {
 		if hashes := [2]uint64{c.U64(), c.U64()}; hashes != wholeRange && !c.Short {
 			return fmt.Errorf("%w: a shard has been split", errors.ErrUnsupported)
 		}
+		p.erased = erased.ReadHead(c)
 	} else if len(c.Data) > 0 {
 		p.tombstones.Batches = c.U64()
 	}
@@ -158,8 +160,18 @@ func (p *parts) readHead(c *codec.Cursor, v variant) error {
 
 // Capture returns the present state, sharing the tables' memory with it until
 // Release. There may be one image at a time.
-func (s *State) Capture() *Image {
-	return &Image{head: s.appendHead(nil, s.variant()), tables: s.tables().Capture(), variant: s.variant()}
+func (s *State) Capture() *Image { return s.capture() }
+
+// CaptureForBackup is Capture without the meters' last readings, and the frames that later entries may refer to.
+// So the image is only for a shard that begins a new log.
+func (s *State) CaptureForBackup() *Image {
+	bare := s.parts
+	bare.traces, bare.log = stats.Traces{}, entry.NewReader()
+	return bare.capture()
+}
+
+func (p *parts) capture() *Image {
+	return &Image{head: p.appendHead(nil, p.variant()), tables: p.tables().Capture(), variant: p.variant()}
 }
 
 // Release ends the image's use.

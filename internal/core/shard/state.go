@@ -14,6 +14,7 @@
 //	kept       intact frames that wait for keys
 //	held       copies that wait for a verdict
 //	consumers  their positions, and from where readings must stay
+//	erased     the meters whose records are withheld
 //	stats      totals, accounts and meters' last readings
 //
 // Packages record, entry, pack and table are the formats, and package leader has only soft state.
@@ -28,6 +29,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/leader"
@@ -54,6 +56,7 @@ type parts struct {
 	kept       *kept.Store
 	held       held.Queue
 	consumers  *consumers.Registry
+	erased     *erased.List
 	totals     stats.Totals
 	accounts   *stats.Accounts
 	traces     stats.Traces
@@ -78,7 +81,7 @@ type State struct {
 func New(format *frame.Format, readings, verdicts record.Feed) *State {
 	s := &State{parts: parts{
 		format: format, level: entry.First, log: entry.NewReader(),
-		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), kept: kept.New(),
+		sessions: sessions.New(format), directory: sessions.NewDirectory(), tombstones: sessions.NewTombstones(), kept: kept.New(), erased: new(erased.List),
 	}}
 	s.counters = counters.New(s.sessions.Table(), s.sessions.Live)
 	s.consumers = consumers.New(s.totals.Readings)

@@ -28,7 +28,10 @@ func (d *delivery) step(data []byte) error {
 	case entry.DropFrame:
 		d.kept.CountDropped()
 	case entry.MoveFrame:
-		d.kept.Move(s.Number, layout.Addr(s.Report.Frame()), s.Report, d.clock)
+		if addr := layout.Addr(s.Report.Frame()); d.kept.Waits(s.Number) {
+			d.kept.Move(s.Number, addr, s.Report, d.clock)
+			d.erased = d.erased.Moved(addr, s.Number, d.kept.End())
+		}
 	case entry.DeliverFrame:
 		return d.deliverKept(&s, layout)
 	case entry.PlainDelivered:
@@ -71,6 +74,8 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 		return err
 	case !d.final():
 		legacy{d.parts}.deliverKept(d, &o, s.Number)
+	case d.kept.Waits(s.Number) && d.erased.HasKept(d.sessions.At(o.Session).EUI(), s.Number):
+		d.kept.Erase(s.Number)
 	case d.kept.Waits(s.Number):
 		o.Kept, o.Offset = true, s.Number
 		if _, receipt := d.deliver(&o); receipt.IsFor(s.Number) {

@@ -126,7 +126,9 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	for i, batch := range batches {
 		encoding.Go(func() {
 			for n, r := range batch.Readings {
-				encoded[i] = append(encoded[i], c.record(batch.Shard, r, batch.TypeOf(n)))
+				if !r.Erased {
+					encoded[i] = append(encoded[i], c.record(batch.Shard, r, batch.TypeOf(n)))
+				}
 			}
 		})
 		if n := len(batch.Readings); n > 0 {
@@ -136,7 +138,7 @@ func (c *connection) Commit(ctx context.Context, read client.Cursors, batches []
 	}
 	encoding.Wait()
 	records := slices.Concat(encoded...)
-	if len(records) == 0 {
+	if !slices.ContainsFunc(batches, func(b *api.ReadingBatch) bool { return len(b.Readings) > 0 }) {
 		return 0, nil
 	}
 	return len(records), c.transact(ctx, append(records, c.positionRecord())...)

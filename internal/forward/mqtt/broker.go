@@ -153,6 +153,10 @@ func (c *conn) Send(ctx context.Context, items []*forward.Item) error {
 	}
 	shares, laneOf := make([][]*forward.Item, len(c.sessions)), map[uint32]int{}
 	for _, p := range items {
+		if p.Reading.Erased {
+			p.SetFate(forward.Delivered)
+			continue
+		}
 		if _, known := laneOf[p.Shard]; !known {
 			laneOf[p.Shard] = len(laneOf) % len(shares)
 		}

@@ -223,13 +223,15 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 				if next, known := stored[batch.Shard]; !known || passed[batch.Shard] > next {
 					return errRewound
 				} else if r.Offset >= next {
-					rows = append(rows, row{r, batch.Shard, batch.TypeOf(i)})
+					if !r.Erased {
+						rows = append(rows, row{r, batch.Shard, batch.TypeOf(i)})
+					}
 					stored[batch.Shard], moved[batch.Shard] = r.Offset+1, r.Offset+1
 				}
 				passed[batch.Shard] = r.Offset + 1
 			}
 		}
-		if len(rows) == 0 {
+		if len(moved) == 0 {
 			return nil
 		}
 		if err := c.copyRows(ctx, tx, rows); err != nil {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -82,10 +83,7 @@ func word(enum fmt.Stringer, prefix string) string {
 
 // Readings prints a line for each reading.
 func (p *Printer) Readings(b *api.ReadingBatch) error {
-	readings := b.Readings
-	if !p.Relayed {
-		readings = api.OwnReadings(readings)
-	}
+	readings := slices.DeleteFunc(slices.Clone(b.Readings), func(r *api.Reading) bool { return r.Erased || r.Relayed && !p.Relayed })
 	return printAll(p, readings, func(r *api.Reading) any {
 		line := &reading{
 			Shard: b.Shard, Offset: r.Offset, Time: time.UnixMilli(r.TimeUnixMs).UTC(),
@@ -106,7 +104,7 @@ func (p *Printer) Readings(b *api.ReadingBatch) error {
 
 // Verdicts prints a line for each verdict.
 func (p *Printer) Verdicts(b *api.VerdictBatch) error {
-	return printAll(p, b.Verdicts, func(v *api.Verdict) any {
+	return printAll(p, slices.DeleteFunc(slices.Clone(b.Verdicts), (*api.Verdict).GetErased), func(v *api.Verdict) any {
 		r := v.Report
 		line := &verdict{
 			Shard: b.Shard, Offset: v.Offset, Time: time.UnixMilli(v.TimeUnixMs).UTC(),

@@ -123,7 +123,11 @@ func (p PeerService) search(ctx context.Context, s *hosted.Shard, f *feed.Feed, 
 	if err != nil {
 		return nil, false, status.Errorf(codes.Unavailable, "shard %d: %v", s.Number(), err)
 	}
-	return found, complete, nil
+	erased := s.Erased()
+	return slices.DeleteFunc(found, func(r feed.Record) bool {
+		position, _ := f.Numbered().Forks().Position(r.Offset) // a record has it
+		return f == s.Readings && erased.HasReading(position, r.Data) || f == s.Verdicts && erased.HasVerdict(position, r.Data, p.Format)
+	}), complete, nil
 }
 
 func (p PeerService) searchReadings(ctx context.Context, s *hosted.Shard, q feed.Query) (readings []*api.Reading, complete bool, err error) {

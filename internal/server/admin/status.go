@@ -132,7 +132,7 @@ func recentRecoveries(s *hosted.Shard) (recovered []*api.Reading) {
 			break
 		}
 		for offset, record := range run.All() {
-			if reading, err := new(shard.Decoder).Reading(s.Readings.Numbered().Forks().Offset(offset), bytes.Clone(record)); err == nil && reading.Recovered {
+			if reading, err := new(shard.Decoder).Reading(s.Readings.Numbered().Forks().Offset(offset), bytes.Clone(record)); err == nil && reading.Recovered && !s.Erased().HasReading(offset, record) {
 				recovered = append(recovered, reading)
 			}
 		}

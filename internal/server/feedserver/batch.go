@@ -10,6 +10,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -134,15 +136,28 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	return nil
 }
 
+// erasedIn returns the erasures, and by how much a run's offsets are ahead of its positions.
+func (f *follower) erasedIn(run feed.Run) (_ *erased.List, skipped uint64) {
+	if f.Erased == nil {
+		return new(erased.List), 0
+	}
+	position, _ := f.feed.Forks().Position(run.First) // a record has it
+	return f.Erased(), run.First - position
+}
+
 func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error) {
-	for offset, record := range run.All() {
-		if !f.stations.heardAny(record) {
+	withheld, skipped := f.erasedIn(run)
+	for offset, stored := range run.All() {
+		if withheld.HasReading(offset-skipped, stored) {
+			stored = record.ErasedReading
+		}
+		if !f.stations.heardAny(stored) {
 			continue
 		}
 		if f.withTypes {
-			f.origins = append(f.origins, shard.OriginOf(record))
+			f.origins = append(f.origins, shard.OriginOf(stored))
 		}
-		dst, err = shard.AppendReading(dst, offset, record)
+		dst, err = shard.AppendReading(dst, offset, stored)
 		if err != nil {
 			break
 		}
@@ -151,11 +166,18 @@ func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error
 }
 
 func (f *follower) appendVerdicts(dst []byte, run feed.Run) ([]byte, error) {
-	for offset, record := range run.All() {
-		if !f.stations.has(shard.VerdictStation(record)) {
+	withheld, skipped := f.erasedIn(run)
+	for offset, stored := range run.All() {
+		if !f.stations.has(shard.VerdictStation(stored)) {
 			continue
 		}
-		report, finding, err := shard.ParseVerdict(record)
+		if withheld.HasVerdict(offset-skipped, stored, f.Format) {
+			if f.stations == nil && !f.repeatsOnly { // or else its reader expects gaps
+				dst = record.AppendErasedVerdict(dst, offset)
+			}
+			continue
+		}
+		report, finding, err := shard.ParseVerdict(stored)
 		if err != nil {
 			return dst, err
 		}

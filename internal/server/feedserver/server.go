@@ -12,8 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
@@ -45,6 +47,9 @@ type Replica struct {
 	Replaced func() bool
 	// Incomplete, if set, reports whether it lacks its oldest unconfirmed readings.
 	Incomplete func() bool
+	// Erased, if set, returns the records that must be withheld, of those that have been read. Format is of the cluster's own reading length.
+	Erased func() *erased.List
+	Format *frame.Format
 	// Visit has read called with the shard's state, unless it returns false.
 	Visit func(read func(*shard.State)) bool
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Path string
 	// Borrow returns a peer's saved models, for a node that has none.
 	Borrow func(context.Context) ([]byte, error)
+	// Erased, if set, returns the meters of which the models must have no sample.
+	Erased func() []uint64
 	// Workers is how many cores it may use while it is behind.
 	Workers int
 	// Busy reports whether the node needs its CPU for reports and searches. A refill then waits.

@@ -30,7 +30,8 @@ func (h *Historian) keepModels(ctx context.Context) {
 	}
 	for last, running := uint64(0), true; running; {
 		running = loop.Sleep(ctx, h.cfg.Process, saveEvery)
-		if learned := h.learned.Load(); learned != last {
+		forgot := h.cfg.Erased != nil && h.Models.Forget(h.cfg.Erased()) // each time, since a peer's models may have brought some
+		if learned := h.learned.Load(); learned != last || forgot {
 			last = learned
 			if err := h.save(); err != nil {
 				h.cfg.Logger.Warn("cannot save the models of readings", "error", err)

@@ -123,6 +123,7 @@ func (s *Shard) endSegments(before time.Duration) {
 	if s.halfDay(before) != s.halfDay(s.state.Clock()) && s.state.Final() {
 		s.Readings.EndSegment()
 		s.Verdicts.EndSegment()
+		s.kept.EndSegment()
 	}
 }
 
@@ -132,8 +133,9 @@ func (s *Shard) expire(now *summary) {
 	quiet, step := now.at-s.appliedAt, ageStep(s.env.History)
 	limit := s.state.Clock() + quiet - s.env.History
 	expired := s.ages.storedBy(limit)
-	s.Readings.Expire(min(expired.Readings, now.needed))
-	s.Verdicts.Expire(expired.Verdicts)
+	floors := s.state.Erased().Floors
+	s.Readings.Expire(max(min(expired.Readings, now.needed), floors.Readings))
+	s.Verdicts.Expire(max(expired.Verdicts, floors.Verdicts))
 	now.deletable = s.ages.storedBy(limit - step)
 	if len(s.ages) > 0 {
 		last, clock := s.ages[len(s.ages)-1].Clock, s.state.Clock()

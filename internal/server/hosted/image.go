@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -29,12 +31,15 @@ type shardImage struct {
 	tombstones         *archive.Image
 	spilled            bool
 	ages               ages
+	erased             *erased.List
 }
 
 // Capture implements replica.Machine.
-func (s *Shard) Capture() replica.Image {
-	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), s.state.Capture(), s.state.Needed(), s.kept.Capture(), s.state.Kept(),
-		s.tombstones.Capture(), s.state.HasSpilled(), slices.Clone(s.ages)}
+func (s *Shard) Capture() replica.Image { return s.imageWith(s.state.Capture()) }
+
+func (s *Shard) imageWith(state *shard.Image) *shardImage {
+	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), state, s.state.Needed(), s.kept.Capture(), s.state.Kept(),
+		s.tombstones.Capture(), s.state.HasSpilled(), slices.Clone(s.ages), s.state.Erased()}
 }
 
 // inOrder runs steps until one fails.
@@ -62,6 +67,10 @@ func (im *shardImage) hasKept() bool { return im.keptState.End > 0 }
 func (im *shardImage) hasSpilled() bool { return im.spilled }
 
 func (im *shardImage) Save(w io.Writer) error {
+	if s := im.service; s.purges != im.erased.Purges {
+		s.purges = im.erased.Purges
+		s.tables.Retire()
+	}
 	return inOrder(
 		func() error { return im.readings.Save(w) },
 		func() error { return im.verdicts.Save(w) },
@@ -76,6 +85,7 @@ func (s *Shard) Load(r io.Reader) error {
 	s.appliedAt = s.env.Process.Now()
 	defer s.renumber()
 	defer s.noteAges()
+	defer func() { s.purges = s.state.Erased().Purges }()
 	return inOrder(
 		func() error { return s.Readings.Load(r) },
 		func() error { return s.Verdicts.Load(r) },
@@ -204,7 +214,8 @@ func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.mend
 
 // Export writes a snapshot for a backup. It has no verdict, and of the other feeds only what is still needed.
 func (s *Shard) Export(ctx context.Context, w *bufio.Writer) error {
-	if err := s.Replica.Copy(ctx, func(im replica.Image) error { return im.(*shardImage).export(w) }); err != nil {
+	capture := func() replica.Image { return s.imageWith(s.state.CaptureForBackup()) }
+	if err := s.Replica.Copy(ctx, capture, func(im replica.Image) error { return im.(*shardImage).export(w) }); err != nil {
 		return err
 	}
 	return w.Flush()
@@ -212,10 +223,16 @@ func (s *Shard) Export(ctx context.Context, w *bufio.Writer) error {
 
 // export leaves out the ages, which an older release would refuse to restore.
 func (im *shardImage) export(w io.Writer) error {
+	withhold := func(position uint64, reading []byte) []byte {
+		if im.erased.HasReading(position, reading) {
+			return record.ErasedReading
+		}
+		return reading
+	}
 	return inOrder(
-		func() error { return im.readings.Export(w, im.needed) },
-		func() error { return im.verdicts.Export(w, math.MaxUint64) },
+		func() error { return im.readings.Export(w, im.needed, withhold) },
+		func() error { return im.verdicts.Export(w, math.MaxUint64, nil) },
 		func() error { return im.state.Write(w) },
-		onlyIf(im.hasKept, func() error { return im.kept.Export(w, im.keptState.First) }),
+		onlyIf(im.hasKept, func() error { return im.kept.Export(w, im.keptState.First, nil) }),
 		onlyIf(im.hasSpilled, func() error { return im.tombstones.Send(w, 0) }))
 }

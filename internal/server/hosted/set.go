@@ -162,6 +162,7 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 	}
 	return &feedserver.Replica{
 		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.mender.readings.lacking, Visit: s.Visit,
+		Erased: s.Erased, Format: set.env.Format,
 		InTouch: func() bool { return s.Replica.Status().Current },
 		Replaced: func() bool {
 			return generation != s.generation.Load() || set.groups[number].Load() != s.Group || outpaced()

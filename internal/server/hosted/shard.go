@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -37,12 +38,14 @@ type Shard struct {
 	// generation changes whenever the feeds are emptied, which ends their streams.
 	generation atomic.Uint64
 	summary    atomic.Pointer[summary]
+	erased     atomic.Pointer[erased.List]
 	mender     *mender
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
 	tables     *ledger.Ledger
 	tombstones *archive.Archive // safe for concurrent use
 	copier     *vfs.Borrower
+	purges     uint64 // erased.List.Purges, as of the tables' file
 
 	state     *shard.State
 	lessons   *historian.Queue // safe for concurrent use
@@ -71,6 +74,7 @@ func newShard(h *Group) *Shard {
 	s.state = s.newState()
 	s.budget = verify.NewBudget(h.env.Process.Now(), 0)
 	s.summary.Store(&summary{})
+	s.showErasures()
 	s.mender = newMender(s)
 	return s
 }
@@ -161,8 +165,9 @@ func (s *Shard) Generation() uint64 { return s.generation.Load() }
 // Visit has the group's goroutine run read, and reports false if it is too busy to.
 func (s *Shard) Visit(read func(*shard.State)) bool { return s.Replica.Do(func() { read(s.state) }) }
 
-// renumber gives the feeds the state's forks, and must come before they show its records.
+// renumber gives the feeds the state's forks and erasures, and must come before they show its records.
 func (s *Shard) renumber() {
+	s.showErasures()
 	if readings, verdicts := s.state.Forks(); readings.Last() != s.Readings.Numbered().Forks().Last() {
 		s.Readings.Renumber(readings)
 		s.Verdicts.Renumber(verdicts)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/stats"
@@ -22,6 +23,9 @@ const (
 // summary is what other goroutines may know of the state. It is up to a
 // fraction of a second old.
 type summary struct {
+	// forgetErasures is the command that its leader should give, or nil.
+	forgetErasures *control.Command
+
 	at        time.Duration
 	delivered uint64
 	totals    *api.ShardTotals
@@ -85,6 +89,7 @@ func (s *Shard) summarize() {
 	s.summarizeKept(now)
 	s.summarizeOverdue(now)
 	s.expire(now)
+	now.forgetErasures = s.spentErasures(now)
 	s.summary.Store(now)
 	s.budget.SetRate(env.Process.Now(), rate)
 	totals := s.budget.Totals()

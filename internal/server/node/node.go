@@ -80,6 +80,7 @@ func (n *Node) Open() (err error) {
 		FS: n.FS, Workers: n.searchWorkers(), Process: n.Process, Path: filepath.Join(n.Dir, "models"), Borrow: others.FullestModels, Logger: n.Logger,
 		Busy:     n.atLeast(admit.Defer),
 		Starting: func() bool { return n.WithoutModels || n.watcher.Assessment().Mustering },
+		Erased:   func() []uint64 { return n.replicas.ErasedMeters() },
 	})
 	waitingBytes := cmp.Or(n.WaitingBytes, space.WaitingRoom(n.Memory))
 	n.searcher = searcher.New(

@@ -9,7 +9,8 @@ import (
 
 // Export is Send for a feed that begins anew, with no record before an offset. The rest keep
 // their offsets. Their blocks are cut again and numbered from 0, so the copy is no replica of this feed.
-func (im Image) Export(w io.Writer, from uint64) error {
+// edit, unless it is nil, returns what stands in for a record, which may be no longer.
+func (im Image) Export(w io.Writer, from uint64, edit func(offset uint64, record []byte) []byte) error {
 	f := im.feed
 	if err := f.awaitWritten(im.sealed); err != nil {
 		return err
@@ -18,7 +19,7 @@ func (im Image) Export(w io.Writer, from uint64) error {
 	// The count of blocks is sent before them, so they are cut twice.
 	var cut Image
 	var err error
-	cut.open, err = im.recut(from, func(block) error { cut.sealed++; return nil })
+	cut.open, err = im.recut(from, edit, func(block) error { cut.sealed++; return nil })
 	if err != nil {
 		return err
 	}
@@ -26,7 +27,7 @@ func (im Image) Export(w io.Writer, from uint64) error {
 		return err
 	}
 	left := cut.sealed
-	open, err := im.recut(from, func(b block) error {
+	open, err := im.recut(from, edit, func(b block) error {
 		left--
 		_, err := w.Write(b)
 		return err
@@ -39,7 +40,7 @@ func (im Image) Export(w io.Writer, from uint64) error {
 
 // recut gives emit the sealed blocks that appending the records from an offset on would make, and
 // returns the open one. Damage that no replica could mend is given as a block of zeros, as in Send.
-func (im Image) recut(from uint64, emit func(block) error) (open block, err error) {
+func (im Image) recut(from uint64, edit func(uint64, []byte) []byte, emit func(block) error) (open block, err error) {
 	f, reader := im.feed, im.feed.NewReader()
 	var filling block // nil at the start, and after damage
 	seal := func() error {
@@ -70,6 +71,9 @@ func (im Image) recut(from uint64, emit func(block) error) (open block, err erro
 			filling = openBlock(buf, wanted.First)
 		}
 		for offset, record := range wanted.All() {
+			if edit != nil {
+				record = edit(offset, record)
+			}
 			if len(filling)+2+len(record) > blockBytes {
 				if err := seal(); err != nil {
 					return nil, err

@@ -18,7 +18,7 @@ func TestAnExportHasNoRecordBeforeItsOffsetAndMakesASoundFeed(t *testing.T) {
 			fill(f, random.IntN(250))
 			for _, from := range []uint64{0, random.Uint64N(f.End() + 1), f.End(), f.End() + 1} {
 				var wire bytes.Buffer
-				must(t, f.Capture().Export(&wire, from))
+				must(t, f.Capture().Export(&wire, from, nil))
 				from = min(from, f.End())
 				for offset := uint64(1); offset < from; offset++ {
 					if r := record(offset); len(r) > 16 && bytes.Contains(wire.Bytes(), r) {
@@ -56,7 +56,7 @@ func TestAnExportKeepsDamageOnlyIfItIsNeededAndNobodyCanMendIt(t *testing.T) {
 	f := replicaIn(t, t.TempDir(), func(d files) { spoilBlock(t, d, whole.written/2) })
 	restore := func(from uint64) (*Feed, error) {
 		var wire bytes.Buffer
-		if err := f.Capture().Export(&wire, from); err != nil {
+		if err := f.Capture().Export(&wire, from, nil); err != nil {
 			return nil, err
 		}
 		restored := New(t.TempDir(), Options{})

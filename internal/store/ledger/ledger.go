@@ -45,7 +45,8 @@ type Ledger struct {
 	fs       vfs.FS
 	dir      string
 	mark     Mark
-	sealedBy seal.KeyID   // that of all the file's parts, or 0 if they differ
+	sealedBy seal.KeyID // that of all the file's parts, or 0 if they differ
+	retired  bool
 	bytes    atomic.Int64 // the mark's, or 0 if its file is gone
 }
 
@@ -60,9 +61,9 @@ func (l *Ledger) path(generation uint64) string {
 func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
 
 // Limit returns the size at which a file should give way to a whole copy of some size.
-// It bounds the disk and the time to load, and is 0 for a file that is under an outdated key.
+// It bounds the disk and the time to load, and is 0 for a file that is retired, or under an outdated key.
 func (l *Ledger) Limit(whole int64) int64 {
-	if l.Keys.Outdated(l.sealedBy) {
+	if l.retired || l.Keys.Outdated(l.sealedBy) {
 		return 0
 	}
 	if l.Filling != nil && l.Filling() {
@@ -70,6 +71,9 @@ func (l *Ledger) Limit(whole int64) int64 {
 	}
 	return whole * 3 / 2
 }
+
+// Retire says that the file holds something that must leave the disk, so the next part should begin a new one.
+func (l *Ledger) Retire() { l.retired = true }
 
 func (l *Ledger) moveTo(mark Mark) {
 	l.mark = mark
@@ -98,6 +102,7 @@ func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
 		_ = l.fs.RemoveAll(l.path(fresh.Generation)) // for the room; it may not exist
 		return Mark{}, err
 	}
+	l.retired = false
 	l.notePart(0, s.KeyID())
 	l.moveTo(mark)
 	return mark, nil

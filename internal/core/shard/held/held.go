@@ -55,6 +55,9 @@ func (v *View) Get(number uint64) *Copy {
 	return v.copies[number-v.first]
 }
 
+// End returns the number of the next copy to be added.
+func (v *View) End() uint64 { return v.first + uint64(len(v.copies)) }
+
 // Oldest returns nil if none waits.
 func (v *View) Oldest() *Copy { return v.Get(v.first) }
 
@@ -71,7 +74,7 @@ func (v *View) From(number uint64) func(yield func(*Copy) bool) {
 
 // Add holds a copy of a report.
 func (q *Queue) Add(r record.Report, reason api.Reason, clock time.Duration) *Copy {
-	c := &Copy{Number: q.first + uint64(len(q.copies)), Report: slices.Clone(r), Since: clock, Reason: reason}
+	c := &Copy{Number: q.End(), Report: slices.Clone(r), Since: clock, Reason: reason}
 	q.copies, q.count = append(q.copies, c), q.count+1
 	return c
 }

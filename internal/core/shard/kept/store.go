@@ -2,7 +2,7 @@
 //
 // A kept frame was acknowledged, so it must not be lost. These must stay true:
 //
-//  1. A frame stops waiting only by Resolve, which needs a receipt for that very frame, or by Expire.
+//  1. A frame stops waiting only by Resolve, which needs a receipt for that very frame, by Expire, or by Erase.
 //     So an attempt that fails, or that is never made, changes nothing.
 //  2. Added = Waiting + Delivered + Duplicates + Expired. Every change asserts it.
 //  3. Every frame that waits lies in the feed, from Floor on.
@@ -169,6 +169,13 @@ func (s *Store) Resolve(offset uint64, receipt counters.Receipt) {
 	} else {
 		s.counts.Duplicates++
 	}
+	s.assertSum()
+}
+
+// Erase ends the wait of a frame that has proved to be an erased meter's. It counts as expired.
+func (s *Store) Erase(offset uint64) {
+	s.remove(offset)
+	s.counts.Expired++
 	s.assertSum()
 }
 

@@ -98,10 +98,21 @@ func AppendVerdict(batch []byte, offset uint64, r Report, f *Finding) []byte {
 	return m.varint(11, uint64(r.UnixMs())).close(start)
 }
 
+// AppendErasedVerdict adds the place of one that is withheld. It has an empty report, for programs that expect one.
+func AppendErasedVerdict(batch []byte, offset uint64) []byte {
+	m, start := message(batch).open(recordsField)
+	m, report := m.varint(1, offset).open(3)
+	return m.close(report).varint(20, 1).close(start)
+}
+
 // AppendReading adds a record of the reading feed to an encoded api.ReadingBatch.
 func AppendReading(batch []byte, offset uint64, record []byte) ([]byte, error) {
 	c := codec.Cursor{Data: record}
 	eui, id, fcnt, addr, profile, flags, port := c.U64(), c.U64(), c.U32(), c.U32(), c.U8(), c.U8(), c.U8()
+	if flags&readingErased != 0 {
+		m, start := message(batch).open(recordsField)
+		return m.varint(1, offset).varint(24, 1).close(start), nil
+	}
 	payload, phy, rebuilt := c.Small(), c.Small(), c.Small()
 	expected, fingerprint := FlaggedFields(&c, flags)
 	relayed, relayedPayload := port == frame.RelayPort, []byte(nil)

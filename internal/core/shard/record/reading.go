@@ -27,7 +27,11 @@ const (
 	readingNoPort      = 4
 	ReadingExpected    = 8
 	ReadingFingerprint = 16
+	readingErased      = 32
 )
+
+// ErasedReading stands in for the record of a reading that is withheld. It must not be changed.
+var ErasedReading = []byte{25: readingErased, 29: 0}
 
 // FingerprintBytes is the size of a reading's.
 const FingerprintBytes = len(frame.Fingerprint{})

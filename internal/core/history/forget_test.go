@@ -1,0 +1,21 @@
+package history
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestAForgottenMetersReadingsAreNotSaved(t *testing.T) {
+	ms, kind := NewModels(), Kind{Len: 8, Port: 1}
+	for meter, reading := range map[uint64]string{1: "erased..", 2: "remains."} {
+		trace := make(Trace, TraceSize(kind.Len))
+		trace.Push(0, []byte(reading))
+		ms.add(kind).offer(meter, trace, 1, []byte(reading))
+	}
+	if !ms.Forget([]uint64{1}) || ms.Forget([]uint64{1}) {
+		t.Error("its sample should be dropped once")
+	}
+	if saved, err := ms.MarshalBinary(); err != nil || bytes.Contains(saved, []byte("erased..")) || !bytes.Contains(saved, []byte("remains.")) {
+		t.Errorf("saved %q, %v", saved, err)
+	}
+}

@@ -1,0 +1,46 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// EraseMeters removes some meters, and then has every shard withhold their records. Any shard may
+// have some: those of sessions that are no longer listed, and copies whose addresses were damaged.
+func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
+	if g.NotFinal {
+		return nil, status.Error(codes.FailedPrecondition, "a meter can be erased only once the upgrade is final: see 'reweave cluster finalize'")
+	}
+	removed, err := g.RemoveMeters(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return removed, withProgress(g.withhold(ctx, slices.Compact(slices.Sorted(slices.Values(r.DevEuis)))), removed)
+}
+
+func (g Registry) withhold(ctx context.Context, euis []uint64) error {
+	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
+		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis}}}
+	})
+	if err != nil {
+		return err
+	}
+	sessions := map[int][]*control.SessionRef{}
+	for _, ref := range allRefs(homes) {
+		sessions[g.shardOf(ref.DevAddr)] = append(sessions[g.shardOf(ref.DevAddr)], ref)
+	}
+	every := make([]int, g.Shards.Count)
+	for number := range every {
+		every[number] = number
+	}
+	_, err = control.Scatter(ctx, g.Shards, every, func(number int) int { return number }, func(one []int) *control.Command {
+		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: sessions[one[0]]}}}
+	})
+	return err
+}

@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"google.golang.org/grpc/codes"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+)
+
+var errTooManyErasures = control.Failure(codes.ResourceExhausted,
+	"100,000 meters have been erased whose records may still be stored: try again when the oldest have gone, which takes at least three days")
+
+// Erased returns the records that must not be served. The result never changes.
+func (s *State) Erased() *erased.List { return s.erased }
+
+func (p *parts) ends() erased.Ends {
+	return erased.Ends{Readings: p.totals.Readings(), Verdicts: p.totals.Verdicts(), Kept: p.kept.End(), Held: p.held.End()}
+}
+
+// erase withholds all that the shard has of some meters. Their sessions have ended, which has erased their keys and traces.
+func (l *lifecycle) erase(e *control.Erase) *control.Result {
+	if l.erased.Len()+len(e.GetDevEuis()) > erased.Most {
+		return errTooManyErasures
+	}
+	addrs := map[uint64][]frame.DevAddr{}
+	for _, ref := range e.GetSessions() {
+		addrs[ref.GetDevEui()] = append(addrs[ref.GetDevEui()], frame.DevAddr(ref.GetDevAddr()))
+	}
+	l.erased = l.erased.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
+	l.settleErasures()
+	return &control.Result{}
+}
+
+// settleErasures must follow each entry, since a copy that was held at an erasure gets its verdict later.
+func (p *parts) settleErasures() {
+	if !p.erased.Unsettled() {
+		return
+	}
+	heldBefore := p.held.End()
+	if oldest := p.held.Oldest(); oldest != nil {
+		heldBefore = oldest.Number
+	}
+	p.erased = p.erased.Settled(heldBefore, p.totals.Verdicts())
+}
+
+// forgetErasures takes a leader's word for what has passed its age. What is still needed, the state knows itself.
+func (l *lifecycle) forgetErasures(aged *control.Aged) *control.Result {
+	gone := erased.Ends{Readings: min(aged.GetReadings(), l.consumers.Needed()), Verdicts: min(aged.GetVerdicts(), l.totals.Verdicts()), Kept: l.kept.Floor()}
+	l.erased = l.erased.Forgetting(gone, l.clock)
+	return &control.Result{}
+}

@@ -1,0 +1,236 @@
+// Package erased says which of a shard's records must no longer be given to anyone.
+//
+// Feeds are the same on every replica, block for block, so an erased meter's records are not cut out of
+// them. They are withheld until they leave the disk with the rest of their age. These must stay true:
+//
+//  1. An erasure covers all that the shard had taken in when it was applied, and nothing that a
+//     meter sends later. It goes by places in the feeds, so no clock can make it cover more or less.
+//  2. It is forgotten only when the floors have passed all that it covers, and nothing below the floors is served.
+//  3. A List is never changed, so any goroutine may read one. Each change makes another.
+//
+// The journal's erasing-a-meter.md has the options that lost.
+package erased
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// RememberFor is the least time for which an erasure is listed, so that a node which was down hears of it.
+const RememberFor = 72 * time.Hour
+
+// Most is how many erasures a shard may list. It bounds the head of an image, at about 6 MB.
+const Most = 100_000
+
+// Ends are the positions of the next reading, verdict and kept frame, and the number of the next held copy.
+type Ends struct{ Readings, Verdicts, Kept, Held uint64 }
+
+// open is the end of an erasure's verdicts, while some of the copies that it covers are still held.
+const open = math.MaxUint64
+
+type erasure struct {
+	eui uint64
+	at  time.Duration
+	// addrs are those of its sessions in this shard. They stand for the meter in the frames that no session verified.
+	addrs []frame.DevAddr
+	Ends
+}
+
+// List is a shard's erasures. The zero value is empty.
+type List struct {
+	erasures []erasure // oldest first
+	// Floors has the Readings and Verdicts before which an erasure has been forgotten.
+	Floors Ends
+	// Purges counts the times at which the shard's tables must be written afresh, since old copies of them may have an erased meter's keys.
+	Purges uint64
+
+	indexing sync.Once // so that a run of changes makes no index
+	index    index
+}
+
+// index has the furthest ends of the erasures: of each meter, of each address, and of all.
+type index struct {
+	byEUI  map[uint64]Ends
+	byAddr map[frame.NwkAddr]Ends
+	all    Ends
+}
+
+func furthest(a, b Ends) Ends {
+	return Ends{max(a.Readings, b.Readings), max(a.Verdicts, b.Verdicts), max(a.Kept, b.Kept), max(a.Held, b.Held)}
+}
+
+func (l *List) indexed() *index {
+	l.indexing.Do(func() {
+		x := index{byEUI: make(map[uint64]Ends, len(l.erasures)), byAddr: map[frame.NwkAddr]Ends{}}
+		for _, e := range l.erasures {
+			x.byEUI[e.eui], x.all = furthest(x.byEUI[e.eui], e.Ends), furthest(x.all, e.Ends)
+			for _, addr := range e.addrs {
+				x.byAddr[addr.NwkAddr()] = furthest(x.byAddr[addr.NwkAddr()], e.Ends)
+			}
+		}
+		l.index = x
+	})
+	return &l.index
+}
+
+// clone returns a list that may be changed until it is shown to anyone.
+func (l *List) clone() *List {
+	return &List{erasures: slices.Clone(l.erasures), Floors: l.Floors, Purges: l.Purges}
+}
+
+// Len returns how many erasures there are.
+func (l *List) Len() int { return len(l.erasures) }
+
+// Meters returns the EUIs, some perhaps twice.
+func (l *List) Meters() []uint64 {
+	euis := make([]uint64, len(l.erasures))
+	for i, e := range l.erasures {
+		euis[i] = e.eui
+	}
+	return euis
+}
+
+// With returns the list after some meters are erased. Settled must follow.
+func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, clock time.Duration) *List {
+	next := l.clone()
+	now.Verdicts = open
+	for _, eui := range euis {
+		next.erasures = append(next.erasures, erasure{eui, clock, addrs[eui], now})
+	}
+	if len(addrs) > 0 {
+		next.Purges++
+	}
+	return next
+}
+
+// Unsettled reports whether Settled may have work.
+func (l *List) Unsettled() bool {
+	return len(l.erasures) > 0 && l.erasures[len(l.erasures)-1].Verdicts == open
+}
+
+// Settled returns the list once the copies before a number have all had their verdicts.
+func (l *List) Settled(heldBefore, verdicts uint64) *List {
+	next := l
+	for i := len(l.erasures) - 1; i >= 0 && l.erasures[i].Verdicts == open; i-- {
+		if l.erasures[i].Held <= heldBefore {
+			if next == l {
+				next = l.clone()
+			}
+			next.erasures[i].Verdicts = verdicts
+		}
+	}
+	return next
+}
+
+// Moved returns the list after a kept frame has been moved to just before the end of its feed.
+func (l *List) Moved(addr frame.DevAddr, from, end uint64) *List {
+	if from >= l.indexed().byAddr[addr.NwkAddr()].Kept {
+		return l
+	}
+	next := l.clone()
+	for i, e := range next.erasures {
+		if from < e.Kept && slices.Contains(e.addrs, addr) {
+			next.erasures[i].Kept = end
+		}
+	}
+	return next
+}
+
+// Spent returns how many of the oldest erasures are old enough to forget, and cover nothing from some ends on.
+func (l *List) Spent(gone Ends, clock time.Duration) int {
+	n := slices.IndexFunc(l.erasures, func(e erasure) bool {
+		return e.at+RememberFor > clock || e.Readings > gone.Readings || e.Verdicts > gone.Verdicts || e.Kept > gone.Kept
+	})
+	if n < 0 {
+		return len(l.erasures)
+	}
+	return n
+}
+
+// Forgetting returns the list without the erasures that are Spent.
+func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
+	n := l.Spent(gone, clock)
+	if n == 0 {
+		return l
+	}
+	next := &List{erasures: slices.Clone(l.erasures[n:]), Floors: l.Floors, Purges: l.Purges + 1}
+	for _, e := range l.erasures[:n] {
+		next.Floors = furthest(next.Floors, Ends{Readings: e.Readings, Verdicts: e.Verdicts})
+	}
+	return next
+}
+
+// HasReading reports whether the record at a position of the reading feed is to be withheld.
+func (l *List) HasReading(position uint64, reading []byte) bool {
+	x := l.indexed()
+	return position < l.Floors.Readings || position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings
+}
+
+// HasVerdict is the same for the verdict feed. format is of the cluster's own reading length.
+func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format) bool {
+	x := l.indexed()
+	if position < l.Floors.Verdicts || position >= x.all.Verdicts {
+		return position < l.Floors.Verdicts
+	}
+	report, finding, _ := record.ParseVerdict(verdict) // whoever goes on to serve it meets any error
+	if finding.EUI != 0 || finding.Session != 0 {
+		return position < x.byEUI[finding.EUI].Verdicts
+	}
+	// A frame of no known layout may still be the meter's, in another profile or length than it was registered with.
+	layouts := [...]*frame.Layout{report.Layout(format), format.Layout(frame.Plain), frame.LayoutOf(frame.Lean, len(report.Frame())), frame.LayoutOf(frame.Strong, len(report.Frame()))}
+	return slices.ContainsFunc(layouts[:], func(layout *frame.Layout) bool {
+		return layout != nil && position < x.byAddr[layout.NwkAddr(report.Frame())].Verdicts
+	})
+}
+
+// HasKept reports whether a kept frame, which has proved to be a meter's, must never be delivered.
+func (l *List) HasKept(eui, offset uint64) bool {
+	return len(l.erasures) > 0 && offset < l.indexed().byEUI[eui].Kept
+}
+
+// AppendHead appends the two floors, the count of purges, and a counted list, all in words (8):
+//
+//	| EUI | clock | readings | verdicts | kept | held | a counted list of addresses |
+func (l *List) AppendHead(head []byte) []byte {
+	head = codec.AppendWords(head, l.Floors.Readings, l.Floors.Verdicts, l.Purges, uint64(len(l.erasures)))
+	for _, e := range l.erasures {
+		head = codec.AppendWords(head, e.eui, uint64(e.at), e.Readings, e.Verdicts, e.Kept, e.Held, uint64(len(e.addrs)))
+		for _, addr := range e.addrs {
+			head = codec.AppendWords(head, uint64(addr))
+		}
+	}
+	return head
+}
+
+// ReadHead reads what AppendHead wrote.
+func ReadHead(c *codec.Cursor) *List {
+	l := &List{Floors: Ends{Readings: c.U64(), Verdicts: c.U64()}, Purges: c.U64()}
+	c.Counted(func() {
+		e := erasure{eui: c.U64(), at: time.Duration(c.U64()), Ends: Ends{c.U64(), c.U64(), c.U64(), c.U64()}}
+		c.Counted(func() { e.addrs = append(e.addrs, frame.DevAddr(c.U64())) })
+		l.erasures = append(l.erasures, e)
+	})
+	return l
+}
+
+// Check returns an error unless the erasures are in order, and lie within the feeds.
+func (l *List) Check(now Ends) error {
+	var last erasure
+	for _, e := range l.erasures {
+		if e.at < last.at || e.Readings < last.Readings || e.Verdicts < last.Verdicts {
+			return errors.New("the erasures are out of order")
+		}
+		if e.Readings > now.Readings || e.Verdicts != open && e.Verdicts > now.Verdicts || e.Kept > now.Kept {
+			return errors.New("an erasure reaches past the end of a feed")
+		}
+		last = e
+	}
+	return nil
+}

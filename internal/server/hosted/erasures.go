@@ -1,0 +1,53 @@
+package hosted
+
+import (
+	"context"
+	"time"
+
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// Erased returns the records that must not be served. Ask after reading them, since it changes before the feeds do.
+func (s *Shard) Erased() *erased.List { return s.erased.Load() }
+
+// showErasures must follow each change of the state, and come before the feeds show its records.
+func (s *Shard) showErasures() {
+	if list := s.state.Erased(); list != s.erased.Load() {
+		s.erased.Store(list)
+	}
+}
+
+// spentErasures returns the command that forgets some erasures, or nil if none can be.
+func (s *Shard) spentErasures(now *summary) *control.Command {
+	aged := erased.Ends{Readings: min(now.deletable.Readings, now.needed), Verdicts: now.deletable.Verdicts, Kept: now.kept.First}
+	if s.state.Erased().Spent(aged, s.state.Clock()+now.at-s.appliedAt) == 0 {
+		return nil
+	}
+	return &control.Command{Op: &control.Command_ForgetErasures{ForgetErasures: &control.Aged{Readings: aged.Readings, Verdicts: aged.Verdicts}}}
+}
+
+// forgetErasures works seldom, since each time costs a shard a whole copy of its tables.
+func forgetErasures(ctx context.Context, set *Set) {
+	env := set.env
+	loop.Every(ctx, env.Process, time.Hour, func() {
+		for _, s := range set.Shards() {
+			if command := s.summary.Load().forgetErasures; command != nil && s.Replica.Status().Leading {
+				_, err := env.Router.Execute(ctx, s.number, command)
+				env.Logger.Debug("forgot erasures", "shard", s.number, "error", err)
+			}
+		}
+	})
+}
+
+// ErasedMeters returns the EUIs that have lately been erased. Every shard hears of all, so one replica's list will do.
+func (set *Set) ErasedMeters() []uint64 {
+	longest := new(erased.List)
+	for _, s := range set.Shards() {
+		if list := s.Erased(); list.Len() > longest.Len() {
+			longest = list
+		}
+	}
+	return longest.Meters()
+}
