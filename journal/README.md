@@ -37,6 +37,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [gaps-and-digests](gaps-and-digests.md) | Open counters are kept in pages of 128, and digests tell a repeat from a reused counter. |
 | [twins-and-tombstones](twins-and-tombstones.md) | Two meters may not share an address and key, and an ended session leaves a tombstone on disk. |
 | [late-keys](late-keys.md) | Frames that come before their keys are kept in a third feed. |
+| [wrong-app-keys](wrong-app-keys.md) | Each reading names its AppSKey, random payloads are noticed, and corrections stay outside the feeds. |
 | [following-joins](following-joins.md) | A join's keys are registered as a pending session. |
 | [expected-readings](expected-readings.md) | A shard knows when each meter with an interval was last heard, and works out what it owes when asked. |
 | [accounts](accounts.md) | Rescued and lost readings are counted in the replicated state. |
@@ -70,6 +71,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [mending-feeds](mending-feeds.md) | A damaged feed fetches only its bad blocks from a peer. |
 | [index-by-meter](index-by-meter.md) | A Bloom filter in each pack finds one meter's records. |
 | [backup](backup.md) | A backup is each shard's snapshot. |
+| [erasing-a-meter](erasing-a-meter.md) | An erased meter's records are withheld until they age out, and a backup holds no confirmed reading. |
+| [keys-on-disk](keys-on-disk.md) | The log, checkpoints and tables are encrypted under a key in the node's credential. |
 | [frozen-formats](frozen-formats.md) | Golden files hold each release to what earlier ones stored. |
 | [upgrade-levels](upgrade-levels.md) | New rules begin at one entry of the log, once the operator has made the upgrade final. |
 
