@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
@@ -16,13 +17,16 @@ import (
 	"fernmoor.example/reweave/internal/server/feedserver"
 )
 
-// loggedRead is a stream of readings or verdicts, which is logged when its request has
-// come and when it ends, so that the operator can tell who has read whose data.
+// loggedRead is a stream of readings or verdicts, which is logged before its first
+// batch and when it ends, so that the operator can tell who has read whose data.
 // Like any stream, it is sent to by one goroutine at a time.
 type loggedRead struct {
 	grpc.ServerStream
-	log  *slog.Logger // which names the call and the caller
-	sent map[uint32]*api.Span
+	log *slog.Logger // which names the call and the caller
+	// request is nil until it has come, and begun is set once the stream has been accepted.
+	request any
+	begun   bool
+	sent    map[uint32]*api.Span
 	// offsets is how many the sent batches have covered. It leaves out jumps, and includes what a filter passed over.
 	offsets uint64
 }
@@ -31,6 +35,13 @@ type loggedRead struct {
 func logRead(log *slog.Logger, method string, s grpc.ServerStream, run func(grpc.ServerStream) error) error {
 	began, r := time.Now(), &loggedRead{ServerStream: s, log: log.With("call", path.Base(method)), sent: map[uint32]*api.Span{}}
 	err := run(r)
+	if code := status.Code(err); !r.begun {
+		// Clients repeat these two as fast as they can, and have been given nothing.
+		if code != codes.Unavailable && code != codes.Canceled {
+			r.log.Info("read refused", "outcome", code.String(), "asked", startsOf(r.request))
+		}
+		return err
+	}
 	var spans []string
 	for _, shard := range slices.Sorted(maps.Keys(r.sent)) {
 		spans = append(spans, spanText(r.sent[shard]))
@@ -42,14 +53,17 @@ func logRead(log *slog.Logger, method string, s grpc.ServerStream, run func(grpc
 func (r *loggedRead) RecvMsg(request any) error {
 	err := r.ServerStream.RecvMsg(request)
 	if err == nil {
-		r.log = r.log.With(filtersOf(request)...)
-		r.log.Info("read began", "asked", startsOf(request))
+		r.request, r.log = request, r.log.With(filtersOf(request)...)
 	}
 	return err
 }
 
 // SendMsg counts a batch even if sending fails, since the caller may have got it.
 func (r *loggedRead) SendMsg(m any) error {
+	if !r.begun {
+		r.begun = true
+		r.log.Info("read began", "asked", startsOf(r.request))
+	}
 	if b, ok := m.(feedserver.Batch); ok {
 		if shard, from, to := b.Offsets(); from < to {
 			if r.sent[shard] == nil {
