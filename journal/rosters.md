@@ -52,7 +52,7 @@ Each was taken out in turn (`-run 'MarkLeft|RandomMoves|EverySequence|WitnessDis
 The last two come from reasoning. In every run that I could think of, a roster reaches the old disk's node first, by a greeting or a pre-vote, and it gives its mark up. They stay, since nothing guarantees that order.
 
 `TestEverySequenceOfMoves` stands in for a model, and runs the real code. It plays every sequence of nine kinds of step (cuts, reboots, restarts, moves, a change of release), and then brings the old disk back.
-It does not enumerate the orders of messages. The default depth is 3.
+It does not enumerate the orders of messages. The default depth is 3. All 59,049 sequences of depth 5 pass (`-depth 5`).
 
 ## What went
 

@@ -221,3 +221,15 @@ func TestADiskThatHoversAtFullStaysUnfit(t *testing.T) {
 		t.Fatalf("with room it stays unfit: %s", unfit)
 	}
 }
+
+func TestOnlyANodeThatHearsAMajorityTellsStationsWhoIsLost(t *testing.T) {
+	r := newRig()
+	delete(r.Alive, 3)
+	if lost := r.look().Lost; len(lost) != 1 || lost[0] != 3 {
+		t.Errorf("with node 3 silent it names %v", lost)
+	}
+	delete(r.Alive, 2)
+	if lost := r.look().Lost; len(lost) > 0 {
+		t.Errorf("cut off itself, it names %v", lost)
+	}
+}
