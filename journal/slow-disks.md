@@ -154,9 +154,26 @@ took a quarter of the disk, and held its feeds' writes for as long as the log wa
 | option | outcome |
 |---|---|
 | A fixed number of bytes | Applying costs differ tenfold between fleets and machines |
-| Vote first, and replay between turns | Not built. It would take the replay out of the election, but not the reading of the log, which still needs a bound |
+| Vote first, and replay between turns | Left out at first, since the reading of the log needs a bound anyway. That was wrong: see below |
 | Bound every node's log by its replay | Not built. The estimate is wall time, so an overloaded node would make more checkpoints just when it has no CPU |
 | **Bound only the putting off: by the measured cost of applying, and an assumed 200 MB/s of reading** | Chosen. With a machine that applies 4 MB a second, the first checkpoint came after 56 MB, and now comes within 40 |
 
 Past the bound the log no longer goes first, except for 8 s after a change of leader. Otherwise a replica that has deferred its entries could never apply them, and so never make a checkpoint.
 A disk that cannot take the log and the feeds together then falls behind, and counts as failed. The usual target, of half the checkpoints' size, is still not bounded by time.
+
+### The bound was not enough
+
+On separate machines, with one disk at 10 operations a second for 145 s, a power cut still gave verdicts of up to 16.1 s. That node had 460 MB of log against the others' 242, and also had up to half its CPU stolen.
+The two sound nodes waited for its vote, and it voted only after its replay. With no slow disk at all, a restart of all three took 5.6 s.
+
+The longer time for a vote had made a second case reachable. A node came back after 70 s, as another was lost, and applied each batch that it had missed before it acknowledged the next. Verdicts took up to 10.8 s.
+
+Both have one cause: the group needed the replica's log, and waited for its machine. A replica with more than 16 entries to apply at its start, or 256 later, now defers them as one on a slow disk does.
+The host replays them in slices of 10 ms, as many at once as it has cores. It takes first the groups that have no leader and wait for this node, so each node of three replays a third before the shards serve.
+
+| what went wrong | change |
+|---|---|
+| A replica that could not apply, for its disk, never campaigned, though it had the only log that could win. Verdicts took up to 16 s in the simulation | It campaigns if it has refused another's log and its feeds are full, and is then relieved as before |
+| By reasoning: a leader would hand over to a follower that had stored everything and applied little | A replica that replays says that it would rather not lead |
+
+The threshold in service is high on purpose. A follower that acknowledges without applying gives its leader no sign of overload.

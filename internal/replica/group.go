@@ -53,6 +53,8 @@ type Group struct {
 	needs, retains  atomic.Uint64
 	restated        atomic.Uint64 // bytes of the log, by the last checkpoint
 	loaded          atomic.Bool
+	urgency         atomic.Int32 // a consensus.Urgency
+	replayed        atomic.Bool  // a replayer is giving it a slice
 	checkpointBytes atomic.Int64
 	sealedBy        atomic.Pointer[seal.KeyID] // the checkpoint's, or nil if it has no usable one
 	checkpointed    consensus.EntryID          // guarded by busy
@@ -236,6 +238,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	if len(letters) > 0 || ticked || !g.core.Outnumbered() {
 		g.host.syncDue.Store(true)
 	}
+	g.askForReplay()
 	if g.life.Err() == nil && g.core.Superseded() {
 		g.rebuild()
 	}

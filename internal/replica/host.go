@@ -41,6 +41,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// DiskBytes is the room that the log is sized for. 0 means the whole file system.
 	DiskBytes int64
+	// Cores is how many groups may replay their logs at once.
+	Cores int
 	// SideBytes, if set, returns how much state the machines load from side files.
 	// It counts toward the checkpoints' size.
 	SideBytes func() int64
@@ -86,6 +88,7 @@ type Host struct {
 
 	pace       pace
 	replayCost replayCost
+	replayDue  chan struct{}
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -149,6 +152,9 @@ func Open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h.every(consensus.TickInterval, h.tick)
+	for range cmp.Or(cfg.Cores, replayCores) {
+		h.tasks.Go(h.replayGroups)
+	}
 	t := newTrimmer(h)
 	h.every(consensus.TickInterval, t.checkpoint)
 	h.every(consensus.TickInterval, t.release)
@@ -163,7 +169,7 @@ func open(cfg Config) (*Host, error) {
 	cfg.KeepVote = cmp.Or(cfg.KeepVote, timing.MarksLast)
 	h := &Host{
 		cfg: cfg, tasks: loop.NewGroup(cfg.Process), failed: make(chan error, 1), resting: map[GroupID]*consensus.Stored{},
-		sending: loop.NewLock(maxSending), receiving: loop.NewLock(maxReceiving),
+		replayDue: loop.NewBell(), sending: loop.NewLock(maxSending), receiving: loop.NewLock(maxReceiving),
 	}
 	h.setGroups(map[GroupID]*Group{})
 	err := errors.Join(vfs.MakeDir(cfg.FS, h.path(logDir)), vfs.MakeDir(cfg.FS, h.path(checkpointDir)),

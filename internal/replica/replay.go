@@ -5,19 +5,64 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
-// After a power cut no group elects a leader until every voter has replayed its log. So however
-// slow its disk, a node may put off its checkpoints only while that would take timing.Replay.
+// A replica votes and stores before it has replayed its log, but it cannot lead or serve until then, and it reads
+// the log first. So however slow its disk, a node may put off its checkpoints only while a replay would take timing.Replay.
 
 const (
 	// readRate is how many bytes of the log a start reads and checks in a second, on a modest disk.
 	readRate = 200 << 20
 	// replayCores is how many groups a start replays at once, on the smallest machine.
 	replayCores = 2
+	// replaySlice is how long one group replays in a turn, for which a vote or an entry may have to wait.
+	replaySlice = 10 * time.Millisecond
 	// replaySample is about how many bytes of the latest entries the estimate rests on.
 	replaySample = 64 << 20
 )
+
+// askForReplay ends each of the group's turns.
+func (g *Group) askForReplay() {
+	urgency := g.core.Urgency()
+	if g.urgency.Store(int32(urgency)); urgency != consensus.NoReplay && !g.replayed.Load() {
+		loop.Signal(g.host.replayDue)
+	}
+}
+
+// replayGroups gives one slice after another to the most urgent group. A few run at once, so that
+// other groups' turns come soon, and the nodes of a cluster begin with the groups that each should lead.
+func (h *Host) replayGroups() {
+	for h.cfg.Process.Wait(h.ctx, h.replayDue, loop.Forever) {
+		for g := h.mostUrgent(); g != nil && h.ctx.Err() == nil; g = h.mostUrgent() {
+			loop.Signal(h.replayDue) // there may be one for another replayer too
+			if g.call(g.replaySlice) != nil {
+				g.urgency.Store(int32(consensus.NoReplay))
+			}
+			g.replayed.Store(false)
+		}
+	}
+}
+
+// mostUrgent claims a group that has a log to replay, or returns nil.
+func (h *Host) mostUrgent() *Group {
+	for urgency := consensus.Awaited; urgency > consensus.NoReplay; urgency-- {
+		for _, g := range h.inOrder() {
+			if g.urgency.Load() == int32(urgency) && !g.replayed.Swap(true) {
+				return g
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Group) replaySlice() {
+	for end := g.process.Now() + replaySlice; g.core.Urgency() != consensus.NoReplay && g.process.Now() < end; {
+		g.core.Replay()
+	}
+	g.urgency.Store(int32(g.core.Urgency()))
+}
 
 // replayCost learns how long this node's machines take to apply their entries.
 type replayCost struct {

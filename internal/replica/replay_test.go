@@ -2,6 +2,9 @@ package replica_test
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +62,56 @@ func TestASlowDiskPutsOffCheckpointsOnlyWhileItsLogReplaysInTime(t *testing.T) {
 	}
 	if logged := (len(m.all()) - from) * entry; logged > inTime || logged < inTime/2 {
 		t.Errorf("the checkpoint came after %d MB", logged>>20)
+	}
+}
+
+// Each group has 2 s of work to replay, and there is one core for it.
+func TestTheGroupThatANodeShouldLeadIsReplayedFirst(t *testing.T) {
+	const groups, entries, entry = 3, 32, 256 << 10 // too little for a checkpoint
+	world, device := virtual.NewWorld(1), fake.New(1)
+	device.Capacity = 4 << 30
+	process := world.NewProcess()
+	var first, others []*replica.Group
+	process.Go(func() {
+		cfg := replica.Config{ID: 1, Dir: "/data", FS: device.Mount(process), Process: process, Transport: link{}, Cores: 1}
+		err := replica.Bootstrap(cfg, map[replica.GroupID][]replica.NodeID{0: {1}, 1: {1}, 2: {1}})
+		host, openErr := replica.Open(cfg)
+		if err := errors.Join(err, openErr); err != nil {
+			t.Error(err)
+			return
+		}
+		for id := range replica.GroupID(groups) {
+			m := new(recorder)
+			for g := host.Start(id, m.machine); len(m.all()) < entries; loop.Sleep(context.Background(), process, 10*time.Millisecond) {
+				g.Do(func() { g.Propose(make([]byte, entry)) })
+			}
+		}
+		err = host.Close()
+		host, openErr = replica.Open(cfg)
+		if err := errors.Join(err, openErr); err != nil {
+			t.Error(err)
+			return
+		}
+		for id := range replica.GroupID(groups) {
+			g := host.Start(id, func(*replica.Group) replica.Machine { return &laborious{process: process} })
+			if id == groups-1 {
+				g.Place([]replica.NodeID{1}, 1)
+				first = append(first, g)
+			} else {
+				others = append(others, g)
+			}
+		}
+	})
+	leads := func(g *replica.Group) bool { return g.Status().Leading }
+	if !world.Run(time.Minute, func() bool { return slices.ContainsFunc(first, leads) }) || slices.ContainsFunc(others, leads) {
+		t.Fatal("the last group did not lead first")
+	}
+	for _, g := range others {
+		if s := g.Status(); s.Applied > entries/4 || !strings.Contains(s.Waiting, "replaying") {
+			t.Errorf("another has applied %d entries meanwhile, and says %q", s.Applied, s.Waiting)
+		}
+	}
+	if !world.Run(time.Minute, func() bool { return leads(others[0]) && leads(others[1]) }) {
+		t.Error("the others never finished")
 	}
 }

@@ -284,7 +284,7 @@ func (c *Core) stamp(m *Message) {
 	if m.Kind != VoteReply && m.Kind != PreVoteReply { // those carry the trust at the time of the vote
 		m.Trust = c.trust
 	}
-	if c.shedding {
+	if c.shedding || c.replaying {
 		m.Flags |= flagShedding
 	}
 	if c.stalled() {

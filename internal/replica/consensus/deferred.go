@@ -19,17 +19,23 @@ type deferral struct {
 	// deferring holds from the first entry that had to wait, until none does.
 	deferring bool
 	appliedAt ticks
+	// replaying is deferring for want of time rather than of disk. Only apportioned messages are then applied.
+	replaying   bool
+	apportioned int
 }
 
 func (c *Core) applyWhatFits() {
-	for len(c.unapplied) > 0 && !c.receiving {
+	for c.noteBacklog(); len(c.unapplied) > 0 && !c.receiving; c.noteBacklog() {
+		if c.replaying && c.apportioned == 0 {
+			return
+		}
 		if (c.slow || c.deferring) && c.env.Backlogged() {
 			c.deferring = true
 			return
 		}
 		m := c.unapplied[0]
 		c.unapplied = append(c.unapplied[:0], c.unapplied[1:]...)
-		c.appliedAt = c.now
+		c.appliedAt, c.apportioned = c.now, max(0, c.apportioned-1)
 		c.apply(m)
 	}
 	c.deferring = c.deferring && c.applied.Index < c.commit

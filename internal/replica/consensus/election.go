@@ -26,6 +26,8 @@ type election struct {
 	rivalAhead         bool // its log is
 	// heirBehind says that the heir has asked for a pre-vote with a log that cannot win this replica's.
 	heirBehind bool
+	// outranks says the same of any voter.
+	outranks bool
 	// early is the last pre-vote that was ignored for the leader's sake.
 	early earlyRequest
 }
@@ -91,7 +93,7 @@ func (c *Core) leaderLost() {
 
 func (c *Core) maybeCampaign() {
 	// A vote may be waiting for the disk, and a new round would only undo it.
-	busy := c.receiving || c.promising() || c.stalled()
+	busy := c.receiving || c.replaysFirst() || c.promising() || c.stalled()
 	if c.leader != 0 || busy || !c.members.votes(c.opts.ID) || c.now < c.campaignAt+c.rankDelay() || c.stranded() {
 		return
 	}
@@ -165,8 +167,8 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 		}
 		if !m.Log.Before(c.log.last()) {
 			c.rival, c.rivalTerm, c.rivalAhead = from, m.Term, c.log.last().Before(m.Log)
-		} else if from == c.heir {
-			c.heirBehind = true
+		} else {
+			c.outranks, c.heirBehind = true, c.heirBehind || from == c.heir
 			defer c.maybeCampaign()
 		}
 		if m.Term > c.Term+1 { // invariant 2

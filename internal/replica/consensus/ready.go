@@ -83,7 +83,8 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	was := c.role
 	c.role, c.leader = role, leader
 	if leader != 0 {
-		c.lastLeader, c.ledTerm, c.failures, c.forceAt, c.heirBehind = leader, c.Term, 0, 0, false
+		c.lastLeader, c.ledTerm, c.failures, c.forceAt = leader, c.Term, 0, 0
+		c.heirBehind, c.outranks = false, false
 	}
 	switch {
 	case role == raft.StateLeader && was != role:

@@ -48,7 +48,7 @@ func (c *Core) Status() Status {
 		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.applied.Index,
 		LastIndex: last.Index, LastTerm: last.Term, Lineage: Lineage(c.Term),
 		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Vouchable: c.vouchable(),
-		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && len(m.all) > 0 && !m.has(c.opts.ID)),
+		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && !c.replaying && len(m.all) > 0 && !m.has(c.opts.ID)),
 	}
 	s.Outpaced = c.outpaced()
 	if m.joint() {
@@ -78,6 +78,10 @@ func (c *Core) waitingForLog() string {
 		return "waiting for this node's disk to take writes"
 	case c.receiving:
 		return "receiving a snapshot"
+	case c.replaying && c.leader == 0:
+		return "replaying this replica's log"
+	case c.replaying && !c.slow:
+		return fmt.Sprintf("catching up from node %d", c.leader)
 	case c.leader == 0:
 		return c.waitingForLeader()
 	case c.deferring && (c.role == raft.StateLeader || c.behind()):
@@ -100,10 +104,12 @@ func (c *Core) outpaced() bool {
 	return c.slow && c.shedding || c.applied.Index < c.owed && c.now-c.owedAt > second
 }
 
+// farBehind is how many committed entries a Current follower may lack.
+const farBehind = 256
+
 // behind says whether a follower lacks many committed entries, or has lacked some for long.
 func (c *Core) behind() bool {
-	const many = 256
-	return c.applied.Index+many < c.leaderCommit || c.applied.Index < c.owed && c.now-c.owedAt > behindAfter
+	return c.applied.Index+farBehind < c.leaderCommit || c.applied.Index < c.owed && c.now-c.owedAt > behindAfter
 }
 
 func (c *Core) waitingForVote() string {

@@ -41,7 +41,7 @@ func (c *Core) credible() bool {
 
 // vouchable says whether the group waits, and a Vouch to the replicas in reach would end that.
 func (c *Core) vouchable() bool {
-	if c.leader != 0 || !c.credible() || c.members.elects(c.present) && c.outvoted() == 0 {
+	if c.leader != 0 || c.replaying || !c.credible() || c.members.elects(c.present) && c.outvoted() == 0 {
 		return false
 	}
 	wide, ok := c.members.widened()
@@ -69,6 +69,10 @@ func (m *membership) widened() (membership, bool) {
 }
 
 func (c *Core) tickVouch() {
+	if c.replaying && c.now < c.vouchEnds { // it does not know the membership yet
+		c.vouchEnds++
+		return
+	}
 	switch wanted := c.leader == 0 && c.now < c.vouchEnds; {
 	case c.narrow != nil && !wanted:
 		c.drain()

@@ -122,6 +122,7 @@ func TestLeadersComeAndGoAndStillDemote(t *testing.T) {
 func TestWaitThatVouchEndsIsCalledVouchable(t *testing.T) {
 	scenarioWith(t, voteTimes[0], realShards, func(w *world) {
 		a, c := w.loseOneAndThenAnother(timing.Demote + 2*time.Second)
+		w.wait(100 * ms) // for a commit that was under way
 		w.requireWait()
 		if !a.status().Vouchable || !c.status().Vouchable {
 			w.fail("the status does not name the remedy")

@@ -102,6 +102,7 @@ func (w *world) faults() []func(n *node) {
 			w.place([]id{0, members[0]}[w.IntN(2)], members...)
 		},
 		w.wander,
+		func(n *node) { n.replayTakes = w.spell(8 * time.Second) },
 		func(n *node) { n.shedding = !n.shedding },
 		func(n *node) { n.full = !n.full },
 		func(n *node) { w.anyNode().do(func(l *life) { l.core.PeerGone(n.id) }) }, // a false alarm

@@ -52,7 +52,9 @@ type node struct {
 	shedding, full bool
 	// backlogged says that the disk has no time for the machine's own files.
 	backlogged bool
-	life       *life
+	// replayTakes is the wait for each slice of a replay.
+	replayTakes time.Duration
+	life        *life
 }
 
 // life is one run of a node's process. It does for its core what replica.Group does.
@@ -69,6 +71,7 @@ type life struct {
 	opensTerm bool // some record that waits for a sync does
 	busy      bool // with a checkpoint or a snapshot
 	paused    bool
+	replayDue bool
 	deferred  []func(*life)
 	links     [maxNodes + 1]link
 
@@ -193,6 +196,10 @@ func (l *life) do(f func(*life)) {
 	default:
 		f(l)
 		l.core.Flush()
+		if !l.replayDue && l.core.Urgency() != consensus.NoReplay {
+			l.replayDue = true
+			l.later(l.replayTakes, func() { l.replayDue = false; l.core.Replay() })
+		}
 		if l.life == l && l.core.Superseded() {
 			l.replace(l.core.Empty())
 		}

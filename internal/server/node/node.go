@@ -98,7 +98,7 @@ func (n *Node) Open() (err error) {
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Applied: n.feeds.Applied, Strained: n.shortOfCPU, Keys: keys,
 	}, replica.Config{
-		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, DiskBytes: n.LogSizedFor,
+		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) },
 	})
 	if err != nil {

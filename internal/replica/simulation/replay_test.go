@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// Every vote is needed, but only one replica has to have applied its log.
+func TestPowerCutWaitsForNoSlowReplay(t *testing.T) {
+	scenario(t, func(w *world) {
+		slow := w.follower()
+		w.wait(3 * time.Second)
+		w.isolate(slow.id, true, false) // as on a slow disk, its log is behind
+		w.awaitAck(time.Second)
+		for _, n := range w.nodes {
+			n.crash()
+		}
+		w.place(slow.id, trio...)
+		slow.replayTakes = 10 * time.Second
+		w.heal()
+		w.start(w.nodes...)
+		w.longestGap(3 * time.Second)
+		if s := slow.status(); s.Current || s.Leading || s.Applied > 1 {
+			w.fail("node %d has replayed already, or serves though it has not", slow.id)
+		}
+	})
+}
+
+func TestReturningNodeStoresBeforeItApplies(t *testing.T) {
+	scenarioWith(t, timing.MarksLast, realShards, func(w *world) {
+		_, lost, returning := w.cast()
+		end := outages[w.IntN(len(outages))](returning)
+		w.wait(30 * time.Second)
+		before := w.leader().status().Commit
+		returning.replayTakes = 10 * time.Second
+		if returning.life == nil && returning.mark == nil {
+			return // it has rebooted, so the two would wait
+		}
+		lost.kill()
+		end()
+		w.wait(100 * ms)
+		w.awaitAck(restartLimit)
+		if returning.status().Applied >= before {
+			w.fail("node %d applied all that it had missed first", returning.id)
+		}
+	})
+}
+
+// The replica that is slowest to replay is the only one that can win.
+func TestBestLogLeadsOnceItHasReplayed(t *testing.T) {
+	scenario(t, func(w *world) {
+		best := w.leader()
+		w.wait(3 * time.Second)
+		w.isolate(best.id, false, true)
+		w.wait(200 * ms)
+		for _, n := range w.nodes {
+			n.crash()
+		}
+		best.replayTakes = time.Second
+		w.heal()
+		w.start(w.nodes...)
+		w.awaitAck(restartLimit)
+	})
+}
