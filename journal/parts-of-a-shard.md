@@ -31,11 +31,11 @@ Twelve logs, chosen for their coverage, are golden files now. The third level's 
 
 | | before | after |
 |---|---|---|
-| Lines that are not tests | 10,171 in 1 package | LINES in 15 |
-| The largest package | 10,171 | LARGEST |
-| The most methods on one type | 145 | MOST |
+| Lines that are not tests | 10,171 in 1 package | 13,545 in 15 |
+| The largest package | 10,171 | 2,814 |
+| The most methods on one type | 145 | 40 |
 
 **It is not shorter.** A guess was that merging the counter mechanisms would pay for the rest. But the second level's rules had to stay, each exported name needs its comment, each file its imports, and the `Check` methods are new.
-The after figure also has about 700 lines of other work: profiles, fingerprints and suspension.
+The after figure also has about 500 lines of other work: profiles, fingerprints and suspension.
 
 The first split was 5% slower in the leader and 17% slower in hearing of an entry, which only a benchmark showed: see [applying-an-entry](applying-an-entry.md).
