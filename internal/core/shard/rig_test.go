@@ -160,6 +160,9 @@ func (r *rig) asFirstLevel(compact []byte) []byte {
 			return plain
 		}
 		for _, op := range ops {
+			if op.Code == entry.Kept { // it stored no risk, and its images have no place for any
+				continue
+			}
 			op.Reason = knownAtFirst(op.Reason)
 			if at, has := map[entry.Code]int{entry.Judged: len(op.Reports), entry.Resolve: 0}[op.Code]; has {
 				op.Data[at] = byte(knownAtFirst(api.Reason(op.Data[at])))
@@ -168,7 +171,7 @@ func (r *rig) asFirstLevel(compact []byte) []byte {
 			plain = slices.Concat(plain, []byte{byte(op.Code)}, slices.Concat(map[entry.Code][][]byte{
 				entry.Clean: {proof, op.Reports}, entry.Recovered: {proof, codec.AppendSmall(nil, op.Frame), codec.AppendLarge(nil, op.Reports)},
 				entry.Judged: {op.Data}, entry.Hold: {{byte(op.Reason)}, op.Reports}, entry.Resolve: {number, op.Data}, entry.GiveUp: {number},
-				entry.CleanHeld: {proof, number}, entry.Command: {codec.AppendLarge(nil, op.Data)}, entry.Kept: {codec.AppendLarge(nil, op.Data)},
+				entry.CleanHeld: {proof, number}, entry.Command: {codec.AppendLarge(nil, op.Data)},
 			}[op.Code]...))
 		}
 	}
