@@ -33,10 +33,12 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | entry | outcome |
 |---|---|
 | [meter-table](meter-table.md) | Sessions are flat rows in chunks of huge pages. |
+| [parts-of-a-shard](parts-of-a-shard.md) | The shard is split into packages that own their state, and gives the same bytes as before. |
 | [registry](registry.md) | A meter is listed in a home shard that its EUI chooses, which orders its changes of keys. |
 | [gaps-and-digests](gaps-and-digests.md) | Open counters are kept in pages of 128, and digests tell a repeat from a reused counter. |
 | [twins-and-tombstones](twins-and-tombstones.md) | Two meters may not share an address and key, and an ended session leaves a tombstone on disk. |
 | [late-keys](late-keys.md) | Frames that come before their keys are kept in a third feed. |
+| [counters-and-kept-frames](counters-and-kept-frames.md) | An address and key have one set of counters, and a kept frame leaves only with a reading or by expiry. |
 | [wrong-app-keys](wrong-app-keys.md) | Each reading names its AppSKey, random payloads are noticed, and corrections stay outside the feeds. |
 | [following-joins](following-joins.md) | A join's keys are registered as a pending session. |
 | [expected-readings](expected-readings.md) | A shard knows when each meter with an interval was last heard, and works out what it owes when asked. |
@@ -70,6 +72,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [bytes-on-disk](bytes-on-disk.md) | Feeds are compressed a megabyte at a time. |
 | [mending-feeds](mending-feeds.md) | A damaged feed fetches only its bad blocks from a peer. |
 | [index-by-meter](index-by-meter.md) | A Bloom filter in each pack finds one meter's records. |
+| [pebble-for-shards](pebble-for-shards.md) | Pebble lost to the shard's own stores for kept frames, tombstones, the directory and the index. |
 | [backup](backup.md) | A backup is each shard's snapshot. |
 | [erasing-a-meter](erasing-a-meter.md) | An erased meter's records are withheld until they age out, and a backup holds no confirmed reading. |
 | [keys-on-disk](keys-on-disk.md) | The log, checkpoints and tables are encrypted under a key in the node's credential. |
@@ -95,6 +98,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [rounds](rounds.md) | Groups run in rounds, and not each on its own goroutine. |
 | [parts-of-a-node](parts-of-a-node.md) | The node was divided into parts that a simulation can run. |
 | [cost-of-a-report](cost-of-a-report.md) | What a report costs from its leader to its consumer, and checkpoints of changed rows. |
+| [applying-an-entry](applying-an-entry.md) | What each change to writing and applying an entry gained, and why prefetching gained nothing. |
 | [a-flat-profile](a-flat-profile.md) | What was left to save once no stage stood out. |
 | [winning-back-cpu](winning-back-cpu.md) | Winning back the CPU that history and packed feeds had cost. |
 | [scaling-out](scaling-out.md) | The first runs on 24 nodes. |

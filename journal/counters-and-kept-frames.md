@@ -53,3 +53,8 @@ The price is CPU for hopeless frames: three days of a neighbour's take 18 times 
 
 The search gave a copy the verdict of its group, though the leader had rightly doubted that it was of that reading. Doubting again in the leader would also refuse a copy from which the frame was itself rebuilt, if it had lost its tag.
 Only the search knows which those are. So it parts the doubted copies from a group that is solved, and goes on with them, and no message between nodes had to change.
+
+## A guess at a restart
+
+A small counter, far behind a meter that was imported after its first frames, is taken for a restart. The simulation sent such a frame as part of a very late backlog. The guess flagged the session, and the flag then gave `counter_reset` to an exact repeat of a reading.
+Not flagging on a guess would have hidden real restarts from the meter's status. So the flag stays, but without the first frames to go by, a delivered counter is `counter_used` unless its digest shows another frame.

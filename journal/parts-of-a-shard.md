@@ -22,7 +22,7 @@ of 87 bytes holds a session's keys, counters and statistics, so that a reading c
 ## How it was checked
 
 `experiments/shardlogs` has each tree's whole test suite write its logs, at the first and second levels. The last release replays each, with checkpoints and restarts on the way, and hashes every feed, archive, image,
-checkpoint and table file. The new code must give the same hashes. It did for about 1,200 logs of the old leader and as many of the new one, at some 138,000 points.
+checkpoint and table file. The new code must give the same hashes. It did for about 1,200 logs of the old leader and as many of the new one, at some 140,000 points.
 
 The only differences were in logs that no cluster can have. After an entry that both refuse, the old code had already moved its clock. And a test had put the profile `full` into a shard of the second level, which the registry refuses.
 Twelve logs, chosen for their coverage, are golden files now. The third level's rules changed in the same step, so it was checked by models and by the simulation, and not by comparison.
@@ -36,6 +36,6 @@ Twelve logs, chosen for their coverage, are golden files now. The third level's 
 | The most methods on one type | 145 | 40 |
 
 **It is not shorter.** A guess was that merging the counter mechanisms would pay for the rest. But the second level's rules had to stay, each exported name needs its comment, each file its imports, and the `Check` methods are new.
-The after figure also has about 500 lines of other work: profiles, fingerprints and suspension.
+The figures are from the end of the split. The second also has about 500 lines of other work: profiles, fingerprints and suspension.
 
 The first split was 5% slower in the leader and 17% slower in hearing of an entry, which only a benchmark showed: see [applying-an-entry](applying-an-entry.md).

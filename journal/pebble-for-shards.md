@@ -1,8 +1,8 @@
-# Pebble for kept frames, tombstones and the directory
+# Pebble for a shard's small stores
 
 ## The question
 
-A shard has three small stores of its own: a feed of kept frames with an index in the leader's memory, an archive of tombstones, and a table that lists each meter's sessions. Pebble had been measured only as a log.
+A shard has four small stores of its own: a feed of kept frames with an index in the leader's memory, an archive of tombstones, a directory of each meter's sessions, and Bloom filters that index the feeds by meter. Pebble had been measured only as a log.
 If it were about as good for these, it could replace their code.
 
 ## The measurement
@@ -18,16 +18,20 @@ Times are the whole process's CPU, with compactions. The cells are the range of 
 | | | Pebble | 3.5 to 3.8 µs | 32 to 33 µs | 25 | 7 MB |
 | Directory | 562,500 meters are imported, and then again | own | 0.5 µs | 0.2 to 0.3 µs | 16 | 12 MB |
 | | | Pebble | 18 to 19 µs | 20 to 23 µs | 19 | 4.5 MB |
+| Index by meter | 4.5M readings are added, and 10,000 meters' offsets are listed | Pebble | 4.2 to 4.5 µs | 0.2 to 0.5 ms | 10 to 11 | 5 to 6 MB |
+
+The filters are part of a pack, and were not run again. Their figures in [index-by-meter](index-by-meter.md) come to 0.23 µs and 2.8 bytes for a reading and its three reports, and 19 to 51 ms for a search that also reads the records.
 
 ## The choice
 
-All three stay.
+All four stay.
 
 - **The directory** is 35 to 100 times slower in Pebble. A call of 2,500 meters would hold up its shard for 50 ms, on every replica, since applying an entry reads it. Pebble would save 360 MB at 27M meters on a node that has every shard.
 - **Tombstones** are worse in every column.
+- **The index** is far faster to ask in Pebble, but an operator asks a few times a day, and every replica pays for every reading. That would take about 19 times the CPU and 4 times the disk, with no key yet for a failed copy.
 - **Kept frames** are the one case with something to say for Pebble. Fetching is as fast or faster, since the feed reads a whole block for each frame that lies alone, and the leader would need no index. But each of three replicas would pay 20 times as much for each frame,
   and most kept frames are other networks', which nobody ever fetches. Expiry would also need a second order, by time, which was left out here.
 
 Beyond the numbers, the feed and the archive already travel in snapshots, are mended from peers, and run in the deterministic simulation. Pebble starts goroutines of its own, so all of that would have to be built again around it.
 
-Not measured: a larger block cache, one Pebble for all of a node's shards, and the Bloom filters by which `explain` finds one meter's records in the feeds, which [index-by-meter](index-by-meter.md) covers.
+Not measured: a larger block cache, and one Pebble for all of a node's shards.

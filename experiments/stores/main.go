@@ -1,6 +1,6 @@
-// Stores measures Pebble against a shard's own stores for kept frames, tombstones and the
-// directory, at the size of one of 48 shards of 27M meters. It is a module of its own, so
-// that the program does not depend on Pebble. journal/pebble-for-shards.md has the results.
+// Stores measures Pebble against a shard's own stores for kept frames, tombstones, the directory
+// and the index by meter, at the size of one of 48 shards of 27M meters. It is a module of its
+// own, so that the program does not depend on Pebble. journal/pebble-for-shards.md has the results.
 //
 //	go run . DIRECTORY
 package main
@@ -46,6 +46,7 @@ func main() {
 		{"tombstones: Pebble", func(dir string) store { return pebbleTombstones{open(dir)} }},
 		{"directory: own", newOwnDirectory},
 		{"directory: Pebble", func(dir string) store { return pebbleDirectory{open(dir)} }},
+		{"index by meter: Pebble", func(dir string) store { return pebbleIndex{open(dir)} }},
 	} {
 		dir := must(os.MkdirTemp(os.Args[1], "stores"))
 		before := heap()
