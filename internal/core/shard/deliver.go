@@ -156,7 +156,11 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
 	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
 	if d.final() && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
-		d.sessions.NoteProfile(o.Session, profile)
+		was := m.Sending()
+		// Kept frames in the new profile have had only the few guesses of an unlikely one.
+		if d.sessions.NoteProfile(o.Session, profile); profile != was && d.sessions.At(o.Session).Sending() != was {
+			d.kept.TryAgain(kept.Due(m.Addr()) | kept.Changed)
+		}
 	}
 	uplink, fingerprint := d.decrypt(keys, fcnt)
 	d.watchPayload(m, &uplink)

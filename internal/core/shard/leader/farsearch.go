@@ -49,7 +49,9 @@ type farSearches struct {
 type addrSearches struct {
 	running []*farSearch
 	// done names the frames that have had theirs. So each Retry that a search calls for gets further than the last.
-	done     map[uint64]bool
+	done map[uint64]bool
+	// found names those of them whose counters are among the hints. They are done only while the hints last.
+	found    []uint64
 	leftOut  bool // some frame found its station's search full
 	idleFrom time.Duration
 }
@@ -143,6 +145,18 @@ func (s *farSearches) restart(addr frame.DevAddr) {
 	}
 }
 
+// forgetFound lets the frames that gave hints be searched again. A Retry that began
+// before such a frame was stored has used up its hint, and the next one needs it.
+func (here *addrSearches) forgetFound() {
+	if here == nil {
+		return
+	}
+	for _, name := range here.found {
+		delete(here.done, name)
+	}
+	here.found = nil
+}
+
 // from returns a position that is not after that of any address with a search.
 func (s *farSearches) from() uint64 {
 	first := uint64(math.MaxUint64)
@@ -202,6 +216,7 @@ func (k *retries) stepFarSearch(one *farSearch) (trials int) {
 	here.done[name], here.idleFrom = true, k.workedAt
 	if result.OK { // the Retry begins the others again, if they are still needed
 		k.hints[one.addr] = append(k.hints[one.addr], verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt})
+		here.found = append(here.found, name)
 		k.hinted.Add(f.report.Frame(), 0, 0)
 	}
 	k.far.drop(here, func(other farFrame) bool { return result.OK || other.name == name })
@@ -218,5 +233,6 @@ func (k *retries) afterFarSearches(addr frame.DevAddr, found bool) {
 		k.markDue(addr, kept.Changed)
 	default:
 		delete(k.hints, addr)
+		here.forgetFound()
 	}
 }

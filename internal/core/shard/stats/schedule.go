@@ -164,14 +164,16 @@ func (s *Schedule) takeUnheardBack(o origin, dueMs int64) {
 	s.accounts.stations.find(unheardAt, o.station, dayOf(dueMs)).sub(unheardAt, 1)
 }
 
-// noteStation is for a session's newest reading, whose beat beforeScheduled has just set.
+// noteStation is for a session's newest reading.
 // The station's number is kept in its account, which the reading visits anyway.
 func (s *Schedule) noteStation(r table.Row, station account) {
 	if b := s.of(r); b.isSet() {
 		if station.stationNumber() == 0 {
 			station.setStationNumber(s.numberOf(station.owner()))
 		}
-		le.PutUint16(b[4:], station.stationNumber())
+		if b.station() != station.stationNumber() { // a kept frame's beat has not been edited, and a checkpoint must see this
+			le.PutUint16(s.edit(r)[4:], station.stationNumber())
+		}
 	}
 }
 
