@@ -51,3 +51,26 @@ With that audit, 14 overloaded storms with a kill had no violation: 30.9M verdic
 
 **This is not a proof.** A collision had a chance of about 1 in 70 in the first one's series, and 1 in 900 in the second one's run. If a billion damaged copies have been audited in all, which is a guess, two collisions have a chance of 2%.
 The 14 runs rule out a fault that comes once in 10M reports, and not one that comes once in 100M. If the word appears again it is the system's doing, and the record will say which path.
+
+## Evidence for every violation
+
+The four wrong readings at 270M meters, and the two mislabelled records, were each explained by reasoning, because only fingerprints of the
+bytes had been kept. Printing a violating record was not enough either: it shows what the consumer got, and not what was sent.
+
+| option | why not |
+|---|---|
+| Generate the traffic again from its seed | It gives no times, nodes or offsets, and the fault tests' meters and agents are not replayable |
+| Keep the last minute in a ring | A duplicate can come an hour after the first reading, and `sim run` may read the verdicts only at the end |
+| Write every copy whole | About 540 bytes a transmission, by arithmetic |
+| **A diary of every event, with a copy stored as its difference from the frame** | Chosen. About 380 bytes a transmission with three reports, by the same arithmetic |
+
+The newest 384 MB stay in memory and the rest goes to an unlinked file, so the simulation and short runs never touch the disk. If the file cannot be written, the diary
+grows in memory. Nothing is indexed: a run with a violation reads the diary twice at its end, and a clean run never does.
+
+My first plan stored no bytes for a copy whose fingerprint matched its frame's. That is circular, since a collision would then also hide its own evidence. So a transmission
+now keeps the place of its frame instead of a fingerprint, and a copy is compared with the bytes. The false alarm of the last section cannot happen any more, at any width of
+hash: `TestNoCollisionInventsAViolation` makes every fingerprint equal. Frames have tapes of their own, which hold 7 s of a million reports a second, so that this comparison
+seldom reads the file.
+
+`BenchmarkTransmission`, 3M transmissions of three reports, old and new alternately on a busy machine: 2.04, 2.00 and 2.08 µs before, and 3.00, 2.77 and 3.31 µs after. That is a third of a core
+at a million reports a second. It kept 99 bytes a transmission in memory, and now that plus the fixed 384 MB.

@@ -47,6 +47,8 @@ type shape struct {
 	predictable bool
 	// cohortFrames has the number of frames that each cohort may send.
 	cohortFrames []int
+	// retiring is the number of silent meters that are registered first, and soon removed.
+	retiring int
 	// lodgers says that some meters come and go throughout.
 	lodgers bool
 	// leaps is the chance that hours or days pass before a fault.
@@ -299,11 +301,18 @@ func (c *cluster) begin() {
 		m.start()
 	}
 	c.settle()
+	var retiring []*meter
+	for i := range uint64(c.retiring) {
+		retiring = append(retiring, &meter{eui: 1<<36 + i, session: c.newSession()})
+	}
 	for i := range uint64(c.fleetSize) {
 		c.meters = append(c.meters, &meter{eui: i + 1, session: c.newSession()})
 	}
+	if c.level == 0 { // so that the nodes know the size of such frames, and keep those of other meters
+		c.meters[0].session.Profile = frame.Full
+	}
 	c.do("the fleet and its consumers", func() {
-		c.register(c.meters...)
+		c.register(append(retiring, c.meters...)...)
 		c.billing, c.archive = c.newConsumer("billing"), c.newConsumer("archive")
 	})
 	c.readVerdicts()
@@ -319,6 +328,9 @@ func (c *cluster) begin() {
 	for _, frames := range c.cohortFrames {
 		k := c.newCohort(frames)
 		c.chores.Go(func() { k.live(living) })
+	}
+	if len(retiring) > 0 {
+		c.chores.Go(func() { c.retire(retiring) })
 	}
 	if c.lodgers {
 		c.chores.Go(c.comeAndGo)

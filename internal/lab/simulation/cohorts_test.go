@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -269,26 +268,14 @@ func (k *cohort) mixKeys(some []*resident) {
 	}
 }
 
-// changeProfile needs no import, from level 3 on. A session keeps to one of the profiles that share
-// lean's code, since a frame in another of those is found only if its counter is near.
+// changeProfile needs no import, from level 3 on.
 func (k *cohort) changeProfile(some []*resident) {
 	for _, r := range some {
 		if k.final && r.Profile != frame.Plain {
-			if r.Profile != frame.Strong {
-				r.leanCode = r.Profile
-			}
-			r.leanCode = cmp.Or(r.leanCode, pick(k.cluster, frame.Lean, frame.Spread))
-			r.Profile = pick(k.cluster, frame.Strong, r.leanCode)
+			r.Profile, r.reflashed = k.anyProfile(1), true
+			k.postpone(r.session)
 		}
 	}
-}
-
-func (k *cohort) putMeters(request *api.PutMetersRequest) {
-	k.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
-		request.Ticket = ticket
-		_, err := admin.PutMeters(ctx, request)
-		return err
-	})
 }
 
 // put imports a list in batches, which overlap. Its counters are the present ones, or some that are out of date.
@@ -302,6 +289,9 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 			row.NextFcnt = uint32(r.top - min(r.top-r.first, behind))
 			if row.CounterUnknown = unknown && r.first == 0; row.CounterUnknown {
 				row.NextFcnt = 0
+			}
+			if k.final && k.chance(0.3) {
+				row.IntervalS = new(pick(k.cluster, 60, 900, uint32(86400)))
 			}
 			edit(row)
 			k.beforePut(r.session, row)
@@ -336,11 +326,7 @@ func (k *cohort) remove(some []*resident) {
 	if len(some) == 0 {
 		return
 	}
-	k.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
-		request.Ticket = ticket
-		_, err := admin.RemoveMeters(ctx, request)
-		return err
-	})
+	k.removeMeters(request)
 	for _, r := range some {
 		for _, s := range append(r.replaced, r.session) {
 			if s.row != nil {

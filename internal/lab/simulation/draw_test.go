@@ -75,7 +75,7 @@ func (c *cluster) vary() (warmUp time.Duration) {
 		c.rate = 250 * float64(c.shards)
 	}
 	c.fleetSize, c.diskBytes = int(c.rate)*c.about(3, 10), int64(c.shards)*16<<20
-	for range c.IntN(5) {
+	for i := c.IntN(5); i > 0 && !c.lodgers; i-- {
 		c.cohortFrames = append(c.cohortFrames, c.about(60, 2400))
 	}
 	c.predictable, c.compareEvery = c.chance(0.1), 16
@@ -89,7 +89,8 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	sometimes(c, 0.1, &c.keptBytes, uint64(c.about(8<<10, 256<<10)))
 	c.shrinkShards()
 	if !c.lodgers && c.chance(0.6) { // ended sessions' rows are freed at once, or after a leap
-		c.burial = shard.Burial{After: pick(c, 300*ms, 0, 0, 0), Sweep: 300 * ms, SpillAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
+		c.burial = shard.Burial{After: pick(c, 300*ms, 0, 0), Sweep: 300 * ms, SpillAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
+		sometimes(c, 0.7, &c.retiring, c.about(30, 600))
 	}
 	// The audit cannot miss a verdict that may have aged out, so few runs let that happen.
 	c.leaps, c.keepHistory = pick(c, 0, 0.3, 0.7), 10_000*time.Hour

@@ -76,7 +76,7 @@ func (c *cluster) relay() {
 	group := slices.Clone(pick(c, c.topology().Shards...).Nodes)
 	c.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	shared, first, second := c.machine(group[0]), c.machine(group[1]), c.machine(group[2])
-	backup := shared.disk.Copy()
+	backups := []fake.Image{{}, shared.disk.Copy()}
 	if c.chance(0.6) {
 		c.sever(shared, second)
 	}
@@ -85,16 +85,20 @@ func (c *cluster) relay() {
 	c.wait(time.Second + c.upTo(5*time.Second))
 
 	c.putAway(second)
-	c.wait(500*ms + c.upTo(4*time.Second))
+	for range 2 {
+		c.wait(200*ms + c.upTo(1500*ms))
+		backups = append(backups, shared.disk.Copy())
+	}
+	c.wait(c.upTo(time.Second))
 
 	clear(c.cut)
 	c.putAway(first)
 	if len(shared.former) > 0 && c.chance(0.8) {
 		shared.moveBack(c.chance(0.8))
 	} else {
-		c.takeDown(shared)
-		if c.chance(0.5) {
-			shared.restore(pick(c, backup, fake.Image{}))
+		pick(c, shared.kill, shared.kill, shared.unplug)()
+		if c.chance(0.7) {
+			shared.restore(pick(c, backups...))
 		}
 	}
 	shared.start()

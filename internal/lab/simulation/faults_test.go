@@ -10,6 +10,8 @@ import (
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
+const year = 365 * 24 * time.Hour
+
 // fault is something that befalls one node, until the cluster is healed.
 type fault struct {
 	name  string
@@ -65,7 +67,7 @@ var faults = []fault{
 		c.wait(c.spell(8 * time.Second))
 		m.moveBack(true)
 	}},
-	{name: "wrong about the time of day", begin: func(c *cluster, m *machine) { m.stepClock(c.spell(400*time.Hour) * pick(c, -1, time.Duration(1))) }},
+	{name: "wrong about the time of day", begin: func(c *cluster, m *machine) { m.stepClock(c.spell(5*year) * pick(c, -1, time.Duration(1))) }},
 	{name: "rotten", spoils: true, begin: func(c *cluster, m *machine) {
 		c.takeDown(m)
 		for range 1 + c.IntN(4) {

@@ -17,7 +17,10 @@ import (
 // The fleet is the steady traffic of a run: meters that send in turn, each of whose
 // readings is due within 10 s. The cohorts are those to which things happen.
 
-const transmitEvery = 40 * ms
+const (
+	transmitEvery   = 40 * ms
+	spreadingFactor = 9
+)
 
 // meter is one of the fleet.
 type meter struct {
@@ -43,6 +46,14 @@ type transmission struct {
 	stored, forgone, delivered bool
 }
 
+// layout is the one by which a station marks its copies.
+func (tx *transmission) layout() *frame.Layout {
+	if tx.profile == frame.Full {
+		return frame.LayoutOf(frame.Lean, len(tx.frame))
+	}
+	return frame.Default().Layout(tx.profile)
+}
+
 func (tx *transmission) owed() bool { return tx.stored && !tx.forgone && !tx.delivered }
 
 func (c *cluster) randomBytes(n int) []byte {
@@ -58,7 +69,15 @@ var profiles = []struct {
 	api   api.Profile
 }{
 	{frame.Plain, api.Profile_PROFILE_PLAIN}, {frame.Lean, api.Profile_PROFILE_LEAN},
-	{frame.Strong, api.Profile_PROFILE_STRONG}, {frame.Spread, api.Profile_PROFILE_SPREAD},
+	{frame.Strong, api.Profile_PROFILE_STRONG}, {frame.Spread, api.Profile_PROFILE_SPREAD}, {frame.Full, api.Profile_PROFILE_FULL},
+}
+
+// anyProfile leaves out the first so many. A cluster that starts at level 2 has no full frames.
+func (c *cluster) anyProfile(skip int) frame.Profile {
+	if c.level != 0 {
+		return pick(c, profiles[skip:len(profiles)-1]...).frame
+	}
+	return pick(c, profiles[skip:]...).frame
 }
 
 func (c *cluster) newAddr() frame.DevAddr {
@@ -67,7 +86,7 @@ func (c *cluster) newAddr() frame.DevAddr {
 
 func (c *cluster) newSession() frame.Session {
 	return frame.Session{
-		Addr: c.newAddr(), Profile: pick(c, profiles...).frame, Usual: frame.Header{Port: 2, Confirmed: c.chance(0.2), ADR: c.chance(0.5)},
+		Addr: c.newAddr(), Profile: c.anyProfile(0), Usual: frame.Header{Port: 2, Confirmed: c.chance(0.2), ADR: c.chance(0.5)},
 		NwkSKey: frame.Key(c.randomBytes(16)), AppSKey: frame.Key(c.randomBytes(16)),
 	}
 }
@@ -94,6 +113,32 @@ func (c *cluster) register(meters ...*meter) {
 	}
 	c.insist("PutMeters", func(ctx context.Context, ch channel) error {
 		_, err := api.NewAdminClient(ch).PutMeters(ctx, request)
+		return err
+	})
+}
+
+// retire removes meters for good. Their rows are the lowest, so once those are freed, other sessions move into them.
+func (c *cluster) retire(meters []*meter) {
+	request := &api.RemoveMetersRequest{}
+	for _, m := range meters {
+		request.DevEuis = append(request.DevEuis, m.eui)
+	}
+	loop.Sleep(c.ctx, c.clients, c.upTo(8*time.Second))
+	c.removeMeters(request)
+}
+
+func (c *cluster) putMeters(request *api.PutMetersRequest) {
+	c.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+		request.Ticket = ticket
+		_, err := admin.PutMeters(ctx, request)
+		return err
+	})
+}
+
+func (c *cluster) removeMeters(request *api.RemoveMetersRequest) {
+	c.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+		request.Ticket = ticket
+		_, err := admin.RemoveMeters(ctx, request)
 		return err
 	})
 }
@@ -153,7 +198,7 @@ func (c *cluster) randomReading() []byte { return c.randomBytes(frame.DefaultRea
 
 // encode makes a frame, and tells the audit. One that may be kept has no deadline.
 func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, reading []byte, mayBeKept bool) *transmission {
-	uplink := frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: reading}
+	uplink := frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: reading, SF: spreadingFactor}
 	sent, profile, err := frame.Default().Encode(nil, s, uplink)
 	c.check(err)
 	phy, err := frame.AppendPHYPayload(nil, s, uplink)
@@ -164,7 +209,7 @@ func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, reading []by
 }
 
 func newReport(data []byte) *api.Report {
-	return &api.Report{Frame: data, FrequencyHz: 868_100_000, DataRate: 9, RssiDbm: -110, SnrQuarterDb: -8}
+	return &api.Report{Frame: data, FrequencyHz: 868_100_000, DataRate: spreadingFactor, RssiDbm: -110, SnrQuarterDb: -8}
 }
 
 // broadcast has a few stations hear a frame, each a little later, and some with damage.
@@ -176,7 +221,7 @@ func (c *cluster) broadcast(tx *transmission, damagedShare float64, within time.
 			report.Frame = slices.Clone(tx.frame)
 			report.Frame[c.IntN(len(tx.frame))] ^= byte(1 + c.IntN(255))
 		}
-		report.Marks = uint32(frame.Default().Layout(tx.profile).Marks(report.Frame))
+		report.Marks = uint32(tx.layout().Marks(report.Frame))
 		if tx.profile == frame.Plain {
 			report.Crc = map[bool]api.RadioCRC{false: api.RadioCRC_RADIO_CRC_GOOD, true: api.RadioCRC_RADIO_CRC_BAD}[damaged]
 		}

@@ -76,7 +76,7 @@ func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, 
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", "^("+b.caughtBy+")$", "-failures", "1000", "-seeds", fmt.Sprint(*seeds), "-first", fmt.Sprint(*firstSeed))
+	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", "^("+b.caughtBy+")$", "-failures", "1000", "-first", fmt.Sprint(*firstSeed))
 	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresForABug), "TMPDIR="+dir)
 	out, err := run.StdoutPipe()
 	if err == nil {

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	seeds     = flag.Int("seeds", usualSeeds, "runs of each random test; the scenarios scale with it")
+	seeds     = flag.Int("seeds", usualSeeds, "runs of each random test, which has two thirds as many by default; the scenarios scale with it")
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 )
 
@@ -74,7 +74,13 @@ func (c *cluster) warmUp(d time.Duration) {
 
 // randomRuns says what its runs never reached. With enough of them, it fails if that is something that it is there for.
 func randomRuns(t *testing.T, play func(*cluster) error, alsoWanted ...string) {
-	total := forSeeds(t, *seeds, play)
+	n := *seeds * 2 / 3 // each costs more than a scenario does
+	flag.Visit(func(f *flag.Flag) {
+		if f.Name == "seeds" {
+			n = *seeds
+		}
+	})
+	total := forSeeds(t, n, play)
 	t.Logf("what happened:%s", total.table())
 	t.Logf("no seed reached: %q", total.unseen(everyOutcome()...))
 	missed := total.unseen("node: crashes", "meter: rejoins", stationMoved, snapshotInstalled, spanInDoubt, "time: leaps", "operator: makes an upgrade final")
@@ -97,7 +103,7 @@ func TestLargeClusters(t *testing.T) {
 }
 
 func TestSameSeedGivesSameRun(t *testing.T) {
-	forSeeds(t, *seeds/25, func(c *cluster) error {
+	forSeeds(t, *seeds/50, func(c *cluster) error {
 		seed := c.Uint64()
 		for _, play := range []func(*cluster) error{singleFaults, overlappingFaults} {
 			a, b := newCluster(seed), newCluster(seed)

@@ -129,6 +129,8 @@ func TestAnotherProgramTakesTheLastByte(t *testing.T) {
 		small.start()
 		c.settle()
 		c.archive.stalled = true
+		// Few seeds are left so short of room that they stay stuck without it.
+		c.await("room for a copy of the tables", patience, func() bool { return slices.Contains(small.disk.Files(dataDir), dataDir+"/spare") })
 		c.await("a full disk", 2*patience, func() bool { return c.exhausted(small) })
 		c.wait(20 * time.Second)
 		small.disk.Taken = small.disk.Capacity - small.disk.Used()

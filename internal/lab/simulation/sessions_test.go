@@ -37,9 +37,9 @@ type session struct {
 	// The meter began at counter first, is at next, and has never been as far as top.
 	first, next, top uint64
 	sent             map[uint32][]*transmission
-	// leanCode is the profile that it has had beside strong, if it has changed.
-	leanCode frame.Profile
-	inOrder  []*transmission
+	// reflashed says that it has changed its profile, after which a frame in an unexpected one needs a second.
+	reflashed bool
+	inOrder   []*transmission
 
 	// row is how the operator has listed it, or is listing it, or nil. lastEUI is what it had last.
 	row     *api.Meter
@@ -104,7 +104,15 @@ func (s *session) listedRightly() bool {
 }
 
 // wide reports whether some frame of it may have to wait for a second.
-func (s *session) wide() bool { return s.top-s.first >= plainStep-2 }
+func (s *session) wide() bool { return s.top-s.first >= plainStep-2 || s.reflashed }
+
+// nearEnough is how close a second frame must be. One in an unexpected profile is tried only with counters that are very near.
+func (s *session) nearEnough() uint32 {
+	if s.reflashed {
+		return 3
+	}
+	return windowCounters
+}
 
 func (c *cluster) forgo(why string, tx *transmission) {
 	if !tx.forgone && !tx.delivered {
@@ -247,11 +255,11 @@ func (c *cluster) reviewVerdict(v *api.Verdict) {
 	if v.Reason != api.Reason_REASON_UNSPECIFIED {
 		c.see(unrecoverable(v.Reason))
 	}
-	// A frame from the first counters of a session that came later may be old, or from a meter that has
-	// restarted, and nothing tells which. At level 2 a shard guesses the same of one that it has delivered.
+	// A frame with one of the first counters, of which the shard knows no reading, may be old or from a meter that has restarted.
+	// The shard takes it for a restart, and says so of that meter's old frames until its next reading. At level 2 it guesses more often.
 	const firstCounters = 16
-	if n := c.names[v.Session]; n != nil && v.Reason == api.Reason_REASON_COUNTER_RESET && v.Fcnt < firstCounters && n.wide() {
-		if c.level != 0 || uint64(v.Fcnt) < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
+	if n := c.names[v.Session]; n != nil && v.Reason == api.Reason_REASON_COUNTER_RESET && n.first < firstCounters && n.wide() {
+		if c.level != 0 || n.first < n.closedBelow || n.topAtRemoval > 0 || c.limits.UsualGaps+c.limits.GapsOfOneSession > 0 {
 			c.history.Restarted(n.eui)
 		}
 	}
@@ -274,9 +282,9 @@ func (s *session) owes() bool {
 func (c *cluster) excuseAtTheEnd() {
 	for _, s := range c.sessions {
 		// The search for such a counter is not paid from the risk budget, so its find needs a second frame: see docs/risk.md.
-		c.forgoWhere("it waits alone, far behind its meter", s, func(tx *transmission) bool {
-			return tx.owed() && tx.profile != frame.Plain && uint64(tx.fcnt)+paidBehind < s.top && !slices.ContainsFunc(s.inOrder, func(other *transmission) bool {
-				return other.owed() && other.fcnt != tx.fcnt && max(other.fcnt, tx.fcnt)-min(other.fcnt, tx.fcnt) <= windowCounters
+		c.forgoWhere("it waits for a second frame near it", s, func(tx *transmission) bool {
+			return tx.owed() && tx.profile != frame.Plain && (s.reflashed || uint64(tx.fcnt)+paidBehind < s.top) && !slices.ContainsFunc(s.inOrder, func(other *transmission) bool {
+				return other.owed() && other.fcnt != tx.fcnt && max(other.fcnt, tx.fcnt)-min(other.fcnt, tx.fcnt) <= s.nearEnough()
 			})
 		})
 		if s.removedEarly {

@@ -63,11 +63,7 @@ func (c *cluster) comeAndGo() {
 			}
 			lodgers, put.Meters, remove.DevEuis = append(lodgers, l), append(put.Meters, l.listing()), append(remove.DevEuis, l.eui)
 		}
-		c.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
-			put.Ticket = ticket
-			_, err := admin.PutMeters(ctx, put)
-			return err
-		})
+		c.putMeters(put)
 		for _, l := range lodgers {
 			if l.replay != nil {
 				if next := c.nextCounter(l); next != l.fcnt {
@@ -82,11 +78,7 @@ func (c *cluster) comeAndGo() {
 				loop.Sleep(c.ctx, c.clients, 100*ms)
 			}
 		}
-		c.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
-			remove.Ticket = ticket
-			_, err := admin.RemoveMeters(ctx, remove)
-			return err
-		})
+		c.removeMeters(remove)
 		gone = append(gone, lodgers...)
 		if !loop.Sleep(c.ctx, c.clients, c.upTo(700*ms)) {
 			return
