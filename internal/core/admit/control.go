@@ -16,7 +16,7 @@ const (
 	Batch
 	// Defer puts off whatever can wait: receipts, packing the feeds, history's upkeep, and unlikely searches.
 	Defer
-	// Refuse means that reports are near their limit, so the search has only its share.
+	// Refuse means that reports are near their limit or have lately been refused, so the search has only its share.
 	Refuse
 )
 
@@ -30,6 +30,8 @@ type Signals struct {
 	InFlight, Waiting int
 	// Acked is all that was ever acknowledged.
 	Acked uint64
+	// Refused says that a live report has been refused for the node's limit since the last pulse.
+	Refused bool
 	// RoundTrip is the time to the other nodes and back, when nothing is queued.
 	RoundTrip time.Duration
 	// SearchWait is how long the next of the cheapest searches has waited.
@@ -87,9 +89,13 @@ const (
 // The level is the whole part of a pressure, which rises at once and falls by one in levelLasts.
 // Reports add one for each quarter of queueFor that they have queued, and the search one for each
 // searchStep that it is late. The search alone never reaches Refuse: its lateness is no reason to refuse a clean report.
+//
+// A station that is refused holds its reports back for seconds, so the node's own queue then understates the load.
+// A refusal therefore keeps the level at Refuse for two seconds.
 const (
 	levelLasts           = time.Second
-	mostPressure         = float64(Refuse) + 0.5
+	mostPressureOfQueue  = float64(Refuse) + 0.5
+	pressureOfRefusal    = float64(Refuse) + 2
 	mostPressureOfSearch = float64(Defer) + 0.9
 	searchStep           = 150 * time.Millisecond
 	// The shares of its workers' time at which the search asks for Batch, and keeps asking.
@@ -144,10 +150,13 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	limit := burst - (burst-usual)*c.spent.Seconds()/burstFor.Seconds()
 
 	queued := allowed.Seconds()*float64(s.Waiting)/usual - (allowed - queueFor).Seconds()
-	ofReports := 4 * queued / queueFor.Seconds()
-	c.pressure = min(max(c.pressure-elapsed.Seconds()/levelLasts.Seconds(), ofReports, c.pressureOfSearch(s), 0), mostPressure)
+	ofReports := min(4*queued/queueFor.Seconds(), mostPressureOfQueue)
+	if s.Refused {
+		ofReports = pressureOfRefusal
+	}
+	c.pressure = max(c.pressure-elapsed.Seconds()/levelLasts.Seconds(), ofReports, c.pressureOfSearch(s), 0)
 
-	d := Decision{Level: Level(c.pressure), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
+	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
 	d.SearchShare = mostShare * min(max(0, float64(s.SearchWait-shareFrom)/float64(timing.SearchOverdue-shareFrom)), 1)
 	switch {
 	case d.Level == Refuse:

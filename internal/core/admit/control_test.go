@@ -164,6 +164,20 @@ func TestTheSearchsShareIsOfTheCPUThatTheNodeGets(t *testing.T) {
 	}
 }
 
+func TestTheSearchHasOnlyItsShareWhileStationsHoldBack(t *testing.T) {
+	var g Gauge
+	g.Update(Signals{InFlight: 2 * burstLimit})
+	if g.Allows(1, 1, false) {
+		t.Fatal("a report was taken at twice the limit")
+	}
+	for now := pulse; now < 2500*ms; now += pulse { // the refusal has emptied the queue
+		g.Update(Signals{Now: now})
+		if spare := g.Decision().SearchSpare; now < 1900*ms && spare > 0 || now > 2100*ms && spare == 0 {
+			t.Fatalf("%v after a refusal, the search may use %v of the cores", now, spare)
+		}
+	}
+}
+
 func TestAHiccupPassesQuickly(t *testing.T) {
 	n := &node{capacity: 300_000}
 	n.play(30_000, 10*time.Second)

@@ -8,11 +8,13 @@ type Gauge struct {
 	controller Controller
 	decision   atomic.Pointer[Decision]
 	load       atomic.Int64 // the last Signals.InFlight, and the reports admitted since
+	refused    atomic.Bool  // a live report, since the last Update
 }
 
-// Update decides afresh.
+// Update decides afresh. It fills in s.Refused.
 func (g *Gauge) Update(s Signals) {
 	var d Decision
+	s.Refused = g.refused.Swap(false)
 	g.controller, d = g.controller.Next(s)
 	g.decision.Store(&d)
 	g.load.Store(int64(s.InFlight))
@@ -32,5 +34,9 @@ func (g *Gauge) Allows(own, streams int, backlog bool) bool {
 	if backlog {
 		return load < d.BacklogLimit
 	}
-	return Quota[int]{Limit: 2 * d.Limit, Used: load}.Allows(own * streams)
+	allowed := Quota[int]{Limit: 2 * d.Limit, Used: load}.Allows(own * streams)
+	if !allowed {
+		g.refused.Store(true)
+	}
+	return allowed
 }
