@@ -76,8 +76,9 @@ const (
 
 // A failover, a pause or a rush after a calm leaves a queue that drains by itself, and a refusal would only
 // delay those reports more. So a node has credit, with which its limit is burstQueue at its best rate of about
-// the last bestLasts, or burstLimit if it has not shown what it can do. A queue that stands over the
-// usual limit uses up the credit in burstFor. A short one earns it back, burstsApart times as slowly.
+// the last bestLasts. A queue that stands near the usual limit uses up the credit in burstFor. A short one earns it
+// back, burstsApart times as slowly. A calm node has not shown what it can do, so it begins a burst at burstLimit,
+// which may be seconds of work for a slow one, and so falls away as soon as the rate is known.
 const (
 	burstQueue  = 1500 * time.Millisecond
 	burstLimit  = 32_768
@@ -105,12 +106,12 @@ const (
 
 // Reports go first: a search that is on time gets only what they leave. But a cheap search yields more
 // readings for its CPU than further reports do, and it is worthless once past its deadline. So its share grows
-// with its wait, from nothing at shareFrom to mostShare at timing.SearchOverdue. In lasting overload that settles where the
+// with its wait, from nothing at shareFrom to mostShare at shareBy. In lasting overload that settles where the
 // search just keeps up, with no swing. A node that refuses may be short of disk and not of CPU, hence leastShare.
 // The share is of the CPU that the node really gets, which on a shared or throttled machine is far less than its cores.
 const (
-	shareFrom             = 500 * time.Millisecond
-	leastShare, mostShare = 0.05, 0.25
+	shareFrom, shareBy    = searchStep, 750 * time.Millisecond
+	leastShare, mostShare = 0.05, 0.2
 	// Go polls the network only on a core with nothing to run. So the search leaves half of them alone, unless it is late.
 	usualSpare = 0.5
 )
@@ -141,12 +142,12 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 
 	allowed := min(queueFor+tripsAllowed*max(0, s.RoundTrip-nearTrip-2*c.late), timing.Store)
 	usual := max(c.rate*allowed.Seconds(), lowestLimit)
-	burst := max(c.best*burstQueue.Seconds(), burstLimit, usual)
 	if load := float64(s.InFlight); load >= usual*3/4 {
 		c.spent = min(c.spent+elapsed, burstFor)
 	} else if load < usual/2 {
 		c.spent = max(c.spent-elapsed/burstsApart, 0)
 	}
+	burst := max(c.best*burstQueue.Seconds(), burstLimit*(1-c.spent.Seconds()/rateLasts.Seconds()), usual)
 	limit := burst - (burst-usual)*c.spent.Seconds()/burstFor.Seconds()
 
 	queued := allowed.Seconds()*float64(s.Waiting)/usual - (allowed - queueFor).Seconds()
@@ -157,7 +158,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	c.pressure = max(c.pressure-elapsed.Seconds()/levelLasts.Seconds(), ofReports, c.pressureOfSearch(s), 0)
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
-	d.SearchShare = mostShare * min(max(0, float64(s.SearchWait-shareFrom)/float64(timing.SearchOverdue-shareFrom)), 1)
+	d.SearchShare = mostShare * min(max(0, float64(s.SearchWait-shareFrom)/float64(shareBy-shareFrom)), 1)
 	switch {
 	case d.Level == Refuse:
 		d.SearchShare = max(d.SearchShare, leastShare)
