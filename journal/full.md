@@ -137,3 +137,16 @@ so a benchmark's homes are right only from a meter's second reading in the log, 
 
 On `symbols` in a storm, 8.6 of the 15 points are one run that is longer than the equations, and 4.4 are two or more. A trial there succeeds about once
 in a thousand, so the whole budget would buy 0.3 more. With water readings half of what is lost has a damaged address and a second burst, which spoils both fingerprints.
+
+## On a cluster
+
+`sim run` with the main job's flags, but 3 million meters, on three nodes of 4 cores of a shared machine. One run each, and every audit was clean.
+
+| profile, payloads | recovered | airtime | CPU, µs a report | failed trials, millions |
+|---|---|---|---|---|
+| `lean`, hourly water log | 94.0 | 0.690 | 58 | 1.5 |
+| `full`, the same | 99.2 | 0.678 | 45 | 0.4 |
+| `full`, random | 72.2 | 0.743 | 56 | 1.4 |
+
+On the weak-link log that showed `spread`'s loss, with made-up water readings, `full` recovers 87.5% and `lean` 87.1%. With the recorded ones, which
+history predicts better, the same kind of damage gives 93% and 86%.
