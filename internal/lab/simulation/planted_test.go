@@ -76,7 +76,8 @@ func (b bug) hunt(ctx context.Context, dir, overlay string) (symptoms []string, 
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	run := exec.CommandContext(ctx, program, "-test.v", "-test.run", "^("+b.caughtBy+")$", "-failures", "1000", "-first", fmt.Sprint(*firstSeed))
+	words := strings.Fields(b.caughtBy)
+	run := exec.CommandContext(ctx, program, append([]string{"-test.v", "-test.run", "^(" + words[0] + ")$", "-failures", "1000", "-first", fmt.Sprint(*firstSeed)}, words[1:]...)...)
 	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", coresForABug), "TMPDIR="+dir)
 	out, err := run.StdoutPipe()
 	if err == nil {
