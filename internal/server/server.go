@@ -29,7 +29,7 @@ type Config struct {
 	Listen     string // by default, all interfaces at the port of the node's address
 	HTTP       string // none if empty
 	Logger     *slog.Logger
-	Burial     shard.Burial // zero, but in a test
+	Sweeping   shard.Sweeping // zero, but in a test
 }
 
 // server is a node's node.Network.
@@ -58,7 +58,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer stopHTTP()
 	n, err := node.Join(ctx, node.Config{
-		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger, Burial: cfg.Burial,
+		Settings: cfg.Settings, ID: id, Cluster: cfg.Credential.ClusterID(), Logger: s.Logger, Sweeping: cfg.Sweeping,
 		FS: vfs.System, Process: loop.System, Network: s, Cores: cores, CPUTime: cpuTime, Memory: memory(), MemoryUsed: memoryUsed,
 		StorageKeys: cfg.Credential.StorageKeys,
 	})

@@ -36,7 +36,7 @@ func (s *site) bury() {
 			if err := server.Run(ctx, server.Config{
 				Credential: s.nodeCredential(n.ID), Listen: n.Address, Logger: slog.New(slog.DiscardHandler),
 				Settings: node.Settings{Dir: n.Data, StationRate: 1, History: time.Hour, DeadAfter: time.Hour, Pulse: 20 * time.Millisecond},
-				Burial:   shard.Burial{After: time.Millisecond, Sweep: 20 * time.Millisecond, SpillAt: 1},
+				Sweeping: shard.Sweeping{After: time.Millisecond, Sweep: 20 * time.Millisecond, ArchiveAt: 1},
 			}); err != nil {
 				s.Error(err)
 			}

@@ -98,7 +98,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	return response, nil
 }
 
-// tidy unlists the sessions that were refused or are buried, and marks those that are replaced.
+// tidy unlists the sessions that were refused or are freed, and marks those that are replaced.
 func (g Registry) tidy(ctx context.Context, listed enrolment, stored storing) error {
 	_, err := g.inHomeShards(ctx, stored.unlist, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Unlist{Unlist: refs}}
@@ -210,7 +210,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 	for _, ref := range others {
 		last[ref.DevEui] = nil
 	}
-	buried, err := g.describe(ctx, others, func(eui uint64, session *api.SessionInfo) { last[eui] = session })
+	freed, err := g.describe(ctx, others, func(eui uint64, session *api.SessionInfo) { last[eui] = session })
 	if err != nil {
 		return storing{}, err
 	}
@@ -229,7 +229,7 @@ func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolme
 		}
 	}
 	results, err := control.Scatter(ctx, g.Shards, sessions, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
-	s := storing{refused: map[name]bool{}, unlist: buried}
+	s := storing{refused: map[name]bool{}, unlist: freed}
 	for _, result := range results {
 		s.conflicts, s.unlist = append(s.conflicts, result.GetConflicts()...), slices.Concat(s.unlist, result.GetRefs(), result.GetOutdated())
 		s.appKeys = append(s.appKeys, result.GetAppKeyChanges()...)

@@ -119,10 +119,10 @@ func TestARejoinLeavesOnlyATombstone(t *testing.T) { rejoinOften(t, 0, 18) }
 
 func TestARejoinLeavesNothingOutsideTheArchive(t *testing.T) { rejoinOften(t, 100, 0) }
 
-func rejoinOften(t *testing.T, spillAt uint32, tombstone int) {
+func rejoinOften(t *testing.T, archiveAt uint32, tombstone int) {
 	const meters, joins, settled = 200, 40, 5
 	c, g := newCluster(1)
-	c.leaders[0].Burial.SpillAt = spillAt
+	c.leaders[0].Sweeping.ArchiveAt = archiveAt
 	var before int
 	for join := range uint32(joins) {
 		var fleet []*api.Meter
@@ -154,7 +154,7 @@ func rejoinOften(t *testing.T, spillAt uint32, tombstone int) {
 func TestAReplacedFleetLeavesNothingOutsideTheArchive(t *testing.T) {
 	const meters, fleets, parts = 200, 20, 3
 	c, g := newCluster(1)
-	c.leaders[0].Burial.SpillAt = meters
+	c.leaders[0].Sweeping.ArchiveAt = meters
 	forget := func() {
 		for part := range parts {
 			if err := g.Forget(t.Context(), c.states[0].Struck(part, parts)); err != nil {

@@ -56,7 +56,7 @@ func allRefs(results []*control.Result) (refs []*control.SessionRef) {
 }
 
 // describe gives the sessions that have a row, each with its meter, in the order
-// of refs. It returns those that are buried.
+// of refs. It returns those that are freed.
 func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo)) ([]*control.SessionRef, error) {
 	results, err := g.inSessionShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Describe{Describe: refs}}
@@ -110,13 +110,13 @@ func withProgress(err error, done protoadapt.MessageV1) error {
 	return cmp.Or(failure, detailed.Err())
 }
 
-// Forget takes those of some removed meters' sessions that are buried off their lists.
+// Forget takes those of some removed meters' sessions that are freed off their lists.
 func (g Registry) Forget(ctx context.Context, struck []*control.SessionRef) error {
-	buried, err := g.describe(ctx, struck, func(uint64, *api.SessionInfo) {})
+	freed, err := g.describe(ctx, struck, func(uint64, *api.SessionInfo) {})
 	if err != nil {
 		return err
 	}
-	_, err = g.inHomeShards(ctx, buried, func(refs *control.SessionRefs) *control.Command {
+	_, err = g.inHomeShards(ctx, freed, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Forget{Forget: refs}}
 	})
 	return err

@@ -36,7 +36,7 @@ func newCluster(shards int) (*cluster, Registry) {
 		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
 		c.orders = append(c.orders, NewOrder(1, 0))
 		c.archives = append(c.archives, archive.New(nil, ""))
-		state.SpillInto(c.archives[len(c.archives)-1])
+		state.ArchiveInto(c.archives[len(c.archives)-1])
 		c.leaders[len(c.leaders)-1].Finalize()
 	}
 	return c, Registry{Shards: control.Shards{Count: shards, Execute: c.execute}}

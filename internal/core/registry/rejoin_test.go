@@ -61,12 +61,12 @@ func liveHeap() float64 {
 // BenchmarkRejoins gives one shard's meters new addresses and keys, two weeks apart, on one goroutine.
 // It reports the memory at the end, and the speed of the last import, and of one more that always waits for the disk.
 func BenchmarkRejoins(b *testing.B) {
-	for name, spillAt := range map[string]uint32{"archive": 0, "memory": math.MaxUint32} {
+	for name, archiveAt := range map[string]uint32{"archive": 0, "memory": math.MaxUint32} {
 		b.Run(name, func(b *testing.B) {
 			c, g := newCluster(1)
 			files, random, before := &disk{FS: vfs.System}, rand.New(rand.NewPCG(1, 2)), liveHeap()
-			c.archives[0], c.leaders[0].Burial.SpillAt = archive.New(files, b.TempDir()), spillAt
-			c.states[0].SpillInto(c.archives[0])
+			c.archives[0], c.leaders[0].Sweeping.ArchiveAt = archive.New(files, b.TempDir()), archiveAt
+			c.states[0].ArchiveInto(c.archives[0])
 			rejoin := func(fleet int) (perSecond float64) {
 				began := time.Now()
 				for first := 0; first < fleet; first += 4096 {

@@ -58,7 +58,7 @@ func (g *group) take(c *Copy) bool {
 		if v.votes && bytes.Equal(v.Report.Frame(), c.Report.Frame()) {
 			repeat := v.Report.Station() == c.Report.Station()
 			// Otherwise this node has taken over the copy's shard, and with it the search.
-			if v.Suspect != nil || c.Suspect == nil {
+			if v.Request != nil || c.Request == nil {
 				c.votes, c.fresh = c.votes && !repeat, false
 			} else if repeat {
 				v.votes = false
@@ -74,7 +74,7 @@ func (g *group) take(c *Copy) bool {
 	if c.votes || len(g.copies)-voters < maxEchoes {
 		g.copies = append(g.copies, c)
 	}
-	c.unmatched = c.fresh && c.Suspect != nil || len(c.Referred) > 0 && !g.certain()
+	c.unmatched = c.fresh && c.Request != nil || len(c.Referred) > 0 && !g.certain()
 	return c.fresh || c.unmatched
 }
 

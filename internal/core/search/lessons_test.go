@@ -16,7 +16,7 @@ func TestAFloodingStationGivesFewLessons(t *testing.T) {
 			station = uint64(1 + i/20%50)
 		}
 		before := l.taken
-		l.consider(&Copy{Report: shard.AppendReport(nil, &api.Report{}, station, 0), Suspect: &shard.Suspect{}}, time.Duration(i)*100*time.Microsecond)
+		l.consider(&Copy{Report: shard.AppendReport(nil, &api.Report{}, station, 0), Request: &shard.SearchRequest{}}, time.Duration(i)*100*time.Microsecond)
 		if l.taken > before && station == 0xf100d {
 			fromFlood++
 		}

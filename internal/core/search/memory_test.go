@@ -50,7 +50,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	defer stop()
 	go work(ctx)
 
-	data, batch := make([]byte, format.Layout(frame.Strong).Size()), make([]*shard.Suspect, 1000)
+	data, batch := make([]byte, format.Layout(frame.Strong).Size()), make([]*shard.SearchRequest, 1000)
 	// More copies come than the ring has places.
 	for n := 0; n < 280_000; {
 		for i := range batch {
@@ -61,8 +61,8 @@ func flood(t *testing.T, readingLen, transmissions int) {
 			}
 			data[0] = byte(n / transmissions)
 			report := slices.Clone(shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, uint64(n), 0))
-			batch[i] = &shard.Suspect{Copy: &shard.Held{Report: report}, Foreign: true}
-			pool.Add(&search.Copy{Report: report, Origin: 1, Suspect: batch[i]})
+			batch[i] = &shard.SearchRequest{Copy: &shard.Held{Report: report}, Foreign: true}
+			pool.Add(&search.Copy{Report: report, Origin: 1, Request: batch[i]})
 		}
 		pool.Pulse()
 		synctest.Wait()

@@ -39,8 +39,8 @@ type Copy struct {
 	Shard  int
 	Number uint64
 	Report shard.Report
-	// Suspect is set if this node leads the shard. Origin is the one that does.
-	Suspect *shard.Suspect
+	// Request is set if this node leads the shard. Origin is the one that does.
+	Request *shard.SearchRequest
 	Origin  uint32
 	// Referred are the meters here that may have sent a copy of another address.
 	Referred []infer.Sender
@@ -196,8 +196,8 @@ func repairCopy(r shard.Report, l *frame.Layout) repair.Copy {
 
 func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 	one := repairCopy(c.Report, l)
-	if c.Suspect != nil {
-		one.Counters = c.Suspect.Counters
+	if c.Request != nil {
+		one.Counters = c.Request.Counters
 	}
 	return one
 }
@@ -205,7 +205,7 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 // Add takes a copy of a frame that is not plain. Work on it starts at the next
 // Pulse, or at once if it is a stray, which has waited for one already.
 func (p *Pool) Add(c *Copy) {
-	if c.Suspect != nil && p.claim(c) {
+	if c.Request != nil && p.claim(c) {
 		return
 	}
 	p.inboxMu.Lock()
@@ -223,7 +223,7 @@ func (p *Pool) Add(c *Copy) {
 	}
 	p.copies.Add(1)
 	p.arrivals = append(p.arrivals, c)
-	if c.Suspect == nil && !p.roused && p.calm() || len(p.arrivals)%256 == 0 {
+	if c.Request == nil && !p.roused && p.calm() || len(p.arrivals)%256 == 0 {
 		p.roused = true
 		p.cfg.Wake()
 	}
@@ -286,12 +286,12 @@ func (p *Pool) readInbox(now time.Duration) {
 	}
 }
 
-func (c *Copy) foreign() bool { return c.Suspect != nil && c.Suspect.Foreign }
+func (c *Copy) foreign() bool { return c.Request != nil && c.Request.Foreign }
 
 // finding returns what the copy's own shard has found it to be, if anything.
 func (c *Copy) finding() []byte {
-	if c.Suspect == nil {
+	if c.Request == nil {
 		return nil
 	}
-	return c.Suspect.Finding()
+	return c.Request.Finding()
 }

@@ -16,8 +16,8 @@ import (
 
 // senders returns the meters that came with a copy.
 func (c *Copy) senders() []infer.Sender {
-	if c.Suspect != nil {
-		return c.Suspect.Senders
+	if c.Request != nil {
+		return c.Request.Senders
 	}
 	return c.Referred
 }
@@ -44,7 +44,7 @@ func (t *task) noteSenders(g *group, hurried bool) {
 			}
 		}
 		// A foreign frame is a meter's only if its end was hit, and then its address seldom is too.
-		if c.unmatched && c.Suspect != nil && (!c.Suspect.Foreign || !hurried) {
+		if c.unmatched && c.Request != nil && (!c.Request.Foreign || !hurried) {
 			t.unsought = append(t.unsought, c)
 		}
 		c.unmatched = false
@@ -82,7 +82,7 @@ func (w *Worker) pick(among func(infer.Match, []repair.Copy, []infer.Sender) inf
 // copies a meter's. It cannot know one at an address whose meters are all unpredictable.
 func (w *Worker) historyKnowsBetter() bool {
 	return len(w.senders) > 0 || slices.ContainsFunc(w.voters, func(c *Copy) bool { return len(c.senders()) > 0 }) ||
-		w.cfg.Predicts() && !slices.ContainsFunc(w.voters, func(c *Copy) bool { return c.Suspect != nil && c.showsMeter() })
+		w.cfg.Predicts() && !slices.ContainsFunc(w.voters, func(c *Copy) bool { return c.Request != nil && c.showsMeter() })
 }
 
 var noMatch = new(infer.Match)

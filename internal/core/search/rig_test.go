@@ -53,8 +53,8 @@ type rig struct {
 }
 
 type held struct {
-	*shard.Suspect        // nil if its leader knew it at once
-	verdict        []byte // the frame that it was found to be
+	*shard.SearchRequest        // nil if its leader knew it at once
+	verdict              []byte // the frame that it was found to be
 }
 
 func leaderOf(number int) uint32 { return uint32(number % nodes) }
@@ -242,12 +242,12 @@ func (r *rig) hear(station uint64, data []byte) *held {
 			Id: uint64(len(r.held)), Frame: data, Marks: uint32(l.Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 9, FrequencyHz: 868_100_000,
 		}, station, 0))
 		r.held = append(r.held, h)
-		for _, suspect := range r.commit(number).Suspects {
-			h.Suspect, suspect.Senders = suspect, r.senders
+		for _, request := range r.commit(number).Searches {
+			h.SearchRequest, request.Senders = request, r.senders
 		}
 	})
-	if node := leaderOf(number); h.Suspect != nil {
-		r.pools[node].Add(&search.Copy{Shard: number, Number: h.Number, Report: h.Report, Origin: node + 1, Suspect: h.Suspect})
+	if node := leaderOf(number); h.SearchRequest != nil {
+		r.pools[node].Add(&search.Copy{Shard: number, Number: h.Number, Report: h.Report, Origin: node + 1, Request: h.SearchRequest})
 	}
 	return h
 }

@@ -167,12 +167,12 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 
 // showsMeter reports whether a copy may have a meter's address. Of a stray, that is not known.
 func (c *Copy) showsMeter() bool {
-	return c.Suspect == nil || !c.Suspect.Foreign && !c.Suspect.Counters.Vacant()
+	return c.Request == nil || !c.Request.Foreign && !c.Request.Counters.Vacant()
 }
 
-func (c *Copy) spare() bool { return c.Suspect != nil && c.Suspect.Spare }
+func (c *Copy) spare() bool { return c.Request != nil && c.Request.Spare }
 
-func (c *Copy) solvent() bool { return c.Suspect != nil && c.Suspect.Solvent }
+func (c *Copy) solvent() bool { return c.Request != nil && c.Request.Solvent }
 
 // instant is the pool's clock in the form that a rate.Limiter takes.
 func instant(now time.Duration) time.Time { return time.Unix(0, int64(now)) }

@@ -243,7 +243,7 @@ func TestACrowdOfNoiseDoesNotPushOutACopyThatWaits(t *testing.T) {
 		for range 300 { // 30,000 a second at one node
 			for range 300 {
 				report := shard.AppendReport(nil, &api.Report{Frame: r.random(len(sent)), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 2, 0)
-				pool.Add(&search.Copy{Report: report, Suspect: &shard.Suspect{Foreign: true}})
+				pool.Add(&search.Copy{Report: report, Request: &shard.SearchRequest{Foreign: true}})
 			}
 			r.wait(10 * time.Millisecond)
 		}

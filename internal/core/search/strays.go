@@ -22,7 +22,7 @@ func channelOf(r shard.Report) uint64 {
 }
 
 // travels reports whether this node sends a copy on as a stray.
-func (c *Copy) travels() bool { return c.Suspect != nil && !c.Suspect.Foreign && !c.claimed }
+func (c *Copy) travels() bool { return c.Request != nil && !c.Request.Foreign && !c.claimed }
 
 func (c *Copy) stray() *control.Stray {
 	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}

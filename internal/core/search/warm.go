@@ -31,8 +31,8 @@ func (w *warmer) read(whole bool) {
 		if c.group != nil {
 			sum += len(c.group.copies)
 		}
-		if c.Suspect != nil {
-			sum += len(c.Suspect.Senders)
+		if c.Request != nil {
+			sum += len(c.Request.Senders)
 		}
 	}
 	for _, c := range copies {

@@ -55,7 +55,7 @@ func TestTheMeterAtItsAddressTellsADamagedFramesLayout(t *testing.T) {
 				report.Frame[i] ^= 1 << random.IntN(8)
 			}
 			r.offerAmong(frame.Lengths{40, 49}, report)
-			if got := r.suspects[len(r.suspects)-1].Report.Layout(frame.Default()); got != want {
+			if got := r.searches[len(r.searches)-1].Report.Layout(frame.Default()); got != want {
 				t.Fatalf("a %v frame is held as %v", want.Profile(), got.Profile())
 			}
 		}

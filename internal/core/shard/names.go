@@ -30,18 +30,18 @@ type (
 	KeyedReadings = pack.KeyedReadings
 	KeyedVerdicts = pack.KeyedVerdicts
 
-	Settings     = leader.Settings
-	KeepSettings = leader.KeepSettings
-	Burial       = leader.Burial
-	Pace         = leader.Pace
-	RequestID    = leader.RequestID
-	Answer       = leader.Answer
-	Refused      = leader.Refused
-	Output       = leader.Output
-	Events       = leader.Events
-	Suspect      = leader.SearchRequest
-	Retry        = leader.Retry
-	KeptIndex    = leader.KeptIndex
+	Settings      = leader.Settings
+	KeepSettings  = leader.KeepSettings
+	Sweeping      = leader.Sweeping
+	Pace          = leader.Pace
+	RequestID     = leader.RequestID
+	Answer        = leader.Answer
+	Refused       = leader.Refused
+	Output        = leader.Output
+	Events        = leader.Events
+	SearchRequest = leader.SearchRequest
+	Retry         = leader.Retry
+	KeptIndex     = leader.KeptIndex
 
 	Arrivals   = arrivals.Table
 	Held       = held.Copy

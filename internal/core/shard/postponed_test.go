@@ -7,7 +7,7 @@ import (
 	"fernmoor.example/reweave/frame"
 )
 
-func addrOf(s *Suspect) frame.NwkAddr {
+func addrOf(s *SearchRequest) frame.NwkAddr {
 	return s.Report.Layout(frame.Default()).NwkAddr(s.Report.Frame())
 }
 
@@ -25,16 +25,16 @@ func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	r.wait(SiblingsCome / 2)
 	r.offer(r.heard(lucky, 0, 0))
 	r.offer(damaged(r.heard(unlucky, 0, 0)))
-	if len(r.suspects) > 0 || !r.leader.Postponing() {
-		t.Fatalf("%d copies were searched before their siblings had come", len(r.suspects))
+	if len(r.searches) > 0 || !r.leader.Postponing() {
+		t.Fatalf("%d copies were searched before their siblings had come", len(r.searches))
 	}
 	r.wait(SiblingsCome / 2)
-	if len(r.suspects) != 2 || addrOf(r.suspects[0]) != unlucky.session.Addr.NwkAddr() || addrOf(r.suspects[1]) != addrOf(r.suspects[0]) {
-		t.Fatalf("%d copies were searched, want the two with no clean sibling", len(r.suspects))
+	if len(r.searches) != 2 || addrOf(r.searches[0]) != unlucky.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
+		t.Fatalf("%d copies were searched, want the two with no clean sibling", len(r.searches))
 	}
 	r.wait(SiblingsCome)
-	if len(r.suspects) != 2 || r.leader.Postponing() || r.verdictOf(foreign) != nil {
-		t.Errorf("%d copies were searched in the end, and the foreign one has the verdict %v", len(r.suspects), r.verdictOf(foreign))
+	if len(r.searches) != 2 || r.leader.Postponing() || r.verdictOf(foreign) != nil {
+		t.Errorf("%d copies were searched in the end, and the foreign one has the verdict %v", len(r.searches), r.verdictOf(foreign))
 	}
 }
 
@@ -56,8 +56,8 @@ func TestAChoosySearchGetsWhatLooksLikeNoiseOnlyBesideABetterCopy(t *testing.T) 
 	}
 	r.offer(damaged(r.heard(paired, 0, 0)))
 	r.wait(2 * SiblingsCome)
-	if len(r.suspects) != 2 || addrOf(r.suspects[0]) != paired.session.Addr.NwkAddr() || addrOf(r.suspects[1]) != addrOf(r.suspects[0]) {
-		t.Fatalf("%d copies were searched, want the pair", len(r.suspects))
+	if len(r.searches) != 2 || addrOf(r.searches[0]) != paired.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
+		t.Fatalf("%d copies were searched, want the pair", len(r.searches))
 	}
 	r.offer(r.heard(lucky, 0, 0))
 	if r.verdictOf(faint[0]) != nil || r.verdictOf(faint[1]) == nil {

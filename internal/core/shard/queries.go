@@ -48,8 +48,8 @@ func (s *State) ForgottenCounters() uint64 { return s.counters.Forgotten() }
 // HasKept reports whether the feed of kept frames has ever had a record.
 func (s *State) HasKept() bool { return s.kept.End() > 0 }
 
-// HasSpilled reports whether the archive of tombstones has anything.
-func (s *State) HasSpilled() bool { return s.tombstones.Batches > 0 }
+// HasArchived reports whether the archive of tombstones has anything.
+func (s *State) HasArchived() bool { return s.tombstones.Batches > 0 }
 
 // Forks returns the numbering of each feed.
 func (s *State) Forks() (readings, verdicts numbering.Forks) { return s.readingForks, s.verdictForks }

@@ -47,7 +47,7 @@ func replay(t *testing.T, log []byte) (lines []string) {
 	fresh := func() (*State, *ledger.Ledger) {
 		s := New(frame.Default(), all, all)
 		s.KeepIn(all)
-		s.SpillInto(all)
+		s.ArchiveInto(all)
 		return s, ledger.New(vfs.System, dir)
 	}
 	s, tables := fresh()

@@ -32,7 +32,7 @@ func (f *follower) reset(limits Limits) *follower {
 	f.State = New(frame.Default(), &f.readings, &f.verdicts)
 	f.SetLimits(limits)
 	f.KeepIn(&f.kept)
-	f.SpillInto(archive.New(nil, ""))
+	f.ArchiveInto(archive.New(nil, ""))
 	return f
 }
 
@@ -291,7 +291,7 @@ func newMedley(t testing.TB, seed uint64) *medley {
 		limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostSettled: 3, MostFarFrames: 8, EntryBytes: 300}
 	}
 	w := &medley{
-		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, spillAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
 		steady: new(follower).reset(limits), restarted: new(follower).reset(limits),
 		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
 	}

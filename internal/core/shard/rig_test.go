@@ -40,13 +40,13 @@ type rig struct {
 	kept               memoryFeed
 	log                [][]byte
 	now, appliedAt     time.Duration
-	suspects           []*Suspect
+	searches           []*SearchRequest
 	answers            []Answer
 	gather             func(*Retry)
 	reports            uint64
 	archive            *archive.Archive // never saved
 	limits             Limits
-	spillAt            uint32
+	archiveAt          uint32
 	spare              int
 	firstLevel         bool          // its leaders' entries are turned into those of the first level
 	secondLevel        bool          // its leaders are not told that the upgrade is final
@@ -87,9 +87,9 @@ func (r *rig) elect() {
 }
 
 func (r *rig) lead() {
-	r.state.SpillInto(r.archive)
+	r.state.ArchiveInto(r.archive)
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
-		KeepSettings: r.keepSettings(), Burial: Burial{SpillAt: r.spillAt, Spare: r.spare},
+		KeepSettings: r.keepSettings(), Sweeping: Sweeping{ArchiveAt: r.archiveAt, Spare: r.spare},
 		Budget: verify.NewBudget(r.now, 1000), MaxHeld: 1000,
 		Noise: func(Report, *frame.Layout) bool { return false },
 	})
@@ -125,7 +125,7 @@ const mustTake RequestID = 1
 
 func (r *rig) carryOut() {
 	out := r.leader.Output()
-	r.suspects = append(r.suspects, out.Suspects...)
+	r.searches = append(r.searches, out.Searches...)
 	for _, a := range out.Answers {
 		if a.To != mustTake {
 			r.answers = append(r.answers, a)

@@ -172,7 +172,7 @@ func TestOnlyACandidateWhoseTagHoldsIsDelivered(t *testing.T) {
 	r.elect() // the new leader must take up the search
 	forger := m
 	forger.session.NwkSKey[5]++
-	request := &control.Candidates{Reports: r.suspects[1].Report, Candidates: []*control.Candidate{{Frame: r.heard(forger, 3, 0).Frame}}}
+	request := &control.Candidates{Reports: r.searches[1].Report, Candidates: []*control.Candidate{{Frame: r.heard(forger, 3, 0).Frame}}}
 	if r.leader.Try(r.now, Nobody, request) {
 		t.Fatal("a frame with another key's tag was taken")
 	}
@@ -187,7 +187,7 @@ func TestOnlyACandidateWhoseTagHoldsIsDelivered(t *testing.T) {
 	if len(readings) != 1 || !readings[0].Recovered || !bytes.Equal(readings[0].Payload, payload(3, 0)) {
 		t.Fatalf("got %v", readings)
 	}
-	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_RECOVERED || r.suspects[1].Finding() == nil {
+	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_RECOVERED || r.searches[1].Finding() == nil {
 		t.Fatalf("the copy's verdict is %v", v)
 	}
 }

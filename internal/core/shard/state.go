@@ -121,8 +121,8 @@ func (s *State) SetLimits(l Limits) {
 // KeepIn gives a new State the feed for its kept frames. One that will never lead can do without.
 func (s *State) KeepIn(feed record.Feed) { s.kept.Feed = feed }
 
-// SpillInto gives a State its archive of tombstones, which must be as it was when the State's image was captured.
-func (s *State) SpillInto(a sessions.Archive) { s.lifecycle.archive = a }
+// ArchiveInto gives a State its archive of tombstones, which must be as it was when the State's image was captured.
+func (s *State) ArchiveInto(a sessions.Archive) { s.lifecycle.archive = a }
 
 // SetArrivals says where delivered frames are noted.
 func (s *State) SetArrivals(a *arrivals.Table) { s.delivery.arrivals = a }

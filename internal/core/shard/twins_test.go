@@ -151,7 +151,7 @@ func TestAnIntactFrameThatWaitsForATwinToGoIsClean(t *testing.T) {
 	r.offer(report)
 	r.remove(typo)
 	r.run(time.Second)
-	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || len(r.suspects) > 0 {
-		t.Fatalf("after %d searches the verdict is %v", len(r.suspects), v)
+	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || len(r.searches) > 0 {
+		t.Fatalf("after %d searches the verdict is %v", len(r.searches), v)
 	}
 }

@@ -33,12 +33,12 @@ func usualUplink(m meter, fcnt uint32, sf int) frame.Uplink {
 
 // repair offers a damaged copy of a report, and then its frame as a candidate.
 func (r *rig) repair(clean *api.Report, likely bool) {
-	before := len(r.suspects)
+	before := len(r.searches)
 	r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, damaged(&api.Report{Frame: clean.Frame, DataRate: clean.DataRate}))
-	if len(r.suspects) == before {
+	if len(r.searches) == before {
 		r.t.Fatalf("a damaged frame of %d bytes is not searched", len(clean.Frame))
 	}
-	r.leader.Try(r.now, Nobody, &control.Candidates{Reports: r.suspects[before].Report, Candidates: []*control.Candidate{{Frame: clean.Frame, Likely: likely}}})
+	r.leader.Try(r.now, Nobody, &control.Candidates{Reports: r.searches[before].Report, Candidates: []*control.Candidate{{Frame: clean.Frame, Likely: likely}}})
 	r.commit()
 }
 

@@ -15,7 +15,7 @@ func WaitingRoom(memory uint64) int { return int(min(max(memory/16, 75_000_000),
 
 // HeldBytes is the most that a held copy of a repairable frame takes, at its leader.
 func HeldBytes(f *frame.Format) int {
-	const records = 200                                // Held, Suspect, their slots, and the report's header
+	const records = 200                                // Held, SearchRequest, their slots, and the report's header
 	return records + f.Layout(frame.Strong).Size()*9/8 // the allocator rounds up
 }
 

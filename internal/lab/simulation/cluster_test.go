@@ -63,7 +63,7 @@ type shape struct {
 	// These are as in node.Config.
 	keptBytes                 uint64
 	recentBytes, waitingBytes int
-	burial                    shard.Burial
+	sweeping                  shard.Sweeping
 	limits                    shard.Limits
 }
 

@@ -89,7 +89,7 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	sometimes(c, 0.1, &c.keptBytes, uint64(c.about(8<<10, 256<<10)))
 	c.shrinkShards()
 	if !c.lodgers && c.chance(0.6) { // ended sessions' rows are freed at once, or after a leap
-		c.burial = shard.Burial{After: pick(c, 300*ms, 0, 0), Sweep: 300 * ms, SpillAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
+		c.sweeping = shard.Sweeping{After: pick(c, 300*ms, 0, 0), Sweep: 300 * ms, ArchiveAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
 		sometimes(c, 0.7, &c.retiring, c.about(30, 600))
 	}
 	// The audit cannot miss a verdict that may have aged out, so few runs let that happen.

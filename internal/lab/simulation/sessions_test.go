@@ -169,7 +169,7 @@ func (c *cluster) afterPut(s *session) {
 	if s.lastEUI != 0 && s.lastEUI != s.row.DevEui && s.otherRowEndedAt == 0 {
 		s.otherRowEndedAt = s.removedAt
 	}
-	if s.removedAt > 0 && (c.burial.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
+	if s.removedAt > 0 && (c.sweeping.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
 		c.forgoWhere("a tombstone has closed its counter", s, func(tx *transmission) bool { return uint64(tx.fcnt) < s.topAtRemoval })
 	}
 	s.lastEUI, s.removedAt, s.suspended = s.row.DevEui, 0, false

@@ -25,8 +25,8 @@ type lodger struct {
 	replay func()
 }
 
-func (c *cluster) hasteBurials() {
-	c.lodgers, c.burial = true, shard.Burial{After: 300 * ms, Sweep: 300 * ms, SpillAt: 1 + c.Uint32N(4), Spare: 1}
+func (c *cluster) hastenSweeps() {
+	c.lodgers, c.sweeping = true, shard.Sweeping{After: 300 * ms, Sweep: 300 * ms, ArchiveAt: 1 + c.Uint32N(4), Spare: 1}
 }
 
 // insistInOrder repeats a call on meters under fresh tickets, so that no try can undo a later call.
@@ -106,7 +106,7 @@ func (c *cluster) nextCounter(l *lodger) (next uint32) {
 
 func TestArchivedCountersStayClosed(t *testing.T) {
 	total := forSeeds(t, *seeds/4, func(c *cluster) error {
-		c.hasteBurials()
+		c.hastenSweeps()
 		return []func(*cluster) error{singleFaults, overlappingFaults}[c.IntN(2)](c)
 	})
 	if *seeds >= 100 && len(total.unseen(lodgerReturns, "node: crashes", snapshotInstalled)) > 0 {
@@ -118,7 +118,7 @@ func TestArchivedCountersStayClosed(t *testing.T) {
 func TestArchiveMovesWithItsShard(t *testing.T) {
 	forSeeds(t, *seeds/50, func(c *cluster) error {
 		c.nodes, c.shards, c.logSizedFor = 3, 1, 256<<10
-		c.hasteBurials()
+		c.hastenSweeps()
 		return c.run(func() {
 			c.wait(8 * time.Second)
 			for _, m := range c.active() {
@@ -134,7 +134,7 @@ func TestArchiveMovesWithItsShard(t *testing.T) {
 }
 
 func TestRemovedMetersAreForgotten(t *testing.T) {
-	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.burial = 3, 2, shard.Burial{After: 300 * ms, Sweep: 100 * ms} }, func(c *cluster) {
+	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.sweeping = 3, 2, shard.Sweeping{After: 300 * ms, Sweep: 100 * ms} }, func(c *cluster) {
 		var euis []uint64
 		for i := range uint64(20) {
 			euis = append(euis, 1<<32+i)
@@ -160,7 +160,7 @@ func TestRemovedMetersAreForgotten(t *testing.T) {
 func TestLeadersArchiveRots(t *testing.T) {
 	forSeeds(t, *seeds/50, func(c *cluster) error {
 		c.nodes, c.shards, c.logSizedFor = 3, 1, 256<<10
-		c.hasteBurials()
+		c.hastenSweeps()
 		return c.run(func() {
 			leader := c.leader()
 			for _, damage := range []func(string){func(dir string) { leader.disk.Rot(dir) }, leader.disk.Delete} {

@@ -37,7 +37,7 @@ type Config struct {
 	HistoryBytes, KeptBytes   uint64
 	FeedSegmentBlocks         uint64
 	RecentBytes, WaitingBytes int
-	Burial                    shard.Burial
+	Sweeping                  shard.Sweeping
 	Limits                    shard.Limits
 	Inspect                   func(Inspection)
 

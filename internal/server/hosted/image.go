@@ -29,7 +29,7 @@ type shardImage struct {
 	kept               feed.Image
 	keptState          shard.Kept
 	tombstones         *archive.Image
-	spilled            bool
+	archived           bool
 	ages               ages
 	erased             *erased.List
 }
@@ -39,7 +39,7 @@ func (s *Shard) Capture() replica.Image { return s.imageWith(s.state.Capture()) 
 
 func (s *Shard) imageWith(state *shard.Image) *shardImage {
 	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), state, s.state.Needed(), s.kept.Capture(), s.state.Kept(),
-		s.tombstones.Capture(), s.state.HasSpilled(), slices.Clone(s.ages), s.state.Erased()}
+		s.tombstones.Capture(), s.state.HasArchived(), slices.Clone(s.ages), s.state.Erased()}
 }
 
 // inOrder runs steps until one fails.
@@ -64,7 +64,7 @@ func onlyIf(needed func() bool, step func() error) func() error {
 
 func (im *shardImage) hasKept() bool { return im.keptState.End > 0 }
 
-func (im *shardImage) hasSpilled() bool { return im.spilled }
+func (im *shardImage) hasArchived() bool { return im.archived }
 
 func (im *shardImage) Save(w io.Writer) error {
 	if s := im.service; s.purges != im.erased.Purges {
@@ -76,7 +76,7 @@ func (im *shardImage) Save(w io.Writer) error {
 		func() error { return im.verdicts.Save(w) },
 		func() error { return im.state.Save(w, im.service.tables) },
 		onlyIf(im.hasKept, func() error { return im.kept.Save(w) }),
-		onlyIf(im.hasSpilled, func() error { return im.tombstones.Save(w) }),
+		onlyIf(im.hasArchived, func() error { return im.tombstones.Save(w) }),
 		func() error { return im.ages.write(w) })
 }
 
@@ -91,7 +91,7 @@ func (s *Shard) Load(r io.Reader) error {
 		func() error { return s.Verdicts.Load(r) },
 		func() error { return s.state.Load(r, s.tables) },
 		onlyIf(s.state.HasKept, func() error { return s.kept.Load(r) }),
-		onlyIf(s.state.HasSpilled, func() error { return s.tombstones.Load(r) }),
+		onlyIf(s.state.HasArchived, func() error { return s.tombstones.Load(r) }),
 		func() error { return s.ages.read(r) },
 		s.removeLeftovers, s.removeOldTables)
 }
@@ -149,7 +149,7 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 		onlyIf(im.hasKept, func() error {
 			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
 		}),
-		onlyIf(im.hasSpilled, func() error { return im.tombstones.Send(w, h.Spills) }),
+		onlyIf(im.hasArchived, func() error { return im.tombstones.Send(w, h.Spills) }),
 		func() error { return im.ages.write(w) })
 }
 
@@ -172,7 +172,7 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 		func() (err error) { installVerdicts, err = s.Verdicts.Receive(r); return err },
 		func() error { return state.Read(r) },
 		onlyIf(state.HasKept, func() (err error) { installKept, err = s.kept.Receive(r); return err }),
-		onlyIf(state.HasSpilled, func() (err error) { installTombstones, err = s.tombstones.Receive(r); return err }),
+		onlyIf(state.HasArchived, func() (err error) { installTombstones, err = s.tombstones.Receive(r); return err }),
 		func() error { return ages.read(r) })
 	if err != nil {
 		return nil, errors.Join(err, s.removeLeftovers())
@@ -234,5 +234,5 @@ func (im *shardImage) export(w io.Writer) error {
 		func() error { return im.verdicts.Export(w, math.MaxUint64, nil) },
 		func() error { return im.state.Write(w) },
 		onlyIf(im.hasKept, func() error { return im.kept.Export(w, im.keptState.First, nil) }),
-		onlyIf(im.hasSpilled, func() error { return im.tombstones.Send(w, 0) }))
+		onlyIf(im.hasArchived, func() error { return im.tombstones.Send(w, 0) }))
 }

@@ -83,7 +83,7 @@ func (s *Shard) newState() *shard.State {
 	state := shard.New(s.env.Format, s.Readings, s.Verdicts)
 	state.SetLimits(s.env.Limits)
 	state.KeepIn(s.kept)
-	state.SpillInto(s.tombstones)
+	state.ArchiveInto(s.tombstones)
 	state.SetLearner(s.lessons)
 	state.SetArrivals(s.env.Arrivals)
 	return state
@@ -130,7 +130,7 @@ func (s *Shard) Lead() {
 	leader := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, shard.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: cmp.Or(env.RecentBytes, recentBytes) / env.Shards,
 		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
-		Models: env.Historian.Models, Pace: env.Pool.Pace, Burial: env.Burial,
+		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping,
 		KeepSettings: shard.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate/float64(env.Shards), leastRetryRate),
 			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },

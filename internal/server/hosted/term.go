@@ -133,8 +133,8 @@ func (t *term) carryOut(out *shard.Output) {
 	for _, a := range out.Answers {
 		t.answer(a)
 	}
-	for _, suspect := range out.Suspects {
-		env.Pool.Add(&search.Copy{Shard: t.number, Number: suspect.Number, Report: suspect.Report, Origin: env.ID, Suspect: suspect})
+	for _, request := range out.Searches {
+		env.Pool.Add(&search.Copy{Shard: t.number, Number: request.Number, Report: request.Report, Origin: env.ID, Request: request})
 	}
 	for _, wait := range out.Waits {
 		env.Metrics.Resolved(wait)

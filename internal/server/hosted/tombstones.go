@@ -47,7 +47,7 @@ func forgetRemoved(ctx context.Context, set *Set) {
 	const parts = 144
 	env := set.env
 	part := int(env.ticketBase % parts) // so that frequent restarts leave none out
-	loop.Every(ctx, env.Process, env.Burial.OrUsual().Sweep, func() {
+	loop.Every(ctx, env.Process, env.Sweeping.OrUsual().Sweep, func() {
 		part = (part + 1) % parts
 		for _, s := range set.Shards() {
 			if s.Replica.Status().Leading {

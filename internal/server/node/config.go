@@ -54,7 +54,7 @@ type Config struct {
 	FeedSegmentBlocks uint64
 	RecentBytes       int
 	WaitingBytes      int // for space.WaitingRoom
-	Burial            shard.Burial
+	Sweeping          shard.Sweeping
 	Limits            shard.Limits
 	LogSizedFor       int64 // a disk of so many bytes
 	// WithoutModels spares a simulation the fitting of models to readings that are random.

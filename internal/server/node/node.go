@@ -94,7 +94,7 @@ func (n *Node) Open() (err error) {
 	n.replicas, err = hosted.Open(hosted.Config{
 		ID: n.ID, Dir: n.Dir, Shards: n.shards, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
-		Burial: n.Burial, Limits: n.Limits, Inspect: n.Inspect,
+		Sweeping: n.Sweeping, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
 		Applied: n.feeds.Applied, Strained: n.shortOfCPU, Keys: keys,
 	}, replica.Config{

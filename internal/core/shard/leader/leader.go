@@ -70,8 +70,8 @@ type Settings struct {
 	// Earshot, if it is set, learns which stations hear the same meters, and weighs those at a copy's address.
 	Earshot *earshot.Map
 	// Pace, if it is set, returns what the search asks for now.
-	Pace   func() Pace
-	Burial Burial
+	Pace     func() Pace
+	Sweeping Sweeping
 	KeepSettings
 }
 

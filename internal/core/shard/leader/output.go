@@ -31,8 +31,8 @@ type Refused struct {
 // Output is the work that a Leader has for its caller, apart from entries.
 type Output struct {
 	Answers []Answer
-	// Suspects are for the held copies that no recent frame explains.
-	Suspects []*SearchRequest
+	// Searches are for the held copies that no recent frame explains.
+	Searches []*SearchRequest
 	// Waits are how long the held copies that have got their verdicts waited.
 	Waits []time.Duration
 	// Retry, unless it is nil, must be passed to KeptIndex.Gather, on any goroutine.
@@ -43,7 +43,7 @@ type Output struct {
 func (l *Leader) Output() *Output {
 	l.out, l.given = l.given, l.out
 	clear(l.out.Answers)
-	clear(l.out.Suspects)
-	l.out = Output{Answers: l.out.Answers[:0], Suspects: l.out.Suspects[:0], Waits: l.out.Waits[:0]}
+	clear(l.out.Searches)
+	l.out = Output{Answers: l.out.Answers[:0], Searches: l.out.Searches[:0], Waits: l.out.Waits[:0]}
 	return &l.given
 }

@@ -112,7 +112,7 @@ func (r *SearchRequest) goesAlone(pace Pace) bool {
 func (s *searches) search(r, neighbour *SearchRequest) {
 	layout, size := s.layoutOf(r.Report), len(r.Report.Frame())
 	r.postponed, r.Spare, r.Solvent = notPostponed, s.Budget.Spare(), s.Budget.Solvent()
-	s.out.Suspects = append(s.out.Suspects, r)
+	s.out.Searches = append(s.out.Searches, r)
 	if _, delivered := s.shard.Arrivals.Sender(layout, r.Report.Frame()); delivered {
 		return // the search will only pass it on
 	}

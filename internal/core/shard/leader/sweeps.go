@@ -13,19 +13,19 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// Burial is how a leader clears ended sessions out of memory. The zero value is right, but in a test that cannot wait for days.
-type Burial struct {
+// Sweeping is how a leader clears ended sessions out of memory. The zero value is right, but in a test that cannot wait for days.
+type Sweeping struct {
 	// After stands for sessions.KeepEnded, and Sweep is the time for one round.
 	After, Sweep time.Duration
-	// SpillAt is how many tombstones go to the archive at once.
-	SpillAt uint32
+	// ArchiveAt is how many tombstones go to the archive at once.
+	ArchiveAt uint32
 	// Spare is how many free rows are worth giving back. If it is 0, that depends on the table.
 	Spare int
 }
 
 // OrUsual fills in what is not set.
-func (r Burial) OrUsual() Burial {
-	return Burial{cmp.Or(r.After, sessions.KeepEnded), cmp.Or(r.Sweep, 10*time.Minute), cmp.Or(r.SpillAt, 1<<15), r.Spare}
+func (r Sweeping) OrUsual() Sweeping {
+	return Sweeping{cmp.Or(r.After, sessions.KeepEnded), cmp.Or(r.Sweep, 10*time.Minute), cmp.Or(r.ArchiveAt, 1<<15), r.Spare}
 }
 
 // sweeps goes round the session table twice: for rows to give back, and for the worst-served meters.
@@ -41,19 +41,19 @@ type sweeps struct {
 // freeRows is the leader's work, and not Apply's, because a proof names a row. The leader
 // proves nothing for a row that it sees ended, so no proof can follow the freeing of the row in the log.
 func (s *sweeps) freeRows(clock time.Duration) {
-	all, burial := s.shard.Sessions, s.Burial.OrUsual()
-	spare := cmp.Or(burial.Spare, max(4096, all.Rows()/16))
+	all, sweeping := s.shard.Sessions, s.Sweeping.OrUsual()
+	spare := cmp.Or(sweeping.Spare, max(4096, all.Rows()/16))
 	sparse := all.Rows()-all.Used() >= spare
 	if s.shard.Level() == entry.First || uint64(all.Used()) == all.Live() && !sparse {
 		s.at = clock
 		return
 	}
-	rows := int64(all.Rows()) * min(clock-s.at, burial.Sweep).Milliseconds() / burial.Sweep.Milliseconds()
+	rows := int64(all.Rows()) * min(clock-s.at, sweeping.Sweep).Milliseconds() / sweeping.Sweep.Milliseconds()
 	if rows <= 0 {
 		return
 	}
 	const perCommand, movesPerCommand = 1 << 16, 1 << 12
-	work := &control.Rows{Early: int64(sessions.KeepEnded - burial.After), SpillAt: burial.SpillAt}
+	work := &control.Rows{Early: int64(sessions.KeepEnded - sweeping.After), SpillAt: sweeping.ArchiveAt}
 	for ; rows > 0 && len(work.Rows) < perCommand && len(work.Moves) < movesPerCommand; rows-- {
 		s.next = (s.next + 1) % table.Row(all.Rows())
 		switch m := all.At(s.next); {

@@ -114,9 +114,9 @@ func (n *node) shardAt(addr frame.NwkAddr) *replica {
 // commit returns the leader's answers.
 func (n *node) commit(s *replica) []shard.Answer {
 	out := must(s.leader.RunAlone(n.now))
-	for _, suspect := range out.Suspects {
+	for _, request := range out.Searches {
 		if n.searches {
-			n.pool.Add(&search.Copy{Shard: s.number, Number: suspect.Number, Report: suspect.Report, Origin: self, Suspect: suspect})
+			n.pool.Add(&search.Copy{Shard: s.number, Number: request.Number, Report: request.Report, Origin: self, Request: request})
 			n.idleAt = n.now + timing.Hold
 		}
 	}

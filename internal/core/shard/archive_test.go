@@ -12,38 +12,38 @@ import (
 	"fernmoor.example/reweave/internal/control"
 )
 
-func newSpillingRig(t rapid.TB) *rig { return (&rig{t: t, spillAt: 1}).start() }
+func newArchivingRig(t rapid.TB) *rig { return (&rig{t: t, archiveAt: 1}).start() }
 
-// Two meters take turns with two keys at one address. A shard that spills must deliver what one that does not delivers.
+// Two meters take turns with two keys at one address. A shard that archives must deliver what one that does not delivers.
 func TestTheArchiveClosesWhatMemoryWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		plain, spilling := newRig(t), (&rig{t: t, spillAt: rapid.Uint32Range(1, 2).Draw(t, "spill at")}).start()
+		plain, archiving := newRig(t), (&rig{t: t, archiveAt: rapid.Uint32Range(1, 2).Draw(t, "archive at")}).start()
 		for range rapid.IntRange(1, 8).Draw(t, "lives") {
 			m := newMeter(1, frame.Lean, 0)
 			m.DevEui, m.session.NwkSKey[5] = rapid.Uint64Range(1, 2).Draw(t, "meter"), rapid.ByteRange(0, 1).Draw(t, "key")
 			m.NwkSKey = m.session.NwkSKey[:]
 			counters := rapid.SliceOfN(rapid.Uint32Range(0, 20), 0, 4).Draw(t, "counters")
-			buried, elected := rapid.IntRange(0, 3).Draw(t, "buried") > 0, rapid.Bool().Draw(t, "elected")
-			for _, r := range []*rig{plain, spilling} {
+			freed, elected := rapid.IntRange(0, 3).Draw(t, "freed") > 0, rapid.Bool().Draw(t, "elected")
+			for _, r := range []*rig{plain, archiving} {
 				r.put(m)
 				r.send(m, counters...)
 				r.remove(m)
-				if buried {
+				if freed {
 					r.wait(KeepEnded)
 				}
 				if elected {
 					r.elect()
 				}
 			}
-			if !slices.EqualFunc(plain.readings, spilling.readings, slices.Equal) {
-				t.Fatalf("delivered %v, and not %v", spilling.delivered(), plain.delivered())
+			if !slices.EqualFunc(plain.readings, archiving.readings, slices.Equal) {
+				t.Fatalf("delivered %v, and not %v", archiving.delivered(), plain.delivered())
 			}
 		}
 	})
 }
 
 func TestTheArchiveKeepsTheHighestCounterClosed(t *testing.T) {
-	r, m := newSpillingRig(t), newMeter(1, frame.Lean, math.MaxUint32)
+	r, m := newArchivingRig(t), newMeter(1, frame.Lean, math.MaxUint32)
 	for range 3 {
 		r.put(m)
 		r.offer(r.heard(m, math.MaxUint32, 0))
@@ -51,12 +51,12 @@ func TestTheArchiveKeepsTheHighestCounterClosed(t *testing.T) {
 		r.wait(KeepEnded)
 	}
 	if len(r.readings) != 1 || r.state.tombstones.Count() != 0 || r.state.tombstones.Batches != 3 {
-		t.Fatalf("%d readings, %d tombstones in memory, and %d spills", len(r.readings), r.state.tombstones.Count(), r.state.tombstones.Batches)
+		t.Fatalf("%d readings, %d tombstones in memory, and %d batches archived", len(r.readings), r.state.tombstones.Count(), r.state.tombstones.Batches)
 	}
 }
 
-func TestAPutThatASpillHasOvertakenDoesNothing(t *testing.T) {
-	r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+func TestAPutThatArchivingHasOvertakenDoesNothing(t *testing.T) {
+	r, m := newArchivingRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.send(m, 0, 1)
 	r.remove(m)
@@ -74,7 +74,7 @@ func TestAPutThatASpillHasOvertakenDoesNothing(t *testing.T) {
 }
 
 func TestASessionThatCameBackFromTheArchiveIsNotOutdated(t *testing.T) {
-	r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+	r, m := newArchivingRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.remove(m)
 	r.wait(KeepEnded)
@@ -87,7 +87,7 @@ func TestASessionThatCameBackFromTheArchiveIsNotOutdated(t *testing.T) {
 }
 
 func TestASessionThatCameBackFromTheArchiveKeepsItsGaps(t *testing.T) {
-	r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+	r, m := newArchivingRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.send(m, 0, 1)
 	r.remove(m)
@@ -105,7 +105,7 @@ func TestASessionThatCameBackFromTheArchiveKeepsItsGaps(t *testing.T) {
 // A restore gives the session a row that knows only what was delivered after the backup.
 func TestTheArchiveClosesTheGapsOfARestoredSession(t *testing.T) {
 	for _, last := range []uint32{2, 200} {
-		r, m := newSpillingRig(t), newMeter(1, frame.Lean, 0)
+		r, m := newArchivingRig(t), newMeter(1, frame.Lean, 0)
 		r.put(m)
 		r.send(m, 0, 1)
 		r.remove(m)
