@@ -47,7 +47,7 @@ func (s *State) apply(data []byte) error {
 		ops, err := s.log.Next()
 		s.delivery.prefetch(ops)
 		for i := 0; i < len(ops) && err == nil; i++ {
-			err = s.applyOp(&ops[i])
+			err = s.delivery.apply(&ops[i], &s.lifecycle)
 		}
 		if err != nil {
 			return fmt.Errorf("log entry: %w", err)
@@ -59,13 +59,13 @@ func (s *State) apply(data []byte) error {
 	}
 }
 
-func (s *State) applyOp(op *entry.Op) error {
-	d := &s.delivery
+// apply runs one operation, and passes a command on to commands.
+func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 	switch op.Code {
 	case entry.Clean:
 		return d.clean(op.Proof, op.Reports, nil)
 	case entry.CleanHeld:
-		if h := s.held.Get(op.Number); h != nil {
+		if h := d.held.Get(op.Number); h != nil {
 			return d.clean(op.Proof, h.Report, h)
 		}
 	case entry.Recovered:
@@ -76,15 +76,15 @@ func (s *State) applyOp(op *entry.Op) error {
 		if op.Reason == api.Reason_REASON_UNSPECIFIED {
 			return codec.ErrMalformed
 		}
-		d.events.Held(s.held.Add(op.Reports, op.Reason, s.clock))
+		d.events.Held(d.held.Add(op.Reports, op.Reason, d.clock))
 	case entry.Resolve:
-		if h := s.held.Get(op.Number); h != nil {
+		if h := d.held.Get(op.Number); h != nil {
 			d.record = append(append(d.record[:0], h.Report...), op.Data...)
 			d.appendVerdict(d.record, len(h.Report))
 			d.release(h)
 		}
 	case entry.GiveUp:
-		for h := s.held.Oldest(); h != nil && h.Number < op.Number; h = s.held.Oldest() {
+		for h := d.held.Oldest(); h != nil && h.Number < op.Number; h = d.held.Oldest() {
 			d.judge(h.Report, &record.Finding{Reason: h.Reason})
 			d.release(h)
 		}
@@ -95,7 +95,7 @@ func (s *State) applyOp(op *entry.Op) error {
 		if command.Borrow(op.Data) != nil {
 			return codec.ErrMalformed
 		}
-		d.events.Executed(s.lifecycle.executeInOffsets(&command))
+		d.events.Executed(commands.executeInOffsets(&command))
 		command.Return()
 	}
 	return nil
