@@ -23,8 +23,8 @@ type episode struct {
 
 var episodes = []episode{
 	{"faults pile up", 2, (*cluster).pileUp},
-	{"the power fails again and again", 1, (*cluster).blackouts},
-	{"one node carries all from one majority to the next", 1.5, (*cluster).relay},
+	{"the power fails again and again", 1.5, (*cluster).blackouts},
+	{"one node carries all from one majority to the next", 3, (*cluster).relay},
 }
 
 func (c *cluster) pileUp() {
@@ -77,10 +77,10 @@ func (c *cluster) relay() {
 	c.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	shared, first, second := c.machine(group[0]), c.machine(group[1]), c.machine(group[2])
 	backups := []fake.Image{{}, shared.disk.Copy()}
-	if c.chance(0.6) {
+	if c.chance(0.7) {
 		c.sever(shared, second)
 	}
-	pick(c, func() {}, shared.kill, shared.unplug, shared.move, shared.move)()
+	pick(c, func() {}, shared.kill, shared.unplug, shared.move, shared.move, shared.move)()
 	shared.start()
 	c.wait(time.Second + c.upTo(5*time.Second))
 
@@ -93,8 +93,8 @@ func (c *cluster) relay() {
 
 	clear(c.cut)
 	c.putAway(first)
-	if len(shared.former) > 0 && c.chance(0.8) {
-		shared.moveBack(c.chance(0.8))
+	if len(shared.former) > 0 && c.chance(0.9) {
+		shared.moveBack(c.chance(0.9))
 	} else {
 		pick(c, shared.kill, shared.kill, shared.unplug)()
 		if c.chance(0.7) {

@@ -56,7 +56,7 @@ func overlappingFaults(c *cluster) error {
 	return c.run(func() {
 		c.warmUp(warmUp)
 		next := drawFrom(c, episodes, func(e episode) float64 { return e.weight })
-		for range pick(c, 1, 1, 2) {
+		for range pick(c, 1, 2) {
 			c.stir(4 * time.Second)
 			e := next()
 			c.note("%s", e.name)
