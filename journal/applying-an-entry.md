@@ -24,7 +24,7 @@ Each cell has the three cores' ratios to the build without the change.
 | A list of the prefixes in use, and a short way for a usual frame | 0.97, 0.99, 0.98 | | 0.97, 0.99, 0.99 | Yes. Hearing took 0.87 to 0.93 |
 | Arrivals are stored after a batch | | 0.98, 1.01, 0.99 | 0.98, 1.02, 1.00 | No |
 | That, with `PREFETCHT0` for rows 12 operations ahead | | 1.00, 1.04, 1.04 | 0.98, 1.02, 1.03 | No |
-| Those, and the same for phrases and stations | 0.98, 0.97, 1.02 | 1.01, 1.01, 1.05 | 1.00, 0.99, 1.03 | No. It is `experiments/prefetch/ahead.patch` |
+| Those, and the same for phrases and stations | 0.98, 0.97, 1.02 | 1.01, 1.01, 1.05 | 1.00, 0.99, 1.03 | No. It is `experiments/prefetch/ahead.patch`, for commit aa90c8c |
 | No replica decrypts at all, as a bound | | 0.94, 0.95, 0.94 | 0.96, 0.97, 0.97 | No |
 
 Against the last release, the final code takes 0.90 in writing, 0.88 to 0.90 in applying, 1.01 to 1.04 in hearing, and **0.90 to 0.91 in all**. The log has the same 48.8 bytes a report, and a meter the same 183 bytes.

@@ -22,9 +22,9 @@ of 87 bytes holds a session's keys, counters and statistics, so that a reading c
 ## How it was checked
 
 `experiments/shardlogs` has each tree's whole test suite write its logs, at the first and second levels. The last release replays each, with checkpoints and restarts on the way, and hashes every feed, archive, image,
-checkpoint and table file. The new code must give the same hashes. It did for about 1,200 logs of the old leader and as many of the new one, at some 140,000 points.
+checkpoint and table file. The new code must give the same hashes. In the last run it did for 1,308 logs of the old leader and 1,437 of the new one, at 172,000 points.
 
-The only differences were in logs that no cluster can have. After an entry that both refuse, the old code had already moved its clock. And a test had put the profile `full` into a shard of the second level, which the registry refuses.
+The only differences in earlier runs were in logs that no cluster can have. After an entry that both refuse, the old code had already moved its clock. And a test had put the profile `full` into a shard of the second level, which the registry refuses.
 Twelve logs, chosen for their coverage, are golden files now. The third level's rules changed in the same step, so it was checked by models and by the simulation, and not by comparison.
 
 ## What it gave

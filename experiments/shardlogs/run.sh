@@ -12,6 +12,7 @@ mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
 git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
 cp "$root/$shard/replay_test.go" "$work/earlier/$shard"
+grep -q ArchiveInto "$work/earlier/$shard/state.go" || sed -i s/ArchiveInto/SpillInto/ "$work/earlier/$shard/replay_test.go" # its name then
 
 for tree in earlier this; do
   cd "$work/$tree/$shard"
