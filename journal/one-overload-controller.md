@@ -11,7 +11,7 @@ The old rules are in 6d18b38. `admit.Controller.Next` is a pure function of one 
 | mechanism | what it replaces |
 |---|---|
 | One pressure, whose whole part is the level. It rises at once and falls by one a second | `Strained` with its two timers, `Busy`, `fullLasts`, and the search's `step`, `tryFor`, `pressedFor`, `backedUp`, `late`, `Pressed`, `Short` and `Behind` |
-| One credit for bursts, which slides the limit from 1.5 s of the best rate to 0.5 s of the mean rate | The rush (`rushLimit`, `graceFor`, `calmAt`) and the peak (`mayPeak`, `patience`, `peakFor`, `peaksApart`) |
+| One credit for bursts, which slides the limit from 1.5 s of the rate to 0.75 s | The rush (`rushLimit`, `graceFor`, `calmAt`) and the peak (`mayPeak`, `patience`, `peakFor`, `peaksApart`) |
 | A share of CPU for the search, in proportion to its lateness | `ration.go` with its three kinds of turn, `Overdue`, and the rationed lanes |
 
 Three things stayed. The allowance for long round trips has no timer, and nothing else tells distance from a queue. A refused stream still rests, since
@@ -51,7 +51,28 @@ They give the median over the machines. The load generator was up to seconds lat
 
 Delivered readings were about the same in all rows of the second block: 27,000 to 29,000 a second. The controller trades further copies for rebuilt readings.
 
+## Three nodes on one processor
+
+`TestOverload` requires 70% of the best 2 s on the way up, and gives the backlog 180 s. With the version above it passed at first, and then failed on another machine. Each row is one run
+on each of several machines, whose speed varied by a factor of three.
+
+| step | kept of the peak, % | the backlog took, s |
+|---|---|---|
+| d50e014, 2 runs | 98, 108 | not waited for |
+| The version above, 13 runs | 59 to 119, three under 70 | 53 to over 85 |
+| A share of 25% of the CPU that the node really gets, and not of its cores. Three nodes had each taken 30% of the one processor. 14 runs | 50 to 214, eight under 70 | not waited for |
+| Also no spare time for 2 s after a refusal, 6 runs | 60 to 89, two under 70 | not waited for |
+| Also a share of 20% that is reached at 0.75 s, and a burst floor that ends once the rate is known, 7 runs | 58 to 130, one under 70 | 51 to 176 |
+| Also the best mean rate of 10 s, and the whole share at Refuse, 7 runs | 73 to 137 | 32 to 148 |
+| **Also a queue of 0.75 s, in place of 0.5 (kept), 7 runs** | 88 or more | 16 to 62 |
+
+The second row's change was right, and mended nothing: I had blamed the share, and the search was living on spare time. Stations that are refused halve their windows, which keeps the
+node's queue short, so the node did not look full. The old `binds` rule had known that, and I had deleted it as needless. The last two rows mend a spiral: a shorter queue makes smaller batches, which
+lower the rate, which shortens the queue. The old estimate, being a best sample, had hidden that behind an effective queue of about 0.7 s. The longer queue has a price: 10 to 580 connections broke in five of those seven runs, against none to 190 before.
+
 ## A node killed
+
+This was measured with the version of the second table.
 
 `sim run --scenario storm --profile lean --payloads water --noise 0.25 --meters 1500000 --cores-per-node 4 --duration 14s --kill-at 5s`, three runs in turn against 6d18b38, with nothing else changed.
 

@@ -59,9 +59,9 @@ type Decision struct {
 const (
 	queueFor                  = timing.Queue
 	lowestLimit, highestLimit = 2_048, 262_144
-	// The rate is sampled over rateEvery, and is the mean of about rateLasts. Answers come in
-	// lumps, so a limit that followed the best sample would swing, and the stations with it.
-	rateEvery, rateLasts = 100 * time.Millisecond, 500 * time.Millisecond
+	// Answers come in lumps, so the rate is sampled over rateEvery and averaged over about rateLasts. The limit follows
+	// its best of about bestLasts: a limit that fell with each dip would shrink the batches, and so deepen the dip.
+	rateEvery, rateLasts, bestLasts = 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second
 )
 
 // An acknowledgement takes two round trips between nodes even with no queue, and backlog is refused at half
@@ -75,14 +75,13 @@ const (
 )
 
 // A failover, a pause or a rush after a calm leaves a queue that drains by itself, and a refusal would only
-// delay those reports more. So a node has credit, with which its limit is burstQueue at its best rate of about
-// the last bestLasts. A queue that stands near the usual limit uses up the credit in burstFor. A short one earns it
+// delay those reports more. So a node has credit, with which its limit is burstQueue at that rate.
+// A queue that stands near the usual limit uses up the credit in burstFor. A short one earns it
 // back, burstsApart times as slowly. A calm node has not shown what it can do, so it begins a burst at burstLimit,
 // which may be seconds of work for a slow one, and so falls away as soon as the rate is known.
 const (
 	burstQueue  = 1500 * time.Millisecond
 	burstLimit  = 32_768
-	bestLasts   = 10 * time.Second
 	burstFor    = 4 * time.Second
 	burstsApart = 2
 )
@@ -107,11 +106,11 @@ const (
 // Reports go first: a search that is on time gets only what they leave. But a cheap search yields more
 // readings for its CPU than further reports do, and it is worthless once past its deadline. So its share grows
 // with its wait, from nothing at shareFrom to mostShare at shareBy. In lasting overload that settles where the
-// search just keeps up, with no swing. A node that refuses may be short of disk and not of CPU, hence leastShare.
+// search just keeps up, with no swing. At Refuse it has no spare time, and so gets mostShare at once.
 // The share is of the CPU that the node really gets, which on a shared or throttled machine is far less than its cores.
 const (
-	shareFrom, shareBy    = searchStep, 750 * time.Millisecond
-	leastShare, mostShare = 0.05, 0.2
+	shareFrom, shareBy = searchStep, 750 * time.Millisecond
+	mostShare          = 0.2
 	// Go polls the network only on a core with nothing to run. So the search leaves half of them alone, unless it is late.
 	usualSpare = 0.5
 )
@@ -141,7 +140,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	c.sample(s)
 
 	allowed := min(queueFor+tripsAllowed*max(0, s.RoundTrip-nearTrip-2*c.late), timing.Store)
-	usual := max(c.rate*allowed.Seconds(), lowestLimit)
+	usual := max(c.best*allowed.Seconds(), lowestLimit)
 	if load := float64(s.InFlight); load >= usual*3/4 {
 		c.spent = min(c.spent+elapsed, burstFor)
 	} else if load < usual/2 {
@@ -161,7 +160,7 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	d.SearchShare = mostShare * min(max(0, float64(s.SearchWait-shareFrom)/float64(shareBy-shareFrom)), 1)
 	switch {
 	case d.Level == Refuse:
-		d.SearchShare = max(d.SearchShare, leastShare)
+		d.SearchShare = mostShare
 	case s.SearchWait >= searchStep:
 		d.SearchSpare = 1
 	default:

@@ -53,13 +53,13 @@ func (n *node) play(offered float64, lasts time.Duration) (acked float64) {
 	return acked
 }
 
-func TestAFailoverRefusesNothingAndTheSearchWaitsForTheReports(t *testing.T) {
+func TestAFailoverRefusesNothingAndTheSearchTakesNoMoreThanItsShare(t *testing.T) {
 	n := &node{capacity: 250_000, searchCost: 0.25}
 	n.play(120_000, 20*time.Second)
 	n.refused, n.levels, n.capacity = 0, nil, 0
 	n.play(180_000, 700*ms) // with a lost node's stations, and no leader
 	n.capacity = 250_000
-	if acked := n.play(180_000, 400*ms); acked < (1-mostShare/2)*n.capacity {
+	if acked := n.play(180_000, 400*ms); acked < 0.99*(1-mostShare)*n.capacity {
 		t.Errorf("the queue drained at only %.0f a second", acked)
 	}
 	n.play(180_000, 15*time.Second)
@@ -126,7 +126,7 @@ func steadily(c Controller, s Signals, every time.Duration, rate, searchUse floa
 func TestTheLimitAllowsForTheNetworkButNotForTheNodesOwnLateness(t *testing.T) {
 	const rate = 20_000
 	for _, c := range []struct{ trip, pulse, want time.Duration }{
-		{2 * ms, pulse, queueFor}, {nearTrip, pulse, queueFor}, {150 * ms, pulse, 1300 * ms}, {time.Minute, pulse, timing.Store}, {250 * ms, 250 * ms, queueFor},
+		{2 * ms, pulse, queueFor}, {nearTrip, pulse, queueFor}, {150 * ms, pulse, queueFor + 800*ms}, {time.Minute, pulse, timing.Store}, {250 * ms, 250 * ms, queueFor},
 	} {
 		_, d := steadily(Controller{}, Signals{RoundTrip: c.trip}, c.pulse, rate, 0)
 		if got := 2 * time.Duration(d.BacklogLimit) * time.Second / rate; (got - c.want).Abs() > 10*ms {

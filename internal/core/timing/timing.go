@@ -132,7 +132,7 @@ const (
 // Stations and consumers.
 const (
 	// Queue is how long reports may wait in a node before it refuses more, and Receipt how long an acknowledgement waits for others.
-	Queue   = 500 * time.Millisecond
+	Queue   = 750 * time.Millisecond
 	Receipt = 75 * time.Millisecond
 	// KeepAlive and FeedHeartbeat are how often an idle stream of receipts, and of a feed, says so.
 	KeepAlive     = 250 * time.Millisecond
