@@ -30,7 +30,7 @@ func callInOrder[Response any](ctx context.Context, c *Client, turns *sync.RWMut
 		turn.Lock()
 		defer turn.Unlock()
 		ticket, err := call[api.Ticket](ctx, c, api.Admin_GetTicket_FullMethodName, &api.GetTicketRequest{})
-		if err != nil && status.Code(err) != codes.Unimplemented { // as from a node that is yet to be upgraded
+		if err != nil {
 			return nil, err
 		}
 		return call[Response](ctx, c, method, request(ticket.GetTicket()))

@@ -18,6 +18,10 @@ type hesitant struct {
 	calls atomic.Int32
 }
 
+func (h *hesitant) GetTicket(context.Context, *api.GetTicketRequest) (*api.Ticket, error) {
+	return &api.Ticket{}, nil
+}
+
 func (h *hesitant) PutMeters(context.Context, *api.PutMetersRequest) (*api.PutMetersResponse, error) {
 	if h.calls.Add(1)%3 != 0 {
 		return nil, must(status.New(codes.Aborted, "late").WithDetails(&api.PutMetersResponse{Added: 2, Rekeyed: 1})).Err()

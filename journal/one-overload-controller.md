@@ -60,7 +60,7 @@ on each of several machines, whose speed varied by a factor of three.
 |---|---|---|
 | d50e014, 2 runs | 98, 108 | not waited for |
 | The version above, 13 runs | 59 to 119, three under 70 | 53 to over 85 |
-| A share of 25% of the CPU that the node really gets, and not of its cores. Three nodes had each taken 30% of the one processor. 14 runs | 50 to 214, eight under 70 | not waited for |
+| A share of 25% of the CPU that the node really gets, and not of its cores. Three nodes had each taken 30% of the one processor. 14 runs | 50 to 214, seven under 70 | not waited for |
 | Also no spare time for 2 s after a refusal, 6 runs | 60 to 89, two under 70 | not waited for |
 | Also a share of 20% that is reached at 0.75 s, and a burst floor that ends once the rate is known, 7 runs | 58 to 130, one under 70 | 51 to 176 |
 | Also the best mean rate of 10 s, and the whole share at Refuse, 7 runs | 73 to 137 | 32 to 148 |
@@ -68,7 +68,7 @@ on each of several machines, whose speed varied by a factor of three.
 
 The second row's change was right, and mended nothing: I had blamed the share, and the search was living on spare time. Stations that are refused halve their windows, which keeps the
 node's queue short, so the node did not look full. The old `binds` rule had known that, and I had deleted it as needless. The last two rows mend a spiral: a shorter queue makes smaller batches, which
-lower the rate, which shortens the queue. The old estimate, being a best sample, had hidden that behind an effective queue of about 0.7 s. The longer queue has a price: 10 to 580 connections broke in five of those seven runs, against none to 190 before.
+lower the rate, which shortens the queue. The old estimate, being a best sample, had hidden that behind an effective queue of about 0.7 s. The longer queue has a price: up to 582 connections broke in a run, with a median of 28, against 186 and 5 before.
 
 ## A node killed
 

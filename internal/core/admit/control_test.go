@@ -181,11 +181,11 @@ func TestTheSearchHasOnlyItsShareWhileStationsHoldBack(t *testing.T) {
 func TestAHiccupPassesQuickly(t *testing.T) {
 	n := &node{capacity: 300_000}
 	n.play(30_000, 10*time.Second)
-	n.capacity = 0
-	n.play(30_000, 150*ms)
+	n.capacity, n.levels = 0, nil
+	n.play(30_000, 250*ms)
 	n.capacity = 300_000
 	n.play(30_000, 600*ms)
-	if n.Level != Calm || slices.Contains(n.levels[len(n.levels)-2:], Defer) {
+	if !slices.Equal(n.levels, []Level{Calm, Batch, Calm}) {
 		t.Errorf("the levels were %v", n.levels)
 	}
 }

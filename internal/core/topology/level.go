@@ -22,6 +22,7 @@ const (
 var AwaitingFinal = []string{
 	"The profile full cannot be used, and a meter that sends lean is not read while it is registered as spread, or the other way round.",
 	"Frames that are kept for late keys can still be lost when imports overlap, an EUI is corrected or a meter is removed.",
+	"If only a device's AppSKey changes, sync names it, but its frames are still decrypted with the old key.",
 	"Readings carry no fingerprint of their AppSKey, and what relays pass on is not decrypted.",
 	"Meters' keys are stored in the clear, and no meter can be erased.",
 	"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",

@@ -105,8 +105,6 @@ func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn
 		for _, id := range order {
 			began, err := export(ctx, w, control.NewBackupClient(nodes[id]), number)
 			switch code := status.Code(err); {
-			case code == codes.Unimplemented:
-				return fmt.Errorf("node %d runs a release that has no backups: finish the upgrade first", id)
 			case began || code != codes.Unavailable:
 				return err
 			}
