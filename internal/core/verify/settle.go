@@ -164,6 +164,11 @@ func (s *Settler) untried(i int) []choice {
 		for _, next := range s.reached[f.Meters[m].ID] {
 			around(m, next)
 		}
+		for _, lead := range s.leads { // a Remote way is tried only Near a counter, so no other can stand for its lead
+			if f.Meters[m].Odds == Remote && lead.Meter == f.Meters[m].ID {
+				around(m, lead.FCnt)
+			}
+		}
 		for rank, fcnt := range f.Meters[m].unusedBehind(f.Layout, f.Data) {
 			choices = append(choices, choice{guess{meter: m, fcnt: fcnt}, int(f.Meters[m].Odds)*beyondDistances + 4*Behind + rank})
 		}
