@@ -30,8 +30,9 @@ Shrinking the 24 and 72 hours would have needed a setting for each, and would no
 ## Faults
 
 Random faults, one after another, almost never give the five steps of the restored disk that overwrote readings: by my arithmetic, 1 in 2,000 tries. But those steps are one case of what consensus rests on, that two
-majorities share a node which remembers. So one kind of episode picks such a node, lets it go on with a second and then with the third, and upsets it at random before each. With that fault put back, three versions of the code first failed at seeds 62, 16 and 6.
-Likewise power now fails just as a station gets an acknowledgement, and not at any time.
+majorities share a node which remembers. So one kind of episode picks such a node, lets it go on with a second and then with the third, and upsets it at random before each. With that fault put back, four versions of the code first failed at seeds 62, 16, 6 and 46, which was too near to missing it. With such episodes twice as common, 4 of the 66 default seeds catch it.
+Likewise power now fails just as a station gets an acknowledgement, and not at any time. A replica that answers one record early is stopped at once by an assertion in consensus. Without
+that assertion, about one seed in 40 loses a report. Cutting the power at the commit itself, with nothing unsynced left on any disk, seemed sure to do better, and caught it in none of 66.
 
 ## Looking inside
 
@@ -49,6 +50,7 @@ Replicas are compared at equal indexes. Of the 14 bugs from the review and the r
 | A frame in an unexpected profile was tried only very near its meter's counter | New code |
 | A Retry that began between two far frames used up both their hints, and neither was searched again | New code |
 | A profile became the expected one after the only Retry that would have tried its Window | New code |
+| One lead of a far search displaced another in an unexpected profile, so a pair of frames waited for good | New code |
 | A kept frame changed its meter's station without marking the row, so a restarted replica differed | New code, within minutes of its arrival |
 
 All are mended, the second, third and fourth only from format level 3. One limit is left, and the model names it: a lone kept frame that only an unpaid search can find waits for a second one near it, and expires without.
@@ -65,6 +67,11 @@ Thirteen were written once the runs were built, in consumers, intake, packs, sna
 | A mark vouches for a disk whose log is older | Not known. Backups are now also taken just before the last majority, and 200 runs still missed it | Not in the list |
 
 So a new bug of this size has about two chances in three of being caught by the default run.
+
+## What no seed reaches
+
+With 40 seeds, the runs enter 82.5% of the statements of the shard, the replicas, the server and the stores. No run vouches for a disk, erases a meter, corrects an AppSKey, backs up or restores,
+releases a subscription, asks for accounts, history or an explanation, or extends a feed whose start is missing. No random run has a second reading length, a station over its rate, or a malformed report. Those rest on other tests.
 
 ## Cost
 

@@ -33,10 +33,7 @@ var bugs = []bug{
 	}},
 	{"a checkpoint misses a used counter", randomRun, []edit{{"core/shard/counters/counters.go", "highest counter\n\tw := s.edit(r)", "highest counter\n\tw := s.at(r)"}}},
 	{"a checkpoint omits a subscription's sent offset", randomRun, []edit{{"core/shard/consumers/image.go", "[]byte(c.name)), c.fields()...)", "[]byte(c.name)), &c.confirmed, &c.confirmed, &c.holder, &c.stream, &c.began)"}}},
-	{"a replica answers one record early", randomRun, []edit{
-		{"replica/consensus/ready.go", "c.held[n].after < end", "c.held[n].after <= end"},
-		withoutAssertions,
-	}},
+	{"a replica answers one record early", randomRun, []edit{answersEarly}},
 
 	// These were faults of a release.
 	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/leader/retry.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
@@ -61,6 +58,8 @@ var bugs = []bug{
 	{"a packed reading loses a bit of its address", longerRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
 	{"history ages by the time of day", longerRun, []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},
 
+	{"a replica answers too soon, and no assertion stops it", longerRun, []edit{answersEarly, withoutAssertions}},
+
 	// These need a staged scenario, or check more than the promises.
 	{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted", "!belongs && (wanted || true)"}}},
 	{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
@@ -81,6 +80,8 @@ var bugs = []bug{
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
 	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},
 }
+
+var answersEarly = edit{"replica/consensus/ready.go", "c.held[n].after < end", "c.held[n].after <= end"}
 
 // withoutAssertions leaves it to the simulation to find a bug that consensus would stop at by itself.
 var withoutAssertions = edit{"replica/consensus/assert.go", "if !holds {", "if false {"}
