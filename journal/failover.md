@@ -8,6 +8,8 @@ Figures are the longest wait of any station, mostly on the rig of `test/faults` 
 reports a second. The three nodes and all stations shared 4 cores of a busy machine, with data in memory,
 so handshakes took longer than on separate machines. "Before" is d3a9ffb.
 
+[one-verdict.md](one-verdict.md) has since replaced several of the timers below.
+
 ## One link cut
 
 No election comes, since the third node defends both leaders. Both ends of the link therefore shut their

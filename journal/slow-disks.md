@@ -169,7 +169,13 @@ The two sound nodes waited for its vote, and it voted only after its replay. Wit
 The longer time for a vote had made a second case reachable. A node came back after 70 s, as another was lost, and applied each batch that it had missed before it acknowledged the next. Verdicts took up to 10.8 s.
 
 Both have one cause: the group needed the replica's log, and waited for its machine. A replica with more than 16 entries to apply at its start, or 256 later, now defers them as one on a slow disk does.
-The host replays them in slices of 10 ms, as many at once as it has cores. It takes first the groups that have no leader and wait for this node, so each node of three replays a third before the shards serve.
+The host replays them in slices of 10 ms, as many at once as it has cores. It takes first the groups that have no leader, and of those the ones in which it has refused a shorter log, or is the preferred leader.
+
+I expected each node to replay only its own third before the shards serve. That does not happen after a power cut, since a node that is starting is not fit, and so nobody is preferred.
+Taking the placement's first node instead would share the work, but would also give a third of the groups to the slow node. It is not tried.
+
+The same two cases on separate machines then took 9.7 and 9.4 s, in one run each. In the first, the sound nodes were ready after 4.6 s, and the slow one after 17 s. The late shards were probably those in which it had the longest log.
+The second grows with the absence, since the entries must still be fetched: before this change, 180 s away gave 15.7 s.
 
 | what went wrong | change |
 |---|---|

@@ -31,8 +31,8 @@ func (g *Group) askForReplay() {
 	}
 }
 
-// replayGroups gives one slice after another to the most urgent group. A few run at once, so that
-// other groups' turns come soon, and the nodes of a cluster begin with the groups that each should lead.
+// replayGroups gives one slice after another to the most urgent group. Only a few run at once, so that
+// other groups' turns come soon, and the groups that wait for this node are done first.
 func (h *Host) replayGroups() {
 	for h.cfg.Process.Wait(h.ctx, h.replayDue, loop.Forever) {
 		for g := h.mostUrgent(); g != nil && h.ctx.Err() == nil; g = h.mostUrgent() {
