@@ -39,7 +39,7 @@ A station keeps its window on a new link, unless its node had said that it was o
 
 ## What each gains
 
-**With no load to speak of.** In the consensus simulation, a leader that is paused, cut off or without power cost 631 ms at the median, and now costs 455 (worst 559, in 600 runs each).
+**With no load to speak of.** In the consensus simulation, a leader that is paused, cut off or without power cost 631 ms at the median, and now costs 455 (worst 559, in 300 seeds each).
 In `TestFailover`, at 3,000 reports a second, a paused node cost 591 ms while stations had a standby, and 937 and 950 ms before they had opened the next.
 
 **In a surge.** Each run is three quarters of the benchmark's, with the same load for each core:
@@ -57,6 +57,7 @@ The table gives `failover_ms` in seconds, by seed. A star marks a run in which t
 | None | frozen | 1.90\* | 3.60, 300 refused | 1.88 | |
 | All | frozen | **2.29** | 1.39 | 1.79 | 1.86 |
 | The standby alone | killed | 1.71 | 2.28 | | |
+| The standby alone | frozen | | | | 1.68 |
 | The heir alone | killed | 2.18 | | | 1.94 |
 | The window alone | killed | | 7.64\*, 72,896 refused | | 2.04\* |
 | The verdict alone | frozen | | 2.00\* | | |
