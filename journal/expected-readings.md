@@ -38,7 +38,8 @@ Left inexact: a rejoin that reaches Reweave late books the old session's silence
 | Sum each day over the shards, and store the sum in one shard | About 32 MB, replicated | A new command, a new part of the image, and a cross-shard step that must survive failover |
 | Every node asks for the sum, and keeps it in a file | About 32 MB of disk | Chosen. Nothing is replicated by the log, and any node's copy will do |
 
-Shards keep at least six days apart, and a node sums each day again until it is four days old. A node that lacks a day takes it from a peer, and backups carry the files.
+Shards keep at least six days apart, and every hour a node sums again each of those whose total has changed.
+At first it stopped once a day was four days old, and a test that raced a backlog against it showed the day frozen half counted. A node that lacks a day takes it from a peer, and backups carry the files.
 If no node runs this release for long enough that a day is merged unsummed, a report says from which day its stations start.
 
 ## Cost

@@ -4,7 +4,6 @@ import (
 	"encoding/csv"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +13,8 @@ import (
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/localcluster/clustertest"
+	"fernmoor.example/reweave/internal/server/daybook"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 type expected struct {
@@ -131,10 +132,20 @@ func TestStationsDaysOutlastTheShardsBooksADiskAndTheSite(t *testing.T) {
 	}
 	awaitDays := func(n *localcluster.Node) {
 		await.Until(s, "a node's day book", func() bool {
-			files, _ := os.ReadDir(filepath.Join(n.Data, "days"))
-			return len(files) >= days
+			var delivered uint64
+			for back := range uint32(days) {
+				for _, day := range must(daybook.In(vfs.System, n.Data).Get(api.DayOf(now.UnixMilli()) - 1 - back)).GetAccounts().GetDays() {
+					delivered += day.Tally.Delivered
+				}
+			}
+			return delivered >= 40*stations
 		})
 	}
+	// Node 1 sums the days while one is incomplete, as it is until every station has sent its backlog.
+	s.check(all[0].Offer(fleet[0].report(0), now.Truncate(24*time.Hour).AddDate(0, 0, -days).Add(12*time.Hour)))
+	s.awaitFigures(figures{Delivered: 1})
+	s.check(s.Node(1).Restart(s.ctx))
+	await.Until(s, "the first sum", func() bool { return len(must(daybook.In(vfs.System, s.Node(1).Data).List()).AsOfUnixMs) == days })
 	send(0, 40)
 	s.check(s.Node(1).Restart(s.ctx)) // a node sums the past days every hour, and when it starts
 	awaitDays(s.Node(1))

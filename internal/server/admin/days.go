@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
@@ -16,9 +17,6 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/daybook"
 )
-
-// changesFor is how many days after its end a day's figures may still change: a frame can wait 72 hours for its keys.
-const changesFor = 4
 
 // KeepDays copies each past day's accounts into the node's day book, before the shards merge that day with the older ones.
 func (n *Node) KeepDays(ctx context.Context) {
@@ -59,7 +57,7 @@ func (n *Node) fetchDaysFrom(ctx context.Context, node uint32) error {
 		return err
 	}
 	for _, day := range slices.Sorted(maps.Keys(theirs.AsOfUnixMs)) {
-		if mine := own.AsOfUnixMs[day]; isSettled(day, mine) || mine >= theirs.AsOfUnixMs[day] {
+		if own.AsOfUnixMs[day] >= theirs.AsOfUnixMs[day] {
 			continue
 		}
 		d, err := peer.GetDay(ctx, &control.DayRequest{Day: day})
@@ -73,21 +71,21 @@ func (n *Node) fetchDaysFrom(ctx context.Context, node uint32) error {
 	return nil
 }
 
-func isSettled(day uint32, asOfUnixMs int64) bool { return api.DayOf(asOfUnixMs) > day+changesFor }
-
-// sumDays sums the past days that every shard still has apart, but for those that the book has in their final state.
+// sumDays sums the past days that every shard still has apart, if they have changed. A station's backlog can change one that is weeks old.
 func (n *Node) sumDays(ctx context.Context) error {
-	own, err := n.Days.List()
-	if err != nil {
-		return err
-	}
 	s, today := Service{Node: n}, api.DayOf(n.Process.Wall().UnixMilli())
 	recent, err := s.sumAccounts(ctx, &api.AccountsRequest{SinceDay: today - min(today, daybook.KeptDays)})
 	if err != nil || len(recent.Days) == 0 {
 		return err
 	}
+	totals := map[uint32]*api.Tally{}
+	for _, a := range recent.Days {
+		totals[a.Day] = a.Tally
+	}
 	for day := max(recent.Days[0].Day, recent.DaysFrom, recent.StationsFrom, 1); day < today; day++ {
-		if isSettled(day, own.AsOfUnixMs[day]) {
+		if stored, err := n.Days.Get(day); err != nil {
+			return err
+		} else if stored != nil && proto.Equal(totalOf(stored), totals[day]) {
 			continue
 		}
 		asOf := n.Process.Wall().UnixMilli()
@@ -98,6 +96,14 @@ func (n *Node) sumDays(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// totalOf returns nil for a day with no readings.
+func totalOf(d *control.Day) *api.Tally {
+	if days := d.Accounts.GetDays(); len(days) > 0 {
+		return days[0].Tally
 	}
 	return nil
 }
