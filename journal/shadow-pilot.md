@@ -156,7 +156,16 @@ Cells are pilot / truth, with the range for `lean`. Seed 33 was run before that 
 | `weak-fades/storm/gas` | 44 | 46.7 / 48.4 | 89.6 / 93.7 (86.2-94.7) | 92.9 / 97.0 | 94.1 / 96.0 | 94.9 / 98.5 |
 | `weak-bursts/storm/gas` | 44 | 42.6 / 48.3 | 55.1 / 48.9 (40.8-59.2) | 52.4 / 46.8 | 66.4 / 62.7 | 69.3 / 62.8 |
 
-The looser matching has a price: the lost share is now 1 to 5% of itself too low, where split copies used to offset unseen ones. Its range allows for 6%.
+In those runs the lost share was 1 to 5% of itself too low, and I blamed unseen readings. The cause was the looser matching: a simulated meter sends every second or so,
+and a copy with a damaged counter was taken for one of its neighbour, which then lent a whole wrong frame as damage. On a slow machine that put `lean` 5 points low.
+
+| a copy with only its address in common is matched | lost, `bytes` storm (32.6) | lost, `weak-bursts/storm/gas` (48.5) | its `lean` (48.7) |
+|---|---|---|---|
+| Never | 32.6 | 57.1, since each fragment counts as a reading | 34.9 (32.4-38.9) |
+| Only if it is over 4 dB below the threshold (chosen) | 32.6 | 44.0 | 56.3 (42.5-60.4) |
+
+With that, on seed 55, `weak-bursts/normal/water/weak` gave 86.5 / 85.8 for `lean` and 78.7 / 77.9 for `spread`, and `weak-fades` 95.5 / 96.3 and 97.9 / 98.3. In the storm `full` was 8.4 points high, within its range.
+The first fleet of this section gave 86.8 (82.3-92.0) and 80.5 (75.9-86.0).
 
 ## Speed
 
