@@ -68,6 +68,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | entry | outcome |
 |---|---|
 | [log-store](log-store.md) | All groups share one log of their own design, after Pebble was measured for it. |
+| [ages-of-history](ages-of-history.md) | History ages on the shard's own clock, and leaves the disk at any rate of traffic. |
+| [stalled-consumers](stalled-consumers.md) | All of a node's streams share one budget of memory. |
 | [feed-store](feed-store.md) | Feeds are blocks of one size, the same on every replica. |
 | [bytes-on-disk](bytes-on-disk.md) | Feeds are compressed a megabyte at a time. |
 | [mending-feeds](mending-feeds.md) | A damaged feed fetches only its bad blocks from a peer. |
@@ -95,6 +97,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | entry | outcome |
 |---|---|
 | [pulse-and-transport](pulse-and-transport.md) | Nodes work in pulses, and stations speak a framed protocol in place of gRPC. |
+| [a-pulse-that-follows-the-load](a-pulse-that-follows-the-load.md) | The pulse lasts up to 80 ms, threads follow the load, and the roofline of what is left. |
+| [aes-on-the-stack](aes-on-the-stack.md) | AES has assembly again, so that a key makes no garbage. |
 | [rounds](rounds.md) | Groups run in rounds, and not each on its own goroutine. |
 | [parts-of-a-node](parts-of-a-node.md) | The node was divided into parts that a simulation can run. |
 | [cost-of-a-report](cost-of-a-report.md) | What a report costs from its leader to its consumer, and checkpoints of changed rows. |
