@@ -85,7 +85,7 @@ The first version took over 2 s a run, on a busy machine.
 | No huge pages, which each start of a node cleared | 5%, of which over half came back as page faults |
 | Waiting tasks lie in one array, and a context that many share is asked once | Polling fell from 14% to 10% |
 
-The profile is now flat. With 100 seeds of each kind, the default run took 718 CPU-seconds against 452 before, once each on the same 16 idle cores. So it now has 66 of each, which deliver a quarter more readings than the 100 did.
+The profile is now flat. With 100 seeds of each kind, the default run took 718 CPU-seconds against 452 before, once each on the same 16 idle cores. So it now has 66 of each, which deliver a third more readings than the 100 did. Old and new alternately then took 380 and 309 CPU-seconds, against 425 and 420. A random run takes 1.3.
 
 ## Why `TestStalledConsumerFillsOneDisk` stuck on 2 of 25 seeds
 

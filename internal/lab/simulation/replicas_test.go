@@ -25,6 +25,8 @@ type replicas struct {
 	at map[position]*applied
 	// latest is, by shard, the furthest at which a whole state has been looked at.
 	latest map[int]*applied
+	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
+	forgotten uint64
 	// forked says that a loss has been accepted, after which an index may be used again.
 	forked bool
 }
@@ -38,8 +40,8 @@ type applied struct {
 	node         uint32
 	index, entry uint64
 	// These are set at every compareEvery entries.
-	totals            *api.ShardTotals
-	digest, forgotten uint64
+	totals *api.ShardTotals
+	digest uint64
 }
 
 var entrySeed = maphash.MakeSeed()
@@ -53,8 +55,9 @@ func (l *life) inspect(in hosted.Inspection) {
 		l.shards = append(l.shards, in.Replica)
 	}
 	now, at := &applied{node: l.id, index: in.Index, entry: maphash.Bytes(entrySeed, in.Entry)}, position{in.Shard, in.Index}
+	c.replicas.forgotten = max(c.replicas.forgotten, in.State.ForgottenCounters())
 	if in.Index%c.compareEvery == 0 {
-		now.totals, now.digest, now.forgotten = in.State.Totals(), in.State.Digest(), in.State.ForgottenCounters()
+		now.totals, now.digest = in.State.Totals(), in.State.Digest()
 		if c.replicas.at[at] == nil { // the others must have the same digest
 			c.checkState(in)
 		}
@@ -95,9 +98,9 @@ func (l *life) readKept(ctx context.Context) {
 // givenUp returns the kept frames that found no room, and the open counters that did.
 func (r *replicas) givenUp() (dropped, forgotten uint64) {
 	for _, latest := range r.latest {
-		dropped, forgotten = dropped+latest.totals.KeptDropped, forgotten+latest.forgotten
+		dropped += latest.totals.KeptDropped
 	}
-	return dropped, forgotten
+	return dropped, r.forgotten
 }
 
 // seeTotals counts what only the shards can tell of.
@@ -106,7 +109,7 @@ func (c *cluster) seeTotals() {
 		t := latest.totals
 		for event, n := range map[string]uint64{
 			"kept frame: is delivered": t.KeptDelivered, "kept frame: expires": t.KeptExpired, "kept frame: finds no room": t.KeptDropped,
-			"counter: loses its place": latest.forgotten,
+			"counter: loses its place": c.replicas.forgotten,
 		} {
 			if n > 0 {
 				c.seen[event] += int(n)

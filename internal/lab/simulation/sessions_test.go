@@ -120,6 +120,7 @@ func (c *cluster) forgo(why string, tx *transmission) {
 	}
 	tx.forgone = true
 	c.history.Forgo(tx.origin)
+	c.history.Postpone(tx.origin)
 }
 
 func (c *cluster) forgoWhere(why string, s *session, excused func(*transmission) bool) {
@@ -176,7 +177,7 @@ func (c *cluster) afterPut(s *session) {
 	s.disturbed = s.disturbed || !s.listedRightly()
 	if s.listedRightly() && !s.wide() {
 		for _, tx := range s.inOrder {
-			if tx.stored {
+			if tx.owed() && c.keptBytes == 0 { // one that has expired or found no room comes only with a later copy
 				c.history.Settleable(c.wall(), tx.origin)
 			}
 		}
