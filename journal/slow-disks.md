@@ -174,7 +174,9 @@ The host replays them in slices of 10 ms, as many at once as it has cores. It ta
 I expected each node to replay only its own third before the shards serve. That does not happen after a power cut, since a node that is starting is not fit, and so nobody is preferred.
 Taking the placement's first node instead would share the work, but would also give a third of the groups to the slow node. It is not tried.
 
-The same two cases on separate machines then took 9.7 and 9.4 s, in one run each. In the first, the sound nodes were ready after 4.6 s, and the slow one after 17 s. The late shards were probably those in which it had the longest log.
+The same two cases on separate machines then took 9.7 and 9.4 s, in one run each. In the first, the sound nodes were ready after 4.6 s, and the slow one after 17 s. Every shard had a leader by 4.6 s, so no election waited for it.
+My guess is that it led the late shards: it had replayed those first, and a leader whose commits are slow keeps its group for 6.2 s, unless its node sheds, which one that is starting never did.
+A node that is still starting after 2 s now sheds, once a peer is ready. That has not been timed on separate machines.
 The second grows with the absence, since the entries must still be fetched: before this change, 180 s away gave 15.7 s.
 
 | what went wrong | change |

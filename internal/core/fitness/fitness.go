@@ -117,7 +117,8 @@ func (j *Judge) Assess(o *Observations, now time.Duration) *Assessment {
 	case a.Far:
 		a.Unfit = "slow network"
 	}
-	// A node that is starting may have to lead, to bring the others back.
-	a.Shed = a.Unfit != "" && j.started && AnyFit(o.Alive)
+	// A node that is starting may have to lead, to bring the others back. But one that takes long over
+	// it is still replaying, with no CPU or disk to spare for the groups that it won early.
+	a.Shed = a.Unfit != "" && (j.started || j.muster.lasted >= timing.Lull) && AnyFit(o.Alive)
 	return a
 }

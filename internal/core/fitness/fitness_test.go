@@ -233,3 +233,19 @@ func TestOnlyANodeThatHearsAMajorityTellsStationsWhoIsLost(t *testing.T) {
 		t.Errorf("cut off itself, it names %v", lost)
 	}
 }
+
+func TestANodeThatIsSlowToStartHandsOverToOneThatIsReady(t *testing.T) {
+	r := newRig()
+	r.ReplicasReady = false
+	if r.after(timing.Lull / 2).Shed {
+		t.Error("it sheds in a usual start")
+	}
+	r.Alive[2].Unfit, r.Alive[3].Unfit = true, true
+	if r.after(timing.Lull).Shed {
+		t.Error("it sheds while the others are starting too")
+	}
+	r.Alive[2].Unfit = false
+	if !r.look().Shed {
+		t.Error("it keeps its groups")
+	}
+}
