@@ -10,6 +10,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [frame-layout](frame-layout.md) | How the bits that `lean` and `strong` have beyond the reading are divided among tag, chunk checks and checksum. |
 | [codes-reading](codes-reading.md) | What the literature on error-locating codes offered, before the frame was designed. |
 | [spread](spread.md) | `spread` is `lean` with its bits reordered, so that only the holder of the keys need tell the two apart. |
+| [full](full.md) | `full` fills LoRa's last block with checks, and carries unusual uplinks in two more bytes. |
+| [changing-profiles](changing-profiles.md) | A meter may send any profile at any time, so the operator has no order of steps to get wrong. |
 | [solver](solver.md) | The solver eliminates over GF(2), with precomputed columns and rows of one word. |
 | [symbol-damage](symbol-damage.md) | The exact bits on which a wrong LoRa symbol lands. |
 | [counters-and-habits](counters-and-habits.md) | What was still lost after the first solver, and how much of it the same risk budget could buy. |
@@ -56,6 +58,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [blank-votes](blank-votes.md) | A replica that remembers nothing is promoted only once it has a committed floor. |
 | [failover](failover.md) | Reports go round a cut link, and a deaf or slow node gives up its work. |
 | [late-nodes](late-nodes.md) | A group's timeout counts only if the whole node is silent. |
+| [one-verdict](one-verdict.md) | A node has one verdict on each peer, the heir is elected first, and stations keep a standby link. |
 | [slow-disks](slow-disks.md) | Keeping the deadline when the majority needs a slow disk, and bounding the log by its time to replay. |
 | [slack](slack.md) | Where two seconds of slack in the deadline were found. |
 | [starting-after-a-power-cut](starting-after-a-power-cut.md) | Stations wait until a starting node's shards have leaders. |
@@ -166,3 +169,4 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [against-the-second-release](against-the-second-release.md) | Every run against 62d01fb. |
 | [the-last-measurements](the-last-measurements.md) | The last measurements of d50e014. |
 | [third-release-check](third-release-check.md) | The independent check of d50e014, from what its clients saw. |
+| [fourth-release-check](fourth-release-check.md) | Every promise, and the independent check of it on separate machines. |
