@@ -178,6 +178,8 @@ The same two cases on separate machines then took 9.7 and 9.4 s, in one run each
 My guess is that it led the late shards: it had replayed those first, and a leader whose commits are slow keeps its group for 6.2 s, unless its node sheds, which one that is starting never did.
 A node that is still starting after 2 s now sheds, once a peer is ready. That has not been timed on separate machines.
 The second grows with the absence, since the entries must still be fetched: before this change, 180 s away gave 15.7 s.
+A later run of that gave **29 s**, because the log had been trimmed, and all 48 groups needed snapshots, which went one after another. That is not mended. Keeping the log for as long as the vote would spare the
+snapshots, but a survivor that restarts reads all of it before it votes. Sending more snapshots at once, while a group cannot commit, is the next thing to try.
 
 | what went wrong | change |
 |---|---|
