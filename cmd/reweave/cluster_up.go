@@ -34,7 +34,7 @@ The cluster is ready. In another terminal:
 
 To fill it with simulated traffic instead:
 
-  reweave sim run --credential "$REWEAVE_CREDENTIAL" --profile lean --scenario regional-storm
+  reweave sim run --credential "$REWEAVE_CREDENTIAL" --profile full --scenario regional-storm
 
 Ctrl-C stops it. The same command starts it again, with its data.
 `, strings.ReplaceAll(cluster.Dir.Admin(), "'", `'\''`))

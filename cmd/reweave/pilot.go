@@ -18,7 +18,7 @@ type pilotCmd struct {
 	Reports    int           `default:"20000000" help:"About how many reports to read at most. Beyond that, windows of time are sampled."`
 	JSON       bool          `help:"Print one JSON object, with every type and station."`
 	Log        string        `type:"path" placeholder:"FILE" help:"Also write the damage to this new file, as a reception log with no keys or readings."`
-	LogProfile frame.Profile `default:"spread" placeholder:"PROFILE" help:"Fit the log's masks to this profile. Only strong differs from the rest."`
+	LogProfile frame.Profile `default:"spread" placeholder:"PROFILE" help:"Fit the log's masks to this profile. Strong and full differ from the rest."`
 }
 
 func (c *pilotCmd) Run(ctx context.Context) error {
