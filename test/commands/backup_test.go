@@ -26,9 +26,9 @@ import (
 
 const withPassphrase = " REWEAVE_PASSPHRASE=only-for-these-tests"
 
-// serveRestored starts the nodes of a restored directory in the lost ones' places.
-func (s *site) serveRestored(name string) (nodes []*localcluster.Process) {
-	dir := provision.Dir(filepath.Join(s.work, name))
+// serveRestored starts the nodes that were restored to the directory "new", in the lost ones' places.
+func (s *site) serveRestored() (nodes []*localcluster.Process) {
+	dir := provision.Dir(filepath.Join(s.work, "new"))
 	for i, lost := range s.Nodes() {
 		id := uint32(101 + i)
 		p := &localcluster.Process{Log: dir.Node(id) + ".log",
@@ -73,7 +73,7 @@ func TestARestoredClusterTakesTheLostOnesPlace(t *testing.T) {
 	s.Node(3).Kill()
 
 	s.run("restore site.backup new --accept-repeats"+withPassphrase, "30 sessions", "node101")
-	nodes := s.serveRestored("new")
+	nodes := s.serveRestored()
 	if _, err := s.client(thief).Topology(s.ctx); status.Code(err) != codes.Unauthenticated {
 		t.Errorf("a revoked credential got %v", err)
 	}

@@ -132,7 +132,7 @@ func TestAnErasedMetersDataIsGivenToNobody(t *testing.T) {
 		n.Kill()
 	}
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
-	s.serveRestored("new")
+	s.serveRestored()
 	wantOthers(1)
 	for _, path := range must(filepath.Glob(filepath.Join(s.work, "new/node101/data/feeds/*/*/*"))) {
 		wantNone(path, string(must(os.ReadFile(path))))

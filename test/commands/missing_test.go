@@ -173,7 +173,7 @@ func TestStationsDaysOutlastTheShardsBooksADiskAndTheSite(t *testing.T) {
 		n.Kill()
 	}
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
-	s.serveRestored("new")
+	s.serveRestored()
 	rows := 0
 	for _, record := range must(csv.NewReader(strings.NewReader(s.run(period + " --csv --daily"))).ReadAll()) {
 		if record[0] == "station" && record[3] == "1" {

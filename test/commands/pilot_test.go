@@ -38,7 +38,7 @@ func TestPilot(t *testing.T) {
 		n.Kill()
 	}
 	s.run("restore site.backup new --accept-repeats" + withPassphrase)
-	s.serveRestored("new")
+	s.serveRestored()
 	s.write("later.jsonl", s.run("sim generate --seed 2 --scenario storm --profile plain --payloads water --rate 1000 --duration 1s --stations 12 --max-lag 100ms"))
 	s.run("sim run --seed 2 --profile plain --credential " + s.Dir.Admin() + " later.jsonl")
 	await.Until(t, "a pilot of the restored cluster", func() bool {
