@@ -46,3 +46,25 @@ func TestAllFramesThatWereKeptInAnotherProfileAreDelivered(t *testing.T) {
 	r.run(2 * timing.HoldAtMost)
 	r.wantCounters(listed, 99, 20, 21)
 }
+
+// Their address is postponed as they come, and its Retry begins before the entry that keeps them is applied.
+func TestFarFramesThatFindTheSearchesFullAreTriedOnceTheyAreStored(t *testing.T) {
+	r := (&rig{t: t, limits: Limits{MostFarFrames: 1, FarWraps: 32}}).start()
+	m, other := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.leader.Budget = verify.NewBudget(0, 0)
+	r.put(m)
+	r.put(other)
+	for fcnt := range uint32(40) { // which leave nothing to pay for a far guess
+		r.offer(r.heard(neighbourOf(other, 3), fcnt, 0))
+	}
+	r.run(3 * time.Minute)
+
+	r.admit(r.heard(neighbourOf(other, 3), 40, 0)) // which takes the only place
+	r.admit(r.heard(m, 5000, 0))
+	r.admit(r.heard(m, 5001, 0))
+	r.run(time.Minute)
+	r.wantCounters(m, 5000, 5001)
+	if r.leader.Retrying() {
+		t.Error("the frames are searched for ever")
+	}
+}

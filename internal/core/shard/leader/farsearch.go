@@ -173,7 +173,7 @@ func (s *farSearches) from() uint64 {
 // forgetIdle drops what is known of the addresses whose searches have long been over.
 func (k *retries) forgetIdle(now time.Duration) {
 	maps.DeleteFunc(k.far.byAddr, func(addr frame.DevAddr, here *addrSearches) bool {
-		return len(here.running) == 0 && now-here.idleFrom > time.Minute && !k.later.addrs[addr] && (k.retry == nil || k.retry.why[addr] == 0)
+		return len(here.running) == 0 && now-here.idleFrom > time.Minute && !k.later.has(addr) && (k.retry == nil || k.retry.why[addr] == 0)
 	})
 }
 

@@ -187,22 +187,27 @@ func (k *retries) sayHowFar(now time.Duration) {
 // postponed is the addresses whose frames could not be tried, for want of risk
 // budget, of room for a search, or of an answer from the disk.
 type postponed struct {
-	addrs    map[frame.DevAddr]bool
+	// addrs has stepsWritten as of the last time that each was postponed.
+	addrs    map[frame.DevAddr]uint64
 	position uint64        // none of them is due before it
 	takenAt  time.Duration // the last time that they were
 	patience time.Duration // grows while no address is settled, so that the budget can save up
 }
 
 func (k *retries) postpone(addr frame.DevAddr) {
-	p := &k.later
-	if p.addrs[addr] {
-		return
+	p, written := &k.later, k.stepsWritten
+	if !p.has(addr) {
+		position := k.markDue(addr, kept.InHand)
+		if p.addrs == nil {
+			p.addrs, p.position = map[frame.DevAddr]uint64{}, position
+		}
 	}
-	position := k.markDue(addr, kept.InHand)
-	if p.addrs == nil {
-		p.addrs, p.position = map[frame.DevAddr]bool{}, position
-	}
-	p.addrs[addr] = true
+	p.addrs[addr] = written
+}
+
+func (p *postponed) has(addr frame.DevAddr) bool {
+	_, ok := p.addrs[addr]
+	return ok
 }
 
 func (p *postponed) from() uint64 {
@@ -212,13 +217,21 @@ func (p *postponed) from() uint64 {
 	return p.position
 }
 
-// take returns the addresses and their position, if it is time.
-func (p *postponed) take(now time.Duration) ([]frame.DevAddr, uint64) {
+// takePostponed returns the addresses and their position, if it is time. A Retry sees only the frames
+// that are stored as it begins, so an address whose frame may still be on its way is postponed again.
+func (k *retries) takePostponed(now time.Duration) ([]frame.DevAddr, uint64) {
 	const least, most = 2 * time.Second, 5 * time.Minute
+	p := &k.later
 	if p.addrs == nil || now-p.takenAt < max(least, p.patience) {
 		return nil, math.MaxUint64
 	}
-	addrs := slices.Sorted(maps.Keys(p.addrs))
+	written, position, applied := p.addrs, p.position, k.stepsWritten-k.stepBytes
 	p.addrs, p.takenAt, p.patience = nil, now, min(max(least, 2*p.patience), most)
-	return addrs, p.position
+	addrs := slices.Sorted(maps.Keys(written))
+	for _, addr := range addrs {
+		if written[addr] > applied {
+			k.postpone(addr)
+		}
+	}
+	return addrs, position
 }

@@ -105,7 +105,7 @@ func (k *retries) beginRetry(now time.Duration) {
 		return
 	}
 	store := k.shard.Kept
-	addrs, covers := k.later.take(now)
+	addrs, covers := k.takePostponed(now)
 	why := make(map[frame.DevAddr]kept.Due, len(addrs))
 	for _, addr := range addrs {
 		why[addr] = kept.Changed
