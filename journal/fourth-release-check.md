@@ -3,7 +3,7 @@
 This check was made from the design and the docs, by a checker who wrote none of the product. The server's source was read only to explain a failure.
 Every run is listed, and each drew a new seed. No limit, timetable or workload was eased after a failure.
 
-**In 32 runs no reading was wrong, doubled or lost, and no node crashed. Six runs broke promise 4,** in three ways. Two of those have been mended, and then passed with little to spare.
+**In 38 runs no reading was wrong, doubled or lost, and no node crashed. Six runs broke promise 4,** in three ways. Two of those have been mended, and then passed with little to spare.
 **The third remains:** when a node that has been away for three minutes returns as another is lost, verdicts took up to 29 s. The manual now states that as an exception, but the design's promise has no such exception.
 
 
@@ -114,6 +114,12 @@ and so did MQTT with its replay. The node with 45 idle consumers peaked at 220 t
 | 431ffca | random, on three nodes | 75236828, 4055782453, 179947721 | | All passed |
 | | random, on five nodes and with an upgrade | 3961225077, 1160746083 | | Both passed |
 | | absence | 282429571 | **25.3** | **Failed**: 4,013 verdicts took up to 29.1 s |
+| 203f727 | single | 4178981379 | 6.7 | Passed |
+| | network | 3682810389 | 6.2 | Passed |
+| | returns | 1988877637 | 6.0 | Passed |
+| | power | 720103305 | 9.8 | Passed. Having a slow starter hand over its groups (acb90ed) gained nothing that shows here |
+| | upgrade | 503841992 | 4.9 | Passed |
+| | five | 2558194606 | 4.4 | Passed |
 
 After the first six runs the load was shortened by 15 s, and by 35 s in `power`. It still outlasts the last fault.
 
