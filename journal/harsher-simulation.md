@@ -93,9 +93,9 @@ On the scenario's own 7 MB, 25 new seeds passed with today's traffic. On 5 MB, t
 A replica that catches up takes 256 KB of entries at a time, which is most of such a disk's reserve even before they are written out as feeds. Its log can be released only by a checkpoint, and that needs room to write the tables again.
 So the node waits until its disk is made larger, and its alert says rightly that the disk is too small. Nothing is lost. The least supported disk is 20 MB for a shard, and its reserve holds five such messages. This is not mended.
 
-## What 48,250 new seeds found
+## What 49,250 new seeds found
 
-Commit 38a046d ran 48,250 seeds of a planned 50,000, each with single and with overlapping faults. Of those 96,500 runs, 30 failed. None gave a wrong or doubled reading, or lost one that had been delivered.
+Commit 38a046d ran 49,250 seeds of a planned 50,000, each with single and with overlapping faults. Of those 98,500 runs, 31 failed. None gave a wrong or doubled reading, or lost one that had been delivered.
 In 15, a kept frame that was owed never became a reading. Every failure was run again alone with added traces. Almost any change gives a seed another run, so a seed that passes after a change proves little without its trace.
 
 | runs | seeds | failure and cause | whose fault | how sure |
@@ -106,7 +106,7 @@ In 15, a kept frame that was owed never became a reading. Every failure was run 
 | 1 | Single 6530538 | Five kept frames come up to 18.5 s late. Dozens of sessions at one address used up the risk budget, and the pause between Retries doubled. | The product's, by design | The trace shows starved Retries. That they delayed these five is inferred |
 | 1 | Single 6462231 | One kept frame comes 10.8 s after its keys. | Not known | The cause was not found |
 | 2 | Overlapping 6440008, 6451557 | Just after it starts, a node refuses an import because the upgrade is not final, though it is. Its stored topology is old: a full disk had refused the new one, which is not written again, or the disk was restored. | The product's. Nothing is lost. Not mended | Inferred from the logs, which name the node |
-| 7 | Single 6560011, 6470966, 6490861 | Verdicts look late. A leap ages out unread ones, and the simulated reader waits until all three holders say so, while one is away. Package `client` reports it after one round. | The harness's | Proved: traces show the wait, and all seven pass with a reader like the client's |
+| 8 | Single 6560011, 6470966, 6490861 | Verdicts look late. A leap ages out unread ones, and the simulated reader waits until all three holders say so, while one is away. Package `client` reports it after one round. | The harness's | Proved: traces show the wait, and all eight pass with a reader like the client's |
 | 1 | Overlapping 6411204 | Verdicts look lost. They had aged out in a leap, but a stale replica had just told the reader that it was at the end. | The harness's | Inferred from the trace |
 | 3 | Overlapping 6420829, 6511309, 6512076 | With under 300 KB for waiting copies, a damaged backlog is refused so often that the last minute ends while it is still being admitted. | The harness's | Inferred from over a million refusals in each. All three pass with 8 MB |
 
