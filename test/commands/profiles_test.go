@@ -120,12 +120,17 @@ func TestAFleetMovesToFullAndBackAndLosesNothing(t *testing.T) {
 		}
 		delete(a.readings, r)
 	}
-	await.Until(s, "the network server to get each standard frame", func() bool { return len(server.Record().Uplinks) >= len(a.standard) })
 	var got []string
-	for _, u := range server.Record().Uplinks {
-		got = append(got, hex.EncodeToString(u.Data))
-	}
-	if got, want := slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(a.standard)); !slices.Equal(got, want) {
+	await.Until(s, "the network server to get each standard frame", func() bool {
+		got = nil
+		for _, u := range server.Record().Uplinks {
+			got = append(got, hex.EncodeToString(u.Data))
+		}
+		slices.Sort(got)
+		got = slices.Compact(got) // the forwarder sends a frame again if its PUSH_ACK takes over 300 ms
+		return len(got) >= len(a.standard)
+	})
+	if want := slices.Sorted(slices.Values(a.standard)); !slices.Equal(got, want) {
 		t.Errorf("the network server got %d frames that are not the %d standard ones", len(got), len(want))
 	}
 }

@@ -101,12 +101,16 @@ func TestABusyPoolRepairsWhatIsCheapFirstAndDropsNoFullSearch(t *testing.T) {
 		h := r.hear(1, r.garble(sent, 10, 12))
 		r.wait(50 * time.Millisecond)
 		r.recovered(t, sent, h)
-		if full := r.searches["full"]; full == 0 || full == copies {
-			t.Errorf("%d full searches have run, so the cheap one overtook none", full)
-		}
+		r.locked(func() {
+			if full := r.searches["full"]; full == 0 || full == copies {
+				t.Errorf("%d full searches have run, so the cheap one overtook none", full)
+			}
+		})
 		r.wait(1500 * time.Millisecond)
-		if r.searches["full"] != copies || r.dropped > 0 {
-			t.Errorf("searches %v, and %d dropped", r.searches, r.dropped)
-		}
+		r.locked(func() {
+			if r.searches["full"] != copies || r.dropped > 0 {
+				t.Errorf("searches %v, and %d dropped", r.searches, r.dropped)
+			}
+		})
 	})
 }
