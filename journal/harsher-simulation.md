@@ -112,3 +112,6 @@ In 15, a kept frame that was owed never became a reading. Every failure was run 
 
 Raising the 64 wraps to 128 would pass these seeds only because the simulation's meters stop at 20,000 counters, so it was not done. The harness is unchanged.
 The mend has passed the default run and its three seeds, and has not had a large batch.
+
+A second batch, on 84e0bc7, found one crash in its first 35,000 or so seeds. In seed 8581763 the survey of overdue meters met a beat whose meter had no interval, and divided by zero.
+Such a meter now owes nothing. How the beat outlasted its interval was not traced. The batch's other failures have the same messages as the kinds above, and were not examined one by one.
