@@ -117,6 +117,11 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	b.records, b.shard, b.from, b.to = b.records[:0], uint32(f.number), 0, 0
 	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
 		run, err := f.take(limit)
+		if runs > 0 && status.Code(err) == codes.OutOfRange {
+			// The rest was trimmed meanwhile. What was read still goes, so that a client which
+			// asked for the oldest record gets one. The next batch meets the error again.
+			return nil
+		}
 		if err != nil || run.First >= run.End {
 			return err
 		}
