@@ -1711,7 +1711,7 @@ type NodeStatus struct {
 	DiskTotalBytes uint64  `protobuf:"varint,9,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	// Sentences for the operator, such as a filling disk and who holds it up.
 	Alerts []string `protobuf:"bytes,10,rep,name=alerts,proto3" json:"alerts,omitempty"`
-	// The metadata group's number is the count of shards.
+	// The metadata group is among them: see Topology.metadata_group.
 	Replicas           []*ReplicaStatus `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	StationConnections uint32           `protobuf:"varint,12,opt,name=station_connections,json=stationConnections,proto3" json:"station_connections,omitempty"`
 	// Since this process started.
@@ -2918,6 +2918,7 @@ type TopologyChange struct {
 	//	*TopologyChange_Replace
 	//	*TopologyChange_Revoke
 	//	*TopologyChange_Finalize
+	//	*TopologyChange_Split
 	Change        isTopologyChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3014,6 +3015,15 @@ func (x *TopologyChange) GetFinalize() uint32 {
 	return 0
 }
 
+func (x *TopologyChange) GetSplit() *Split {
+	if x != nil {
+		if x, ok := x.Change.(*TopologyChange_Split); ok {
+			return x.Split
+		}
+	}
+	return nil
+}
+
 type isTopologyChange_Change interface {
 	isTopologyChange_Change()
 }
@@ -3045,6 +3055,10 @@ type TopologyChange_Finalize struct {
 	Finalize uint32 `protobuf:"varint,6,opt,name=finalize,proto3,oneof"`
 }
 
+type TopologyChange_Split struct {
+	Split *Split `protobuf:"bytes,7,opt,name=split,proto3,oneof"`
+}
+
 func (*TopologyChange_Add) isTopologyChange_Change() {}
 
 func (*TopologyChange_Drain) isTopologyChange_Change() {}
@@ -3057,6 +3071,55 @@ func (*TopologyChange_Revoke) isTopologyChange_Change() {}
 
 func (*TopologyChange_Finalize) isTopologyChange_Change() {}
 
+func (*TopologyChange_Split) isTopologyChange_Change() {}
+
+// Split asks for shards to be divided in two. The call returns once their children are recorded
+// as pending, and the nodes then split them in turn. It cannot be taken back. A shard that is
+// splitting or sealed already is left as it is. It fails with FAILED_PRECONDITION while an upgrade is not final.
+type Split struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_admin_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Split) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 // Replacement removes one node, and gives its replicas to a new one.
 type Replacement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3068,7 +3131,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3143,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3156,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Replacement) GetOld() uint32 {
@@ -3119,7 +3182,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3194,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3207,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VouchRequest) GetNodes() []uint32 {
@@ -3162,7 +3225,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3237,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3250,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type AcceptLossRequest struct {
@@ -3199,7 +3262,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3274,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3287,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AcceptLossRequest) GetGroups() []uint32 {
@@ -3244,7 +3307,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3319,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3332,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AcceptLossResponse) GetForced() []uint32 {
@@ -3539,15 +3602,18 @@ const file_admin_proto_rawDesc = "" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12-\n" +
 	"\aprofile\x18\x03 \x01(\x0e2\x13.reweave.v1.ProfileR\aprofile\x12\x1c\n" +
 	"\trecovered\x18\x04 \x01(\rR\trecovered\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\rR\x04lost\"\xf7\x01\n" +
+	"\x04lost\x18\x05 \x01(\rR\x04lost\"\xa2\x02\n" +
 	"\x0eTopologyChange\x12$\n" +
 	"\x03add\x18\x01 \x01(\v2\x10.reweave.v1.NodeH\x00R\x03add\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\rH\x00R\x05drain\x12\x18\n" +
 	"\x06remove\x18\x03 \x01(\rH\x00R\x06remove\x123\n" +
 	"\areplace\x18\x04 \x01(\v2\x17.reweave.v1.ReplacementH\x00R\areplace\x120\n" +
 	"\x06revoke\x18\x05 \x01(\v2\x16.reweave.v1.RevocationH\x00R\x06revoke\x12\x1c\n" +
-	"\bfinalize\x18\x06 \x01(\rH\x00R\bfinalizeB\b\n" +
-	"\x06change\"C\n" +
+	"\bfinalize\x18\x06 \x01(\rH\x00R\bfinalize\x12)\n" +
+	"\x05split\x18\a \x01(\v2\x11.reweave.v1.SplitH\x00R\x05splitB\b\n" +
+	"\x06change\"\x1f\n" +
+	"\x05Split\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"C\n" +
 	"\vReplacement\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\rR\x03old\x12\"\n" +
 	"\x03new\x18\x02 \x01(\v2\x10.reweave.v1.NodeR\x03new\"$\n" +
@@ -3595,7 +3661,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_admin_proto_goTypes = []any{
 	(SessionState)(0),              // 0: reweave.v1.SessionState
 	(*Meter)(nil),                  // 1: reweave.v1.Meter
@@ -3630,100 +3696,102 @@ var file_admin_proto_goTypes = []any{
 	(*StationStatus)(nil),          // 30: reweave.v1.StationStatus
 	(*MeterTrouble)(nil),           // 31: reweave.v1.MeterTrouble
 	(*TopologyChange)(nil),         // 32: reweave.v1.TopologyChange
-	(*Replacement)(nil),            // 33: reweave.v1.Replacement
-	(*VouchRequest)(nil),           // 34: reweave.v1.VouchRequest
-	(*VouchResponse)(nil),          // 35: reweave.v1.VouchResponse
-	(*AcceptLossRequest)(nil),      // 36: reweave.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),     // 37: reweave.v1.AcceptLossResponse
-	nil,                            // 38: reweave.v1.Trend.StalledSEntry
-	(Profile)(0),                   // 39: reweave.v1.Profile
-	(*Reading)(nil),                // 40: reweave.v1.Reading
-	(*Verdict)(nil),                // 41: reweave.v1.Verdict
-	(*Topology)(nil),               // 42: reweave.v1.Topology
-	(*PayloadLooks)(nil),           // 43: reweave.v1.PayloadLooks
-	(*Position)(nil),               // 44: reweave.v1.Position
-	(*Node)(nil),                   // 45: reweave.v1.Node
-	(*Revocation)(nil),             // 46: reweave.v1.Revocation
-	(*CorrectReadingsRequest)(nil), // 47: reweave.v1.CorrectReadingsRequest
-	(*AccountsRequest)(nil),        // 48: reweave.v1.AccountsRequest
-	(*Corrections)(nil),            // 49: reweave.v1.Corrections
-	(*Accounts)(nil),               // 50: reweave.v1.Accounts
+	(*Split)(nil),                  // 33: reweave.v1.Split
+	(*Replacement)(nil),            // 34: reweave.v1.Replacement
+	(*VouchRequest)(nil),           // 35: reweave.v1.VouchRequest
+	(*VouchResponse)(nil),          // 36: reweave.v1.VouchResponse
+	(*AcceptLossRequest)(nil),      // 37: reweave.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),     // 38: reweave.v1.AcceptLossResponse
+	nil,                            // 39: reweave.v1.Trend.StalledSEntry
+	(Profile)(0),                   // 40: reweave.v1.Profile
+	(*Reading)(nil),                // 41: reweave.v1.Reading
+	(*Verdict)(nil),                // 42: reweave.v1.Verdict
+	(*Topology)(nil),               // 43: reweave.v1.Topology
+	(*PayloadLooks)(nil),           // 44: reweave.v1.PayloadLooks
+	(*Position)(nil),               // 45: reweave.v1.Position
+	(*Node)(nil),                   // 46: reweave.v1.Node
+	(*Revocation)(nil),             // 47: reweave.v1.Revocation
+	(*CorrectReadingsRequest)(nil), // 48: reweave.v1.CorrectReadingsRequest
+	(*AccountsRequest)(nil),        // 49: reweave.v1.AccountsRequest
+	(*Corrections)(nil),            // 50: reweave.v1.Corrections
+	(*Accounts)(nil),               // 51: reweave.v1.Accounts
 }
 var file_admin_proto_depIdxs = []int32{
-	39, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
+	40, // 0: reweave.v1.Meter.profile:type_name -> reweave.v1.Profile
 	2,  // 1: reweave.v1.Meter.other_formats:type_name -> reweave.v1.UplinkFormat
 	1,  // 2: reweave.v1.PutMetersRequest.meters:type_name -> reweave.v1.Meter
 	8,  // 3: reweave.v1.PutMetersResponse.conflicts:type_name -> reweave.v1.KeyConflict
 	7,  // 4: reweave.v1.PutMetersResponse.mixed_keys:type_name -> reweave.v1.MixedKeys
 	13, // 5: reweave.v1.MeterInfo.sessions:type_name -> reweave.v1.SessionInfo
-	39, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
+	40, // 6: reweave.v1.SessionInfo.profile:type_name -> reweave.v1.Profile
 	0,  // 7: reweave.v1.SessionInfo.state:type_name -> reweave.v1.SessionState
 	2,  // 8: reweave.v1.SessionInfo.other_formats:type_name -> reweave.v1.UplinkFormat
-	39, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
+	40, // 9: reweave.v1.SessionInfo.sends:type_name -> reweave.v1.Profile
 	12, // 10: reweave.v1.Explanation.meter:type_name -> reweave.v1.MeterInfo
-	40, // 11: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
-	41, // 12: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
-	40, // 13: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
+	41, // 11: reweave.v1.Explanation.readings:type_name -> reweave.v1.Reading
+	42, // 12: reweave.v1.Explanation.verdicts:type_name -> reweave.v1.Verdict
+	41, // 13: reweave.v1.Explanation.neighbours:type_name -> reweave.v1.Reading
 	12, // 14: reweave.v1.MeterHistory.meter:type_name -> reweave.v1.MeterInfo
-	40, // 15: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
-	41, // 16: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
+	41, // 15: reweave.v1.MeterHistory.readings:type_name -> reweave.v1.Reading
+	42, // 16: reweave.v1.MeterHistory.failures:type_name -> reweave.v1.Verdict
 	31, // 17: reweave.v1.ListMetersRequest.worse_than:type_name -> reweave.v1.MeterTrouble
 	20, // 18: reweave.v1.MeterPage.sessions:type_name -> reweave.v1.ListedSession
 	13, // 19: reweave.v1.ListedSession.info:type_name -> reweave.v1.SessionInfo
 	31, // 20: reweave.v1.ListedSession.trouble:type_name -> reweave.v1.MeterTrouble
-	42, // 21: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
+	43, // 21: reweave.v1.ClusterStatus.topology:type_name -> reweave.v1.Topology
 	23, // 22: reweave.v1.ClusterStatus.nodes:type_name -> reweave.v1.NodeStatus
 	26, // 23: reweave.v1.NodeStatus.replicas:type_name -> reweave.v1.ReplicaStatus
 	30, // 24: reweave.v1.NodeStatus.stations:type_name -> reweave.v1.StationStatus
 	31, // 25: reweave.v1.NodeStatus.worst_meters:type_name -> reweave.v1.MeterTrouble
-	40, // 26: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
+	41, // 26: reweave.v1.NodeStatus.recent_recoveries:type_name -> reweave.v1.Reading
 	24, // 27: reweave.v1.NodeStatus.credentials:type_name -> reweave.v1.Credentials
 	25, // 28: reweave.v1.Credentials.holders:type_name -> reweave.v1.Holder
 	28, // 29: reweave.v1.ReplicaStatus.totals:type_name -> reweave.v1.ShardTotals
 	29, // 30: reweave.v1.ReplicaStatus.consumers:type_name -> reweave.v1.ConsumerLag
 	27, // 31: reweave.v1.ReplicaStatus.trend:type_name -> reweave.v1.Trend
-	43, // 32: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
-	38, // 33: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
+	44, // 32: reweave.v1.ReplicaStatus.payload_looks:type_name -> reweave.v1.PayloadLooks
+	39, // 33: reweave.v1.Trend.stalled_s:type_name -> reweave.v1.Trend.StalledSEntry
 	8,  // 34: reweave.v1.ShardTotals.key_conflict:type_name -> reweave.v1.KeyConflict
-	44, // 35: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
-	39, // 36: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
-	45, // 37: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
-	33, // 38: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
-	46, // 39: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
-	45, // 40: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
-	3,  // 41: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
-	5,  // 42: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
-	9,  // 43: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
-	9,  // 44: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
-	11, // 45: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
-	14, // 46: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
-	16, // 47: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
-	47, // 48: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
-	18, // 49: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
-	48, // 50: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
-	21, // 51: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
-	32, // 52: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
-	36, // 53: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
-	34, // 54: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
-	4,  // 55: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
-	6,  // 56: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
-	10, // 57: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
-	10, // 58: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
-	12, // 59: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
-	15, // 60: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
-	17, // 61: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
-	49, // 62: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
-	19, // 63: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
-	50, // 64: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
-	22, // 65: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
-	42, // 66: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
-	37, // 67: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
-	35, // 68: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
-	55, // [55:69] is the sub-list for method output_type
-	41, // [41:55] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	45, // 35: reweave.v1.StationStatus.position:type_name -> reweave.v1.Position
+	40, // 36: reweave.v1.MeterTrouble.profile:type_name -> reweave.v1.Profile
+	46, // 37: reweave.v1.TopologyChange.add:type_name -> reweave.v1.Node
+	34, // 38: reweave.v1.TopologyChange.replace:type_name -> reweave.v1.Replacement
+	47, // 39: reweave.v1.TopologyChange.revoke:type_name -> reweave.v1.Revocation
+	33, // 40: reweave.v1.TopologyChange.split:type_name -> reweave.v1.Split
+	46, // 41: reweave.v1.Replacement.new:type_name -> reweave.v1.Node
+	3,  // 42: reweave.v1.Admin.GetTicket:input_type -> reweave.v1.GetTicketRequest
+	5,  // 43: reweave.v1.Admin.PutMeters:input_type -> reweave.v1.PutMetersRequest
+	9,  // 44: reweave.v1.Admin.RemoveMeters:input_type -> reweave.v1.RemoveMetersRequest
+	9,  // 45: reweave.v1.Admin.EraseMeters:input_type -> reweave.v1.RemoveMetersRequest
+	11, // 46: reweave.v1.Admin.GetMeter:input_type -> reweave.v1.GetMeterRequest
+	14, // 47: reweave.v1.Admin.Explain:input_type -> reweave.v1.ExplainRequest
+	16, // 48: reweave.v1.Admin.GetMeterHistory:input_type -> reweave.v1.MeterHistoryRequest
+	48, // 49: reweave.v1.Admin.CorrectReadings:input_type -> reweave.v1.CorrectReadingsRequest
+	18, // 50: reweave.v1.Admin.ListMeters:input_type -> reweave.v1.ListMetersRequest
+	49, // 51: reweave.v1.Admin.GetAccounts:input_type -> reweave.v1.AccountsRequest
+	21, // 52: reweave.v1.Admin.GetStatus:input_type -> reweave.v1.StatusRequest
+	32, // 53: reweave.v1.Admin.ChangeTopology:input_type -> reweave.v1.TopologyChange
+	37, // 54: reweave.v1.Admin.AcceptLoss:input_type -> reweave.v1.AcceptLossRequest
+	35, // 55: reweave.v1.Admin.Vouch:input_type -> reweave.v1.VouchRequest
+	4,  // 56: reweave.v1.Admin.GetTicket:output_type -> reweave.v1.Ticket
+	6,  // 57: reweave.v1.Admin.PutMeters:output_type -> reweave.v1.PutMetersResponse
+	10, // 58: reweave.v1.Admin.RemoveMeters:output_type -> reweave.v1.RemoveMetersResponse
+	10, // 59: reweave.v1.Admin.EraseMeters:output_type -> reweave.v1.RemoveMetersResponse
+	12, // 60: reweave.v1.Admin.GetMeter:output_type -> reweave.v1.MeterInfo
+	15, // 61: reweave.v1.Admin.Explain:output_type -> reweave.v1.Explanation
+	17, // 62: reweave.v1.Admin.GetMeterHistory:output_type -> reweave.v1.MeterHistory
+	50, // 63: reweave.v1.Admin.CorrectReadings:output_type -> reweave.v1.Corrections
+	19, // 64: reweave.v1.Admin.ListMeters:output_type -> reweave.v1.MeterPage
+	51, // 65: reweave.v1.Admin.GetAccounts:output_type -> reweave.v1.Accounts
+	22, // 66: reweave.v1.Admin.GetStatus:output_type -> reweave.v1.ClusterStatus
+	43, // 67: reweave.v1.Admin.ChangeTopology:output_type -> reweave.v1.Topology
+	38, // 68: reweave.v1.Admin.AcceptLoss:output_type -> reweave.v1.AcceptLossResponse
+	36, // 69: reweave.v1.Admin.Vouch:output_type -> reweave.v1.VouchResponse
+	56, // [56:70] is the sub-list for method output_type
+	42, // [42:56] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3744,6 +3812,7 @@ func file_admin_proto_init() {
 		(*TopologyChange_Replace)(nil),
 		(*TopologyChange_Revoke)(nil),
 		(*TopologyChange_Finalize)(nil),
+		(*TopologyChange_Split)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3751,7 +3820,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

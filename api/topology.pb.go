@@ -79,6 +79,66 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_topology_proto_rawDescGZIP(), []int{0}
 }
 
+type ShardState int32
+
+const (
+	// It takes the reports and meters of its range.
+	ShardState_SHARD_STATE_LIVE ShardState = 0
+	// It is live, and will be sealed. That may have happened a moment ago.
+	ShardState_SHARD_STATE_SPLITTING ShardState = 1
+	// Its parent is splitting. It begins, with empty feeds, when its parent is sealed.
+	ShardState_SHARD_STATE_PENDING ShardState = 2
+	// Its children have its meters. Its feeds have ended, and can be read until they are trimmed.
+	ShardState_SHARD_STATE_SEALED ShardState = 3
+	// This number is the metadata group's.
+	ShardState_SHARD_STATE_NONE ShardState = 4
+)
+
+// Enum value maps for ShardState.
+var (
+	ShardState_name = map[int32]string{
+		0: "SHARD_STATE_LIVE",
+		1: "SHARD_STATE_SPLITTING",
+		2: "SHARD_STATE_PENDING",
+		3: "SHARD_STATE_SEALED",
+		4: "SHARD_STATE_NONE",
+	}
+	ShardState_value = map[string]int32{
+		"SHARD_STATE_LIVE":      0,
+		"SHARD_STATE_SPLITTING": 1,
+		"SHARD_STATE_PENDING":   2,
+		"SHARD_STATE_SEALED":    3,
+		"SHARD_STATE_NONE":      4,
+	}
+)
+
+func (x ShardState) Enum() *ShardState {
+	p := new(ShardState)
+	*p = x
+	return p
+}
+
+func (x ShardState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShardState) Descriptor() protoreflect.EnumDescriptor {
+	return file_topology_proto_enumTypes[1].Descriptor()
+}
+
+func (ShardState) Type() protoreflect.EnumType {
+	return &file_topology_proto_enumTypes[1]
+}
+
+func (x ShardState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShardState.Descriptor instead.
+func (ShardState) EnumDescriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{1}
+}
+
 // Topology is the cluster's layout, kept by the metadata group.
 type Topology struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -87,7 +147,8 @@ type Topology struct {
 	// Bytes in a reading, for a meter that was given no length of its own.
 	ReadingBytes uint32  `protobuf:"varint,2,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
 	Nodes        []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// By shard number. The count is fixed when the cluster is made.
+	// By shard number. A split adds two, and a number is never used again. After the first
+	// split, the entry at metadata_group is no shard.
 	Shards   []*Placement `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Metadata *Placement   `protobuf:"bytes,5,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Consumers get only those that may be of nodes.
@@ -96,8 +157,11 @@ type Topology struct {
 	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
 	// The other lengths that meters have been given, in order. None is ever removed.
 	OtherReadingBytes []uint32 `protobuf:"varint,8,rep,packed,name=other_reading_bytes,json=otherReadingBytes,proto3" json:"other_reading_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The metadata group's number, which is how many shards the cluster began with.
+	// It is 0 until the first split, and the length of shards then stands for it.
+	MetadataGroup uint32 `protobuf:"varint,9,opt,name=metadata_group,json=metadataGroup,proto3" json:"metadata_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -186,6 +250,13 @@ func (x *Topology) GetOtherReadingBytes() []uint32 {
 	return nil
 }
 
+func (x *Topology) GetMetadataGroup() uint32 {
+	if x != nil {
+		return x.MetadataGroup
+	}
+	return 0
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1, and never used again.
@@ -259,8 +330,15 @@ func (x *Node) GetState() NodeState {
 // Placement names the nodes that should hold a group. During a move, a node
 // that is not listed may still hold it, and a listed one may not yet.
 type Placement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// The rest is of shards only.
+	State ShardState `protobuf:"varint,2,opt,name=state,proto3,enum=reweave.v1.ShardState" json:"state,omitempty"`
+	// These two are absent on the shards that the cluster began with. Of n such shards, shard i has part i of n.
+	Range  *HashRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	Parent *uint32    `protobuf:"varint,4,opt,name=parent,proto3,oneof" json:"parent,omitempty"`
+	// None, or two: those with the lower and the upper half of its range.
+	Children      []uint32 `protobuf:"varint,5,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +380,87 @@ func (x *Placement) GetNodes() []uint32 {
 	return nil
 }
 
+func (x *Placement) GetState() ShardState {
+	if x != nil {
+		return x.State
+	}
+	return ShardState_SHARD_STATE_LIVE
+}
+
+func (x *Placement) GetRange() *HashRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Placement) GetParent() uint32 {
+	if x != nil && x.Parent != nil {
+		return *x.Parent
+	}
+	return 0
+}
+
+func (x *Placement) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
+// HashRange is one of some equal parts of all hashes, counted from 0.
+type HashRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Part          uint32                 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	Of            uint32                 `protobuf:"varint,2,opt,name=of,proto3" json:"of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashRange) Reset() {
+	*x = HashRange{}
+	mi := &file_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashRange) ProtoMessage() {}
+
+func (x *HashRange) ProtoReflect() protoreflect.Message {
+	mi := &file_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
+func (*HashRange) Descriptor() ([]byte, []int) {
+	return file_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HashRange) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *HashRange) GetOf() uint32 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
 // Revocation bars one certificate, or every certificate of an identity that
 // was issued up to a time.
 type Revocation struct {
@@ -317,7 +476,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +488,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_topology_proto_msgTypes[3]
+	mi := &file_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +501,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_topology_proto_rawDescGZIP(), []int{3}
+	return file_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Revocation) GetSerial() string {
@@ -371,7 +530,7 @@ var File_topology_proto protoreflect.FileDescriptor
 const file_topology_proto_rawDesc = "" +
 	"\n" +
 	"\x0etopology.proto\x12\n" +
-	"reweave.v1\"\xcb\x02\n" +
+	"reweave.v1\"\xf2\x02\n" +
 	"\bTopology\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rreading_bytes\x18\x02 \x01(\rR\freadingBytes\x12&\n" +
@@ -380,14 +539,23 @@ const file_topology_proto_rawDesc = "" +
 	"\bmetadata\x18\x05 \x01(\v2\x15.reweave.v1.PlacementR\bmetadata\x120\n" +
 	"\arevoked\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\arevoked\x12\x14\n" +
 	"\x05level\x18\a \x01(\rR\x05level\x12.\n" +
-	"\x13other_reading_bytes\x18\b \x03(\rR\x11otherReadingBytes\"q\n" +
+	"\x13other_reading_bytes\x18\b \x03(\rR\x11otherReadingBytes\x12%\n" +
+	"\x0emetadata_group\x18\t \x01(\rR\rmetadataGroup\"q\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x15.reweave.v1.NodeStateR\x05state\"!\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x15.reweave.v1.NodeStateR\x05state\"\xc0\x01\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"k\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12,\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.reweave.v1.ShardStateR\x05state\x12+\n" +
+	"\x05range\x18\x03 \x01(\v2\x15.reweave.v1.HashRangeR\x05range\x12\x1b\n" +
+	"\x06parent\x18\x04 \x01(\rH\x00R\x06parent\x88\x01\x01\x12\x1a\n" +
+	"\bchildren\x18\x05 \x03(\rR\bchildrenB\t\n" +
+	"\a_parent\"/\n" +
+	"\tHashRange\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x0e\n" +
+	"\x02of\x18\x02 \x01(\rR\x02of\"k\n" +
 	"\n" +
 	"Revocation\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x1a\n" +
@@ -398,7 +566,14 @@ const file_topology_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x02\x12\x13\n" +
 	"\x0fNODE_STATE_DEAD\x10\x03\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x04B\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
+	"\x12NODE_STATE_REMOVED\x10\x04*\x84\x01\n" +
+	"\n" +
+	"ShardState\x12\x14\n" +
+	"\x10SHARD_STATE_LIVE\x10\x00\x12\x19\n" +
+	"\x15SHARD_STATE_SPLITTING\x10\x01\x12\x17\n" +
+	"\x13SHARD_STATE_PENDING\x10\x02\x12\x16\n" +
+	"\x12SHARD_STATE_SEALED\x10\x03\x12\x14\n" +
+	"\x10SHARD_STATE_NONE\x10\x04B\x1eZ\x1cfernmoor.example/reweave/apib\x06proto3"
 
 var (
 	file_topology_proto_rawDescOnce sync.Once
@@ -412,26 +587,30 @@ func file_topology_proto_rawDescGZIP() []byte {
 	return file_topology_proto_rawDescData
 }
 
-var file_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_topology_proto_goTypes = []any{
 	(NodeState)(0),     // 0: reweave.v1.NodeState
-	(*Topology)(nil),   // 1: reweave.v1.Topology
-	(*Node)(nil),       // 2: reweave.v1.Node
-	(*Placement)(nil),  // 3: reweave.v1.Placement
-	(*Revocation)(nil), // 4: reweave.v1.Revocation
+	(ShardState)(0),    // 1: reweave.v1.ShardState
+	(*Topology)(nil),   // 2: reweave.v1.Topology
+	(*Node)(nil),       // 3: reweave.v1.Node
+	(*Placement)(nil),  // 4: reweave.v1.Placement
+	(*HashRange)(nil),  // 5: reweave.v1.HashRange
+	(*Revocation)(nil), // 6: reweave.v1.Revocation
 }
 var file_topology_proto_depIdxs = []int32{
-	2, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
-	3, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
-	3, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
-	4, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
+	3, // 0: reweave.v1.Topology.nodes:type_name -> reweave.v1.Node
+	4, // 1: reweave.v1.Topology.shards:type_name -> reweave.v1.Placement
+	4, // 2: reweave.v1.Topology.metadata:type_name -> reweave.v1.Placement
+	6, // 3: reweave.v1.Topology.revoked:type_name -> reweave.v1.Revocation
 	0, // 4: reweave.v1.Node.state:type_name -> reweave.v1.NodeState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 5: reweave.v1.Placement.state:type_name -> reweave.v1.ShardState
+	5, // 6: reweave.v1.Placement.range:type_name -> reweave.v1.HashRange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_topology_proto_init() }
@@ -439,13 +618,14 @@ func file_topology_proto_init() {
 	if File_topology_proto != nil {
 		return
 	}
+	file_topology_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_topology_proto_rawDesc), len(file_topology_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   4,
+			NumEnums:      2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

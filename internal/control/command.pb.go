@@ -108,6 +108,7 @@ type Command struct {
 	//	*Command_Mark
 	//	*Command_Raise
 	//	*Command_AddLengths
+	//	*Command_Sealed
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// On the steps of a call that changes meters. Only the leader reads it.
 	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
@@ -390,6 +391,15 @@ func (x *Command) GetAddLengths() *Lengths {
 	return nil
 }
 
+func (x *Command) GetSealed() *Sealed {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Sealed); ok {
+			return x.Sealed
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTicket() *Ticket {
 	if x != nil {
 		return x.Ticket
@@ -534,6 +544,11 @@ type Command_AddLengths struct {
 	AddLengths *Lengths `protobuf:"bytes,40,opt,name=add_lengths,json=addLengths,proto3,oneof"`
 }
 
+type Command_Sealed struct {
+	// Says that a shard has been sealed.
+	Sealed *Sealed `protobuf:"bytes,41,opt,name=sealed,proto3,oneof"`
+}
+
 func (*Command_Enrol) isCommand_Op() {}
 
 func (*Command_Strike) isCommand_Op() {}
@@ -586,6 +601,60 @@ func (*Command_Raise) isCommand_Op() {}
 
 func (*Command_AddLengths) isCommand_Op() {}
 
+func (*Command_Sealed) isCommand_Op() {}
+
+type Sealed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint32                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Children      []uint32               `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealed) Reset() {
+	*x = Sealed{}
+	mi := &file_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealed) ProtoMessage() {}
+
+func (x *Sealed) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
+func (*Sealed) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sealed) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *Sealed) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
 type Lengths struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReadingBytes  []uint32               `protobuf:"varint,1,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
@@ -595,7 +664,7 @@ type Lengths struct {
 
 func (x *Lengths) Reset() {
 	*x = Lengths{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +676,7 @@ func (x *Lengths) String() string {
 func (*Lengths) ProtoMessage() {}
 
 func (x *Lengths) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +689,7 @@ func (x *Lengths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lengths.ProtoReflect.Descriptor instead.
 func (*Lengths) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lengths) GetReadingBytes() []uint32 {
@@ -641,7 +710,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +722,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +735,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ticket) GetClocks() map[uint32]uint64 {
@@ -690,7 +759,7 @@ type SessionRef struct {
 
 func (x *SessionRef) Reset() {
 	*x = SessionRef{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +771,7 @@ func (x *SessionRef) String() string {
 func (*SessionRef) ProtoMessage() {}
 
 func (x *SessionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +784,7 @@ func (x *SessionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRef.ProtoReflect.Descriptor instead.
 func (*SessionRef) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SessionRef) GetDevEui() uint64 {
@@ -755,7 +824,7 @@ type SessionRefs struct {
 
 func (x *SessionRefs) Reset() {
 	*x = SessionRefs{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +836,7 @@ func (x *SessionRefs) String() string {
 func (*SessionRefs) ProtoMessage() {}
 
 func (x *SessionRefs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +849,7 @@ func (x *SessionRefs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefs.ProtoReflect.Descriptor instead.
 func (*SessionRefs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionRefs) GetRefs() []*SessionRef {
@@ -808,7 +877,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +889,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +902,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -891,7 +960,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +972,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +985,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -958,7 +1027,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1039,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1052,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -1011,7 +1080,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1092,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1105,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -1070,7 +1139,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1151,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1164,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -1145,7 +1214,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1226,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1239,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -1196,7 +1265,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1277,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1290,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -1241,7 +1310,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1322,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1335,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetName() string {
@@ -1297,7 +1366,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1378,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1391,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Claim) GetName() string {
@@ -1364,7 +1433,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1445,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1458,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Release) GetName() string {
@@ -1427,7 +1496,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1508,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1521,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Advance) GetName() string {
@@ -1500,7 +1569,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1581,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1594,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Settle) GetName() string {
@@ -1574,13 +1643,15 @@ type Result struct {
 	Beside []*SessionRef `protobuf:"bytes,32,rep,name=beside,proto3" json:"beside,omitempty"`
 	// put: the live sessions that it gave another AppSKey.
 	AppKeyChanges []*AppKeyChange `protobuf:"bytes,70,rep,name=app_key_changes,json=appKeyChanges,proto3" json:"app_key_changes,omitempty"`
+	// On every result of a sealed shard.
+	Children      []uint32 `protobuf:"varint,80,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1663,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1676,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1734,12 +1805,19 @@ func (x *Result) GetAppKeyChanges() []*AppKeyChange {
 	return nil
 }
 
+func (x *Result) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xb7\v\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xed\v\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1770,11 +1848,15 @@ const file_command_proto_rawDesc = "" +
 	"\x04mark\x18\x11 \x01(\v2\x10.reweave.v1.NodeH\x00R\x04mark\x12\x16\n" +
 	"\x05raise\x18\x13 \x01(\rH\x00R\x05raise\x12>\n" +
 	"\vadd_lengths\x18( \x01(\v2\x1b.reweave.control.v1.LengthsH\x00R\n" +
-	"addLengths\x122\n" +
+	"addLengths\x124\n" +
+	"\x06sealed\x18) \x01(\v2\x1a.reweave.control.v1.SealedH\x00R\x06sealed\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x12\x17\n" +
 	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x125\n" +
 	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
-	"\x02op\".\n" +
+	"\x02op\"<\n" +
+	"\x06Sealed\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x1a\n" +
+	"\bchildren\x18\x02 \x03(\rR\bchildren\".\n" +
 	"\aLengths\x12#\n" +
 	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\"\x83\x01\n" +
 	"\x06Ticket\x12>\n" +
@@ -1844,7 +1926,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xd4\x05\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xf0\x05\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -1864,7 +1946,8 @@ const file_command_proto_rawDesc = "" +
 	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
 	"\x06beside\x18  \x03(\v2\x1e.reweave.control.v1.SessionRefR\x06beside\x12H\n" +
-	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges*w\n" +
+	"\x0fapp_key_changes\x18F \x03(\v2 .reweave.control.v1.AppKeyChangeR\rappKeyChanges\x12\x1a\n" +
+	"\bchildren\x18P \x03(\rR\bchildren*w\n" +
 	"\bStanding\x12\x12\n" +
 	"\x0eSTANDING_ADDED\x10\x00\x12\x14\n" +
 	"\x10STANDING_REKEYED\x10\x01\x12\x12\n" +
@@ -1885,80 +1968,82 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
-	(*Lengths)(nil),            // 2: reweave.control.v1.Lengths
-	(*Ticket)(nil),             // 3: reweave.control.v1.Ticket
-	(*SessionRef)(nil),         // 4: reweave.control.v1.SessionRef
-	(*SessionRefs)(nil),        // 5: reweave.control.v1.SessionRefs
-	(*Put)(nil),                // 6: reweave.control.v1.Put
-	(*AppKeyChange)(nil),       // 7: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 8: reweave.control.v1.Erase
-	(*Aged)(nil),               // 9: reweave.control.v1.Aged
-	(*Rows)(nil),               // 10: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 11: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 12: reweave.control.v1.Meters
-	(*Position)(nil),           // 13: reweave.control.v1.Position
-	(*Claim)(nil),              // 14: reweave.control.v1.Claim
-	(*Release)(nil),            // 15: reweave.control.v1.Release
-	(*Advance)(nil),            // 16: reweave.control.v1.Advance
-	(*Settle)(nil),             // 17: reweave.control.v1.Settle
-	(*Result)(nil),             // 18: reweave.control.v1.Result
-	nil,                        // 19: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 20: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 21: reweave.v1.Node
-	(*api.Meter)(nil),          // 22: reweave.v1.Meter
-	(*api.Span)(nil),           // 23: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 24: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 25: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 26: reweave.v1.KeyConflict
+	(*Sealed)(nil),             // 2: reweave.control.v1.Sealed
+	(*Lengths)(nil),            // 3: reweave.control.v1.Lengths
+	(*Ticket)(nil),             // 4: reweave.control.v1.Ticket
+	(*SessionRef)(nil),         // 5: reweave.control.v1.SessionRef
+	(*SessionRefs)(nil),        // 6: reweave.control.v1.SessionRefs
+	(*Put)(nil),                // 7: reweave.control.v1.Put
+	(*AppKeyChange)(nil),       // 8: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 9: reweave.control.v1.Erase
+	(*Aged)(nil),               // 10: reweave.control.v1.Aged
+	(*Rows)(nil),               // 11: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 12: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 13: reweave.control.v1.Meters
+	(*Position)(nil),           // 14: reweave.control.v1.Position
+	(*Claim)(nil),              // 15: reweave.control.v1.Claim
+	(*Release)(nil),            // 16: reweave.control.v1.Release
+	(*Advance)(nil),            // 17: reweave.control.v1.Advance
+	(*Settle)(nil),             // 18: reweave.control.v1.Settle
+	(*Result)(nil),             // 19: reweave.control.v1.Result
+	nil,                        // 20: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 21: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 22: reweave.v1.Node
+	(*api.Meter)(nil),          // 23: reweave.v1.Meter
+	(*api.Span)(nil),           // 24: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 25: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 26: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 27: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	5,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	12, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	12, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	5,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	5,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	6,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	5,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	5,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	5,  // 8: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	5,  // 9: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	10, // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	13, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	14, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	16, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	17, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	15, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	8,  // 16: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	9,  // 17: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	20, // 18: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	21, // 19: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	2,  // 20: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	3,  // 21: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	11, // 22: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	19, // 23: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	4,  // 24: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	22, // 25: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	4,  // 26: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	4,  // 27: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	23, // 28: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 29: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	4,  // 30: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	24, // 31: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	23, // 32: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	25, // 33: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	26, // 34: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	4,  // 35: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	4,  // 36: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	7,  // 37: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	6,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	13, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	13, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	6,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	6,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	7,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	6,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	6,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	6,  // 8: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	6,  // 9: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	11, // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	14, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	15, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	17, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	18, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	16, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	9,  // 16: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	10, // 17: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	21, // 18: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	22, // 19: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	3,  // 20: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 21: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	4,  // 22: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	12, // 23: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	20, // 24: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	5,  // 25: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	23, // 26: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	5,  // 27: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	5,  // 28: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	24, // 29: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 30: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	5,  // 31: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	25, // 32: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	24, // 33: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	26, // 34: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	27, // 35: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	5,  // 36: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	5,  // 37: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	8,  // 38: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1993,15 +2078,16 @@ func file_command_proto_init() {
 		(*Command_Mark)(nil),
 		(*Command_Raise)(nil),
 		(*Command_AddLengths)(nil),
+		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[13].OneofWrappers = []any{}
+	file_command_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

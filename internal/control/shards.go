@@ -10,12 +10,14 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/loop"
 )
 
-// Shards is the way to a cluster's shards, wherever they are led.
+// Shards is the way to a cluster's shards, wherever they are led. It serves one call:
+// if a shard splits meanwhile, a command may fail with Moved, and the call must begin again.
 type Shards struct {
-	Count int
+	Map *shardmap.Map
 	// Execute runs a command through a shard's log. Its errors are gRPC statuses.
 	Execute func(ctx context.Context, shard int, command *Command) (*Result, error)
 	// Process runs the shards' commands side by side. It defaults to the real one.
@@ -24,7 +26,7 @@ type Shards struct {
 
 // Under returns the same way, with a ticket and the time on each command.
 func (s Shards) Under(ticket *Ticket, now time.Time) Shards {
-	return Shards{s.Count, func(ctx context.Context, shard int, command *Command) (*Result, error) {
+	return Shards{s.Map, func(ctx context.Context, shard int, command *Command) (*Result, error) {
 		return s.Execute(ctx, shard, &Command{Op: command.Op, Ticket: ticket, UnixMs: now.UnixMilli()})
 	}, s.Process}
 }
@@ -32,7 +34,7 @@ func (s Shards) Under(ticket *Ticket, now time.Time) Shards {
 // WhereLed returns the same way, on which a shard with no leader gives neither
 // a result nor an error.
 func (s Shards) WhereLed() Shards {
-	return Shards{s.Count, func(ctx context.Context, shard int, command *Command) (*Result, error) {
+	return Shards{s.Map, func(ctx context.Context, shard int, command *Command) (*Result, error) {
 		result, err := s.Execute(ctx, shard, command)
 		if status.Code(err) == codes.Unavailable {
 			return nil, nil
@@ -41,15 +43,37 @@ func (s Shards) WhereLed() Shards {
 	}, s.Process}
 }
 
-// Everywhere runs a command in every shard. Results are by shard.
-func (s Shards) Everywhere(ctx context.Context, command *Command) ([]*Result, error) {
-	return s.each(func(number int) (*Result, error) { return s.Execute(ctx, number, command) })
+// Moved is the error of a command that was sorted before a split. It asks for a repeat in the way that callers know.
+func Moved(command *Command) error {
+	code := codes.Unavailable
+	if command.Ticket != nil {
+		code = codes.Aborted
+	}
+	return status.Error(code, "a shard has just been split: try again")
 }
 
-func (s Shards) each(call func(number int) (*Result, error)) ([]*Result, error) {
-	results := make([]*Result, s.Count)
+// Everywhere runs a command in every shard, sealed or live. Results are by shard, and nil where a number names none.
+func (s Shards) Everywhere(ctx context.Context, command *Command) ([]*Result, error) {
+	return s.InEach(ctx, func(int) *Command { return command })
+}
+
+// InEach is Everywhere with a command of its own for each shard. A child that the map lacks
+// inherits what its parent did before it was sealed. If the parent says that it was too late for that, the error is Moved.
+func (s Shards) InEach(ctx context.Context, build func(shard int) *Command) ([]*Result, error) {
+	return s.each(func(number int) (*Result, error) {
+		command := build(number)
+		result, err := s.Execute(ctx, number, command)
+		if len(result.GetChildren()) > 0 && !s.Map.Sealed(number) {
+			return nil, Moved(command)
+		}
+		return result, err
+	}, s.Map.All())
+}
+
+func (s Shards) each(call func(number int) (*Result, error), numbers []int) ([]*Result, error) {
+	results := make([]*Result, s.Map.Len())
 	calls := loop.NewGroup(cmp.Or(s.Process, loop.System))
-	for number := range results {
+	for _, number := range numbers {
 		calls.Try(func() (err error) {
 			results[number], err = call(number)
 			return err
@@ -63,9 +87,13 @@ func (s Shards) each(call func(number int) (*Result, error)) ([]*Result, error) 
 // error come those of the commands that were answered.
 func Scatter[T any](ctx context.Context, s Shards, items []T, shardOf func(T) int, build func([]T) *Command) ([]*Result, error) {
 	const perCommand = 4096 // keeps an entry and its result small, however few the shards
-	sorted := make([][]T, s.Count)
+	sorted := make([][]T, s.Map.Len())
+	var numbers []int
 	for _, item := range items {
 		number := shardOf(item)
+		if sorted[number] == nil {
+			numbers = append(numbers, number)
+		}
 		sorted[number] = append(sorted[number], item)
 	}
 	return s.each(func(number int) (all *Result, _ error) {
@@ -80,5 +108,5 @@ func Scatter[T any](ctx context.Context, s Shards, items []T, shardOf func(T) in
 			}
 		}
 		return all, nil
-	})
+	}, numbers)
 }

@@ -33,14 +33,12 @@ func (g Registry) withhold(ctx context.Context, euis []uint64) error {
 	}
 	sessions := map[int][]*control.SessionRef{}
 	for _, ref := range allRefs(homes) {
-		sessions[g.shardOf(ref.DevAddr)] = append(sessions[g.shardOf(ref.DevAddr)], ref)
+		for _, number := range g.Shards.Map.Lineage(g.shardOf(ref.DevAddr)) {
+			sessions[number] = append(sessions[number], ref)
+		}
 	}
-	every := make([]int, g.Shards.Count)
-	for number := range every {
-		every[number] = number
-	}
-	_, err = control.Scatter(ctx, g.Shards, every, func(number int) int { return number }, func(one []int) *control.Command {
-		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: sessions[one[0]]}}}
+	_, err = g.Shards.InEach(ctx, func(number int) *control.Command {
+		return &control.Command{Op: &control.Command_Erase{Erase: &control.Erase{DevEuis: euis, Sessions: sessions[number]}}}
 	})
 	return err
 }

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 func (c *cluster) ticket() *control.Ticket {
@@ -50,7 +51,7 @@ func TestACallThatWasHeldUpUndoesNothing(t *testing.T) {
 		var mu sync.Mutex
 		var running sync.WaitGroup
 		passes, held, release := rapid.IntRange(0, 4).Draw(t, "commands before the pause"), make(chan struct{}, 16), make(chan struct{})
-		slow := Registry{Shards: control.Shards{Count: 3, Execute: func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
+		slow := Registry{Shards: control.Shards{Map: shardmap.Even(3), Execute: func(ctx context.Context, number int, command *control.Command) (*control.Result, error) {
 			mu.Lock()
 			passes--
 			wait := passes < 0

@@ -31,9 +31,9 @@ type Registry struct {
 	OnAppKeyChange func(*control.AppKeyChange)
 }
 
-func (g Registry) homeOf(eui uint64) int { return shard.Home(eui, g.Shards.Count) }
+func (g Registry) homeOf(eui uint64) int { return g.Shards.Map.Home(eui) }
 func (g Registry) shardOf(addr uint32) int {
-	return shard.OfAddr(frame.DevAddr(addr).NwkAddr(), g.Shards.Count)
+	return g.Shards.Map.OfAddr(frame.DevAddr(addr).NwkAddr())
 }
 
 // inHomeShards runs a command on sessions, in their meters' home shards.

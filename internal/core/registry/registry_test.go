@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/store/archive"
 )
 
@@ -39,7 +40,7 @@ func newCluster(shards int) (*cluster, Registry) {
 		state.ArchiveInto(c.archives[len(c.archives)-1])
 		c.leaders[len(c.leaders)-1].Finalize()
 	}
-	return c, Registry{Shards: control.Shards{Count: shards, Execute: c.execute}}
+	return c, Registry{Shards: control.Shards{Map: shardmap.Even(shards), Execute: c.execute}}
 }
 
 func (c *cluster) execute(_ context.Context, number int, command *control.Command) (*control.Result, error) {

@@ -6,31 +6,33 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
-// Leaders returns the node that should lead each group, by group number, with
-// the metadata group last; 0 where no holder is alive.
+// Leaders returns the node that should lead each group, by group number; 0 where no holder is alive.
 //
-// Shards' leaders are as even over the live nodes as the placement allows. With
+// Live shards' leaders are as even over the live nodes as the placement allows. With
 // every node alive each group's first node leads, and the search starts from
 // there, so a death moves little more than the dead node's own leaderships.
 func Leaders(t *api.Topology, alive func(node uint32) bool) []uint32 {
-	live, fit := map[uint32]bool{}, map[uint32]bool{}
+	living, fit := map[uint32]bool{}, map[uint32]bool{}
 	for _, n := range t.Nodes {
-		live[n.Id] = n.State != removed && alive(n.Id)
-		fit[n.Id] = live[n.Id] && n.State == active
+		living[n.Id] = n.State != removed && alive(n.Id)
+		fit[n.Id] = living[n.Id] && n.State == active
 	}
 	groups := Groups(t)
 	e := election{leaders: make([]uint32, len(groups)), load: map[uint32]int{}}
 	for _, group := range groups {
 		able := slices.DeleteFunc(slices.Clone(group.Nodes), func(n uint32) bool { return !fit[n] })
 		if len(able) == 0 {
-			able = slices.DeleteFunc(slices.Clone(group.Nodes), func(n uint32) bool { return !live[n] })
+			able = slices.DeleteFunc(slices.Clone(group.Nodes), func(n uint32) bool { return !living[n] })
 		}
 		e.able = append(e.able, able)
 	}
-	if metadata := e.able[len(t.Shards)]; len(metadata) > 0 {
-		e.leaders[len(t.Shards)] = metadata[0]
+	for g, able := range e.able {
+		if !takesReports(groups[g]) || groups[g] == t.Metadata { // it is light, and stays out of the balance
+			if e.able[g] = nil; len(able) > 0 {
+				e.leaders[g] = able[0]
+			}
+		}
 	}
-	e.able = e.able[:len(t.Shards)]
 
 	for g, able := range e.able {
 		e.usual = append(e.usual, groups[g].Nodes[0])
@@ -72,7 +74,7 @@ func (e *election) relieve(from uint32) bool {
 		grew = false
 		for g, able := range e.able {
 			at, ok := reached[e.leaders[g]]
-			if !ok {
+			if !ok || able == nil {
 				continue
 			}
 			cost := at.cost + 1

@@ -16,8 +16,8 @@ import (
 //
 // It lists each group's usual leader first.
 func place(t *api.Topology) {
-	// The metadata group is light, so it stays out of the shards' balance.
-	for _, groups := range [][]*api.Placement{t.Shards, {t.Metadata}} {
+	// Sealed shards and the metadata group are light, so they stay out of the live shards' balance.
+	for _, groups := range [][]*api.Placement{inState(t, live, splitting), inState(t, sealed), {t.Metadata}} {
 		p := newPlacer(t, groups)
 		for g := range groups {
 			p.vacate(g)
@@ -34,8 +34,12 @@ func place(t *api.Topology) {
 	groups := Groups(t)
 	for g, leader := range Leaders(t, func(uint32) bool { return true }) {
 		nodes := groups[g].Nodes
-		i := slices.Index(nodes, leader)
-		nodes[0], nodes[i] = nodes[i], nodes[0]
+		if i := slices.Index(nodes, leader); i > 0 {
+			nodes[0], nodes[i] = nodes[i], nodes[0]
+		}
+	}
+	for _, child := range inState(t, pending) {
+		child.Nodes = slices.Clone(t.Shards[child.GetParent()].Nodes)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -24,8 +25,10 @@ const (
 	Replicas = 3
 	// DefaultShards divides evenly over 3, 4, 6, 8, 12, 16 and 24 nodes.
 	DefaultShards = 48
-	// MaxShards bounds the work of one change.
+	// MaxShards bounds the live shards, and so the work of one change.
 	MaxShards = 1024
+	// MaxGroups bounds the groups' numbers. A split uses two, and adds one live shard.
+	MaxGroups = 2 * MaxShards
 )
 
 const (
@@ -83,6 +86,8 @@ func Apply(t *api.Topology, change *api.TopologyChange) (*api.Topology, error) {
 		err = replace(next, c.Replace)
 	case *api.TopologyChange_Revoke:
 		err = revoke(next, c.Revoke)
+	case *api.TopologyChange_Split:
+		err = split(next, c.Split.GetShards())
 	default:
 		err = errors.New("the change is empty")
 	}
@@ -92,7 +97,7 @@ func Apply(t *api.Topology, change *api.TopologyChange) (*api.Topology, error) {
 	if proto.Equal(next, t) {
 		return t, nil
 	}
-	if change.GetRevoke() == nil {
+	if change.GetRevoke() == nil && change.GetSplit() == nil {
 		place(next)
 	}
 	next.Version++
@@ -123,9 +128,13 @@ func Find(t *api.Topology, id uint32) *api.Node {
 	return nil
 }
 
-// Groups returns every placement by group number: the shards, then metadata.
+// MetadataGroup returns that group's number, which never changes.
+func MetadataGroup(t *api.Topology) int { return shardmap.First(t) }
+
+// Groups returns every placement by group number: the first shards, the metadata group, and the children of splits.
 func Groups(t *api.Topology) []*api.Placement {
-	return append(slices.Clip(t.Shards), t.Metadata)
+	at := MetadataGroup(t)
+	return slices.Concat(t.Shards[:at], []*api.Placement{t.Metadata}, t.Shards[min(at+1, len(t.Shards)):])
 }
 
 // Addresses returns the addresses of the nodes that are not removed.

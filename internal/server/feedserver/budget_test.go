@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -55,7 +54,7 @@ func serverOfOldVerdicts(t *testing.T) *Server {
 	}
 	records.Publish()
 	return New(Config{
-		Cores: 4, Shards: control.Shards{Count: testShards},
+		Cores: 4, Shards: evenShards(testShards),
 		HangUp: func(call context.Context) { call.Value(hangUpKey{}).(context.CancelFunc)() },
 		Replica: func(uint32) (*Replica, error) {
 			return &Replica{Verdicts: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil

@@ -37,7 +37,7 @@ func (s *Server) consumer(ctx context.Context, name string, partial bool, comman
 	if err := checkName(ctx, name); err != nil {
 		return nil, err
 	}
-	shards := s.cfg.Shards
+	shards := s.cfg.Shards()
 	if partial {
 		shards = shards.WhereLed()
 	}
@@ -99,7 +99,7 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 			return err
 		}
 	}
-	_, err := control.Scatter(ctx, s.cfg.Shards, items, func(item T) int { return int(item.GetShard()) }, build)
+	_, err := control.Scatter(ctx, s.cfg.Shards(), items, func(item T) int { return int(item.GetShard()) }, build)
 	return err
 }
 

@@ -77,7 +77,7 @@ func (f *follower) seek(ctx context.Context, offset uint64) error {
 	if offset <= f.feed.End() {
 		return nil
 	}
-	ends, err := f.server.cfg.Shards.Execute(ctx, f.number, &control.Command{Op: &control.Command_Ends{Ends: true}})
+	ends, err := f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Ends{Ends: true}})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -35,7 +36,7 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 	image := records.Capture()
 	must(image.Save(io.Discard))
 	must(image.Saved())
-	s := New(Config{Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
+	s := New(Config{Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
 		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
 	}})
 	fromOldest := func() *follower {
@@ -84,7 +85,7 @@ func (s *endsSent) SendMsg(m any) error {
 func TestABatchNeverGivesAShortEnd(t *testing.T) {
 	records, replaced := feed.New(t.TempDir(), feed.Options{}), false
 	defer records.Close()
-	s := New(Config{Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
+	s := New(Config{Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
 		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return replaced }}, nil
 	}})
 	f, err := s.newFollower(0, false)
@@ -124,7 +125,7 @@ func TestAStreamKeepsUpThoughEachSendWaits(t *testing.T) {
 		records.Append(verdict)
 	}
 	records.Publish()
-	s := New(Config{Process: process, Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
+	s := New(Config{Process: process, Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
 		return &Replica{Verdicts: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false }}, nil
 	}})
 	process.Go(func() {
@@ -161,7 +162,7 @@ func TestStreamsThatAreFarBehindTakeTurns(t *testing.T) {
 		reading--
 		return true
 	}
-	s := New(Config{Process: process, Cores: cores, Shards: control.Shards{Count: 1}, Replica: func(uint32) (*Replica, error) {
+	s := New(Config{Process: process, Cores: cores, Shards: evenShards(1), Replica: func(uint32) (*Replica, error) {
 		return &Replica{Verdicts: records.Numbered(), InTouch: slowly, Replaced: func() bool { return false }}, nil
 	}})
 	readAtOnce := func(offset uint64) int {
@@ -187,4 +188,8 @@ func TestStreamsThatAreFarBehindTakeTurns(t *testing.T) {
 	if got := readAtOnce(records.End() - 1); got != streams {
 		t.Errorf("only %d of %d streams that keep up read at once", got, streams)
 	}
+}
+
+func evenShards(n int) func() control.Shards {
+	return func() control.Shards { return control.Shards{Map: shardmap.Even(n)} }
 }

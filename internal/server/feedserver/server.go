@@ -27,7 +27,7 @@ type Config struct {
 	// Process defaults to the real one.
 	Process  loop.Process
 	Node     uint32
-	Shards   control.Shards
+	Shards   func() control.Shards
 	Topology func() *api.Topology
 	// Cores is how many the node has.
 	Cores int
@@ -84,19 +84,19 @@ func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*a
 	if id, _, _ := pki.Caller(ctx); id.Role == pki.Admin {
 		return top, nil
 	}
-	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata, Revoked: topology.NodeRevocations(top)}, nil
+	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata, MetadataGroup: top.MetadataGroup, Revoked: topology.NodeRevocations(top)}, nil
 }
 
 func (s *Server) checkShard(number uint32) error {
-	if uint64(number) >= uint64(s.cfg.Shards.Count) {
-		return status.Errorf(codes.InvalidArgument, "there is no shard %d: the cluster has %d", number, s.cfg.Shards.Count)
+	if shards := s.cfg.Shards().Map; !shards.Has(int(number)) {
+		return status.Errorf(codes.InvalidArgument, "there is no shard %d: the cluster has %d", number, len(shards.All()))
 	}
 	return nil
 }
 
 func (s *Server) checkShardCount(named int) error {
-	if named > s.cfg.Shards.Count {
-		return status.Errorf(codes.InvalidArgument, "the request names %d shards, and the cluster has %d", named, s.cfg.Shards.Count)
+	if named > s.cfg.Shards().Map.Len() {
+		return status.Errorf(codes.InvalidArgument, "the request names %d shards, and the cluster has %d", named, s.cfg.Shards().Map.Len())
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ type subscription struct {
 func (s *subscription) claim(handled *uint64) func(context.Context, *follower) error {
 	return func(ctx context.Context, f *follower) error {
 		claim := &control.Claim{Name: s.name, Holder: s.holder, Stream: s.stream, Handled: handled}
-		result, err := f.server.cfg.Shards.Execute(ctx, f.number, &control.Command{Op: &control.Command_Claim{Claim: claim}})
+		result, err := f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Claim{Claim: claim}})
 		if err != nil {
 			return err
 		}
@@ -88,7 +88,7 @@ func (s *subscription) advance(ctx context.Context, f *follower, granted *atomic
 		}
 		askedAt = f.server.now()
 		advance := &control.Advance{Name: s.name, Holder: s.holder, Stream: s.stream, To: end, Began: began}
-		result, err := f.server.cfg.Shards.Execute(ctx, f.number, &control.Command{Op: &control.Command_Advance{Advance: advance}})
+		result, err := f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Advance{Advance: advance}})
 		if err != nil {
 			return err
 		}

@@ -87,7 +87,7 @@ func (n *Node) Open() (err error) {
 		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
 		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.searchWorkers(), MaxBytes: waitingBytes})
 	n.feeds = feedserver.New(feedserver.Config{
-		Process: n.Process, Node: n.ID, Shards: n.router.Shards(), Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp,
+		Process: n.Process, Node: n.ID, Shards: n.router.Shards, Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp,
 		Replica: func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
 	})
 	keys, followKeys := n.openKeyring()

@@ -58,7 +58,7 @@ func Ask[Request, Reply any](ctx context.Context, p *Peers, id uint32, method Me
 
 // AskLeader calls the leader of a shard.
 func AskLeader[Request, Reply any](ctx context.Context, p *Peers, number uint32, method Method[Request, Reply], request Request) (*Reply, error) {
-	if uint64(number) >= uint64(p.Router.Shards().Count) {
+	if !p.Router.Shards().Map.Has(int(number)) {
 		return nil, status.Errorf(codes.InvalidArgument, "there is no shard %d", number)
 	}
 	leader := p.Router.Leader(int(number)).Node

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -80,5 +81,5 @@ func EncodeResult(result *control.Result) []byte {
 
 // Shards returns the way to every group but the last, which holds the topology.
 func (r *Router) Shards() control.Shards {
-	return control.Shards{Count: r.cfg.Groups - 1, Execute: r.Execute, Process: r.cfg.Process}
+	return control.Shards{Map: shardmap.Even(r.cfg.Groups - 1), Execute: r.Execute, Process: r.cfg.Process}
 }
