@@ -40,6 +40,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [gaps-and-digests](gaps-and-digests.md) | Open counters are kept in pages of 128, and digests tell a repeat from a reused counter. |
 | [twins-and-tombstones](twins-and-tombstones.md) | Two meters may not share an address and key, and an ended session leaves a tombstone on disk. |
 | [late-keys](late-keys.md) | Frames that come before their keys are kept in a third feed. |
+| [kept-frames-that-were-never-found](kept-frames-that-were-never-found.md) | A crowded address is read in pages, and the background search is paid for while the risk budget allows. |
 | [counters-and-kept-frames](counters-and-kept-frames.md) | An address and key have one set of counters, and a kept frame leaves only with a reading or by expiry. |
 | [wrong-app-keys](wrong-app-keys.md) | Each reading names its AppSKey, random payloads are noticed, and corrections stay outside the feeds. |
 | [following-joins](following-joins.md) | A join's keys are registered as a pending session. |

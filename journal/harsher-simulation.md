@@ -101,8 +101,8 @@ In 15, a kept frame that was owed never became a reading. Every failure was run 
 | runs | seeds | failure and cause | whose fault | how sure |
 |---|---|---|---|---|
 | 3 | Overlapping 6440809, 6451492, 6571916 | A kept frame is never tried. It found the far searches full, so its address was postponed. The Retry began before the frame's entry was applied, saw nothing, and no other followed. The usual room is 65,536 frames. | The product's. **Mended** in 84e0bc7 | Proved by traces, and by `TestFarFramesThatFindTheSearchesFullAreTriedOnceTheyAreStored`, which failed first |
-| 9 | Single 6500520, 6500775; overlapping 6580544 | Kept frames are never found. They are in a profile that the meter neither sends now nor is registered with, and over about 16,000 counters behind. Such a search stops after 64 wraps, and the model knows no such limit. | A deliberate limit of the product, which the promises do not state. Not mended | Proved: the distances fit, and all nine pass with 128 wraps |
-| 3 | Overlapping 6401475; single 6462019, 6582260 | Kept frames are never read. At an address with more than `MostGathered` frames, a Retry reads only each station's oldest, and those that stay there hide the rest. At the usual limits that takes 131,072 frames at one address, and 8,192 from one station. | The product's. Not mended | Inferred. The last Retries read 281 of 695, 413 of 543 and 920 of 1,068 frames |
+| 9 | Single 6500520, 6500775; overlapping 6580544 | Kept frames are never found. They are in a profile that the meter neither sends now nor is registered with, and over about 16,000 counters behind. Such a search stops after 64 wraps, and the model knows no such limit. | A deliberate limit of the product, which the promises did not state. [Mended later](kept-frames-that-were-never-found.md) | Proved: the distances fit, and all nine pass with 128 wraps |
+| 3 | Overlapping 6401475; single 6462019, 6582260 | Kept frames are never read. At an address with more than `MostGathered` frames, a Retry reads only each station's oldest, and those that stay there hide the rest. At the usual limits that takes 131,072 frames at one address, and 8,192 from one station. | The product's. [Mended later](kept-frames-that-were-never-found.md) | Inferred. The last Retries read 281 of 695, 413 of 543 and 920 of 1,068 frames |
 | 1 | Single 6530538 | Five kept frames come up to 18.5 s late. Dozens of sessions at one address used up the risk budget, and the pause between Retries doubled. | The product's, by design | The trace shows starved Retries. That they delayed these five is inferred |
 | 1 | Single 6462231 | One kept frame comes 10.8 s after its keys. | Not known | The cause was not found |
 | 2 | Overlapping 6440008, 6451557 | Just after it starts, a node refuses an import because the upgrade is not final, though it is. Its stored topology is old: a full disk had refused the new one, which is not written again, or the disk was restored. | The product's. Nothing is lost. Not mended | Inferred from the logs, which name the node |

@@ -11,12 +11,8 @@ import (
 
 func TestTwoFarFramesPairUpThoughARetryBeganBetweenThem(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
-	r.leader.Budget = verify.NewBudget(0, 0)
 	r.put(m)
-	for fcnt := range uint32(40) { // which leave nothing to pay for a far guess
-		r.offer(r.heard(neighbourOf(m, 3), fcnt, 0))
-	}
-	r.run(2 * timing.HoldAtMost)
+	r.spendFarBudget(m)
 
 	gather := r.gather
 	var slow *Retry
@@ -67,4 +63,75 @@ func TestFarFramesThatFindTheSearchesFullAreTriedOnceTheyAreStored(t *testing.T)
 	if r.leader.Retrying() {
 		t.Error("the frames are searched for ever")
 	}
+}
+
+// spendFarBudget leaves the usual station nothing to pay for a far guess, by frames that no key at a meter's address verifies.
+func (r *rig) spendFarBudget(m meter) {
+	r.leader.Budget = verify.NewBudget(r.now, 0)
+	for fcnt := range uint32(40) {
+		r.offer(r.heard(neighbourOf(m, 3), fcnt, 0))
+	}
+	for r.run(time.Second); r.leader.Retrying(); {
+		r.run(time.Second)
+	}
+}
+
+func TestFramesFarBehindInAnotherProfileAreDelivered(t *testing.T) {
+	r, sending, listed := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Spread, 200_000)
+	r.offer(r.heard(sending, 100_000, 0))
+	r.offer(r.heard(sending, 100_001, 0))
+	r.put(listed)
+	r.run(2 * timing.HoldAtMost)
+	r.wantCounters(listed, 100_000, 100_001)
+}
+
+// If only the frames that matched were searched again, paying then would leave the failures uncounted.
+func TestAFrameThatAnUnpaidSearchFoundIsNotPaidForLater(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	neighbour := neighbourOf(m, 4)
+	r.put(m)
+	r.put(neighbour)
+	r.spendFarBudget(m)
+	r.offer(r.heard(m, 5000, 0))
+	r.run(timing.HoldAtMost)
+	r.leader.Budget = verify.NewBudget(r.now, 30_000)
+	neighbour.session.Profile = frame.Spread
+	r.offer(r.heard(neighbour, 7000, 0)) // whose find has the address tried again
+	r.run(time.Minute)
+	r.wantCounters(neighbour, 7000)
+	r.wantCounters(m)
+}
+
+// One station has heard more frames of strangers at the address than a Retry reads, and before those of the meter.
+func TestFramesThatStayKeptHideNoLaterOnes(t *testing.T) {
+	for _, counterUnknown := range []bool{false, true} {
+		r := (&rig{t: t, limits: Limits{MostGathered: 16, MostSettled: 4, FarWraps: 64}}).start()
+		m, first := newMeter(1, frame.Lean, 0), uint32(0)
+		if m.CounterUnknown = counterUnknown; counterUnknown {
+			first, r.leader.Budget = 5000, verify.NewBudget(0, 0)
+		}
+		for fcnt := range uint32(60) {
+			if fcnt == 41 {
+				r.offerFrom(1, r.heard(m, first, 0))
+				r.offerFrom(1, r.heard(m, first+1, 0))
+			}
+			r.offerFrom(1, r.heard(neighbourOf(m, 3), fcnt, 0))
+		}
+		r.put(m)
+		r.run(5 * time.Minute)
+		r.wantCounters(m, first, first+1)
+		if r.leader.Retrying() {
+			t.Error("the address is tried for ever")
+		}
+	}
+}
+
+func TestFramesInAnotherProfileAreFoundForAMeterWithNoCounter(t *testing.T) {
+	r, sending, listed := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Spread, 0)
+	listed.CounterUnknown = true
+	r.put(listed)
+	r.offer(r.heard(sending, 100_000, 0))
+	r.offer(r.heard(sending, 100_001, 0))
+	r.run(time.Minute)
+	r.wantCounters(listed, 100_000, 100_001)
 }

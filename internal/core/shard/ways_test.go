@@ -159,8 +159,20 @@ func TestAMeterThatChangesItsProfileWhileUnheardIsFound(t *testing.T) {
 		r.offer(r.heard(before, 0, 0))
 		r.offerFrom(1, r.heard(after, unheard, 0))
 		r.run(5 * time.Second)
+		r.wantCounters(before, 0, unheard)
+	}
+}
+
+func TestWithNoRiskBudgetLeftAChangedProfileNeedsASecondFrame(t *testing.T) {
+	for _, unheard := range []uint32{40, 1000, 10_000} {
+		r, before, after := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Full, 0)
+		r.put(before)
+		r.offer(r.heard(before, 0, 0))
+		r.spendFarBudget(before)
+		r.offer(r.heard(after, unheard, 0))
+		r.run(5 * time.Second)
 		r.wantCounters(before, 0) // nothing has paid for the trials that found it
-		r.offerFrom(1, r.heard(after, unheard+3, 0))
+		r.offer(r.heard(after, unheard+3, 0))
 		r.run(5 * time.Second)
 		r.wantCounters(before, 0, unheard, unheard+3)
 	}

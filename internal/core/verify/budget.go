@@ -194,14 +194,18 @@ func trialRisk(l *frame.Layout) float64 { return 1 / float64(uint64(1)<<l.TagBit
 
 func (p payer) try(data []byte, meters []Meter, reach Reach) Result {
 	r := Try(p.layout, data, meters, reach, p.allowance)
-	if r.Failed > 0 {
-		risk := float64(r.Failed) * p.cost
-		p.bucket.spend(p.station, risk)
-		p.totals.FailedTrials += uint64(r.Failed)
-		p.totals.Risk += risk
-	}
+	p.charge(r.Failed)
 	if r.Starved {
 		p.totals.Starved++
 	}
 	return r
+}
+
+func (p payer) charge(failed int) {
+	if failed > 0 {
+		risk := float64(failed) * p.cost
+		p.bucket.spend(p.station, risk)
+		p.totals.FailedTrials += uint64(failed)
+		p.totals.Risk += risk
+	}
 }

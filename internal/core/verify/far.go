@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"fernmoor.example/reweave/frame"
 )
@@ -15,7 +16,8 @@ const (
 	plainFarWraps, plainFarWrapsBehind = 16, 2
 	// A FarSearch looks this many times further for a counter that nobody knows.
 	unknownFactor = 16
-	// It looks only so far for a Remote way, which is half a year of readings, or a foreign frame would take four times as long.
+	// For a Remote way it looks only so far ahead of a known counter, which is half a year of readings.
+	// Otherwise a stranger's frames would hold up the others at their address four times as long.
 	remoteWraps = 64
 	// nearWraps of a frame with a tag are about ten days of readings.
 	nearWraps = 4
@@ -24,7 +26,6 @@ const (
 // far tries each meter's counters that are so many wraps from its Window, and reports whether the search
 // should go on. With Expected it is for those ways alone, with Possible for those too, and with Remote for the rest.
 func (t *trials) far(wrap int64, odds Odds) bool {
-	thorough := odds != Expected
 	ahead, behind := int64(farWraps), int64(farWrapsBehind)
 	if t.layout.Profile() == frame.Plain {
 		ahead, behind = plainFarWraps, plainFarWrapsBehind
@@ -40,18 +41,19 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 	more := false
 	for i := range t.meters {
 		m := &t.meters[i]
-		if m.Odds > odds || odds == Remote && (m.Odds != Remote || wrap > remoteWraps) || !t.layout.HasForm(t.data, m.Session) {
+		if m.Odds > odds || odds == Remote && m.Odds != Remote || !t.layout.HasForm(t.data, m.Session) {
 			continue
 		}
 		if wrap == 1 && !m.worth(t.Counter, m.Next) && t.try(i, t.guess(m.Next)) { // the Window left it out
 			return false
 		}
-		if wrap > ahead && (!thorough || !m.CounterUnknown || wrap > unknownFactor*ahead) {
+		gaps, last := t.gaps[i], m.wrapsAhead(ahead, odds)
+		if wrap > max(last, int64(len(gaps))) {
 			continue
 		}
 		more = true
 		guess := t.guess(m.Next)
-		if t.try(i, guess+wrap*t.wrap) {
+		if wrap <= last && t.try(i, guess+wrap*t.wrap) {
 			return false
 		}
 		// Counting up from zero finds a reboot, and counting down an old
@@ -61,7 +63,7 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 			return false
 		}
 		// Further back, only the counters that were never delivered are worth a trial.
-		if gaps := t.gaps[i]; wrap <= int64(len(gaps)) {
+		if wrap <= int64(len(gaps)) {
 			gap := int64(gaps[wrap-1])
 			if gap < guess-behind*t.wrap && gap >= behind*t.wrap && t.try(i, gap) {
 				return false
@@ -69,6 +71,19 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 		}
 	}
 	return more
+}
+
+// wrapsAhead returns how far one stage of a search looks ahead of a meter's counter.
+func (m *Meter) wrapsAhead(usual int64, stage Odds) int64 {
+	switch {
+	case stage == Remote && m.CounterUnknown:
+		return max(usual, remoteWraps)
+	case stage == Remote:
+		return min(usual, remoteWraps)
+	case stage == Possible && m.CounterUnknown:
+		return unknownFactor * usual
+	}
+	return usual
 }
 
 // unusedBehind returns the latest counters below the Window that a
@@ -80,15 +95,37 @@ func (m *Meter) unusedBehind(l *frame.Layout, data []byte) []uint32 {
 	return m.Gaps.Matching(m.ID, l, data, nearWraps)
 }
 
-// FarSearch makes the Far guesses for one frame, a few at a time. What it finds
-// is only a lead for a Settler, and delivers nothing, so its trials carry no risk.
-// The zero value is at the start.
+// Lead is what a FarSearch found, for a Settler to follow.
+type Lead struct {
+	Match
+	// Paid says that the trials beside it were charged to the Budget, so it proves its frame. Any
+	// other lead delivers nothing without a second frame, and that is why its trials carry no risk.
+	Paid bool
+}
+
+// FarSearch makes the Far guesses for one frame, a few at a time. The zero value is at the start.
 type FarSearch struct {
 	// MostWraps, if set, ends it sooner than is usual.
 	MostWraps int
 	wraps     int64
 	// remote is set once it has only the Remote ways left. They go last, so that they slow no likelier search.
 	remote bool
+}
+
+// PayForStep makes a Step, and charges a station for it if it can afford the whole of it. That is decided before the
+// trials, and the caller must not choose the frame by whether it matches either, or failures would go uncounted.
+// Half of the bucket's opening balance stays for frames as they arrive.
+func (b *Budget) PayForStep(now time.Duration, from Station, s *FarSearch, l *frame.Layout, data []byte, meters []Meter, work int) (_ Result, paid bool) {
+	const mostTrialsAWrap = 5 // see trials.far
+	if l.Profile() == frame.Plain {
+		return s.Step(l, data, meters, work), false
+	}
+	p := b.payer(now, from, l, farBucket, terms[farBucket].opening/2)
+	r, paid := s.Step(l, data, meters, work), p.allowance >= mostTrialsAWrap*max(work, len(meters))
+	if paid {
+		p.charge(r.Failed)
+	}
+	return r, paid
 }
 
 // Step goes on where the last step stopped, for about so many trials. The result

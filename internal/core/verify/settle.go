@@ -46,23 +46,22 @@ type Settler struct {
 	budget  *Budget
 	now     time.Duration
 	frames  []Frame
-	leads   []Match
+	leads   []Lead
 	guesses [][]guess // by frame: those that matched or, until one does, all
 	// By meter: the next counters whose Windows are worth trying, and the counters that matched.
 	reached, matched map[uint32][]uint32
 
 	pass, place int  // of the next frame to try
 	found       bool // in this pass
-	triedFar    bool
 	trials      int
 	choices     []choice // scratch
 }
 
 // NewSettler returns a Settler that has yet to make its first Step. The frames are in the order that they came.
-func (b *Budget) NewSettler(frames []Frame, leads []Match) *Settler {
+func (b *Budget) NewSettler(frames []Frame, leads []Lead) *Settler {
 	s := &Settler{
 		budget: b, frames: frames, leads: leads, guesses: make([][]guess, len(frames)),
-		reached: map[uint32][]uint32{}, matched: map[uint32][]uint32{}, triedFar: len(leads) > 0,
+		reached: map[uint32][]uint32{}, matched: map[uint32][]uint32{},
 	}
 	for _, lead := range leads {
 		s.reach(lead.Meter, lead.FCnt)
@@ -79,7 +78,7 @@ func (s *Settler) Step(now time.Duration, work int) (_ *Settlement, trials int) 
 	s.now, s.trials = now, 0
 	for s.trials < work {
 		if s.place == len(s.frames) {
-			if !s.found && !s.tryFar() {
+			if !s.found {
 				return s.judge(), s.trials
 			}
 			s.pass, s.place, s.found = s.pass+1, 0, false
@@ -209,21 +208,8 @@ func (s *Settler) try(i int) bool {
 	return s.hasMatch(i)
 }
 
-// tryFar gives the newest frame with a tag and no match the Far guesses that its
-// station can pay for, once. Those need no second frame.
-func (s *Settler) tryFar() bool {
-	for i, f := range slices.Backward(s.frames) {
-		if s.triedFar || f.Layout.Profile() == frame.Plain || len(f.Meters) == 0 || s.hasMatch(i) {
-			continue
-		}
-		r := s.budget.payer(s.now, f.Station, f.Layout, farBucket, 0).try(f.Data, f.Meters, Far)
-		s.trials, s.triedFar = s.trials+r.Failed, true
-		if r.OK {
-			s.record(i, guess{meter: r.Meter, fcnt: r.FCnt, matched: true})
-		}
-		return r.OK
-	}
-	return false
+func (s *Settler) isUnpaid(m Match) bool {
+	return slices.Contains(s.leads, Lead{Match: m}) && !slices.Contains(s.leads, Lead{m, true})
 }
 
 // hasNeighbour reports whether a frame matched a meter at another counter, at most so far away.
@@ -237,7 +223,7 @@ func (s *Settler) hasNeighbour(meter, fcnt, within uint32) bool {
 	return at > 0 && fcnt-counters[at-1] <= within || after < len(counters) && counters[after]-fcnt <= within
 }
 
-// judgeTagged takes every match that was paid for. A lead was not, so it needs a neighbour.
+// judgeTagged takes every match that was paid for. Any other needs a neighbour.
 func (s *Settler) judgeTagged() {
 	for i, f := range s.frames {
 		if f.Layout.Profile() == frame.Plain || !s.hasMatch(i) {
@@ -246,7 +232,7 @@ func (s *Settler) judgeTagged() {
 		g := s.guesses[i][0]
 		m := &f.Meters[g.meter]
 		counter := CounterOf(f.Layout, f.Data)
-		onlyALead := slices.Contains(s.leads, Match{m.ID, g.fcnt}) && (counter.guess(m.Next) != int64(g.fcnt) || !m.worth(counter, m.Next)) &&
+		onlyALead := s.isUnpaid(Match{m.ID, g.fcnt}) && (counter.guess(m.Next) != int64(g.fcnt) || !m.worth(counter, m.Next)) &&
 			!slices.Contains(m.unusedBehind(f.Layout, f.Data), g.fcnt)
 		if !onlyALead || !m.open(g.fcnt) || s.hasNeighbour(m.ID, g.fcnt, Behind) {
 			s.prove(i, g)
@@ -330,7 +316,7 @@ func (s *Settler) doubt(m Match) {
 func (s *Settler) isOnlyALead(f Frame, m *Meter, fcnt uint32) bool {
 	counter := CounterOf(f.Layout, f.Data)
 	leadsThere := func(other uint32) bool { return other != fcnt && counter.guess(other) == int64(fcnt) }
-	return slices.Contains(s.leads, Match{m.ID, fcnt}) && counter.guess(m.Next) != int64(fcnt) && !slices.ContainsFunc(s.matched[m.ID], leadsThere)
+	return s.isUnpaid(Match{m.ID, fcnt}) && counter.guess(m.Next) != int64(fcnt) && !slices.ContainsFunc(s.matched[m.ID], leadsThere)
 }
 
 // weigh gives each guess its grounds. That a counter is expected counts only as

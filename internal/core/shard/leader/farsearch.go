@@ -31,7 +31,20 @@ type farFrame struct {
 	verify.FarSearch
 	report record.Report
 	name   uint64
+	cause  searchCause
 }
+
+// searchCause says why a frame is searched.
+type searchCause uint8
+
+const (
+	onArrival searchCause = iota
+	// afterPut is for a Retry that a change to a session called for.
+	afterPut
+	// afterSearch is for any other Retry. The frame's own match may have set that off, while the frames that
+	// matched nothing are left alone. So paying for such a search would not count its risk.
+	afterSearch
+)
 
 // nameOf is the same for the copies of a frame.
 func nameOf(r record.Report) uint64 { return xxhash.Sum64(r.Frame()) }
@@ -72,8 +85,8 @@ func newFarSearches() farSearches {
 	return farSearches{byAddr: map[frame.DevAddr]*addrSearches{}, byStation: map[uint64]*stationSearches{}}
 }
 
-func (k *retries) searchFar(addr frame.DevAddr, r record.Report, ofRetry bool) {
-	s, station, name := &k.far, r.Station(), nameOf(r)
+func (k *retries) searchFar(addr frame.DevAddr, r record.Report, cause searchCause) {
+	s, station, name, ofRetry := &k.far, r.Station(), nameOf(r), cause != onArrival
 	here := s.byAddr[addr]
 	if here == nil {
 		here = &addrSearches{}
@@ -105,7 +118,7 @@ func (k *retries) searchFar(addr frame.DevAddr, r record.Report, ofRetry bool) {
 		at, here.running, own.queue = len(here.running), append(here.running, fresh), append(own.queue, fresh)
 	}
 	one := here.running[at]
-	one.frames = append(one.frames, farFrame{report: slices.Clone(r), name: name})
+	one.frames = append(one.frames, farFrame{report: slices.Clone(r), name: name, cause: cause})
 	s.recount(one, 1)
 }
 
@@ -179,7 +192,7 @@ func (k *retries) forgetIdle(now time.Duration) {
 
 // stepFarSearches returns how much of the work it has used. A trial counts twice,
 // so that searches without end take less than a backlog may.
-func (k *retries) stepFarSearches(work int) (used int) {
+func (k *retries) stepFarSearches(now time.Duration, work int) (used int) {
 	s := &k.far
 	for used < work && len(s.turns) > 0 {
 		station := pop(&s.turns)
@@ -190,7 +203,7 @@ func (k *retries) stepFarSearches(work int) (used int) {
 		}
 		one := pop(&own.queue)
 		if len(one.frames) > 0 {
-			used += 2 * k.stepFarSearch(one)
+			used += 2 * k.stepFarSearch(now, one)
 		}
 		if len(one.frames) > 0 {
 			own.queue = append(own.queue, one)
@@ -200,13 +213,19 @@ func (k *retries) stepFarSearches(work int) (used int) {
 	return used
 }
 
-func (k *retries) stepFarSearch(one *farSearch) (trials int) {
+func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) {
 	f, here := &one.frames[one.turns/turnsAFrame%len(one.frames)], k.far.byAddr[one.addr]
 	one.turns++
 	layout, name := k.layoutOf(f.report), f.name
 	meters := k.keptMetersAt(layout, one.addr)
 	f.MostWraps = k.limits.FarWraps
-	result := f.Step(layout, f.report.Frame(), meters, searchTurn)
+	var result verify.Result
+	var paid bool
+	if f.cause == afterSearch {
+		result = f.Step(layout, f.report.Frame(), meters, searchTurn)
+	} else {
+		result, paid = k.Budget.PayForStep(now, one.station, &f.FarSearch, layout, f.report.Frame(), meters, searchTurn)
+	}
 	if result.Starved {
 		return result.Failed + 1
 	}
@@ -215,7 +234,7 @@ func (k *retries) stepFarSearch(one *farSearch) (trials int) {
 	}
 	here.done[name], here.idleFrom = true, k.workedAt
 	if result.OK { // the Retry begins the others again, if they are still needed
-		k.hints[one.addr] = append(k.hints[one.addr], verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt})
+		k.hints[one.addr] = append(k.hints[one.addr], verify.Lead{Match: verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt}, Paid: paid})
 		here.found = append(here.found, name)
 		k.hinted.Add(f.report.Frame(), 0, 0)
 	}
@@ -231,6 +250,7 @@ func (k *retries) afterFarSearches(addr frame.DevAddr, found bool) {
 	case found || here != nil && here.leftOut:
 		here.leftOut = false
 		k.markDue(addr, kept.Changed)
+	case k.pages[addr] != nil: // a hint may be for a frame on another page
 	default:
 		delete(k.hints, addr)
 		here.forgetFound()

@@ -31,7 +31,7 @@ func (x *KeptIndex) Gather(r *Retry, read KeptReader, lostBefore uint64) error {
 		err = r.fetch(x.choose(r), read)
 	}
 	if err != nil {
-		r.failed, r.frames, r.vacant, r.rest = true, nil, nil, nil
+		r.failed, r.frames, r.vacant, r.rest, r.next = true, nil, nil, nil, nil
 	}
 	return err
 }
@@ -121,13 +121,9 @@ func (x *KeptIndex) waitingAt(r *Retry, addrs map[frame.DevAddr]int) iter.Seq2[u
 
 // fetch reads the frames at some rising offsets.
 func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
-	type source struct {
-		addr    frame.DevAddr
-		station uint64
-	}
-	var piled map[source]int
-	if len(offsets) > r.limits.MostGathered {
-		piled = map[source]int{}
+	var overfull *pageReader
+	if len(offsets) > r.limits.MostGathered { // which are then all at one address
+		overfull = &pageReader{eachStation: 2 * r.limits.MostSettled, taken: map[uint64]int{}}
 	}
 	for len(offsets) > 0 {
 		records, err := read(offsets[0])
@@ -142,11 +138,8 @@ func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
 			offsets = offsets[1:]
 			f := keptFrame{offset: offset}
 			f.addr, f.report = kept.Parse(stored)
-			if from := (source{f.addr, f.report.Station()}); piled != nil {
-				piled[from]++
-				if piled[from] > 2*r.limits.MostSettled { // what one station can pile up at one address
-					continue
-				}
+			if overfull != nil && !overfull.takes(r, f) {
+				continue
 			}
 			f.report = slices.Clone(f.report)
 			r.frames = append(r.frames, f)

@@ -50,7 +50,8 @@ type retries struct {
 	retryFrom time.Duration // when the next may begin
 	later     postponed
 	far       farSearches
-	hints     map[frame.DevAddr][]verify.Match // what far searches have found
+	pages     map[frame.DevAddr]*pages
+	hints     map[frame.DevAddr][]verify.Lead // what far searches have found
 
 	work                        float64 // trials that it may still make
 	workedAt, tendedAt, wroteAt time.Duration
@@ -61,7 +62,7 @@ func (k *retries) resume(t *term, now time.Duration) {
 	first, end := t.shard.Kept.DuePositions()
 	*k = retries{
 		term: t, taken: first, ownFrom: end, retried: first, told: first,
-		far: newFarSearches(), hints: map[frame.DevAddr][]verify.Match{}, workedAt: now, wroteAt: now, soughtAt: now + t.skew,
+		far: newFarSearches(), pages: map[frame.DevAddr]*pages{}, hints: map[frame.DevAddr][]verify.Lead{}, workedAt: now, wroteAt: now, soughtAt: now + t.skew,
 	}
 	t.riskSavedAt = now - time.Second
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {
@@ -97,10 +98,10 @@ func (k *retries) isNew(r record.Report) bool {
 	return k.copies.Add(r.Frame(), station, 0)
 }
 
-// keep adds a frame if its station's share has room.
-func (k *retries) keep(r record.Report, next entry.Follows) {
+// keep adds a new frame if its station's share has room, and reports whether it did.
+func (k *retries) keep(r record.Report, next entry.Follows) bool {
 	if !k.keeps(r) {
-		return
+		return false
 	}
 	store := k.shard.Kept
 	room := admit.Quota[int64]{Limit: int64(k.KeptRoom), Used: int64(store.Bytes())}.Room(int64(store.BytesOf(r.Station())))
@@ -108,16 +109,17 @@ func (k *retries) keep(r record.Report, next entry.Follows) {
 		if !k.copies.Has(r.Frame(), 0, 0) && k.copies.Add(r.Frame(), 0, 1) {
 			k.step(entry.Step{Code: entry.DropFrame})
 		}
-		return
+		return false
 	}
 	if !k.isNew(r) {
-		return
+		return false
 	}
 	k.unapplied += kept.SizeOf(r)
 	k.step(entry.Step{Code: entry.KeepFrame, Follows: next, Changes: store.ChangesAt(k.addrOf(r)), Report: r})
 	if next == entry.FollowsSearch {
-		k.searchFar(k.addrOf(r), r, false)
+		k.searchFar(k.addrOf(r), r, onArrival)
 	}
+	return true
 }
 
 // markDue returns a position that is not after the address's own.
@@ -131,8 +133,8 @@ func (k *retries) markDue(addr frame.DevAddr, why kept.Due) uint64 {
 func (k *retries) lastChance(now time.Duration, h *held.Copy) {
 	layout, data := k.layoutOf(h.Report), h.Report.Frame()
 	if k.keeps(h.Report) {
-		if !k.copies.Has(data, 0, 0) && h.Reason == api.Reason_REASON_UNKNOWN_METER {
-			k.keep(h.Report, entry.FollowsRetry)
+		if !k.copies.Has(data, 0, 0) && h.Reason == api.Reason_REASON_UNKNOWN_METER && k.keep(h.Report, entry.FollowsRetry) {
+			k.searchFar(layout.Addr(data), h.Report, onArrival)
 		}
 		if k.hinted.Has(data, 0, 0) {
 			k.resolve(h, &record.Finding{Reason: api.Reason_REASON_UNCONFIRMED})
@@ -164,7 +166,7 @@ func (k *retries) tick(now time.Duration) {
 			share = share/2 + 1
 		}
 		k.work -= float64(k.stepRetry(now, share))
-		k.work -= float64(k.stepFarSearches(int(k.work)))
+		k.work -= float64(k.stepFarSearches(now, int(k.work)))
 	}
 	if now-k.tendedAt >= time.Second {
 		k.tendedAt = now

@@ -24,14 +24,18 @@ type Retry struct {
 	// The frames that waited when it began.
 	first, end uint64
 	gone       kept.Offsets
+	// from has the page to read at each address that has several.
+	from map[frame.DevAddr]page
 
 	gathered atomic.Bool // from then on all belongs to the leader
 	failed   bool
-	frames   []keptFrame           // by address, and then by offset
-	waiting  map[frame.DevAddr]int // how many frames did, at each of their addresses
-	vacant   []frame.DevAddr       // at which none did
-	rest     []frame.DevAddr       // whose frames did not fit
+	frames   []keptFrame            // by address, and then by offset
+	waiting  map[frame.DevAddr]int  // how many frames did, at each of their addresses
+	vacant   []frame.DevAddr        // at which none did
+	rest     []frame.DevAddr        // whose frames did not fit
+	next     map[frame.DevAddr]page // the page after this one, where there is any
 
+	turned  bool                       // the leader has taken note of next
 	why     map[frame.DevAddr]kept.Due // its flags
 	covers  uint64                     // the due addresses before this position
 	current *attempt
@@ -71,6 +75,8 @@ func (k *retries) stepRetry(now time.Duration, work int) (used int) {
 	}
 	for r := k.retry; r != nil && r.gathered.Load() && used < work; r = k.retry {
 		switch {
+		case !r.turned:
+			k.turnPages(r)
 		case r.current != nil && k.hasMoved(r.current):
 			r.frames, r.current = append(r.current.frames, r.frames...), nil
 		case r.current != nil:
@@ -120,6 +126,7 @@ func (k *retries) beginRetry(now time.Duration) {
 		}
 		if due&kept.InHand == 0 {
 			addrs, why[due.Addr()] = append(addrs, due.Addr()), why[due.Addr()]|due
+			k.readAgain(due)
 		}
 	}
 	// Frames that wait no more give back their room only when none before them waits.
@@ -137,6 +144,7 @@ func (k *retries) beginRetry(now time.Duration) {
 
 func (k *retries) gather(r *Retry) {
 	r.first, r.end, r.gone, r.limits = k.shard.Kept.Floor(), k.shard.Kept.End(), k.shard.Kept.Gone(), k.limits
+	r.from = k.nextPages()
 	k.retry, k.out.Retry = r, r
 }
 
@@ -260,6 +268,7 @@ func (k *retries) conclude(r *Retry, result *verify.Settlement) {
 	}
 	switch {
 	case result.Starved:
+		k.readAgain(kept.Due(addr))
 		k.postpone(addr)
 		return
 	case a.more && progress:
@@ -281,9 +290,13 @@ func (k *retries) searchUnknown(r *Retry, result *verify.Settlement) {
 		}
 		k.far.drop(k.far.byAddr[addr], func(f farFrame) bool { return proven[f.name] })
 	}
+	cause := afterSearch
+	if a.settler.Unprompted {
+		cause = afterPut
+	}
 	for _, i := range slices.Backward(result.Unknown) {
 		if r.why[addr]&kept.Changed != 0 && len(a.meters[i].meters) > 0 {
-			k.searchFar(addr, a.frames[i].report, true)
+			k.searchFar(addr, a.frames[i].report, cause)
 		}
 	}
 	if a.more {
