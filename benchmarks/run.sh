@@ -20,7 +20,7 @@ usual='reports, acked, refused, recovered_share, airtime_per_reading, ack_p50_ms
 
 # play LABEL MORE-FIELDS SCENARIO DEFAULT-DURATION FLAGS...
 play() {
-	record "$1" "$usual${2:+, $2}" "${reweave:-bin/reweave}" sim run --json --profile "$PROFILE" --seed "$SEED" --meters "$METERS" \
+	record "$1" "$usual${2:+, $2}" ${CUT_OFF:+apart} "${reweave:-bin/reweave}" sim run --json --profile "$PROFILE" --seed "$SEED" --meters "$METERS" \
 		--cores-per-node "$CORES" --scenario "$3" --duration "${DURATION:-$4}" --rate "${rate:-$RATE}" ${PROGRAM:+--program "$PROGRAM"} "${@:5}"
 }
 
@@ -33,12 +33,17 @@ bench_main() {
 		storm 30s "${flags[@]}" ${SURPRISE:+--surprise "$SURPRISE" --surprise-only-lost} ${MODEL:+--model "$MODEL"}
 }
 
+# apart runs a command in a network namespace of its own, where it may drop packets.
+apart() {
+	unshare -rn sh -c 'ip link set lo up && exec "$@"' sh "$@"
+}
+
 bench_surge() {
 	local rate payloads
 	for payloads in ${PAYLOADS:-water random}; do
 		for rate in ${RATES:-30000 90000 180000 270000}; do
-			play "surge-$payloads-$rate${FREEZE:+-frozen}" 'refusals_by_reason, recovered, failover_ms, delivered_per_s: [.timeline[].delivered_per_s | round], rebuilt_per_s: [.timeline[].rebuilt_per_s | round]' \
-				storm 30s --payloads "$payloads" --noise 0.25 --kill-at "$KILL_AT" ${FREEZE:+--freeze} --timeline "${INTERVAL:-5s}" --serve-flags="${SERVE_FLAGS:-}"
+			play "surge-$payloads-$rate${FREEZE:+-frozen}${CUT_OFF:+-cut-off}" 'refusals_by_reason, recovered, failover_ms, delivered_per_s: [.timeline[].delivered_per_s | round], rebuilt_per_s: [.timeline[].rebuilt_per_s | round]' \
+				storm 30s --payloads "$payloads" --noise 0.25 --kill-at "$KILL_AT" ${FREEZE:+--freeze} ${CUT_OFF:+--cut-off} ${SHARDS:+--shards "$SHARDS"} --timeline "${INTERVAL:-5s}" --serve-flags="${SERVE_FLAGS:-}"
 		done
 	done
 }

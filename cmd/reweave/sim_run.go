@@ -38,7 +38,8 @@ type simRunCmd struct {
 	Local  localFlags     `group:"A local cluster" embed:""`
 	Dir    string         `group:"A local cluster" type:"path" help:"Keep the cluster here. By default it is temporary."`
 	KillAt *time.Duration `group:"A local cluster" placeholder:"10s" help:"Kill a node with SIGKILL this long into the log."`
-	Freeze bool           `group:"A local cluster" help:"At --kill-at, freeze the node instead, so that it falls silent and closes no socket, as when it loses power or is cut off."`
+	Freeze bool           `group:"A local cluster" xor:"fault" help:"At --kill-at, freeze the node instead, so that it falls silent and closes no socket, as when it loses power."`
+	CutOff bool           `group:"A local cluster" xor:"fault" help:"At --kill-at, cut the node off from its peers instead, while stations still reach it. This needs nft, and a network namespace that has only loopback."`
 
 	// Unlike other commands, this one takes no credential from the environment:
 	// a cluster that is in use must not get simulated meters by accident.
@@ -67,7 +68,13 @@ func (c *simRunCmd) run(ctx context.Context, profile *os.File) error {
 		if c.Dir == "" {
 			readingBytes = config.Traffic.ReadingBytes()
 		}
-		config.Local, remove, err = c.Local.start(ctx, c.Dir, readingBytes)
+		var specs []localcluster.NodeSpec
+		if c.CutOff {
+			if specs, err = localcluster.Separable(cmp.Or(c.Local.Nodes, 3)); err != nil {
+				return err
+			}
+		}
+		config.Local, remove, err = c.Local.start(ctx, c.Dir, readingBytes, specs...)
 		if err == nil {
 			defer remove()
 		}
@@ -112,7 +119,7 @@ func (c *simRunCmd) config() (config play.Config, err error) {
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
-	config = play.Config{KillAt: c.KillAt, Freeze: c.Freeze, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
+	config = play.Config{KillAt: c.KillAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
 	if c.Linger != nil {
 		config.Station.Linger = cmp.Or(*c.Linger, -1) // to the client, 0 means the default
 	}
@@ -168,8 +175,8 @@ type localFlags struct {
 
 // start starts a cluster in dir, or with none in a temporary directory. Remove
 // kills the nodes, and deletes a temporary directory.
-func (f localFlags) start(ctx context.Context, dir string, readingBytes int) (c *localcluster.Cluster, remove func(), err error) {
-	config := localcluster.Config{Dir: dir, Binary: f.Program, Nodes: f.Nodes, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
+func (f localFlags) start(ctx context.Context, dir string, readingBytes int, specs ...localcluster.NodeSpec) (c *localcluster.Cluster, remove func(), err error) {
+	config := localcluster.Config{Dir: dir, Binary: f.Program, Nodes: f.Nodes, Specs: specs, CoresPerNode: f.CoresPerNode, Shards: f.Shards, ReadingBytes: readingBytes}
 	temporary := ""
 	if dir == "" {
 		temporary, err = os.MkdirTemp("", "reweave-")

@@ -203,9 +203,6 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 
 const noticeablyLateMs = 25
 
-// frozenFor outlasts the reports that FailoverMs covers, so that no closed socket helps them.
-const frozenFor = 7 * time.Second
-
 // offer returns once the last report has been offered and the faults are over.
 func (r *run) offer(ctx context.Context, start time.Time, stations *stations, tally *tally) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -235,20 +232,7 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 	// Not before the start, by when every share has read the old roster.
 	after(0, func() error { return r.cast.roster.after(r.Traffic).store(ctx, r.admin) })
 	if r.KillAt != nil {
-		after(*r.KillAt, func() error {
-			victim := r.Local.Nodes()[0]
-			if r.Freeze {
-				r.result.Frozen = true
-				r.Logf("Freezing node %d with SIGSTOP.", victim.ID)
-				if err := errors.Join(victim.Pause(), sleepUntil(ctx, time.Now().Add(frozenFor))); err != nil {
-					return err
-				}
-			}
-			victim.Kill()
-			r.result.KilledNode = victim.ID
-			r.Logf("Killed node %d with SIGKILL.", victim.ID)
-			return r.Local.StandAside()
-		})
+		after(*r.KillAt, func() error { return r.loseNode(ctx) })
 	}
 	if r.During != nil {
 		after(0, func() error { return r.During(ctx, start, r.cast.speaking) })

@@ -40,8 +40,8 @@ type Config struct {
 	StartAt time.Time
 	// KillAt, if set, is when to kill the first Local node.
 	KillAt *time.Duration
-	// Freeze stops that node at KillAt, and kills it only once the others have taken over.
-	Freeze bool
+	// Freeze stops that node at KillAt, and kills it only once the others have taken over. CutOff parts it from its peers instead.
+	Freeze, CutOff bool
 	// During runs beside the log, which begins at start. The run waits for it
 	// before it waits for what the cluster still owes.
 	During func(ctx context.Context, start time.Time, fleet sim.Fleet) error
@@ -96,8 +96,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, fmt.Errorf("there can be %d shares at most", maxShares)
 	case t.share.Of > 1 && config.StartAt.IsZero():
 		return Result{}, errors.New("shares need a common start time")
-	case config.Freeze && config.KillAt == nil:
-		return Result{}, errors.New("freezing a node needs a time, which --kill-at gives")
+	case (config.Freeze || config.CutOff) && config.KillAt == nil:
+		return Result{}, errors.New("freezing a node, or cutting it off, needs a time, which --kill-at gives")
 	case config.KillAt != nil && config.Local == nil:
 		return Result{}, errors.New("only a node that the run itself started can be killed")
 	case config.KillAt != nil && (*config.KillAt < 0 || *config.KillAt > t.Length+audit.Deadline):

@@ -44,6 +44,7 @@ type Result struct {
 	// offered from 1 s before the kill to 5 s after it.
 	KilledNode uint32  `json:"killed_node,omitzero"`
 	Frozen     bool    `json:"frozen,omitzero"`
+	CutOff     bool    `json:"cut_off,omitzero"`
 	FailoverMs float64 `json:"failover_ms,omitzero"`
 	// Crashed describes the local nodes that ended by themselves.
 	Crashed []string `json:"crashed,omitzero"`
@@ -113,6 +114,8 @@ func (r Result) WriteText(out io.Writer) error {
 		fate := "killed"
 		if r.Frozen {
 			fate = "frozen"
+		} else if r.CutOff {
+			fate = "cut off"
 		}
 		line("node %d %s\tacknowledgements waited up to %.0f ms", r.KilledNode, fate, r.FailoverMs)
 	}
