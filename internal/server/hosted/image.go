@@ -80,13 +80,14 @@ func (im *shardImage) Save(w io.Writer) error {
 		func() error { return im.ages.write(w) })
 }
 
-// Load implements replica.Machine.
+// Load implements replica.Machine. A replica that fails to load still takes its turns until
+// it is rebuilt, so it must not be left with tables that are partly read or unchecked.
 func (s *Shard) Load(r io.Reader) error {
 	s.appliedAt = s.env.Process.Now()
 	defer s.renumber()
 	defer s.noteAges()
 	defer func() { s.purges = s.state.Erased().Purges }()
-	return inOrder(
+	err := inOrder(
 		func() error { return s.Readings.Load(r) },
 		func() error { return s.Verdicts.Load(r) },
 		func() error { return s.state.Load(r, s.tables) },
@@ -94,6 +95,10 @@ func (s *Shard) Load(r io.Reader) error {
 		onlyIf(s.state.HasArchived, func() error { return s.tombstones.Load(r) }),
 		func() error { return s.ages.read(r) },
 		s.removeLeftovers, s.removeOldTables)
+	if err != nil {
+		s.state = s.newState()
+	}
+	return err
 }
 
 // removeOldTables finishes what a crash may have cut short, since an old file may have keys in the clear.

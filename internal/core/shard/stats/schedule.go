@@ -55,9 +55,8 @@ func (b beat) set(unixMs int64, station, flagsAndOwed uint16) {
 }
 
 // dueIn returns how many readings a meter misses by a silence. Each may be half an interval late.
-// A beat can outlast its meter's interval, and none is due then.
 func dueIn(silenceMs, intervalMs int64) uint64 {
-	if intervalMs == 0 || 2*silenceMs < 3*intervalMs { // which spares nearly every reading a division
+	if 2*silenceMs < 3*intervalMs { // which spares nearly every reading a division
 		return 0
 	}
 	return uint64(max(min(silenceMs, longestSilence)-intervalMs/2, 0) / intervalMs)
