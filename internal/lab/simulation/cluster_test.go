@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
@@ -104,8 +105,6 @@ type cluster struct {
 
 	history  *audit.Auditor
 	replicas replicas
-	// verdictsAgedOut says that some were history before the audit could read them.
-	verdictsAgedOut bool
 	counts
 	// slowestAnswer is the longest that a node has taken to answer a report since watchedFrom, on the clients' clock.
 	slowestAnswer, watchedFrom time.Duration
@@ -116,7 +115,7 @@ func newCluster(seed uint64) *cluster {
 	c := &cluster{
 		World: virtual.NewWorld(seed), history: audit.New(audit.Config{Start: virtual.Epoch}),
 		names: map[uint64]*name{}, lastEUI: 1 << 40, counts: counts{seen: map[string]int{}},
-		replicas: replicas{at: map[position]*applied{}, latest: map[int]*applied{}},
+		replicas: replicas{at: map[position]*applied{}, latest: map[int]*applied{}, ages: map[int]*ages{}},
 	}
 	c.shape = shape{
 		nodes: pick(c, 3, 3, 3, 4, 4, 6), diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2,
@@ -274,7 +273,7 @@ func (c *cluster) run(script func()) (err error) {
 	c.seeTotals()
 	result := c.history.Finish()
 	c.readings, c.recovered = int(result.Delivered), int(result.Recovered)
-	if c.verdictsAgedOut {
+	if result.AckedUnresolved <= int64(c.seen[verdictAgedOut]) {
 		result = result.Without(audit.AckedUnresolved)
 	}
 	c.check(result.Err())
@@ -346,10 +345,10 @@ func (c *cluster) drain() {
 	c.clients.After(0, c.stopFleet)
 	resolved := func() bool {
 		owed := c.history.Pending()
-		return c.inTheAir == 0 && owed.Unacked == 0 && (owed.Unresolved == 0 || c.verdictsAgedOut)
+		return c.inTheAir == 0 && owed.Unacked == 0 && owed.Unresolved <= int64(c.seen[verdictAgedOut])
 	}
 	c.wait(ms)
-	c.await("every verdict", patience, resolved)
+	c.await("every verdict", patience+c.backlogTime(), resolved)
 	c.excuseAtTheEnd()
 	c.sendSecondFrames()
 	c.await("every reading", patience, func() bool {
@@ -374,6 +373,13 @@ func (c *cluster) drain() {
 			}
 		}
 	})
+}
+
+// backlogTime is how long the stations may need to hand in what they still have, if all of it is damaged
+// and for one shard. That holds each copy for some seconds, and gives a backlog only a part of its room.
+func (c *cluster) backlogTime() time.Duration {
+	atOnce := space.MaxHeld(c.topology(), frame.Default(), c.waitingBytes) / 4
+	return audit.Hold * time.Duration(c.history.Pending().Unacked) / time.Duration(atOnce)
 }
 
 // hasAllHistory reports whether nothing has yet been old enough to delete, and every disk has had room for it.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -30,7 +29,7 @@ func (c *cluster) newConsumer(name string) *consumer {
 	for shard := range uint32(c.shards) {
 		reader.Resume(shard, 0)
 		c.clients.Go(func() {
-			err := c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, reader.ServedBy, func(stream *call) error {
+			c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, reader.ServedBy, func(stream *call) error {
 				var batch api.ReadingBatch
 				err := stream.RecvMsg(&batch)
 				if err == nil {
@@ -38,10 +37,7 @@ func (c *cluster) newConsumer(name string) *consumer {
 					k.cursors[shard] = batch.NextOffset
 				}
 				return err
-			})
-			if err != nil {
-				c.fail("lost: %v", err)
-			}
+			}, func(uint32) bool { return false })
 		})
 	}
 	c.clients.Go(func() { loop.Every(c.ctx, c.clients, time.Second, func() { c.confirm(k) }) })
@@ -68,7 +64,7 @@ func (c *cluster) readVerdicts() {
 	c.verdictCursors = make([]uint64, c.shards)
 	for shard := range uint32(c.shards) {
 		reader.Resume(shard, 0)
-		cursor, caughtUpAt := &c.verdictCursors[shard], time.Duration(0)
+		cursor := &c.verdictCursors[shard]
 		take := func(stream *call) error {
 			var batch api.VerdictBatch
 			if err := stream.RecvMsg(&batch); err != nil {
@@ -78,63 +74,60 @@ func (c *cluster) readVerdicts() {
 				c.reviewVerdict(v)
 			}
 			reader.Verdicts(c.wall(), &batch)
-			if *cursor = batch.NextOffset; batch.NextOffset == batch.EndOffset {
-				caughtUpAt = c.Now()
-			}
+			*cursor = batch.NextOffset
 			return nil
 		}
-		c.clients.Go(func() {
-			for {
-				err := c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), reader.ServedBy, take)
-				if err == nil {
-					return
-				}
-				// The replica that it read may have been some seconds behind.
-				if unreadSince := caughtUpAt - 2*timing.Behind; c.Now()-unreadSince < c.keepHistory && (c.leaptAt < unreadSince || c.calendar() < c.keepHistory) {
-					c.fail("lost: %v", err)
-				}
-				c.see("verdicts: age out unread")
-				c.verdictsAgedOut = true
-				c.skipToOldestVerdict(shard, cursor)
-				reader.Resume(shard, *cursor)
+		skip := func(node uint32) bool {
+			if !c.mayHaveAgedOut(int(shard), *cursor) {
+				return false
 			}
+			c.skipToOldestVerdict(node, shard, cursor)
+			reader.Resume(shard, *cursor)
+			return true
+		}
+		c.clients.Go(func() {
+			c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), reader.ServedBy, take, skip)
 		})
 	}
 }
 
-func (c *cluster) skipToOldestVerdict(shard uint32, cursor *uint64) {
+// skipToOldestVerdict passes only verdicts that are old enough to have gone. After a failure, the cursor expires again.
+func (c *cluster) skipToOldestVerdict(node, shard uint32, cursor *uint64) {
 	request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}}
-	_ = c.stream(pick(c, c.topology().Shards[shard].Nodes...), api.Feed_ReadVerdicts_FullMethodName, request, timing.ClientSilence, func(stream *call) (bool, error) {
+	_ = c.stream(node, api.Feed_ReadVerdicts_FullMethodName, request, timing.ClientSilence, func(stream *call) (bool, error) {
 		var batch api.VerdictBatch
 		err := stream.RecvMsg(&batch)
-		*cursor = max(*cursor, batch.NextOffset-uint64(len(batch.Verdicts)))
+		for oldest := batch.NextOffset - uint64(len(batch.Verdicts)); *cursor < oldest && c.mayHaveAgedOut(int(shard), *cursor); *cursor++ {
+			c.see(verdictAgedOut)
+		}
 		return false, err
-	}) // after a failure, the cursor expires again
+	})
 }
 
-// follow reads one feed from whichever of its holders serves it, until none has the cursor. take must move that.
-func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, servedBy func(uint32, string), take func(*call) error) error {
+// follow reads one feed from whichever of its holders serves it. take must move the cursor. If a node
+// no longer has that, skip says whether it was right to delete it. If not, another must have it.
+func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, servedBy func(uint32, string), take func(*call) error, skip func(node uint32) bool) {
 	for turn, expired := c.IntN(3), 0; loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
 		if *stalled {
 			continue
 		}
 		holders := c.topology().Shards[shard].Nodes
-		servedBy(shard, nodeName(holders[turn%len(holders)]))
-		err := c.readFrom(holders[turn%len(holders)], method, &api.Cursor{Shard: shard, Offset: *cursor}, func(stream *call) (bool, error) {
+		node := holders[turn%len(holders)]
+		servedBy(shard, nodeName(node))
+		err := c.readFrom(node, method, &api.Cursor{Shard: shard, Offset: *cursor}, func(stream *call) (bool, error) {
 			return !*stalled, take(stream)
 		})
-		switch status.Code(err) {
-		case codes.OK, codes.Unavailable:
+		switch code := status.Code(err); {
+		case code == codes.OK || code == codes.Unavailable || code == codes.OutOfRange && skip(node):
 			expired = 0
-		case codes.OutOfRange:
-			if expired++; expired == len(holders) {
-				return fmt.Errorf("%s: %w", method, err)
-			}
-		default:
+		case code != codes.OutOfRange:
 			c.fail("%s: %v", method, err)
+		default:
+			if expired++; expired == len(holders) {
+				c.fail("lost: %s: %v", method, err)
+			}
 		}
 	}
-	return nil
 }
 
 // readFrom takes batches from one node until it has enough, or the node fails or falls silent.

@@ -70,8 +70,9 @@ const (
 )
 
 const (
-	stationMoved = "station: is asked to move"
-	spanInDoubt  = "subscription: has a span in doubt"
+	stationMoved   = "station: is asked to move"
+	verdictAgedOut = "verdict: ages out unread"
+	spanInDoubt    = "subscription: has a span in doubt"
 )
 
 func refused(reason api.RefusalReason) string { return "refusal: " + reason.String() }

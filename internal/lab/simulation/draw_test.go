@@ -92,7 +92,7 @@ func (c *cluster) vary() (warmUp time.Duration) {
 		c.sweeping = shard.Sweeping{After: pick(c, 300*ms, 0, 0), Sweep: 300 * ms, ArchiveAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
 		sometimes(c, 0.7, &c.retiring, c.about(30, 600))
 	}
-	// The audit cannot miss a verdict that may have aged out, so few runs let that happen.
+	// A history that is kept whole is read again at the end, so most runs with leaps keep it.
 	c.leaps, c.keepHistory = pick(c, 0, 0.3, 0.7), 10_000*time.Hour
 	if c.leaps == 0 || c.chance(0.15) {
 		c.keepHistory = pick(c, 3*time.Second+c.spell(20*time.Second), 5*time.Second, time.Hour)

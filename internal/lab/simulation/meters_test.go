@@ -155,8 +155,11 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 		c.transmit(m)
 		loop.Sleep(c.ctx, c.clients, late)
 		c.register(m)
-		for _, origin := range m.early {
-			c.history.Settleable(c.wall(), origin)
+		// A plain frame that finds room only after its keys have come has missed the one look that believes it by itself.
+		if c.keptBytes == 0 || m.session.Profile != frame.Plain {
+			for _, origin := range m.early {
+				c.history.Settleable(c.wall(), origin)
+			}
 		}
 		m.unknown, m.early = false, nil
 	})

@@ -25,6 +25,7 @@ type replicas struct {
 	at map[position]*applied
 	// latest is, by shard, the furthest at which a whole state has been looked at.
 	latest map[int]*applied
+	ages   map[int]*ages
 	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
 	forgotten uint64
 	// forked says that a loss has been accepted, after which an index may be used again.
@@ -56,6 +57,9 @@ func (l *life) inspect(in hosted.Inspection) {
 	}
 	now, at := &applied{node: l.id, index: in.Index, entry: maphash.Bytes(entrySeed, in.Entry)}, position{in.Shard, in.Index}
 	c.replicas.forgotten = max(c.replicas.forgotten, in.State.ForgottenCounters())
+	if c.replicas.at[at] == nil || c.replicas.forked {
+		c.noteAges(in)
+	}
 	if in.Index%c.compareEvery == 0 {
 		now.totals, now.digest = in.State.Totals(), in.State.Digest()
 		if c.replicas.at[at] == nil { // the others must have the same digest
@@ -73,6 +77,34 @@ func (l *life) inspect(in hosted.Inspection) {
 	case first.digest != now.digest || !proto.Equal(first.totals, now.totals):
 		c.fail("diverged: node %d has another state than node %d had at index %d of shard %d\nit has %v\nand not %v", l.id, first.node, in.Index, in.Shard, now.totals, first.totals)
 	}
+}
+
+// ages says when a shard's verdicts were written, on its own clock.
+type ages struct {
+	ends   []uint64
+	clocks []time.Duration // at which the feed reached each end
+	// ahead is the most that the clock has been ahead of the calendar.
+	ahead time.Duration
+}
+
+func (c *cluster) noteAges(in hosted.Inspection) {
+	end, clock := in.Replica.Verdicts.Numbered().End(), in.State.Clock()
+	a := c.replicas.ages[in.Shard]
+	if a == nil {
+		a = &ages{ahead: clock - c.calendar()}
+		c.replicas.ages[in.Shard] = a
+	}
+	a.ahead = max(a.ahead, clock-c.calendar())
+	if len(a.ends) == 0 || a.ends[len(a.ends)-1] < end {
+		a.ends, a.clocks = append(a.ends, end), append(a.clocks, clock)
+	}
+}
+
+// mayHaveAgedOut reports whether some replica could rightly find a verdict older than the history that it keeps.
+func (c *cluster) mayHaveAgedOut(shard int, offset uint64) bool {
+	a := c.replicas.ages[shard]
+	i, _ := slices.BinarySearch(a.ends, offset+1)
+	return i < len(a.ends) && c.calendar()+a.ahead-a.clocks[i] >= c.keepHistory
 }
 
 func (c *cluster) checkState(in hosted.Inspection) {
