@@ -10,7 +10,10 @@ After `meters remove`, `tail`, `explain` and `meters history` still gave all of 
 | Encrypt each meter's records under a key of its own, and drop the key | The payloads would no longer compress: 40 bytes for 16. Serving would need the session table, and a cipher for each record |
 | **Withhold at once, and let the bytes leave with their age** | Chosen. `Apply` does nothing more for a reading. A consumer that keeps up is past every erasure, and pays one comparison a record |
 
-The price is that the bytes stay for as long as any other reading's, and that a consumer which stops confirming holds them up.
+The price is that the bytes stay for as long as any other reading's. At first a consumer that stopped confirming held them up for good, and so did having no consumer, which is no erasure.
+So the first option came back for just that case. Twice a day, a replica reads what is held up past its age, and rewrites the segments that have an erased reading. Its payload and frames become zeros of the same length,
+which keeps every block's bounds, so mending and snapshots work as before. I had rejected this because a replica could mend the bytes back into another. That is harmless if the pass simply repeats, and keeps no record of what it has done.
+A cluster whose consumers keep up never runs it.
 
 An erasure is a meter's EUI with the ends of the shard's feeds. I first meant to use the time at which a frame was heard, which would also have covered a station's backlog. But that is a node's wall clock, and a wrong one would have hidden the new readings of a meter that was registered again, in silence.
 Positions needed two additions. Copies that were held get their verdicts later, so the verdicts' end stays open until the last of them has gone. Kept frames would be delivered later, so one that proves to be the meter's is dropped instead, and an erasure follows a kept frame that is moved.

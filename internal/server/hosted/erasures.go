@@ -2,11 +2,15 @@ package hosted
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/feed"
 )
 
 // Erased returns the records that must not be served. Ask after reading them, since it changes before the feeds do.
@@ -36,6 +40,33 @@ func forgetErasures(ctx context.Context, set *Set) {
 			if command := s.summary.Load().forgetErasures; command != nil && s.Replica.Status().Leading {
 				_, err := env.Router.Execute(ctx, s.number, command)
 				env.Logger.Debug("forgot erasures", "shard", s.number, "error", err)
+			}
+		}
+	})
+}
+
+// blankErased takes the erased readings off the disk that would have left it with the others of their
+// age, had a consumer not held those up. That reads all that is held up, so it is done only twice a day.
+func blankErased(ctx context.Context, set *Set) {
+	env, last := set.env, map[*Shard]time.Duration{}
+	loop.Every(ctx, env.Process, time.Hour, func() {
+		now := env.Process.Now()
+		maps.DeleteFunc(last, func(_ *Shard, at time.Duration) bool { return now-at >= endSegmentsEvery })
+		for _, s := range set.Shards() {
+			list, summary := s.Erased(), s.summary.Load()
+			before := min(list.ReadingsEnd(), summary.deletable.Readings)
+			if _, lately := last[s]; lately || before == 0 || summary.needed >= summary.deletable.Readings {
+				continue
+			}
+			last[s] = now
+			if err := s.Readings.Redact(ctx, before, func(position uint64, reading []byte) bool {
+				withheld := list.HasReading(position, reading)
+				if withheld {
+					record.BlankReading(reading)
+				}
+				return withheld
+			}); err != nil && !errors.Is(err, feed.ErrClosed) {
+				env.Logger.Warn("cannot take erased readings off the disk", "shard", s.number, "error", err)
 			}
 		}
 	})

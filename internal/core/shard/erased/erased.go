@@ -1,7 +1,8 @@
 // Package erased says which of a shard's records must no longer be given to anyone.
 //
 // Feeds are the same on every replica, block for block, so an erased meter's records are not cut out of
-// them. They are withheld until they leave the disk with the rest of their age. These must stay true:
+// them. They are withheld until they leave the disk with the rest of their age, or are blanked in place if a consumer holds those up.
+// These must stay true:
 //
 //  1. An erasure covers all that the shard had taken in when it was applied, and nothing that a
 //     meter sends later. It goes by places in the feeds, so no clock can make it cover more or less.
@@ -166,6 +167,9 @@ func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
 	}
 	return next
 }
+
+// ReadingsEnd returns a position from which no reading is withheld for the sake of a meter that is listed.
+func (l *List) ReadingsEnd() uint64 { return l.indexed().all.Readings }
 
 // HasReading reports whether the record at a position of the reading feed is to be withheld.
 func (l *List) HasReading(position uint64, reading []byte) bool {
