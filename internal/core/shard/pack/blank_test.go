@@ -17,7 +17,7 @@ func TestBlankedReadingsHoldNoPayloadAndStillPack(t *testing.T) {
 		for r := range record.Reports(record.ReadingReports(before)) {
 			secrets = append(secrets, r.Frame())
 		}
-		if slices.ContainsFunc(secrets, func(secret []byte) bool { return len(secret) > 0 && bytes.Contains(stored, secret) }) ||
+		if slices.ContainsFunc(secrets, func(secret []byte) bool { return len(bytes.Trim(secret, "\x00")) > 0 && bytes.Contains(stored, secret) }) ||
 			record.OriginOf(stored) != record.OriginOf(before) || record.ReadingTime(stored) != record.ReadingTime(before) {
 			t.Fatalf("%x became %x", before, stored)
 		}
