@@ -43,6 +43,16 @@ func (s Shards) WhereLed() Shards {
 	}, s.Process}
 }
 
+// Sorted reports whether a command is for the shard that has some addresses or EUIs. A sealed shard serves only the others.
+func (c *Command) Sorted() bool {
+	switch c.Op.(type) {
+	case *Command_Enrol, *Command_Strike, *Command_List, *Command_Unlist, *Command_Forget,
+		*Command_Put, *Command_Supersede, *Command_Suspend, *Command_End, *Command_Describe:
+		return true
+	}
+	return false
+}
+
 // Moved is the error of a command that was sorted before a split. It asks for a repeat in the way that callers know.
 func Moved(command *Command) error {
 	code := codes.Unavailable

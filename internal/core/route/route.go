@@ -13,11 +13,15 @@ type Leader struct {
 }
 
 // Leaders follows, for each group, the claim with the highest term. Claims are by node.
-func Leaders(groups int, claims map[uint32][]*control.Lead) []Leader {
-	leaders := make([]Leader, groups)
+// The result ends with the last group that is claimed, of at most so many.
+func Leaders(groups int, claims map[uint32][]*control.Lead) (leaders []Leader) {
 	for node, leads := range claims {
 		for _, lead := range leads {
-			if uint64(lead.Group) < uint64(groups) && lead.Term > leaders[lead.Group].Term {
+			if uint64(lead.Group) >= uint64(groups) {
+				continue
+			}
+			leaders = append(leaders, make([]Leader, max(0, int(lead.Group)+1-len(leaders)))...)
+			if lead.Term > leaders[lead.Group].Term {
 				leaders[lead.Group] = Leader{node, lead.Term, lead.Settled}
 			}
 		}
@@ -33,7 +37,11 @@ type Way struct {
 }
 
 // Ways are the way to a group's leader, and the detour to take while that one is silent, if any.
-type Ways struct{ Direct, Detour Way }
+type Ways struct {
+	Direct, Detour Way
+	// Sealed says that the group's children have taken over its meters.
+	Sealed bool
+}
 
 // Of returns the one that a request takes.
 func (w Ways) Of(p Policy) Way {

@@ -119,7 +119,7 @@ func TestTheClaimWithTheHighestTermLeads(t *testing.T) {
 		1: {{Group: 0, Term: 4}, {Group: 1, Term: 9, Settled: true}},
 		2: {{Group: 0, Term: 5}, {Group: 1, Term: 8}, {Group: 3, Term: 1}},
 	})
-	if want := []Leader{{2, 5, false}, {1, 9, true}, {}}; !slices.Equal(got, want) {
+	if want := []Leader{{2, 5, false}, {1, 9, true}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

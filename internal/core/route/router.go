@@ -20,6 +20,8 @@ type Policy struct {
 	// made later changes. It takes no detour, since a go-between would repeat it
 	// after it was withdrawn. After a pause it waits until such news has been read.
 	Command bool
+	// Sorted marks one that is for whichever shard has some addresses or EUIs. A sealed shard declines it.
+	Sorted bool
 }
 
 // Request is one that a Router carries. T is whatever its owner needs to send and to finish it.
@@ -40,6 +42,8 @@ type Send[T any] struct {
 	Group   int
 	To      Way
 	Payload T
+	// Moved says that it has ended because its shard is sealed, and must be sorted again.
+	Moved bool
 }
 
 // Router keeps requests until they are answered. It has one sent again when the
@@ -68,7 +72,7 @@ func (r *Router[T]) Full() bool { return len(r.waiting) >= maxWaiting }
 // Add takes a request, and returns its first try. If that is not due, a later Step gives it.
 func (r *Router[T]) Add(now time.Duration, q *Request[T], ways Ways) (first Send[T], due bool) {
 	r.lastID++
-	q.id, q.way, q.again = r.lastID, ways.Of(q.Policy), r.holdsBack(q, now)
+	q.id, q.way, q.again = r.lastID, ways.Of(q.Policy), r.holdsBack(q, now) || q.Sorted && ways.Sealed
 	r.waiting[q.id] = q
 	r.watch(q)
 	return q.send(), !q.again
@@ -82,7 +86,9 @@ func (r *Router[T]) watch(q *Request[T]) {
 	}
 }
 
-func (q *Request[T]) send() Send[T] { return Send[T]{q.id, q.Group, q.way, q.Payload} }
+func (q *Request[T]) send() Send[T] {
+	return Send[T]{ID: q.id, Group: q.Group, To: q.way, Payload: q.Payload}
+}
 
 func (r *Router[T]) holdsBack(q *Request[T], now time.Duration) bool {
 	return q.Command && (now-r.steppedAt > timing.Paused || now < r.awakeAt)
@@ -117,7 +123,7 @@ func (r *Router[T]) Abandon(chosen func(T) bool) {
 func (r *Router[T]) Due(now time.Duration) bool { return now-r.steppedAt >= timing.Resend }
 
 // Step takes the present ways, by group. It returns what to send again and what
-// is out of time, oldest first. One that has expired may or may not have been served.
+// is out of time or has moved, oldest first. One that has ended so may or may not have been served.
 func (r *Router[T]) Step(now time.Duration, ways []Ways) (sends, expired []Send[T]) {
 	if now-r.steppedAt > timing.Paused {
 		r.awakeAt = now + timing.Waking
@@ -128,13 +134,20 @@ func (r *Router[T]) Step(now time.Duration, ways []Ways) (sends, expired []Send[
 	}
 	r.stillUntil, r.ways = math.MaxInt64, append(r.ways[:0], ways...)
 	for id, q := range r.waiting {
-		to := ways[q.Group].Of(q.Policy)
-		if now >= q.Deadline {
+		var known Ways // its group may be newer than ways
+		if q.Group < len(ways) {
+			known = ways[q.Group]
+		}
+		to := known.Of(q.Policy)
+		again := to != q.way || q.again
+		if late := now >= q.Deadline; late || again && q.Sorted && known.Sealed {
 			delete(r.waiting, id)
-			expired = append(expired, q.send())
+			ended := q.send()
+			ended.Moved = !late
+			expired = append(expired, ended)
 			continue
 		}
-		if (to != q.way || q.again) && !r.holdsBack(q, now) {
+		if again && !r.holdsBack(q, now) {
 			q.way, q.again = to, false
 			sends = append(sends, q.send())
 		}

@@ -10,13 +10,14 @@ import (
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // A pool that is seconds behind can forget a copy on one worker while another identifies it.
 func TestACopyMayBeForgottenDuringItsSearch(t *testing.T) {
 	var now time.Duration
 	p := New(Config{
-		Format: frame.Default(), Shards: 1, Node: 1, Workers: 2, MaxBytes: usualBytes,
+		Format: frame.Default(), Shards: shardmap.Even(1).Fixed, Node: 1, Workers: 2, MaxBytes: usualBytes,
 		Now: func() time.Duration { return now }, Wake: func() {}, Level: func() admit.Level { return admit.Calm }, Dropped: func() {},
 	})
 	data := make([]byte, frame.Default().Layout(frame.Lean).Size())

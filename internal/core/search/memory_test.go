@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 func liveHeap() int {
@@ -40,7 +41,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	solver := repair.NewSolver(format) // the tables are not the pool's
 	before := liveHeap()
 	pool, work := newPool(search.Config{
-		Format: format, Shards: shards, Node: 1, Workers: 1,
+		Format: format, Shards: shardmap.Even(shards).Fixed, Node: 1, Workers: 1,
 		Try: func(int, *control.Candidates, func([]byte)) {}, Resolve: func(int, *control.Resolution) {},
 		Seek: func(*control.Stray) bool { return false }, Predicts: func() bool { return false }, SeekElsewhere: func(*control.Stray) {},
 		Gatherer: func(uint64) uint32 { return 1 }, Level: func() admit.Level { return admit.Calm },

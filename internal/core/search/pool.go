@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // patience is how long expensive work waits for a sibling to make it needless.
@@ -64,7 +65,7 @@ type Config struct {
 	Format *frame.Format
 	// Lengths returns the reading lengths in use. If it is nil, there is only that of Format.
 	Lengths func() frame.Lengths
-	Shards  int
+	Shards  func() *shardmap.Map
 	Node    uint32
 	Workers int
 	// MaxBytes bounds the pool's memory, with everything that its copies keep alive.

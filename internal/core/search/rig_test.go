@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -113,7 +114,7 @@ func (r *rig) locked(f func()) {
 
 func (r *rig) config(node uint32) search.Config {
 	return search.Config{
-		Format: format, Shards: shards, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Level: func() admit.Level { return admit.Level(r.level.Load()) },
+		Format: format, Shards: shardmap.Even(shards).Fixed, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Level: func() admit.Level { return admit.Level(r.level.Load()) },
 		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load, SeekElsewhere: func(*control.Stray) {},
 		Gatherer: func(uint64) (to uint32) {
 			r.locked(func() { to = r.gatherer + 1 })

@@ -8,7 +8,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
 )
 
 var effortNames = [...]string{repair.Quick: "quick", repair.Full: "full", repair.Deep: "deep"}
@@ -151,7 +150,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	for i, c := range w.searcher.Candidates(equations, w.copies, w.match, hints, effort) {
 		sent := &w.candidates[i]
 		sent.Frame, sent.Likely, likely = c.Frame, c.Likely, likely || c.Likely
-		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, shard.OfAddr(layout.NwkAddr(c.Frame), w.cfg.Shards))
+		w.waiting, w.owners = append(w.waiting, sent), append(w.owners, w.cfg.Shards().OfAddr(layout.NwkAddr(c.Frame)))
 	}
 	if len(w.waiting) > 0 {
 		if w.match.Found() {

@@ -84,7 +84,7 @@ func TestAWrongLengthIsNamed(t *testing.T) {
 		if c.damaged {
 			damaged(report)
 		}
-		if shard := KindOf(frame.Default(), lengths, report).Shard(report, 48); shard != OfAddr(c.from.session.Addr.NwkAddr(), 48) {
+		if shard := Spread(KindOf(frame.Default(), lengths, report).Key(report), 48); shard != OfAddr(c.from.session.Addr.NwkAddr(), 48) {
 			t.Errorf("%s: it goes to shard %d", c.name, shard)
 		}
 		r.offerAmong(lengths, report)

@@ -52,6 +52,9 @@ func Of(t *api.Topology) *Map {
 // Even returns the map of a cluster of n shards that has had no split.
 func Even(n int) *Map { return Of(&api.Topology{Shards: make([]*api.Placement, n)}) }
 
+// Fixed returns m. It stands in for a node's changing map where no shard splits.
+func (m *Map) Fixed() *Map { return m }
+
 func (m *Map) listed() *Map {
 	for number, s := range m.shards {
 		if s.of == 0 || s.parent >= 0 && !m.shards[s.parent].sealed {

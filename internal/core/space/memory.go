@@ -34,7 +34,7 @@ func MaxHeld(top *api.Topology, f *frame.Format, room int) int {
 
 func replicasByNode(top *api.Topology) map[uint32]int {
 	replicas := map[uint32]int{}
-	for _, shard := range top.Shards {
+	for _, shard := range topology.LiveShards(top) {
 		for _, node := range shard.Nodes {
 			replicas[node]++
 		}

@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 )
 
@@ -31,9 +33,18 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 	for i, n := range places {
 		nodes = append(nodes, &api.Node{Id: (highest/idStep+1)*idStep + 1 + uint32(i), Address: n.Address, Zone: n.Zone})
 	}
-	t, err := Genesis(nodes, len(lost.Shards), int(lost.ReadingBytes))
+	t, err := Genesis(nodes, MetadataGroup(lost), int(lost.ReadingBytes))
 	if err != nil {
 		return nil, err
+	}
+	if lost.MetadataGroup != 0 { // a split that was under way goes on
+		t.MetadataGroup, t.Shards = lost.MetadataGroup, proto.CloneOf(lost).Shards
+		for _, p := range t.Shards {
+			if p.State != pending { // those follow their parents
+				p.Nodes = nil
+			}
+		}
+		place(t)
 	}
 	t.Version, t.Nodes = max(lost.Version+1, uint64(max(nowUnix, 0))), append(gone, t.Nodes...)
 	t.Revoked, t.OtherReadingBytes = lost.Revoked, lost.OtherReadingBytes

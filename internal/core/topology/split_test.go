@@ -112,3 +112,17 @@ func TestSplitsThatAreRefusedOrRepeated(t *testing.T) {
 		t.Errorf("before the upgrade is final: %v", err)
 	}
 }
+
+func TestARestoredClusterKeepsItsSplits(t *testing.T) {
+	nodes := []*api.Node{numbered(1), numbered(2), numbered(3)}
+	lost := orFail(t)(Apply(splitAll(t, orFail(t)(Genesis(nodes, 2, 20)), []int{0}), splitOf(3)))
+	top := orFail(t)(Restored(lost, nodes, 0))
+	if got := shardmap.Of(top).Live(); !slices.Equal(got, []int{1, 3, 4}) || !DueToSplit(top, 3) {
+		t.Errorf("shards %v are live", got)
+	}
+	for number, p := range Groups(top) {
+		if len(p.Nodes) != Replicas || slices.Min(p.Nodes) < 100 {
+			t.Errorf("group %d is on nodes %v", number, p.Nodes)
+		}
+	}
+}

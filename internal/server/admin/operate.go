@@ -27,7 +27,7 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 	if change.GetReplace() != nil && s.survivesAlone() {
 		return s.changeAlone(command)
 	}
-	result, err := s.Router.Execute(ctx, s.Shards, command)
+	result, err := s.Router.Execute(ctx, topology.MetadataGroup(s.Layout.Get()), command)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange)
 // survivesAlone reports whether accepting loss has left this node the metadata
 // group's only voter, with no other node of its placement in reach.
 func (s Service) survivesAlone() bool {
-	h := s.Replicas.Get(s.Shards)
+	h := s.Replicas.Get(topology.MetadataGroup(s.Layout.Get()))
 	if h == nil || slices.ContainsFunc(s.Layout.Get().Metadata.Nodes, func(id uint32) bool { return id != s.ID && s.Mesh.Alive(id) }) {
 		return false
 	}
@@ -67,7 +67,7 @@ func (s Service) changeAlone(command *control.Command) (*api.Topology, error) {
 // AcceptLoss forces each named group that no reachable node knows a leader of.
 func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	for _, group := range r.Groups {
-		if uint64(group) > uint64(s.Shards) {
+		if uint64(group) >= uint64(len(topology.Groups(s.Layout.Get()))) {
 			return nil, status.Errorf(codes.InvalidArgument, "there is no group %d", group)
 		}
 	}
@@ -91,9 +91,9 @@ func (s Service) AcceptLoss(ctx context.Context, r *api.AcceptLossRequest) (*api
 
 // Force implements control.PeerServer.
 func (p PeerService) Force(_ context.Context, r *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	for group := range p.Shards + 1 {
-		if h := p.Replicas.Get(group); h != nil && slices.Contains(r.Groups, uint32(group)) {
-			p.Logger.Warn("an operator accepts the loss of data", "group", group)
+	for h := range p.Replicas.All() {
+		if slices.Contains(r.Groups, uint32(h.Number())) {
+			p.Logger.Warn("an operator accepts the loss of data", "group", h.Number())
 			h.Replica.Force()
 		}
 	}

@@ -35,7 +35,7 @@ func newAging(t *testing.T, records uint64) (*lone, *steppedClock) {
 	clock := &steppedClock{Process: loop.System}
 	top, cfg := loneCluster(t)
 	cfg.Process, cfg.History, cfg.HistoryBytes = clock, testHistory, 1<<40
-	cfg.Layout = must(bootstrap(cfg, top, 0))
+	cfg.Layout = must(bootstrap(cfg, top, true))
 	l := startLone(t, cfg)
 	l.env.disk.Store(new(space.Disk).Next(900<<30, 1000<<30))
 	for _, f := range []*feed.Feed{l.shard.Readings, l.shard.Verdicts} {

@@ -29,7 +29,6 @@ import (
 type Config struct {
 	ID     uint32
 	Dir    string
-	Shards int // and so the number of the metadata group
 	Format *frame.Format
 
 	// These are as in node.Config.
@@ -117,6 +116,16 @@ func (env *env) ticketClock() uint64 { return env.ticketBase + uint64(env.Proces
 
 // shardsPart returns what one shard has of something that the node's shards share.
 func (env *env) shardsPart(all uint64) uint64 { return all / uint64(max(1, env.shardsHere.Load())) }
+
+// clusterPart returns the share of the cluster's meters that a shard has.
+func (env *env) clusterPart(number int) float64 {
+	shards := env.Router.Map()
+	if !shards.Has(number) { // its parent's log may be ahead of the topology
+		return 1 / float64(2*len(shards.Live()))
+	}
+	_, of := shards.Range(number)
+	return 1 / float64(of)
+}
 
 // keptRoom returns the disk that each shard's kept frames may take.
 func (env *env) keptRoom() uint64 {

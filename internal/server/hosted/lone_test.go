@@ -42,25 +42,25 @@ func (noPeers) Flush() {}
 func newLone(t *testing.T) *lone {
 	t.Parallel()
 	top, cfg := loneCluster(t)
-	cfg.Layout = must(bootstrap(cfg, top, 0))
+	cfg.Layout = must(bootstrap(cfg, top, true))
 	return startLone(t, cfg)
 }
 
 func loneCluster(t *testing.T) (*api.Topology, Config) {
 	top := must(topology.Genesis([]*api.Node{{Id: 1, Address: "one.invalid:1"}, {Id: 2, Address: "two.invalid:1"}, {Id: 3, Address: "three.invalid:1"}}, 1, 40))
 	top.Shards[0].Nodes = []uint32{1}
-	return top, Config{ID: 1, Dir: t.TempDir(), Shards: 1, Format: frame.Default(), WaitingBytes: 1 << 26, FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler), Strained: func() bool { return false }}
+	return top, Config{ID: 1, Dir: t.TempDir(), Format: frame.Default(), WaitingBytes: 1 << 26, FS: vfs.System, Process: loop.System, Logger: slog.New(slog.DiscardHandler), Strained: func() bool { return false }}
 }
 
 func startLone(t *testing.T, cfg Config) *lone {
 	l := &lone{t: t}
 	cfg.Metrics, cfg.Applied = metrics.New(nil), func(int) {}
 	cfg.Router = routing.New(routing.Config{
-		Process: cfg.Process, Mesh: mesh.New(mesh.Config{Process: cfg.Process}), Self: 1, Groups: 2,
+		Process: cfg.Process, Mesh: mesh.New(mesh.Config{Process: cfg.Process}), Self: 1, Topology: cfg.Layout.Get,
 		Accept: func(r routing.Request, group int) bool { return l.Accept(r, group, false) },
 	})
 	cfg.Historian = historian.New(historian.Config{FS: cfg.FS, Workers: 1, Process: cfg.Process, Path: filepath.Join(cfg.Dir, "models"), Logger: cfg.Logger})
-	cfg.Pool = search.New(search.Config{Format: cfg.Format, Shards: 1, Node: 1, Workers: 1, MaxBytes: 1 << 20, Now: cfg.Process.Now, Wake: func() {}, Dropped: func() {},
+	cfg.Pool = search.New(search.Config{Format: cfg.Format, Shards: cfg.Router.Map, Node: 1, Workers: 1, MaxBytes: 1 << 20, Now: cfg.Process.Now, Wake: func() {}, Dropped: func() {},
 		Level: func() admit.Level { return admit.Calm }})
 	l.Set = must(Open(cfg, replica.Config{Transport: noPeers{}}))
 	l.shard = l.Start(0).Shard

@@ -19,7 +19,7 @@ import (
 
 // Bootstrap writes a node's share of a new cluster to an empty directory.
 func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api.Topology, keys ...seal.Key) error {
-	_, err := bootstrap(Config{ID: id, Dir: dir, FS: files, Process: p, Keys: keyringFor(genesis, keys, p)}, genesis, 0)
+	_, err := bootstrap(Config{ID: id, Dir: dir, FS: files, Process: p, Keys: keyringFor(genesis, keys, p)}, genesis, true)
 	return err
 }
 
@@ -27,11 +27,11 @@ func keyringFor(top *api.Topology, keys []seal.Key, p loop.Process) *seal.Keyrin
 	return seal.NewKeyring(keys, func() bool { return top.Level >= topology.Level }, p.Uint64)
 }
 
-// bootstrap leaves out the groups before the first.
-func bootstrap(cfg Config, top *api.Topology, first int) (*layout.Layout, error) {
+// bootstrap begins the metadata group, and the shards if asked to.
+func bootstrap(cfg Config, top *api.Topology, shards bool) (*layout.Layout, error) {
 	groups := map[replica.GroupID][]replica.NodeID{}
 	for group, placement := range topology.Groups(top) {
-		if group >= first && slices.Contains(placement.Nodes, cfg.ID) {
+		if (shards || placement == top.Metadata) && slices.Contains(placement.Nodes, cfg.ID) {
 			groups[replica.GroupID(group)] = MembersOf(placement)
 		}
 	}
@@ -57,7 +57,7 @@ func NewRestorer(cfg Config, top *api.Topology, keys ...seal.Key) (r Restorer, e
 	if env.Format == nil {
 		return r, fmt.Errorf("no frame holds readings of %d bytes", top.ReadingBytes)
 	}
-	env.Layout, err = bootstrap(cfg, top, len(top.Shards))
+	env.Layout, err = bootstrap(cfg, top, false)
 	if err == nil {
 		env.Host, err = replica.OpenIdle(idleLog(cfg))
 	}

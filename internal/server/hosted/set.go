@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/feedserver"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -20,14 +21,15 @@ import (
 // Set is the replicas that a node has.
 type Set struct {
 	env       *env
-	groups    []atomic.Pointer[Group] // nil where there is no replica here
-	wanted    []atomic.Bool           // by group: it has asked for this node's vote, and does not run here
-	measuring sync.Mutex              // the disk
+	groups    [topology.MaxGroups]atomic.Pointer[Group] // nil where there is no replica here
+	end       atomic.Int32                              // no later group has been started
+	wanted    [topology.MaxGroups]atomic.Bool           // by group: it has asked for this node's vote, and does not run here
+	measuring sync.Mutex                                // the disk
 }
 
 // Open reads the node's log. Of log it needs only what cfg does not say.
 func Open(cfg Config, log replica.Config) (set *Set, err error) {
-	set = &Set{env: newEnv(cfg), groups: make([]atomic.Pointer[Group], cfg.Shards+1), wanted: make([]atomic.Bool, cfg.Shards+1)}
+	set = &Set{env: newEnv(cfg)}
 	log.ID, log.Dir, log.FS, log.Process, log.Logger = replica.NodeID(cfg.ID), LogDir(cfg.Dir), cfg.FS, cfg.Process, cfg.Logger
 	log.Wanted, log.SideBytes = set.want, func() int64 { return tableBytes(set) }
 	log.Keys, log.Locked = cfg.Keys, set.env.spare.RemoveLeftover
@@ -42,7 +44,7 @@ func (set *Set) Host() *replica.Host { return set.env.Host }
 // StartStored starts the groups that the log has.
 func (set *Set) StartStored() {
 	for _, group := range set.env.Host.Stored() {
-		if int(group) <= set.env.Shards {
+		if group < topology.MaxGroups {
 			set.Start(int(group))
 		}
 	}
@@ -52,7 +54,7 @@ func (set *Set) StartStored() {
 // Start adds a replica.
 func (set *Set) Start(number int) *Group {
 	h := &Group{env: set.env, number: number}
-	if number == set.env.Shards {
+	if number == topology.MetadataGroup(set.env.Layout.Get()) {
 		h.service = &metadataService{Group: h}
 	} else {
 		h.Shard = newShard(h)
@@ -68,6 +70,7 @@ func (set *Set) Start(number int) *Group {
 		set.env.shardsHere.Add(1)
 	}
 	set.groups[number].Store(h)
+	set.end.Store(max(set.end.Load(), int32(number)+1))
 	return h
 }
 
@@ -90,12 +93,17 @@ func (set *Set) CloseFeeds() {
 }
 
 // Get returns nil if a group has no replica here.
-func (set *Set) Get(group int) *Group { return set.groups[group].Load() }
+func (set *Set) Get(group int) *Group {
+	if uint(group) >= topology.MaxGroups {
+		return nil
+	}
+	return set.groups[group].Load()
+}
 
 // All yields every replica.
 func (set *Set) All() iter.Seq[*Group] {
 	return func(yield func(*Group) bool) {
-		for group := range set.groups {
+		for group := range int(set.end.Load()) {
 			if h := set.Get(group); h != nil && !yield(h) {
 				return
 			}
@@ -138,10 +146,8 @@ func (set *Set) Accept(r routing.Request, group int, atOnce bool) bool {
 
 // Current returns this node's replica of a shard, if it is fit to answer.
 func (set *Set) Current(number uint32) (*Shard, error) {
-	if uint64(number) < uint64(set.env.Shards) {
-		if h := set.groups[number].Load(); h != nil && h.Replica.Status().Current {
-			return h.Shard, nil
-		}
+	if h := set.Get(int(number)); h != nil && h.Shard != nil && h.Replica.Status().Current {
+		return h.Shard, nil
 	}
 	return nil, status.Errorf(codes.Unavailable, "node %d has no current replica of shard %d", set.env.ID, number)
 }

@@ -123,16 +123,16 @@ func (s *Shard) Backlogged() bool {
 
 // Lead implements replica.Machine.
 func (s *Shard) Lead() {
-	env, index := s.env, new(shard.KeptIndex)
+	env, index, part := s.env, new(shard.KeptIndex), s.env.clusterPart(s.number)
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	now := env.Process.Now()
 	leader := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, shard.Settings{
-		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: cmp.Or(env.RecentBytes, recentBytes) / env.Shards,
-		SparseBelow: sparseMeters / uint64(env.Shards), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
+		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: int(float64(cmp.Or(env.RecentBytes, recentBytes)) * part),
+		SparseBelow: uint64(sparseMeters * part), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
 		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping,
 		KeepSettings: shard.KeepSettings{
-			KeptRoom: env.keptRoom(), RetryRate: max(retryRate/float64(env.Shards), leastRetryRate),
+			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
 			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
 		},
 	})

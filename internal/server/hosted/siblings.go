@@ -31,11 +31,11 @@ func (s *Shard) siblings() (self *control.Replica, others []uint32) {
 // had the caller's history throughout. It need not be current.
 func onSibling(set *Set, of *control.Replica, read func(*Shard) error) error {
 	refusal := status.Errorf(codes.Unavailable, "node %d has no replica of shard %d with that history", set.env.ID, of.GetShard())
-	if of == nil || uint64(of.Shard) >= uint64(set.env.Shards) {
+	if of == nil {
 		return refusal
 	}
 	h := set.Get(int(of.Shard))
-	if h == nil {
+	if h == nil || h.Shard == nil {
 		return refusal
 	}
 	generation := h.Shard.generation.Load()

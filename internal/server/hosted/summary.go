@@ -75,7 +75,7 @@ func (s *Shard) summarize() {
 		if newSecond {
 			now.worst = s.term.leader.Worst()
 		}
-		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic/float64(env.Shards), delivering/2)
+		rate = max(float64(now.totals.Sessions)/readingEvery.Seconds(), leastTraffic*env.clusterPart(s.number), delivering/2)
 		s.term.order.Forget(env.ticketClock())
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
 	}

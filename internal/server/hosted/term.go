@@ -180,7 +180,7 @@ func (t *term) resolve(body []byte) {
 // consider serves a referral.
 func (t *term) consider(from uint32, body []byte) {
 	var stray control.Stray
-	if stray.UnmarshalVT(body) != nil || int(stray.Shard) >= t.env.Shards {
+	if stray.UnmarshalVT(body) != nil || !t.env.Router.Map().Has(int(stray.Shard)) {
 		return
 	}
 	for report := range shard.Reports(stray.Report) {

@@ -14,7 +14,7 @@ import (
 func TestABackupHasTheArchive(t *testing.T) {
 	t.Parallel()
 	top, cfg := loneCluster(t)
-	cfg.Layout, cfg.Sweeping = must(bootstrap(cfg, top, 0)), shard.Sweeping{After: time.Millisecond, Sweep: time.Millisecond, ArchiveAt: 1}
+	cfg.Layout, cfg.Sweeping = must(bootstrap(cfg, top, true)), shard.Sweeping{After: time.Millisecond, Sweep: time.Millisecond, ArchiveAt: 1}
 	lost := startLone(t, cfg)
 	meter := &api.Meter{DevEui: 1, DevAddr: 2, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16), Profile: api.Profile_PROFILE_LEAN, NextFcnt: 70}
 	put := &control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{meter}}}}

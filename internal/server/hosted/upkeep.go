@@ -139,7 +139,7 @@ func tableBytes(set *Set) (total int64) {
 // It runs once the stored groups have started, and before the placer.
 func removeOrphanFeeds(set *Set) {
 	for number, placement := range set.env.Layout.Get().Shards {
-		if set.groups[number].Load() != nil || slices.Contains(placement.Nodes, set.env.ID) {
+		if set.Get(number) != nil || slices.Contains(placement.Nodes, set.env.ID) {
 			continue
 		}
 		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number)), set.env.FS.RemoveAll(set.env.tombstonesDir(number))); err != nil {

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // taken is the reason of a report that is not refused.
@@ -72,6 +73,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	}
 	allowance.Refill(now, rate)
 	defer func(before uint64) { in.gauge.Add(int64(st.reports - before)) }(st.reports)
+	shards := in.cfg.Shards()
 	for _, r := range batch.Reports {
 		reason := busy
 		var kind shard.Kind
@@ -85,7 +87,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			cost := st.cost(r, rate)
 			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			if allowance.Has(cost) {
-				reason = in.queue(s, ahead, kind, r, heardAt)
+				reason = in.queue(shards, s, ahead, kind, r, heardAt)
 			}
 			if reason == taken {
 				ahead++
@@ -108,17 +110,18 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 }
 
 // queue takes a report from a stream that has `ahead` in flight.
-func (in *Intake) queue(s *stream, ahead int, kind shard.Kind, r *api.Report, heardAt int64) api.RefusalReason {
-	box := &in.outboxes[kind.Shard(r, len(in.outboxes))]
+func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind shard.Kind, r *api.Report, heardAt int64) api.RefusalReason {
+	key := kind.Key(r)
+	box := &in.outboxes[shards.OfKey(key)]
 	box.mu.Lock()
 	defer box.mu.Unlock()
 	// All of the stream's reports count, since which of them are this shard's is not known.
-	if room := (admit.Quota[int]{Limit: in.shardLimit(), Used: box.inFlight}); !room.Allows(ahead) {
+	if room := (admit.Quota[int]{Limit: in.shardLimit(shards), Used: box.inFlight}); !room.Allows(ahead) {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	box.inFlight++
 	box.reports = kind.AppendReport(box.reports, r, s.station.eui, heardAt)
-	box.senders = append(box.senders, sender{s, r.Id})
+	box.senders = append(box.senders, sender{s, r.Id, key})
 	return taken
 }
 

@@ -18,6 +18,8 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -28,6 +30,8 @@ const maxStored = 4096
 type Outcome struct {
 	All  api.RefusalReason // if set, none was taken
 	Some []shard.Refused
+	// Moved says that the shard has been split, and the reports must go to its children.
+	Moved bool
 }
 
 // Config connects an Intake to its node.
@@ -35,7 +39,7 @@ type Config struct {
 	// Process defaults to the real one.
 	Process loop.Process
 	Format  *frame.Format
-	Shards  int
+	Shards  func() *shardmap.Map
 	Cores   int
 	// StationRate is the reports a second that one station may offer live, and
 	// again as backlog.
@@ -54,7 +58,7 @@ type Config struct {
 // Intake serves one node's stations. It is safe for concurrent use.
 type Intake struct {
 	cfg      Config
-	outboxes []outbox
+	outboxes [topology.MaxGroups]outbox
 	pollers  pollers
 	answered chan struct{}
 	// gatheredAt belongs to Gather.
@@ -62,7 +66,7 @@ type Intake struct {
 	rouse      atomic.Pointer[func()]
 
 	gauge           admit.Gauge
-	depths, waiting []int        // by shard; scratch for Gather
+	depths, waiting []int        // of the live shards; scratch for Gather
 	roundTrip       atomic.Int64 // a time.Duration
 	acked, refused  atomic.Uint64
 	door            atomic.Uint32 // a fitness.Door
@@ -88,17 +92,17 @@ type outbox struct {
 type sender struct {
 	stream *stream
 	id     uint64
+	key    uint64 // by which it is sorted
 }
 
 // New returns an intake whose door is Shut.
 func New(cfg Config) *Intake {
 	cfg.Process = cmp.Or(cfg.Process, loop.System)
-	in := &Intake{cfg: cfg, outboxes: make([]outbox, cfg.Shards), stations: map[uint64]*station{}}
+	in := &Intake{cfg: cfg, stations: map[uint64]*station{}}
 	in.answered = make(chan struct{}, 1)
 	in.streams.Store(&[]*stream{})
 	in.lengths.Store(new(lengths))
 	in.barred.Store(new([]*api.Revocation))
-	in.depths, in.waiting = make([]int, cfg.Shards), make([]int, cfg.Shards)
 	in.gauge.Update(admit.Signals{})
 	return in
 }
@@ -155,11 +159,15 @@ func (in *Intake) Gather() (count int) {
 		}
 	}
 	defer settle()
-	for number := range in.outboxes {
+	shards := in.cfg.Shards()
+	in.depths, in.waiting = in.depths[:0], in.waiting[:0]
+	for _, number := range shards.All() {
 		box := &in.outboxes[number]
 		box.mu.Lock()
 		reports, senders := box.reports, box.senders
-		in.depths[number], in.waiting[number] = box.inFlight, box.inFlight-len(senders)
+		if !shards.Sealed(number) {
+			in.depths, in.waiting = append(in.depths, box.inFlight), append(in.waiting, box.inFlight-len(senders))
+		}
 		if len(senders) > 0 {
 			box.reports, box.senders = make([]byte, 0, len(reports)*3/2), make([]sender, 0, len(senders)*3/2)
 		}
@@ -171,8 +179,16 @@ func (in *Intake) Gather() (count int) {
 				size = sizeOfFirst(reports, len(some))
 			}
 			open.Add(1)
-			in.cfg.Store(number, reports[:size], func(o Outcome) {
-				in.answer(box, some, o, since, now)
+			sent := reports[:size]
+			in.cfg.Store(number, sent, func(o Outcome) {
+				box.mu.Lock()
+				box.inFlight -= len(some)
+				box.mu.Unlock()
+				if o.Moved {
+					in.sortAgain(sent, some)
+				} else {
+					in.answer(some, o, since, now)
+				}
 				settle()
 			})
 			reports = reports[size:]
@@ -180,6 +196,19 @@ func (in *Intake) Gather() (count int) {
 	}
 	in.control(now)
 	return count
+}
+
+// sortAgain queues the reports that a shard was sent before it split. They have been admitted, so no limit applies.
+func (in *Intake) sortAgain(reports []byte, senders []sender) {
+	shards := in.cfg.Shards()
+	for r := range shard.Reports(reports) {
+		box := &in.outboxes[shards.OfKey(senders[0].key)]
+		box.mu.Lock()
+		box.inFlight++
+		box.reports, box.senders, senders = append(box.reports, r...), append(box.senders, senders[0]), senders[1:]
+		box.mu.Unlock()
+	}
+	in.arrived()
 }
 
 // Answered signals that shards have answered all that one Gather sent them.
@@ -223,10 +252,7 @@ func (in *Intake) Answer() {
 }
 
 // answer is for reports that came in one pulse, from since until they were sent.
-func (in *Intake) answer(box *outbox, senders []sender, o Outcome, since, sent time.Duration) {
-	box.mu.Lock()
-	box.inFlight -= len(senders)
-	box.mu.Unlock()
+func (in *Intake) answer(senders []sender, o Outcome, since, sent time.Duration) {
 	now, acked := in.now(), uint64(0)
 	slices.SortFunc(o.Some, func(a, b shard.Refused) int { return a.Index - b.Index })
 	for i, from := range senders {

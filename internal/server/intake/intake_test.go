@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 const testShards = 4
@@ -32,7 +33,7 @@ type rig struct {
 func newRig(t *testing.T, rate int) *rig {
 	r := &rig{t: t, stuck: func(int) bool { return false }}
 	r.Intake = New(Config{
-		Format: frame.Default(), Shards: testShards, StationRate: rate, Servers: func() []string { return nil },
+		Format: frame.Default(), Shards: shardmap.Even(testShards).Fixed, StationRate: rate, Servers: func() []string { return nil },
 		Acked: func(time.Duration) {}, Refused: func(api.RefusalReason, int) {},
 		Store: func(shard int, _ []byte, done func(Outcome)) {
 			if !r.stuck(shard) {
@@ -107,7 +108,7 @@ func TestAStuckShardHoldsUpNoOther(t *testing.T) {
 		batch := r.batch(500, 0)
 		healthy := 0
 		for _, report := range batch.Reports {
-			healthy += min(1, shard.KindOf(r.cfg.Format, nil, report).Shard(report, testShards))
+			healthy += min(1, shard.Spread(shard.KindOf(r.cfg.Format, nil, report).Key(report), testShards))
 		}
 		if answers := r.offer(s, batch); answers[taken] != healthy {
 			t.Fatalf("%v, and %d were for healthy shards", answers, healthy)

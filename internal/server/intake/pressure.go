@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // SetRoundTrip gives the time to the other nodes and back, when nothing is queued.
@@ -49,6 +50,6 @@ func likeTheMedian(counts []int) int {
 }
 
 // shardLimit bounds what waits for one shard: at least a failover's worth.
-func (in *Intake) shardLimit() int {
-	return max(2*api.MaxBatchReports, 4*in.Decision().Limit/len(in.outboxes))
+func (in *Intake) shardLimit(shards *shardmap.Map) int {
+	return max(2*api.MaxBatchReports, 4*in.Decision().Limit/len(shards.Live()))
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
@@ -25,7 +26,7 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 			}
 		}
 	case mesh.Topology:
-		if top := new(api.Topology); top.UnmarshalVT(body) == nil && len(top.Shards) == n.shards {
+		if top := new(api.Topology); top.UnmarshalVT(body) == nil && topology.MetadataGroup(top) == topology.MetadataGroup(n.layout.Get()) {
 			n.layout.Adopt(top)
 		}
 	case mesh.Seek:
@@ -33,7 +34,7 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 			n.searcher.Seek(stray)
 		}
 	case mesh.Stray:
-		if stray := new(control.Stray); stray.UnmarshalVT(body) == nil && int(stray.Shard) < n.shards {
+		if stray := new(control.Stray); stray.UnmarshalVT(body) == nil && n.router.Map().Has(int(stray.Shard)) {
 			n.searcher.Gather(from, stray)
 		}
 	}

@@ -40,7 +40,6 @@ import (
 type Node struct {
 	Config
 	format *frame.Format
-	shards int // and so the number of the metadata group
 
 	layout   *layout.Layout
 	metrics  *metrics.Node
@@ -65,7 +64,7 @@ func Join(ctx context.Context, cfg Config) (*Node, error) {
 		return nil, err
 	}
 	top := known.Get()
-	n := &Node{Config: cfg, layout: known, format: frame.FormatOf(int(top.ReadingBytes)), shards: len(top.Shards)}
+	n := &Node{Config: cfg, layout: known, format: frame.FormatOf(int(top.ReadingBytes))}
 	if n.format == nil {
 		return nil, fmt.Errorf("no frame holds the cluster's readings of %d bytes", top.ReadingBytes)
 	}
@@ -85,14 +84,14 @@ func (n *Node) Open() (err error) {
 	waitingBytes := cmp.Or(n.WaitingBytes, space.WaitingRoom(n.Memory))
 	n.searcher = searcher.New(
 		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
-		search.Config{Format: n.format, Shards: n.shards, Node: n.ID, Workers: n.searchWorkers(), MaxBytes: waitingBytes})
+		search.Config{Format: n.format, Shards: n.router.Map, Node: n.ID, Workers: n.searchWorkers(), MaxBytes: waitingBytes})
 	n.feeds = feedserver.New(feedserver.Config{
 		Process: n.Process, Node: n.ID, Shards: n.router.Shards, Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp,
 		Replica: func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
 	})
 	keys, followKeys := n.openKeyring()
 	n.replicas, err = hosted.Open(hosted.Config{
-		ID: n.ID, Dir: n.Dir, Shards: n.shards, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
+		ID: n.ID, Dir: n.Dir, Format: n.format, FS: n.FS, Process: n.Process, Logger: n.Logger,
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
 		Sweeping: n.Sweeping, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
@@ -109,14 +108,14 @@ func (n *Node) Open() (err error) {
 	n.pulse = pulse.New(n.phases())
 
 	steered := steering.Node{
-		ID: n.ID, Shards: n.shards, Process: n.Process, Logger: n.Logger, MostReplicas: n.mostReplicas,
+		ID: n.ID, Process: n.Process, Logger: n.Logger, MostReplicas: n.mostReplicas,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Intake: n.intake, Pool: n.searcher.Pool(), Replicas: n.replicas, Metrics: n.metrics,
 	}
 	steered.UseLengths(n.layout.Get())
 	n.watcher = steering.NewWatcher(steered)
 	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
 	n.admin = &admin.Node{
-		ID: n.ID, Shards: n.shards, Format: n.format, Process: n.Process, Logger: n.Logger,
+		ID: n.ID, Shards: topology.MetadataGroup(n.layout.Get()), Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
 		Days:       daybook.In(n.FS, n.Dir),
 		Assessment: n.watcher.Assessment, PlacementAlerts: placer.Alerts, Describe: n.Network.Describe,
@@ -147,11 +146,11 @@ func (n *Node) openFront() {
 		},
 	})
 	n.router = routing.New(routing.Config{
-		Process: n.Process, Mesh: n.mesh, Self: n.ID, Groups: n.shards + 1,
+		Process: n.Process, Mesh: n.mesh, Self: n.ID, Topology: n.layout.Get,
 		Accept: func(r routing.Request, group int) bool { return n.replicas.Accept(r, group, n.pulse.Idle()) },
 	})
 	n.intake = intake.New(intake.Config{
-		Process: n.Process, Format: n.format, Shards: n.shards, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
+		Process: n.Process, Format: n.format, Shards: n.router.Map, Cores: max(2, n.Cores), StationRate: n.StationRate, Store: n.router.Store,
 		Servers: n.layout.Servers, Acked: n.metrics.Acked, Refused: n.metrics.Refused,
 		AddSignals: n.addSignals,
 	})

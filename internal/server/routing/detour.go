@@ -22,7 +22,7 @@ func (v *View) FindGoBetween(peers []uint32, alive map[uint32]*control.Beacon) (
 		}
 	}
 	v.goBetween.Store(chosen)
-	for shard := range len(v.leaders) - 1 {
+	for _, shard := range v.Map().Live() {
 		if silent(v.Leader(shard).Node) {
 			return false
 		}
@@ -35,7 +35,7 @@ func (v *View) HasDetour() bool { return v.goBetween.Load() != 0 }
 
 func (v *View) waysTo(group int) route.Ways {
 	to := v.Leader(group)
-	w := route.Ways{Direct: route.Way{Node: to.Node, Epoch: v.mesh.Epoch(to.Node), Term: to.Term}}
+	w := route.Ways{Direct: route.Way{Node: to.Node, Epoch: v.mesh.Epoch(to.Node), Term: to.Term}, Sealed: v.Map().Sealed(group)}
 	if via := v.goBetween.Load(); via != 0 && to.Node != v.self && v.mesh.Silence(to.Node) > timing.Detour {
 		w.Detour = route.Way{Node: via, Epoch: v.mesh.Epoch(via)}
 	}
@@ -44,11 +44,11 @@ func (v *View) waysTo(group int) route.Ways {
 
 // passOn serves as a peer's go-between.
 func (r *Router) passOn(q Request, group int) {
-	r.post(group, call{q.Kind, q.Body, func(reply []byte, ok bool) {
+	r.post(group, call{kind: q.Kind, body: q.Body, moved: q.Decline, done: func(reply []byte, ok bool) {
 		if ok {
 			q.Reply(reply)
 		} else {
 			q.Decline()
 		}
-	}}, route.Policy{Direct: true}, timing.Store)
+	}}, route.Policy{Direct: true, Sorted: true}, timing.Store)
 }

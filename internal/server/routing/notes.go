@@ -53,7 +53,7 @@ func (r *Router) note(number int, kind Kind, message note) {
 
 // SendNotes sends those that wait. It is due once a pulse.
 func (r *Router) SendNotes() {
-	for number := range r.notes {
+	for number := range r.Map().Len() {
 		r.sendNotes(number)
 	}
 }
@@ -65,7 +65,7 @@ func (r *Router) sendNotes(number int) {
 	n.body = make([]byte, 0, len(body)+len(body)/4)
 	n.mu.Unlock()
 	if len(body) > 0 {
-		r.send(number, Notes, body, timing.Hold, noReply)
+		r.sendOrHandDown(number, call{kind: Notes, body: body, done: noReply}, timing.Hold)
 	}
 }
 

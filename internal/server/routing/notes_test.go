@@ -4,16 +4,21 @@ import (
 	"slices"
 	"testing"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
+var lone = &api.Topology{Shards: []*api.Placement{{}}}
+
+func oneShard() *api.Topology { return lone }
+
 // leading returns a router that leads its only shard, and the requests that have come to that.
 func leading() (*Router, *[]Request) {
 	got := new([]Request)
 	r := New(Config{
-		Process: loop.System, Mesh: mesh.New(mesh.Config{}), Self: 1, Groups: 2,
+		Process: loop.System, Mesh: mesh.New(mesh.Config{}), Self: 1, Topology: oneShard,
 		Accept: func(q Request, _ int) bool {
 			*got = append(*got, q)
 			return true

@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -10,7 +11,6 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -19,7 +19,7 @@ import (
 
 // Store sends reports to their shard, and calls done exactly once.
 func (r *Router) Store(number int, reports []byte, done func(intake.Outcome)) {
-	r.send(number, Store, reports, timing.Store, func(reply []byte, ok bool) {
+	r.send(number, call{kind: Store, body: reports, moved: func() { done(intake.Outcome{Moved: true}) }, done: func(reply []byte, ok bool) {
 		if !ok || len(reply) == 0 {
 			done(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE})
 			return
@@ -29,7 +29,7 @@ func (r *Router) Store(number int, reports []byte, done func(intake.Outcome)) {
 			outcome.Some = append(outcome.Some, shard.Refused{Index: int(binary.LittleEndian.Uint32(reply)), Reason: api.RefusalReason(reply[4])})
 		}
 		done(outcome)
-	})
+	}}, timing.Store)
 }
 
 // EncodeOutcome writes | reason for all (1) |, then | index (4) | reason (1) | for some.
@@ -43,7 +43,18 @@ func EncodeOutcome(o intake.Outcome) []byte {
 
 // Try sends candidates to a shard's leader. The reply is a finding, or empty.
 func (r *Router) Try(number int, candidates *control.Candidates, done func(reply []byte, ok bool)) {
-	r.send(number, Try, control.Encode(candidates), timing.Try, done)
+	r.sendOrHandDown(number, call{kind: Try, body: control.Encode(candidates), done: done}, timing.Try)
+}
+
+// sendOrHandDown sends a call of the search. If its shard is sealed, it goes to both children, and
+// done is called for each. A shard does nothing with addresses and held copies that are not its own.
+func (r *Router) sendOrHandDown(number int, c call, timeout time.Duration) {
+	c.moved = func() {
+		for _, child := range r.Map().Children(number) {
+			r.sendOrHandDown(child, c, timeout)
+		}
+	}
+	r.send(number, c, timeout)
 }
 
 // Execute runs a command through a group's log. Its errors are gRPC statuses.
@@ -52,14 +63,24 @@ func (r *Router) Execute(ctx context.Context, group int, command *control.Comman
 		return nil, status.FromContextError(err).Err()
 	}
 	var reply []byte
-	served, done := false, make(chan struct{})
-	id := r.send(group, Execute, control.Encode(command), timing.Execute, func(body []byte, ok bool) {
+	served, moved, done := false, false, make(chan struct{})
+	c := call{kind: Execute, body: control.Encode(command), done: func(body []byte, ok bool) {
 		reply, served = body, ok
 		close(done)
-	})
+	}}
+	if command.Sorted() {
+		c.moved = func() {
+			moved = true
+			close(done)
+		}
+	}
+	id := r.send(group, c, timing.Execute)
 	if !r.cfg.Process.Wait(ctx, done, loop.Forever) {
 		r.withdraw(id)
 		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	if moved {
+		return nil, control.Moved(command)
 	}
 	if !served {
 		return nil, status.Errorf(codes.Unavailable, "group %d has no leader that answers: try again", group)
@@ -79,7 +100,7 @@ func EncodeResult(result *control.Result) []byte {
 	return control.Encode(result)
 }
 
-// Shards returns the way to every group but the last, which holds the topology.
+// Shards returns the way to the shards that there are now.
 func (r *Router) Shards() control.Shards {
-	return control.Shards{Map: shardmap.Even(r.cfg.Groups - 1), Execute: r.Execute, Process: r.cfg.Process}
+	return control.Shards{Map: r.Map(), Execute: r.Execute, Process: r.cfg.Process}
 }

@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/route"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
@@ -38,7 +40,8 @@ type Config struct {
 	Process loop.Process
 	Mesh    *mesh.Mesh
 	Self    uint32
-	Groups  int
+	// Topology returns the newest that the node has.
+	Topology func() *api.Topology
 	// Accept gives a request to this node's replica of a group, and reports false if it cannot.
 	Accept func(r Request, group int) bool
 }
@@ -48,7 +51,7 @@ type Router struct {
 	*View
 	cfg   Config
 	ways  []route.Ways // by group; scratch for pulse
-	notes []notes      // by group
+	notes [topology.MaxGroups]notes
 
 	mu   sync.Mutex
 	core *route.Router[call]
@@ -60,18 +63,20 @@ type call struct {
 	kind Kind
 	body []byte
 	done func(reply []byte, ok bool)
+	// moved is set on a call that was sorted by address or EUI. It is called in place of done if the shard has been sealed.
+	moved func()
 }
 
 // New returns a router that knows of no leader.
 func New(cfg Config) *Router {
 	return &Router{
-		View: newView(cfg.Process, cfg.Self, cfg.Groups, cfg.Mesh), cfg: cfg,
-		ways: make([]route.Ways, cfg.Groups), notes: make([]notes, cfg.Groups), core: route.NewRouter[call](cfg.Process.Uint64() >> 1),
+		View: newView(cfg.Process, cfg.Self, cfg.Topology, cfg.Mesh), cfg: cfg,
+		core: route.NewRouter[call](cfg.Process.Uint64() >> 1),
 	}
 }
 
-func (r *Router) send(group int, kind Kind, body []byte, timeout time.Duration, done func(reply []byte, ok bool)) (id uint64) {
-	return r.post(group, call{kind, body, done}, route.Policy{Command: kind == Execute}, timeout)
+func (r *Router) send(group int, c call, timeout time.Duration) (id uint64) {
+	return r.post(group, c, route.Policy{Command: c.kind == Execute, Sorted: c.moved != nil}, timeout)
 }
 
 func (r *Router) post(group int, c call, policy route.Policy, timeout time.Duration) (id uint64) {
@@ -125,7 +130,7 @@ func (r *Router) HearRequest(from uint32, body []byte) {
 
 func (r *Router) receive(q Request, group int) {
 	switch {
-	case group < 0 || group >= r.cfg.Groups:
+	case group < 0 || group >= topology.MaxGroups:
 		q.Decline()
 	case q.Term == 0:
 		r.passOn(q, group)
@@ -157,8 +162,9 @@ func (r *Router) Pulse() {
 	if !r.core.Due(now) { // only Step changes that, and only this calls it
 		return
 	}
-	for group := range r.ways {
-		r.ways[group] = r.waysTo(group)
+	r.ways = r.ways[:0]
+	for group := range r.Map().Len() + 1 { // the metadata group may be the last
+		r.ways = append(r.ways, r.waysTo(group))
 	}
 	r.mu.Lock()
 	sends, expired := r.core.Step(now, r.ways)
@@ -167,7 +173,11 @@ func (r *Router) Pulse() {
 		r.dispatch(s)
 	}
 	for _, s := range expired {
-		s.Payload.done(nil, false)
+		if s.Moved {
+			s.Payload.moved()
+		} else {
+			s.Payload.done(nil, false)
+		}
 	}
 }
 

@@ -8,9 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/route"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
@@ -23,28 +26,70 @@ type View struct {
 	mesh    *mesh.Mesh
 	changed chan struct{}
 
+	topology func() *api.Topology
+	known    atomic.Pointer[known]
+
 	mu      sync.Mutex
 	beacons map[uint32]*control.Beacon     // of peers
 	leads   map[uint32]*control.Lead       // this node's, by group
-	leaders []atomic.Pointer[route.Leader] // by group; never nil
+	leaders atomic.Pointer[[]route.Leader] // by group, up to the last that has one
 	// goBetween is a peer that reaches every leader, while some link here is silent; or 0.
 	goBetween atomic.Uint32
 	living    atomic.Pointer[[]uint32]
 	rerouted  atomic.Int64 // a time of the process
 }
 
-func newView(p loop.Process, self uint32, groups int, m *mesh.Mesh) *View {
+func newView(p loop.Process, self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
 	v := &View{
-		process: p, self: self, mesh: m, changed: make(chan struct{}, 1), leaders: make([]atomic.Pointer[route.Leader], groups),
+		process: p, self: self, mesh: m, changed: make(chan struct{}, 1), topology: top,
 		beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
+	v.known.Store(&known{shards: shardmap.Even(0)})
 	v.reroute()
 	return v
 }
 
 // Leader returns who is thought to lead a group.
-func (v *View) Leader(group int) route.Leader { return *v.leaders[group].Load() }
+func (v *View) Leader(group int) route.Leader {
+	if leaders := *v.leaders.Load(); group < len(leaders) {
+		return leaders[group]
+	}
+	return route.Leader{}
+}
+
+// known is the shards of a topology, with the splits that have happened since.
+type known struct {
+	top    *api.Topology
+	shards *shardmap.Map
+}
+
+// Map returns the shards as far as this node knows. Once a child has had a leader, its parent must have
+// been sealed. So reports follow a split without waiting for the metadata group, which may be down.
+func (v *View) Map() *shardmap.Map {
+	if k := v.known.Load(); k.top == v.topology() {
+		return k.shards
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.remap()
+}
+
+// remap never takes a seal back. v.mu must be held.
+func (v *View) remap() *shardmap.Map {
+	was, top := v.known.Load(), v.topology()
+	shards := was.shards
+	if top != was.top {
+		shards = shardmap.Of(top)
+	}
+	for _, number := range shards.Live() {
+		if was.shards.Sealed(number) || slices.ContainsFunc(shards.Children(number), func(child int) bool { return v.Leader(child).Node != 0 }) {
+			shards = shards.Sealing(number)
+		}
+	}
+	v.known.Store(&known{top, shards})
+	return shards
+}
 
 // Reachable reports whether a group has a leader that answers.
 func (v *View) Reachable(group int) bool {
@@ -58,10 +103,8 @@ func (v *View) reroute() {
 	for node, beacon := range v.beacons {
 		claims[node] = beacon.Leads
 	}
-	leaders := route.Leaders(len(v.leaders), claims)
-	for group := range leaders {
-		v.leaders[group].Store(&leaders[group])
-	}
+	v.leaders.Store(new(route.Leaders(topology.MaxGroups, claims)))
+	v.remap()
 	v.rerouted.Store(int64(v.process.Now()))
 }
 

@@ -23,12 +23,12 @@ func (s *Searcher) Seek(stray *control.Stray) (referred bool) {
 }
 
 func (s *Searcher) refer(stray *control.Stray) {
-	s.node.Router.Refer(shard.OfAddr(frame.NwkAddr(stray.Sender), s.cfg.Shards), stray)
+	s.node.Router.Refer(s.cfg.Shards().OfAddr(frame.NwkAddr(stray.Sender)), stray)
 }
 
 // seekElsewhere asks the peers to seek, unless this node's index covers every shard.
 func (s *Searcher) seekElsewhere(stray *control.Stray) {
-	if s.node.Historian.Predicts() && s.node.Historian.Indexed() < s.cfg.Shards {
+	if s.node.Historian.Predicts() && s.node.Historian.Indexed() < len(s.cfg.Shards().Live()) {
 		body := control.Encode(stray)
 		for _, peer := range s.node.Router.Living() {
 			s.node.Mesh.Queue(peer, mesh.Seek, body) // it goes with the next pulse

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -101,7 +102,7 @@ func (p *Placer) followFitness(ctx context.Context, alive map[uint32]*control.Be
 // giveUp marks a silent node dead, so that its replicas are rebuilt on the others.
 // If they would not fit, it says so instead.
 func (p *Placer) giveUp(ctx context.Context, node *api.Node, alive map[uint32]*control.Beacon) (alerts []string) {
-	if p.Router.Leader(p.Shards).Node != p.ID {
+	if p.Router.Leader(topology.MetadataGroup(p.top)).Node != p.ID {
 		return nil
 	}
 	if p.without[node.Id] == nil {
@@ -130,7 +131,7 @@ func (p *Placer) Alerts() []string {
 
 // mark changes a node's state, if this node leads the metadata group.
 func (p *Placer) mark(ctx context.Context, node *api.Node, from, to api.NodeState) {
-	if node.State != from || p.Router.Leader(p.Shards).Node != p.ID {
+	if node.State != from || p.Router.Leader(topology.MetadataGroup(p.top)).Node != p.ID {
 		return
 	}
 	if !loop.Try(p.marking) {
@@ -138,7 +139,7 @@ func (p *Placer) mark(ctx context.Context, node *api.Node, from, to api.NodeStat
 	}
 	p.Process.Go(func() {
 		defer p.marking.Release()
-		_, err := p.Router.Execute(ctx, p.Shards, &control.Command{Op: &control.Command_Mark{Mark: &api.Node{Id: node.Id, State: to}}})
+		_, err := p.Router.Execute(ctx, topology.MetadataGroup(p.Layout.Get()), &control.Command{Op: &control.Command_Mark{Mark: &api.Node{Id: node.Id, State: to}}})
 		p.Logger.Warn("marking a node", "peer", node.Id, "state", to.String(), "error", err)
 	})
 }
@@ -147,7 +148,7 @@ func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint3
 	h, belongs := p.Replicas.Get(group), slices.Contains(placement.Nodes, p.ID)
 	wanted := p.Replicas.TakeWanted(group)
 	switch leader := p.Router.Leader(group); {
-	case h == nil && !belongs && !wanted:
+	case h == nil && !wanted && !(belongs && begun(p.Router.Map(), group)):
 		return
 	case h == nil:
 		h = p.Replicas.Start(group)
@@ -182,7 +183,16 @@ func (p *Placer) keepsLeading(group int, ledSince time.Duration) bool {
 	}
 	// On long round trips a handover stops the shard for seconds, and for longer beside
 	// a node that is catching up. So the groups wait for calm, and then go in turn.
-	turn := timing.Rebalance + timing.Rebalance*time.Duration(group)/time.Duration(p.Shards)
+	turn := timing.Rebalance + timing.Rebalance*time.Duration(group)/time.Duration(len(p.top.Shards))
 	far := p.Watcher.Assessment().LeastRoundTrip > timing.LongTrip
 	return far && now-p.chosen < turn && p.Router.Leader(group).Node == p.ID
+}
+
+// begun is false for a shard whose parent has yet to be sealed.
+func begun(shards *shardmap.Map, group int) bool {
+	if !shards.Has(group) {
+		return true
+	}
+	parent, ok := shards.Parent(group)
+	return !ok || shards.Sealed(parent)
 }

@@ -29,7 +29,6 @@ import (
 // Node is the parts of a node that are steered.
 type Node struct {
 	ID      uint32
-	Shards  int // and so the number of the metadata group
 	Process loop.Process
 	Logger  *slog.Logger
 	// MostReplicas returns how many its memory has room for, or 0 if that is unknown.
@@ -131,16 +130,16 @@ func (w *Watcher) timeTick(ctx context.Context) (held time.Duration) {
 }
 
 func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observations {
-	health, alive := w.Replicas.Host().Health(), w.Router.Alive()
+	health, alive, live := w.Replicas.Host().Health(), w.Router.Alive(), w.Router.Map().Live()
 	w.beacon.GoBetween = w.Router.FindGoBetween(topology.Peers(top, w.ID), alive)
 	o := &fitness.Observations{
 		State: topology.Find(top, w.ID).GetState(), Stopping: w.stopping.Load(), Held: held,
 		Busy: w.Intake.Level() == admit.Refuse, Stations: w.Intake.Streams(),
-		Shards: uint32(w.Shards), Detour: w.Router.HasDetour(), ReplicasReady: w.replicasReady(top),
+		Shards: uint32(len(live)), Detour: w.Router.HasDetour(), ReplicasReady: w.replicasReady(top),
 		Disk:  fitness.Disk{Full: w.Replicas.Disk().Full, Failing: health.Stalled != nil, Fsync: health.FsyncLatency, Unsynced: health.UnsyncedFor},
 		Peers: topology.Peers(top, w.ID), Alive: alive, RoundTrips: map[uint32]time.Duration{},
 	}
-	for group := range w.Shards {
+	for _, group := range live {
 		if !w.Router.Reachable(group) {
 			o.Unreachable++
 		}
@@ -155,7 +154,7 @@ func (w *Watcher) observe(top *api.Topology, held time.Duration) *fitness.Observ
 
 func (w *Watcher) replicasReady(top *api.Topology) bool {
 	for group, placement := range topology.Groups(top) {
-		if !slices.Contains(placement.Nodes, w.ID) {
+		if !slices.Contains(placement.Nodes, w.ID) || !begun(w.Router.Map(), group) {
 			continue
 		}
 		h := w.Replicas.Get(group)

@@ -3,7 +3,6 @@ package record
 import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard/codec"
 )
 
 // A stamp says which layout a stored report's frame is taken to have. So every
@@ -102,13 +101,13 @@ func KindOf(f *frame.Format, lengths frame.Lengths, r *api.Report) Kind {
 	return k
 }
 
-// Shard returns the shard, of n, that stores r: that of the address it shows, or
-// any if it is no frame of ours.
-func (k Kind) Shard(r *api.Report, n int) int {
+// Key returns what chooses the shard that stores r: the address that it shows, or
+// anything if it is no frame of ours.
+func (k Kind) Key(r *api.Report) uint64 {
 	if k.layout != nil {
-		return OfAddr(k.layout.NwkAddr(r.Frame), n)
+		return uint64(k.layout.NwkAddr(r.Frame))
 	}
-	return codec.Spread(r.Id^uint64(r.Tmst)<<32, n)
+	return r.Id ^ uint64(r.Tmst)<<32
 }
 
 // AppendReport is the package's AppendReport, with the stamp that r needs.

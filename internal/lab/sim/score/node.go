@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -55,7 +56,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 	const shards, poolEach, recentEach = topology.DefaultShards, 1000, 100 // bytes for each report
 	n, arrivals := &node{observer: o, meters: ms, history: newHistory(ms)}, shard.NewArrivals()
 	n.pool = search.New(search.Config{
-		Format: ms.fleet.Format, Lengths: func() frame.Lengths { return ms.lengths }, Shards: shards, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
+		Format: ms.fleet.Format, Lengths: func() frame.Lengths { return ms.lengths }, Shards: shardmap.Even(shards).Fixed, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
 		Try: n.sendCandidates, Resolve: n.sendResolution, Seek: n.seek, Refer: n.sendReferral,
 		Now:      func() time.Duration { return n.now },
 		Searched: func(effort string, _ time.Duration) { n.late = effort != "quick" },
@@ -156,7 +157,7 @@ func (n *node) visit(addr frame.NwkAddr) { n.register(n.meters.visit(addr, n.his
 
 func (n *node) stored(r *api.Report, station uint64) (shard.Report, *replica) {
 	kind := shard.KindOf(n.meters.fleet.Format, n.meters.lengths, r)
-	return kind.AppendReport(nil, r, station, 0), n.shards[kind.Shard(r, len(n.shards))]
+	return kind.AppendReport(nil, r, station, 0), n.shards[shard.Spread(kind.Key(r), len(n.shards))]
 }
 
 func (n *node) admit(r *api.Report, station uint64) {
