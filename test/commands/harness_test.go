@@ -61,13 +61,16 @@ type site struct {
 
 func newSite(t *testing.T) *site { return newSiteOf(t, 3) }
 
-func newSiteOf(t *testing.T, nodes int) *site {
+func newSiteOf(t *testing.T, nodes int, serveFlags ...string) *site {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}
 	var err error
-	s.Cluster, err = localcluster.Start(ctx, localcluster.Config{Dir: t.TempDir(), Binary: program, Shards: 6, Nodes: nodes})
+	s.Cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Dir: t.TempDir(), Binary: program, Shards: 6, Nodes: nodes,
+		ServeFlags: func(uint32) []string { return serveFlags },
+	})
 	s.check(err)
 	t.Cleanup(func() {
 		for _, crash := range s.Crashes() {
