@@ -86,6 +86,12 @@ bench_rejoin() {
 		bin/rejoin bin/reweave --profile "$PROFILE" --seed "$SEED" --meters "$METERS" --rate "$RATE" --cores-per-node "$CORES"
 }
 
+bench_absence() {
+	go build -o bin/rejoin ./benchmarks/rejoin
+	record absence "service_s, caught_up_s, $usual" bin/rejoin "${PROGRAM:-bin/reweave}" --scenario storm --absence "${ABSENCE:-3m}" \
+		--profile "$PROFILE" --seed "$SEED" --meters "$METERS" --rate "$RATE" --cores-per-node "$CORES"
+}
+
 bench_peak() {
 	for rate in ${RATES:-270000 340000 405000}; do
 		play "peak-$rate" 'acked_per_s: [.timeline[].acked_per_s | round]' normal 60s --timeline "${INTERVAL:-5s}"

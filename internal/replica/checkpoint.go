@@ -224,6 +224,30 @@ func (g *Group) save(p consensus.Point, image Image) error {
 	return err
 }
 
+func (w world) Save() {
+	life := w.life
+	w.tasks.Go(func() {
+		if !w.process.Wait(life, w.busy, loop.Forever) {
+			return
+		}
+		defer w.busy.Release()
+		w.insist(life, "save the replica", func() error {
+			var usable bool
+			if err := w.call(func() { usable = w.usable() }); err != nil || !usable {
+				return errStopped
+			}
+			p, image, err := w.capture()
+			if err == nil {
+				err = w.save(p, image)
+			}
+			if err == nil {
+				err = w.call(func() { w.core.Saved(p) })
+			}
+			return err
+		})
+	})
+}
+
 // setAside keeps a full snapshot of a replica that a Force has overruled. The caller holds busy.
 func (g *Group) setAside() error {
 	p, image, err := g.capture()

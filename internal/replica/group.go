@@ -255,6 +255,7 @@ func (g *Group) tick() {
 	if g.vouchDue.Swap(false) {
 		g.core.Vouch()
 	}
+	g.core.Final(g.host.cfg.Final != nil && g.host.cfg.Final())
 	g.core.Slow(g.host.slow.Load())
 	g.core.Tick(g.beatDue.Swap(false))
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
@@ -271,6 +272,9 @@ func (g *Group) publish() {
 	g.statusAt.Store(int64(g.process.Awake()))
 	if now.Lineage != was.Lineage && was.Term != 0 {
 		g.logger.Warn("the group was forced to go on without some members", "lineage", now.Lineage)
+	}
+	if now.Gap && !was.Gap {
+		g.logger.Info("skipped entries so that the group can commit; a snapshot will fill the gap", "applied", now.Applied, "commit", now.Commit)
 	}
 	if now.Leader != was.Leader {
 		g.host.pace.unsettled.Store(true)

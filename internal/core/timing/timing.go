@@ -58,6 +58,8 @@ const (
 	// MarksLast is how long a node's marks hold without a process. With nobody to take its vote, a
 	// voter keeps it for as long, since it could come back and elect a leader with either of the others.
 	MarksLast = 10 * time.Minute
+	// Skip is how long commits wait for a follower to fetch the entries that it missed, before it skips them.
+	Skip = 1500 * time.Millisecond
 	// RetainEntries is how long the log is kept for a silent member.
 	RetainEntries = 90 * time.Second
 )

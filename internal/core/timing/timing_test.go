@@ -21,6 +21,7 @@ func TestOrder(t *testing.T) {
 		{DiskStalled, Demote, "a stalled leader hands over before it is demoted"},
 		{Demote, RetainEntries, "a demoted member can still catch up without a snapshot"},
 		{Demote, MarksLast, "a vote is handed on sooner than it is given up"},
+		{Skip + failover, Hold, "a follower that is far behind holds up no verdict"},
 		{2 * Tick, StatusLasts, "a status outlasts one late tick"},
 
 		{DiskSlow, DiskStretched, "a node gives up its shards before its log spends fewer syncs"},
@@ -77,7 +78,7 @@ func TestOrder(t *testing.T) {
 }
 
 func TestReplicasTimersAreWholeTicks(t *testing.T) {
-	for _, d := range []time.Duration{Heartbeat, Lease, Election, Abdicate, DiskLagging, DiskStalled, Behind, Patience, DemoteSilent, Demote, RetainEntries, Forbear} {
+	for _, d := range []time.Duration{Heartbeat, Lease, Election, Abdicate, DiskLagging, DiskStalled, Behind, Patience, DemoteSilent, Demote, RetainEntries, Forbear, Skip} {
 		if d%Tick != 0 {
 			t.Errorf("%v is not a multiple of %v", d, Tick)
 		}

@@ -12,11 +12,11 @@ import (
 var (
 	someEntries = []*pb.Entry{newEntry(EntryID{3, 8}, pb.EntryNormal, []byte("abc")), newEntry(EntryID{4, 9}, pb.EntryConfChangeV2, nil)}
 	someMessage = Message{Append, flagShedding, Trusted, 0x11, 0x22, 4, EntryID{2, 7}, 6, 5, EntryID{1, 1}, someEntries, nil}
-	someRecord  = Record{Promises{4, 2, EntryID{1, 5}}, 6, false, EntryID{2, 7}, someEntries}
+	someRecord  = Record{Promises{4, 2, EntryID{1, 5}}, 6, false, EntryID{2, 7}, someEntries, nil}
 	somePoint   = Point{EntryID{4, 9}, newMembership(EntryID{1, 1}, &pb.ConfState{Voters: []uint64{1, 2}, Learners: []uint64{3}})}
 )
 
-// format pairs a version 1 encoding with the function that parses and writes it again.
+// format pairs an encoding with the function that parses and writes it again.
 type format struct {
 	encoded []byte
 	golden  string
@@ -32,13 +32,17 @@ var formats = []format{
 		r, err := ParseRecord(b)
 		return r.AppendTo(nil), err
 	}},
+	{(&Record{Prev: EntryID{4, 9}, Gap: &somePoint}).AppendTo(nil), "020e010409010108080108021003280001000000000000040900", func(b []byte) ([]byte, error) {
+		r, err := ParseRecord(b)
+		return r.AppendTo(nil), err
+	}},
 	{somePoint.AppendTo(nil), "0104090101080801080210032800", func(b []byte) ([]byte, error) {
 		p, err := ParsePoint(b)
 		return p.AppendTo(nil), err
 	}},
 }
 
-func TestVersion1Formats(t *testing.T) {
+func TestFormats(t *testing.T) {
 	for _, f := range formats {
 		if got := hex.EncodeToString(f.encoded); got != f.golden {
 			t.Errorf("encoded as %s, not %s", got, f.golden)
@@ -51,8 +55,8 @@ func TestVersion1Formats(t *testing.T) {
 				t.Errorf("the first %d bytes of %s were accepted", n, f.golden)
 			}
 		}
-		if _, err := f.recode(append([]byte{2}, f.encoded[1:]...)); !errors.Is(err, errors.ErrUnsupported) {
-			t.Errorf("version 2 of %s: %v", f.golden, err)
+		if _, err := f.recode(append([]byte{3}, f.encoded[1:]...)); !errors.Is(err, errors.ErrUnsupported) {
+			t.Errorf("version 3 of %s: %v", f.golden, err)
 		}
 	}
 }

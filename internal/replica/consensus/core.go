@@ -20,6 +20,8 @@
 //  6. A vote counts as Trusted in 1 if its replica is shown to have forgotten
 //     nothing: by the operator's Vouch, or by its Mark and the roster of another
 //     voter of that half, who would know if it had lived elsewhere since.
+//
+// A bad disk stays so until its replica is also whole: see gap.go.
 package consensus
 
 import (
@@ -88,6 +90,8 @@ type Env interface {
 	Read(at Position) (Record, error)
 	// SendSnapshot starts a stream that opens with offer and ends in Core.SnapshotSent.
 	SendSnapshot(to NodeID, offer Message)
+	// Save makes a durable checkpoint of the machine as it stands, and then calls Core.Saved.
+	Save()
 	// Keep replaces the replica's Mark with a copy of m before it returns. If it cannot, or m is nil, it destroys it.
 	Keep(m *Mark)
 	// Grew says that the log took a proposal or a snapshot. That may be long
@@ -164,20 +168,21 @@ type Core struct {
 	vouching
 	memory
 	deferral
+	skipping
 }
 
 // New starts a replica whose machine is at p, and applies the committed entries after that.
 func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c := &Core{
 		Stored: stored, opts: opts, env: env, rand: rand.New(rand.NewPCG(opts.Seed, uint64(opts.ID))),
-		applied: p.Applied, members: p.members, peers: map[NodeID]*peer{},
-		now: retainEntriesFor, // so that tick 0 is long ago
+		peers: map[NodeID]*peer{},
+		now:   retainEntriesFor, // so that tick 0 is long ago
 	}
 	c.Dropped = false
 	c.boot = c.rand.Uint64() | 1
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
-	c.rebase(p)
+	c.resume(p)
 	c.recall(opts.Mark)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)
@@ -227,7 +232,7 @@ func (c *Core) Step(from NodeID, m *Message) {
 	switch m.Kind {
 	case Hello:
 		c.onHello(from, m)
-	case Append, Heartbeat, TimeoutNow:
+	case Append, Heartbeat, TimeoutNow, Skip:
 		c.onLeaderMessage(from, m)
 	case AppendReply, HeartbeatReply:
 		c.onFollowerReply(from, m)
@@ -284,7 +289,7 @@ func (c *Core) stamp(m *Message) {
 	if m.Kind != VoteReply && m.Kind != PreVoteReply { // those carry the trust at the time of the vote
 		m.Trust = c.trust
 	}
-	if c.shedding || c.replaying {
+	if c.shedding || c.replaying || c.gap != nil {
 		m.Flags |= flagShedding
 	}
 	if c.stalled() {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -29,7 +30,7 @@ func (c *Core) applyWhatFits() {
 		if c.replaying && c.apportioned == 0 {
 			return
 		}
-		if (c.slow || c.deferring) && c.env.Backlogged() {
+		if (c.slow || c.deferring) && c.gap == nil && c.env.Backlogged() {
 			c.deferring = true
 			return
 		}
@@ -52,6 +53,9 @@ func (c *Core) evictable() uint64 {
 // relief returns the voter that should take over from a leader that cannot apply, if any.
 // One that is only overloaded soon applies some more, and meanwhile refuses reports.
 func (c *Core) relief() NodeID {
+	if c.gap != nil && c.now >= c.nextHandover { // any whole voter is better, even one that would rather not lead
+		return cmp.Or(first(c.members.voters, c.usable), first(c.members.electorate(), func(id NodeID) bool { return id != c.opts.ID && c.current(id, 2) }))
+	}
 	if !c.deferring || c.now < c.nextHandover || !c.shedding && c.now-c.appliedAt < stalledAfter {
 		return 0
 	}

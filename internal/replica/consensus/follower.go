@@ -19,6 +19,11 @@ type peer struct {
 	gone    bool
 	// blank, full and bridge are as of its last reply to this replica as its leader.
 	blank, full, bridge bool
+	// gapped is too, and wholeTo is the last entry that it held in that term with no gap before it.
+	gapped  bool
+	wholeTo uint64
+	// streaming says that a snapshot is on its way to it.
+	streaming bool
 
 	// last, config and led come from its latest Hello, at greeted.
 	greeted      ticks
@@ -91,7 +96,7 @@ func (c *Core) follows(from NodeID, m *Message) bool {
 }
 
 func (c *Core) onLeaderMessage(from NodeID, m *Message) {
-	if m.Term < c.Term && !c.backlogged() {
+	if m.Term < c.Term && m.Kind != Skip && !c.backlogged() {
 		c.step(from, m) // Raft tells the sender of the newer term
 	}
 	if !c.follows(from, m) {
@@ -100,6 +105,7 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 	switch m.Kind {
 	case Heartbeat:
 		c.leaderCommit, c.spared = m.Hint, m.has(flagSpared)
+		c.mark.backed = max(c.mark.backed, m.Log.Index)
 		if c.mark.roster.told < m.Term && c.leader == from {
 			c.hello(from, 0) // the answer has its roster
 		}
@@ -116,9 +122,12 @@ func (c *Core) onLeaderMessage(from NodeID, m *Message) {
 			return
 		}
 	case TimeoutNow:
-		if c.receiving {
+		if c.receiving || c.gap != nil {
 			return
 		}
+	case Skip:
+		c.onSkip(from, m)
+		return
 	}
 	c.step(from, m)
 }
@@ -130,7 +139,7 @@ func (c *Core) hello(to NodeID, flags Flags) {
 	if c.role == raft.StateLeader && !c.members.has(to) {
 		flags |= flagOutsider
 	}
-	c.send(to, Message{Kind: Hello, Flags: flags, Term: c.Term, Log: c.log.last(), Config: c.members.id})
+	c.send(to, Message{Kind: Hello, Flags: flags, Term: c.Term, Log: c.usefulLast(), Config: c.members.id})
 }
 
 func (c *Core) helloAll() {
@@ -173,20 +182,23 @@ func (c *Core) onHello(from NodeID, m *Message) {
 // Offered says whether to take the snapshot that m offers. After a yes nothing
 // is applied until Installed or Abandon.
 func (c *Core) Offered(from NodeID, m *Message) bool {
-	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.standsAside() || !c.follows(from, m) {
+	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.standsAside() || !c.follows(from, m) {
 		return false
 	}
 	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})
 	c.Flush()
-	c.receiving = true
+	c.receiving, c.filling = c.gap == nil, c.gap != nil
 	return true
 }
 
-// Wants says whether a snapshot at p would take the machine forward.
-func (c *Core) Wants(p Point) bool { return !c.halted && p.Applied.Index > c.applied.Index }
+// Wants says whether a snapshot at p would take the machine forward, and past any gap.
+func (c *Core) Wants(p Point) bool {
+	_, short := c.resumes(p)
+	return !c.halted && !short && p.Applied.Index > c.Point().Applied.Index
+}
 
 // Abandon ends the receipt of a snapshot with the machine as it was.
-func (c *Core) Abandon() { c.receiving = false }
+func (c *Core) Abandon() { c.receiving, c.filling = false, false }
 
 // Installed ends the receipt of a snapshot. The machine is at p, and a checkpoint of it is durable.
 func (c *Core) Installed(p Point) {
@@ -194,14 +206,18 @@ func (c *Core) Installed(p Point) {
 		return
 	}
 	c.drain()
-	c.assert(c.receiving && c.Wants(p), "a snapshot takes the machine back")
+	c.assert((c.receiving || c.filling) && p.Applied.Index > c.Point().Applied.Index, "a snapshot takes the machine back")
+	c.Abandon()
+	if _, short := c.resumes(p); short { // the replica has skipped past it meanwhile
+		c.stopped = p
+		return
+	}
 	leader := c.leader
-	c.receiving, c.applied, c.members, c.narrow = false, p.Applied, p.members, nil
 	c.env.Grew()
-	c.rebase(p)
+	c.resume(p)
 	c.restartRaft()
 	c.write(c.log.last(), nil)
-	if leader != 0 {
+	if leader != 0 && leader != c.opts.ID {
 		// Committed entries match any leader's log, whoever sent them.
 		c.hold(leader, Message{Kind: AppendReply, Term: c.Term, Log: EntryID{Index: p.Applied.Index}})
 	}

@@ -22,6 +22,7 @@ const forceDelay = second
 type forcing struct {
 	forceAt  ticks // 0 unless a Force is under way
 	spreadTo ticks // until then, the others are told of it
+	saving   bool  // between Env.Save and Saved
 	forced   bool  // this start of the replica began the lineage
 }
 
@@ -54,7 +55,7 @@ func (c *Core) tickForce() {
 	}
 	c.forceAt = 0
 	c.drain()
-	last, others := c.log.last(), c.acquaintances()
+	last := c.usefulLast()
 	better := first(survivors, func(id NodeID) bool {
 		p := c.peer(id)
 		if c.now-p.greeted >= forceDelay {
@@ -62,13 +63,36 @@ func (c *Core) tickForce() {
 		}
 		return (p.led || last.Before(p.last) || last == p.last && id < c.opts.ID && slices.Contains(c.placement(), id))
 	})
-	if better != 0 || c.leader != 0 || c.receiving || last.Index == 0 && !slices.Contains(c.placed, c.opts.ID) {
+	if better != 0 || c.leader != 0 || c.receiving || c.filling || last.Index == 0 && !slices.Contains(c.placed, c.opts.ID) {
 		return
 	}
+	if c.gap == nil {
+		c.beginLineage()
+	} else if !c.saving { // the log that joined its checkpoint to its machine is gone
+		c.saving = true
+		c.env.Save()
+	}
+}
+
+// Saved ends what Env.Save began, with a checkpoint at p. The replica gives up all that it stored after its gap.
+func (c *Core) Saved(p Point) {
+	c.Flush()
+	if c.saving = false; c.halted || c.leader != 0 || c.gap == nil || c.filling || p.Applied != c.stopped.Applied {
+		return
+	}
+	c.gap = nil
+	c.resume(p)
+	c.committed = c.commit
+	c.beginLineage()
+	c.Flush()
+}
+
+func (c *Core) beginLineage() {
+	last := c.log.last()
 	id := EntryID{firstTerm(Lineage(c.Term)>>lineageSalt+1, c.rand.Uint64N(1<<lineageSalt)), last.Index + 1}
 	c.Promises, c.commit, c.forced = Promises{Term: id.Term}, id.Index, true
-	c.mark.roster = roster{from: id.Term, told: id.Term}
-	c.write(last, []*pb.Entry{decree(id, []NodeID{c.opts.ID}, others)})
+	c.mark.roster, c.mark.backed = roster{from: id.Term, told: id.Term}, 0
+	c.write(last, []*pb.Entry{decree(id, []NodeID{c.opts.ID}, c.acquaintances())})
 	c.restartRaft()
 }
 

@@ -24,8 +24,9 @@ type reign struct {
 	briskAt  ticks // when an election could last have been won without a slow disk
 	// The last tick at which a commit had waited for slowCommit, and the last at which none had.
 	sluggishAt, quickAt ticks
-	review              bool // something has changed that govern should see
-	changing            bool // a membership change is proposed and not yet applied
+	committedAt         ticks // the last at which the commit index had risen, or had no entry to rise to
+	review              bool  // something has changed that govern should see
+	changing            bool  // a membership change is proposed and not yet applied
 	// commits and ends hold the commit index and the last index at each recent tick.
 	commits, ends [second + 1]uint64
 
@@ -37,6 +38,9 @@ type reign struct {
 }
 
 func (c *Core) tickLeader(heartbeat bool) {
+	if c.commit == c.log.lastIndex() || c.commit > c.commits[(c.now-1)%ticks(len(c.commits))] {
+		c.committedAt = c.now
+	}
 	c.commits[c.now%ticks(len(c.commits))], c.ends[c.now%ticks(len(c.ends))] = c.commit, c.log.lastIndex()
 	if !c.members.majority(c.answering) {
 		c.restartRaft()
@@ -52,6 +56,7 @@ func (c *Core) tickLeader(heartbeat bool) {
 		c.briskAt = c.now
 	}
 	if heartbeat {
+		c.orderSkips()
 		c.stir().Tick()
 	}
 	c.review = true
@@ -71,6 +76,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 		if !m.has(flagStalled) {
 			p.worked, p.served = c.now, c.now
 		}
+		c.noteWhole(from, m)
 	}
 	c.mute = m.Kind == AppendReply && !m.has(flagReject)
 	c.step(from, m)
@@ -85,7 +91,7 @@ func (c *Core) onFollowerReply(from NodeID, m *Message) {
 // unless one is all that the group is meant to have.
 func (c *Core) maybeLead() {
 	alone := len(c.members.voters) == 1 && len(c.placement()) > 1
-	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.votes(c.opts.ID) && !alone && c.narrow == nil && !c.leading {
+	if c.role == raft.StateLeader && c.applied.Term == c.Term && c.members.votes(c.opts.ID) && !alone && c.narrow == nil && c.gap == nil && !c.leading {
 		c.assert(c.fencedAt != 0 && c.mark.roster.told >= c.Term, "a leader is not fenced, or has no roster")
 		c.leading, c.review = true, true
 		c.env.Lead()
@@ -97,7 +103,7 @@ func (c *Core) answering(id NodeID) bool {
 	if since-c.quickAt >= second { // commits were slow already: one lost packet takes longer than the timeout, and so would an election
 		timeout = patientFor
 	}
-	return id == c.opts.ID || !c.missed(id, since, timeout)
+	return id == c.opts.ID || !c.missed(id, since, timeout) && !c.outOfReach(id)
 }
 
 // confirming is answering with no allowance for slow commits or late nodes. The others may have elected
@@ -124,9 +130,9 @@ func (c *Core) dead(id NodeID) bool {
 	return !p.gone && c.now-max(p.heard, c.ledSince) >= demoteSilent || c.now-max(p.worked, c.ledSince) >= demoteAfter
 }
 
-// current says whether a member is Trusted, working, and holds what was committed lag ago.
+// current says whether a member is Trusted, whole, working, and holds what was committed lag ago.
 func (c *Core) current(id NodeID, lag ticks) bool {
-	if trust, _ := c.present(id); trust != Trusted || !c.working(id) {
+	if trust, _ := c.present(id); trust != Trusted || !c.working(id) || id != c.opts.ID && c.peer(id).gapped {
 		return false
 	}
 	then := c.commits[max(c.now-lag, c.ledSince+1)%ticks(len(c.commits))]
@@ -161,7 +167,10 @@ func (c *Core) govern() {
 	case c.narrow != nil:
 		c.ratify()
 	case c.members.joint():
-		c.change(pb.ConfChangeTransitionAuto)
+		if c.backed() >= c.members.id.Index {
+			c.change(pb.ConfChangeTransitionAuto)
+		}
+	case c.gap != nil:
 	case c.converge():
 	default:
 		c.beginHandover(c.betterLeader())
@@ -256,13 +265,19 @@ func (c *Core) handOver() {
 	}
 }
 
+func (c *Core) offer(to NodeID, m Message) {
+	c.stamp(&m)
+	c.peer(to).streaming = true
+	c.env.SendSnapshot(to, m)
+}
+
 // SnapshotSent ends a stream that Env.SendSnapshot began.
 func (c *Core) SnapshotSent(to NodeID, ok bool) {
 	status := raft.SnapshotFailure
 	if ok {
 		status = raft.SnapshotFinish
 	}
-	if !c.halted {
+	if c.peer(to).streaming = false; !c.halted {
 		c.stir().ReportSnapshot(uint64(to), status)
 		c.Flush()
 	}

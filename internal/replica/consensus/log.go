@@ -101,7 +101,7 @@ func payloadBytes(entries []*pb.Entry) int {
 func (c *Core) Released(oldest Position) {
 	l := &c.log
 	n := sort.Search(len(l.slots), func(i int) bool { return l.slots[i].at >= oldest })
-	l.forget(min(l.base.Index+uint64(n), c.applied.Index))
+	l.forget(min(l.base.Index+uint64(n), max(c.Point().Applied.Index, l.base.Index)))
 }
 
 // storage shows the core's log to Raft. Entries count as stored once they are
@@ -129,6 +129,9 @@ func (s storage) Term(index uint64) (uint64, error) {
 
 // Snapshot only has to name an index: the state travels on a stream of its own.
 func (s storage) Snapshot() (*pb.Snapshot, error) {
+	if s.gap != nil {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(s.applied.Index), Term: new(s.applied.Term)}}, nil
 }
 

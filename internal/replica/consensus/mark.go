@@ -30,6 +30,8 @@ type Mark struct {
 	// lives are the latest that have kept this mark, newest first.
 	lives  [markedLives]life
 	roster roster
+	// backed is the last entry that is known to be backed.
+	backed uint64
 }
 
 // AppendTo appends the stored form of m, of under 256 bytes, to b.
@@ -38,7 +40,7 @@ func (m *Mark) AppendTo(b []byte) []byte {
 	for _, l := range m.lives {
 		b = appendNumbers(b, uint64(l))
 	}
-	return m.roster.appendTo(b)
+	return appendNumbers(m.roster.appendTo(b), m.backed)
 }
 
 // ParseMark reads what Mark.AppendTo wrote, in this version or the one before.
@@ -60,7 +62,7 @@ func ParseMark(b []byte) (Mark, error) {
 		for i := range m.lives {
 			m.lives[i] = life(d.atMost(math.MaxUint32))
 		}
-		m.roster = d.roster()
+		m.roster, m.backed = d.roster(), d.number()
 	default:
 		return Mark{}, errVersion
 	}
@@ -96,7 +98,7 @@ func (c *Core) recall(m *Mark) {
 		c.disown(true)
 	default:
 		c.intact, c.inherited = true, true
-		c.mark.proven, c.mark.lives = m.proven, m.lives
+		c.mark.proven, c.mark.lives, c.mark.backed = m.proven, m.lives, m.backed
 		// A disk that has gone further may have done so on another machine, and heard of other lives there.
 		if c.Term == m.Term && c.Vote == m.Vote && c.log.last().Term == m.Last.Term {
 			c.mark.roster = m.roster

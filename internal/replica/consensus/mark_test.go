@@ -20,7 +20,7 @@ func FuzzMark(f *testing.F) {
 
 func largestMark() *Mark {
 	const most, first = math.MaxUint64, math.MaxUint64 >> lineageShift << lineageShift
-	m := &Mark{Promises: Promises{most, math.MaxUint32, EntryID{most, most}}, Last: EntryID{most, most}, At: most, proven: most, roster: unwitting(first)}
+	m := &Mark{Promises: Promises{most, math.MaxUint32, EntryID{most, most}}, Last: EntryID{most, most}, At: most, proven: most, backed: most, roster: unwitting(first)}
 	for i := range m.lives {
 		m.lives[i] = math.MaxUint32
 	}

@@ -9,7 +9,7 @@ import (
 // Kind says what a Message is. The numbers are part of the wire format.
 type Kind uint8
 
-// All but Hello and Offer are Raft's own messages.
+// All but Hello, Offer and Skip are Raft's own messages.
 const (
 	// Hello tells of a replica that has no leader, or answers one.
 	Hello Kind = iota
@@ -24,6 +24,8 @@ const (
 	Vote
 	VoteReply
 	TimeoutNow
+	// Skip has a follower leave a gap in its log, up to the Point in its only entry.
+	Skip
 	kinds
 )
 
@@ -66,6 +68,7 @@ const (
 	flagBlank  = flagOutsider // a reply from a replica that remembers nothing of the group
 	flagBridge = flagForce    // a HeartbeatReply from a replica that is in touch with the other voters too
 	flagFull   = flagLed      // a HeartbeatReply from a replica whose disk is full
+	flagGap    = flagAnswer   // a reply to a leader, from a replica whose log has a gap
 	flagSpared = flagAnswer   // a Heartbeat to such a replica, while the group can do without it
 )
 
@@ -82,12 +85,13 @@ type Message struct {
 	// its campaign, a voter the one that asked for its vote, and others the last that they know.
 	Echo uint64
 	Term uint64
-	// Log is Raft's LogTerm and Index; in a Hello, the sender's last entry.
+	// Log is Raft's LogTerm and Index; in a Hello, the last entry that the sender could go on from alone.
+	// Its Index is the last backed entry in a Heartbeat, and a whole sender's commit index in the reply.
 	Log EntryID
 	// Commit is Raft's; in a Hello and in elections, 1 if the sender is intact.
 	Commit uint64
-	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index; in a
-	// Hello and in elections, the boot that the sender knew of the receiver before the last,
+	// Hint is Raft's RejectHint; in a Heartbeat, the leader's own commit index; in the reply,
+	// the end of a gap that no snapshot is filling yet; in a Hello and in elections, the boot that the sender knew of the receiver before the last,
 	// by which a release without rosters judges its mark.
 	Hint uint64
 	// Config is, in a Hello or a Heartbeat, the last membership change that the sender applied.

@@ -88,7 +88,10 @@ func (c *Core) become(role raft.StateType, leader NodeID) {
 	}
 	switch {
 	case role == raft.StateLeader && was != role:
-		c.reign = reign{ledSince: c.now, quickAt: c.now, review: true}
+		c.reign = reign{ledSince: c.now, quickAt: c.now, committedAt: c.now, review: true}
+		for _, p := range c.peers {
+			p.wholeTo = 0
+		}
 		c.assert(c.Vote == c.opts.ID && c.members.elects(c.granted), "a leader was not elected")
 		c.outsider = false
 		c.fence(c.Term)
@@ -109,11 +112,10 @@ func (c *Core) forward(r *pb.Message) {
 	m.Echo = c.peer(to).fence
 	switch {
 	case m.Kind == Offer:
-		c.stamp(&m)
-		c.env.SendSnapshot(to, m)
+		c.offer(to, m)
 		return
 	case m.Kind == Heartbeat:
-		m.Hint, m.Config = c.commit, c.members.id
+		m.Hint, m.Config, m.Log.Index = c.commit, c.members.id, c.backed()
 		if c.spares(to) {
 			m.Flags |= flagSpared
 		}
@@ -127,6 +129,7 @@ func (c *Core) forward(r *pb.Message) {
 		if c.bridges(to) {
 			m.Flags |= flagBridge
 		}
+		c.describeGap(&m)
 	case m.Kind == Append && len(m.Entries) == 0 && c.mute:
 		return
 	}
@@ -157,7 +160,7 @@ func isProposal(e *pb.Entry) bool { return e.GetType() != pb.EntryConfChangeV2 &
 
 // write queues a record that makes the log end with prev and then entries.
 func (c *Core) write(prev EntryID, entries []*pb.Entry) Position {
-	r := &Record{Promises: c.Promises, Commit: c.commit, Prev: prev, Entries: entries}
+	r := &Record{Promises: c.Promises, Commit: c.commit, Prev: prev, Entries: entries, Gap: c.gap}
 	c.assertWritable(r)
 	c.Newest = c.env.Write(r)
 	c.log.append(r, c.Newest)
@@ -187,6 +190,9 @@ func (c *Core) hold(to NodeID, m Message) {
 	m.Trust, m.Echo = c.trust, c.boot
 	if c.blank() {
 		m.Flags |= flagBlank
+	}
+	if c.gap != nil && m.Kind == AppendReply {
+		m.Flags |= flagGap
 	}
 	if to != c.opts.ID {
 		m.Echo = c.peer(to).boot
@@ -262,7 +268,7 @@ func (c *Core) apply(m *pb.Message) {
 			return // Raft starts again from here
 		case e.GetType() == pb.EntryConfChangeV2:
 			c.applyChange(e)
-		case len(e.Data) > 0:
+		case len(e.Data) > 0 && c.gap == nil:
 			c.env.Apply(e.Data)
 		}
 		if !c.leading {
@@ -279,15 +285,21 @@ func (c *Core) apply(m *pb.Message) {
 // needs no earlier record. It must not be called while a snapshot is being received.
 func (c *Core) Checkpoint() (Point, Position, error) {
 	c.Flush()
-	if c.deferring {
+	if c.deferring || c.gap != nil && c.leader != 0 && !c.full { // that gap will soon be filled
 		return Point{}, 0, ErrDeferring
 	}
-	rest, err := storage{c}.Entries(c.applied.Index+1, c.log.lastIndex()+1, ^uint64(0))
+	from, _ := c.resumes(c.Point())
+	rest, err := storage{c}.Entries(from.Applied.Index+1, c.log.lastIndex()+1, ^uint64(0))
 	if err != nil {
 		return Point{}, 0, err
 	}
-	return c.Point(), c.write(c.applied, rest), nil
+	return c.Point(), c.write(from.Applied, rest), nil
 }
 
 // Point returns where the machine stands.
-func (c *Core) Point() Point { return Point{c.applied, *cmp.Or(c.narrow, &c.members)} }
+func (c *Core) Point() Point {
+	if c.gap != nil {
+		return c.stopped
+	}
+	return Point{c.applied, *cmp.Or(c.narrow, &c.members)}
+}

@@ -33,7 +33,8 @@ type Promises struct {
 
 // Record is one atomic write. It restates everything but the earlier entries,
 // so replay can begin at any record and can tell when one is missing. On disk
-// it is the format version and then the fields in this order, as varints.
+// it is the format version and then the fields in this order, as varints. One with
+// a Gap is gapVersion, the length of that point, the point, and then a record without.
 type Record struct {
 	Promises
 	// Commit travels with the entries, so that a log which holds a membership
@@ -44,7 +45,11 @@ type Record struct {
 	// The log now ends with Prev and then Entries.
 	Prev    EntryID
 	Entries []*pb.Entry
+	// Gap, if set, is where the log goes on after entries that the replica has skipped.
+	Gap *Point
 }
+
+const gapVersion = 2
 
 // OpensTerm says whether r has the empty entry with which a leader begins.
 func (r *Record) OpensTerm() bool {
@@ -53,6 +58,10 @@ func (r *Record) OpensTerm() bool {
 
 // AppendTo appends the stored form of r to b.
 func (r *Record) AppendTo(b []byte) []byte {
+	if r.Gap != nil {
+		gap := r.Gap.AppendTo(nil)
+		b = append(appendNumbers(b, gapVersion, uint64(len(gap))), gap...)
+	}
 	b = appendNumbers(b, formatVersion, r.Term, uint64(r.Vote), r.Floor.Term, r.Floor.Index,
 		r.Commit, bit(r.Dropped), r.Prev.Term, r.Prev.Index)
 	return appendEntries(b, r.Entries)
@@ -60,10 +69,18 @@ func (r *Record) AppendTo(b []byte) []byte {
 
 // ParseRecord reads a record whose entries then alias b.
 func ParseRecord(b []byte) (Record, error) {
+	var gap *Point
+	if d := (decoder{rest: b}); d.number() == gapVersion {
+		p, err := ParsePoint(d.bytes())
+		if err != nil {
+			return Record{}, err
+		}
+		b, gap = d.rest, &p
+	}
 	d := newDecoder(b)
 	r := Record{
 		Promises: Promises{Term: d.number(), Vote: NodeID(d.atMost(math.MaxUint32)), Floor: d.id()},
-		Commit:   d.number(), Dropped: d.atMost(1) == 1, Prev: d.id(),
+		Commit:   d.number(), Dropped: d.atMost(1) == 1, Prev: d.id(), Gap: gap,
 	}
 	r.Entries = d.entries(r.Prev.Index)
 	return r, d.finish()
@@ -112,12 +129,13 @@ type Stored struct {
 	Newest Position
 	commit uint64
 	log    entryLog
+	gap    *Point
 }
 
 // Replay takes in the next record. If records before it were released or
 // damaged, the log starts afresh where this one begins.
 func (s *Stored) Replay(r *Record, at Position) {
-	s.Promises, s.Dropped, s.commit, s.Newest = r.Promises, r.Dropped, r.Commit, at
+	s.Promises, s.Dropped, s.commit, s.gap, s.Newest = r.Promises, r.Dropped, r.Commit, r.Gap, at
 	s.log.index(r, at)
 }
 
@@ -139,7 +157,7 @@ func (s *Stored) blank() bool { return s.log.lastIndex() == 0 && s.Floor == Entr
 
 // Needs returns the position of the oldest record that a start from p would read.
 func (s *Stored) Needs(p Point) Position {
-	if s.log.holds(p.Applied) && p.Applied != s.log.last() {
+	if p, _ = s.resumes(p); s.log.holds(p.Applied) && p.Applied != s.log.last() {
 		return s.log.slot(p.Applied.Index + 1).at
 	}
 	return s.Newest

@@ -31,7 +31,7 @@ func (c *Core) noteBacklog() {
 		few = fewAtStart
 	}
 	switch far := max(c.commit, c.leaderCommit) > c.applied.Index+few; {
-	case c.role == raft.StateLeader, c.applied.Index >= c.commit:
+	case c.role == raft.StateLeader, c.gap != nil, c.applied.Index >= c.commit:
 		c.replaying = false
 	case far:
 		c.replaying, c.deferring = true, true
@@ -40,7 +40,12 @@ func (c *Core) noteBacklog() {
 
 // replaysFirst says whether a campaign must wait. If the disk holds up the replay of the only
 // log that can win, this replica leads just long enough to pass that log on.
-func (c *Core) replaysFirst() bool { return c.replaying && (!c.outranks || !c.env.Backlogged()) }
+func (c *Core) replaysFirst() bool {
+	if c.gap != nil {
+		return !c.couldPassOn()
+	}
+	return c.replaying && (!c.outranks || !c.env.Backlogged())
+}
 
 // Urgency says whether to call Replay, and for which group first.
 func (c *Core) Urgency() Urgency {

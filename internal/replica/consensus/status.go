@@ -19,6 +19,8 @@ type Status struct {
 	// Voters includes both halves of a joint change.
 	Voters, Learners []NodeID
 	Trusted          bool
+	// Gap means that the replica has skipped entries, and needs a snapshot before it can apply any.
+	Gap bool
 	// Current means trusted, in touch with a leader, and nearly caught up.
 	Current bool
 	// Ready means Current, and voting if it is placed to. Another member may then be stopped.
@@ -45,9 +47,9 @@ func (c *Core) Outnumbered() bool { return c.leading && len(c.members.voters) ==
 func (c *Core) Status() Status {
 	last, m := c.log.last(), &c.members
 	s := Status{
-		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.applied.Index,
+		Leader: c.leader, Leading: c.leading, Term: c.Term, Commit: c.commit, Applied: c.Point().Applied.Index,
 		LastIndex: last.Index, LastTerm: last.Term, Lineage: Lineage(c.Term),
-		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Vouchable: c.vouchable(),
+		Voters: m.voters, Learners: m.learners, Trusted: c.trust == Trusted, Gap: c.gap != nil, Vouchable: c.vouchable(),
 		Removed: !slices.Contains(c.placed, c.opts.ID) && (c.outsider || c.leader == 0 && !c.replaying && len(m.all) > 0 && !m.has(c.opts.ID)),
 	}
 	s.Outpaced = c.outpaced()
@@ -78,6 +80,8 @@ func (c *Core) waitingForLog() string {
 		return "waiting for this node's disk to take writes"
 	case c.receiving:
 		return "receiving a snapshot"
+	case c.gap != nil && c.leader != 0:
+		return "storing new entries, and waiting for a snapshot of those that it skipped"
 	case c.replaying && c.leader == 0:
 		return "replaying this replica's log"
 	case c.replaying && !c.slow:
@@ -143,6 +147,9 @@ func (c *Core) waitingForLeader() string {
 	missing := nodes(slices.DeleteFunc(slices.Clone(voters), c.here), "and")
 	if ahead := c.outvoted(); ahead != 0 {
 		return fmt.Sprintf("waiting for %s, or for node %d to win an election: the voters changed while this replica was away", missing, ahead)
+	}
+	if c.gap != nil && missing != "" && m.elects(c.present) && !c.couldPassOn() {
+		return fmt.Sprintf("waiting for %s, or for another node to win an election: this replica skipped some entries", missing)
 	}
 	if m.elects(c.present) {
 		return "electing a leader"

@@ -34,7 +34,7 @@ type node struct {
 	// indexes of those around each vote and membership change.
 	backups   []disk
 	landmarks []int
-	// bad says that the disk has lost something and the replica is not yet Trusted.
+	// bad says that the disk has lost something and the replica is not yet Trusted and whole.
 	bad bool
 	// mark is in the machine's memory.
 	mark []byte
@@ -78,7 +78,8 @@ type life struct {
 	leading  bool
 	proposed [][]byte
 	written  consensus.Promises
-	config   []id // the voters as last traced
+	gap      *consensus.Point // as last written
+	config   []id             // the voters as last traced
 }
 
 func (n *node) bootstrap(members []id) {
@@ -231,6 +232,7 @@ func (l *life) tick() {
 	l.core.Shed(l.shedding)
 	l.core.Slow(l.crawl > 0)
 	l.core.Full(l.full)
+	l.core.Final(!l.unfinished)
 	l.ticks++
 	if l.ticks%consensus.HeartbeatEvery == 0 {
 		l.ping()
@@ -239,7 +241,7 @@ func (l *life) tick() {
 	l.core.Tick(l.ticks%consensus.HeartbeatEvery == 0)
 	if l.bad || *trace {
 		s := l.core.Status()
-		l.bad = l.bad && !s.Trusted
+		l.bad = l.bad && (!s.Trusted || s.Gap)
 		if !slices.Equal(s.Voters, l.config) {
 			l.config = s.Voters
 			l.note("node %d: %+v", l.id, s)
@@ -263,6 +265,11 @@ func (l *life) Write(r *consensus.Record) consensus.Position {
 	at := l.head
 	l.head++
 	l.noteRecord(r)
+	if r.Gap != nil && r.Gap != l.gap && l.core != nil {
+		l.note("node %d skips to %v", l.id, r.Gap.Applied)
+		l.counts.skips++
+	}
+	l.gap = r.Gap
 	l.unsynced = append(l.unsynced, storedRecord{at, r.AppendTo(nil)})
 	l.opensTerm = l.opensTerm || r.OpensTerm()
 	l.sync()
@@ -382,6 +389,19 @@ func (l *life) checkpoint(spare bool) {
 	})
 }
 
+func (l *life) Save() {
+	if l.busy {
+		l.later(ms, l.Save)
+		return
+	}
+	l.busy = true
+	p := l.core.Point()
+	l.save(p, func() {
+		l.busy = false
+		l.core.Saved(p)
+	})
+}
+
 func (l *life) SendSnapshot(to id, offer consensus.Message) {
 	report := func(ok bool) { l.later(ms, func() { l.core.SnapshotSent(to, ok) }) }
 	l.after(l.upTo(200*ms), func() {
@@ -396,9 +416,18 @@ func (l *life) SendSnapshot(to id, offer consensus.Message) {
 		r.busy = true
 		point, state := l.core.Point().AppendTo(nil), l.machine.save()
 		whole := !l.busy && l.life == l && !l.chance(4*l.weather.lost)
-		transfer := l.upTo(time.Second)
-		l.after(transfer, func() { report(whole) })
-		r.later(transfer, func() { r.receive(must(consensus.ParsePoint(point)), state, whole) })
+		transfer, began := l.upTo(time.Second), l.now
+		var arrive func()
+		arrive = func() {
+			if l.now-began < l.snapshotTakes && l.life == l && r.life == r {
+				l.after(200*ms, arrive)
+				return
+			}
+			whole = whole && (l.life == l || l.now-began >= l.snapshotTakes)
+			report(whole)
+			r.do(func(*life) { r.receive(must(consensus.ParsePoint(point)), state, whole) })
+		}
+		l.after(transfer, arrive)
 	})
 }
 

@@ -62,7 +62,7 @@ func markedRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*w
 func TestRandomFaults(t *testing.T) {
 	t.Run("toy", func(t *testing.T) {
 		c := forSeeds(t, *seeds, func(seed uint64) (*world, error) { return randomRun(seed, newToy, noBug) })
-		if *seeds >= 100 && min(c.acks, c.terms, c.crashes, c.badDisks, c.snapshots, c.drops, c.changes) == 0 {
+		if *seeds >= 100 && min(c.acks, c.terms, c.crashes, c.badDisks, c.snapshots, c.drops, c.changes, c.skips) == 0 {
 			t.Errorf("some kind of event never happened: %+v", c)
 		}
 	})
@@ -77,21 +77,27 @@ func TestRandomFaults(t *testing.T) {
 func forcedRun(seed uint64, newMachine func(*world) machine, bug plantedBug) (*world, error) {
 	w := newWorld(seed, newMachine)
 	w.forced, w.bug = true, bug
-	force := func(n *node) {
-		w.note("force node %d", n.id)
-		n.do(func(l *life) { l.core.Force() })
-	}
 	return w, w.play(3+int(seed%3), []id{1, 2, 3}, func() {
-		w.storm(20*time.Second, force, force)
-		w.mend()
-		w.wait(12 * time.Second) // for the messages that are still on their way
-		if w.leader() == nil {
-			force(w.node(w.members[0]))
-		}
-		w.settle()
-		era, _ := consensus.Era(w.node(w.members[0]).status().Lineage)
-		w.counts.forces = int(era)
+		w.storm(20*time.Second, w.force, w.force)
+		w.endForces()
 	})
+}
+
+func (w *world) force(n *node) {
+	w.note("force node %d", n.id)
+	n.do(func(l *life) { l.core.Force() })
+}
+
+// endForces gives the one further Force that an ill-timed one may call for.
+func (w *world) endForces() {
+	w.mend()
+	w.wait(12 * time.Second) // for the messages that are still on their way
+	if w.leader() == nil {
+		w.force(w.node(w.members[0]))
+	}
+	w.settle()
+	era, _ := consensus.Era(w.node(w.members[0]).status().Lineage)
+	w.counts.forces = int(era)
 }
 
 // However ill-timed a Force is, the group must end as one, lose only what the
@@ -134,6 +140,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"vote before catching up":       {randomRun, newToy, voteBeforeCatchingUp, "lost:"},
 		"a mark that is never renewed":  {markedRun, newToy, markNeverRenewed, "lost:"},
 		"rosters that name nobody":      {movedRun, newToy, rostersNameNobody, "lost:"},
+		"a gap that is not told":        {gappedRun, newToy, gapUntold, "stuck:"},
+		"a skip past what is backed":    {gappedRun, newToy, skipTooFar, "stuck:"},
 		"a Vouch for a bad disk":        {vouchedRun, newToy, vouchForBadDisk, "lost:"},
 		"dedup outside the log":         {randomRun, forgetful, noBug, "delivered twice:"},
 		"dedup outside the log, forced": {forcedRun, forgetful, noBug, "delivered twice:"},

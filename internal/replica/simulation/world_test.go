@@ -43,6 +43,8 @@ const (
 	markNeverRenewed
 	vouchForBadDisk
 	rostersNameNobody
+	gapUntold
+	skipTooFar
 )
 
 type event struct {
@@ -78,9 +80,12 @@ type world struct {
 	agenda agenda
 	seq    int
 
-	newMachine      func(*world) machine
-	bug             plantedBug
-	keepVote        time.Duration
+	newMachine func(*world) machine
+	bug        plantedBug
+	keepVote   time.Duration
+	// unfinished says that an upgrade is not final, and snapshotTakes is the least time for a snapshot.
+	unfinished      bool
+	snapshotTakes   time.Duration
 	weather         weather
 	nodes           []*node
 	cut             [maxNodes + 1][maxNodes + 1]bool
@@ -109,7 +114,7 @@ type appliedEntry struct {
 
 // counts shows that runs reach the states they are meant to.
 type counts struct {
-	acks, terms, crashes, badDisks, snapshots, drops, changes, forces, decrees, moves int
+	acks, terms, crashes, badDisks, snapshots, drops, changes, forces, decrees, moves, skips int
 	// Of the acknowledgements from before a Force, those that it had to keep, and the others.
 	inherited, forfeited int
 }
@@ -117,7 +122,7 @@ type counts struct {
 func (c *counts) add(o counts) {
 	*c = counts{
 		c.acks + o.acks, c.terms + o.terms, c.crashes + o.crashes, c.badDisks + o.badDisks,
-		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces, c.decrees + o.decrees, c.moves + o.moves,
+		c.snapshots + o.snapshots, c.drops + o.drops, c.changes + o.changes, c.forces + o.forces, c.decrees + o.decrees, c.moves + o.moves, c.skips + o.skips,
 		c.inherited + o.inherited, c.forfeited + o.forfeited,
 	}
 }
@@ -221,6 +226,14 @@ func (w *world) await(what string, limit time.Duration, done func() bool) {
 func (w *world) send(from, to id, m consensus.Message) {
 	if w.bug == voteBeforeCatchingUp && (m.Kind == consensus.VoteReply || m.Kind == consensus.PreVoteReply) {
 		m.Trust = consensus.Trusted
+	}
+	if w.bug == gapUntold && m.Kind == consensus.AppendReply {
+		m.Flags &= 1 // only whether it refuses
+	}
+	if l := w.node(from).life; w.bug == skipTooFar && m.Kind == consensus.Heartbeat && l.core != nil && !l.core.Status().Gap && w.now-w.lastAck > 2*time.Second {
+		w.send(from, to, consensus.Message{
+			Kind: consensus.Skip, Trust: m.Trust, Boot: m.Boot, Echo: m.Echo, Term: m.Term, Entries: []*pb.Entry{{Data: l.core.Point().AppendTo(nil)}},
+		})
 	}
 	if *traceMessages {
 		w.note("%d to %d: %+v", from, to, m)
@@ -335,7 +348,7 @@ func (w *world) settled() bool {
 func (w *world) settle() { w.await("settling", 20*time.Second, w.settled) }
 
 func (w *world) mend() {
-	w.onMilestone, w.intercept, w.weather = nil, nil, weather{latency: ms}
+	w.onMilestone, w.intercept, w.weather, w.snapshotTakes = nil, nil, weather{latency: ms}, 0
 	w.heal()
 	for _, n := range w.nodes {
 		n.fsync, n.crawl, n.stalledUntil, n.shedding, n.full, n.backlogged = 2*ms, 0, 0, false, false, false

@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"fernmoor.example/reweave/internal/core/timing"
+)
+
+// A commit needs a follower only to store what comes from now on. So a leader that waits for one which is
+// far behind has it skip what it missed. Its log then has a gap, and its machine stands still until a
+// snapshot fills that. A replica with no gap is whole.
+//
+//  1. An entry is backed once a majority of whole replicas holds it. A gap ends at a backed entry.
+//     Those who back the last such entry never skip, since they lack none. So whichever disk is
+//     lost, some voter holds all that lies before the end of every gap.
+//  2. A joint change ends only once it is backed, so that 1 still holds when the old voters are gone.
+//  3. A replica with a gap votes by the end of its log, like any other. If that is the only log that
+//     can win, it leads just long enough to pass the log on. Its machine never leads.
+
+const (
+	// skipAfter is how long commits may wait for a follower that is fetching entries. They
+	// wait for one that needs a snapshot only as long as it takes to miss the other.
+	skipAfter             = ticks(timing.Skip / TickInterval)
+	skipForSnapshotsAfter = leaseFor
+)
+
+// skipping is what a replica needs in order to skip, or to have another skip.
+type skipping struct {
+	final bool
+	// stopped is where the machine stands, while there is a gap.
+	stopped Point
+	// filling is receiving, for a replica with a gap: it goes on taking entries.
+	filling bool
+}
+
+// Final says whether every member can read a Skip, and a record with a gap.
+func (c *Core) Final(on bool) { c.final = on }
+
+// resumes returns the point from which the log goes on, for a machine that is at p.
+func (s *Stored) resumes(p Point) (from Point, gap bool) {
+	if s.gap != nil && p.Applied.Index < s.gap.Applied.Index && s.log.holds(s.gap.Applied) {
+		return *s.gap, true
+	}
+	return p, false
+}
+
+// resume puts Raft behind a machine that is at p, or at the end of the gap if p is short of that.
+func (c *Core) resume(p Point) {
+	from, gap := c.resumes(p)
+	if !gap {
+		c.gap = nil
+	}
+	c.stopped, c.applied, c.members, c.narrow = p, from.Applied, from.members, nil
+	c.rebase(from)
+}
+
+// wholeTo returns the last entry that a member is known to hold with no gap before it.
+func (c *Core) wholeTo(id NodeID) uint64 {
+	if id != c.opts.ID {
+		return c.peer(id).wholeTo
+	} else if c.gap != nil {
+		return 0
+	}
+	return c.mark.Last.Index
+}
+
+// noteWhole takes in a follower's reply in this leader's term.
+func (c *Core) noteWhole(from NodeID, m *Message) {
+	p := c.peer(from)
+	switch p.gapped = m.has(flagGap); {
+	case p.gapped:
+		if m.Kind == HeartbeatReply && m.Hint != 0 && m.Hint <= c.applied.Index && c.gap == nil && !p.streaming {
+			c.offer(from, Message{Kind: Offer, Term: c.Term, Echo: p.fence})
+		}
+	case m.Kind == AppendReply && !m.has(flagReject):
+		p.wholeTo = max(p.wholeTo, m.Log.Index)
+	case m.Kind == HeartbeatReply && m.Log.Index > p.wholeTo: // its gap was filled since it last took an entry
+		p.wholeTo = max(p.wholeTo, min(m.Log.Index, c.progress(from).Match))
+	}
+}
+
+// describeGap adds to a HeartbeatReply what noteWhole reads.
+func (c *Core) describeGap(m *Message) {
+	if c.gap == nil {
+		m.Log.Index = c.commit
+		return
+	}
+	if m.Flags |= flagGap; !c.filling {
+		m.Hint = c.gap.Applied.Index
+	}
+}
+
+// backed returns the last entry that is known to be backed. The mark keeps it, for a restart beside an absent node.
+func (c *Core) backed() uint64 {
+	if c.role != raft.StateLeader || c.narrow != nil {
+		return c.mark.backed
+	}
+	for _, id := range c.members.all {
+		index := min(c.wholeTo(id), c.applied.Index)
+		if index > c.mark.backed && c.members.majority(func(id NodeID) bool { return c.wholeTo(id) >= index }) {
+			c.mark.backed = index
+		}
+	}
+	return c.mark.backed
+}
+
+// orderSkips tells the voters that hold up this leader's commits to skip.
+func (c *Core) orderSkips() {
+	waited := c.now - c.committedAt
+	if !c.final || waited < skipForSnapshotsAfter || c.gap != nil || c.narrow != nil {
+		return
+	}
+	to := min(c.backed(), c.applied.Index)
+	if to < max(c.log.base.Index, c.members.id.Index) { // the entries after it are gone, or who was a member then
+		return
+	}
+	for _, id := range c.members.electorate() {
+		if id == c.opts.ID || !c.working(id) {
+			continue
+		}
+		if p := c.progress(id); p.Match < to && (p.State == tracker.StateSnapshot || waited >= skipAfter) {
+			end := Point{c.log.id(to), c.members}
+			c.send(id, Message{Kind: Skip, Term: c.Term, Echo: c.peer(id).fence, Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}})
+		}
+	}
+}
+
+func (c *Core) onSkip(from NodeID, m *Message) {
+	if len(m.Entries) != 1 || c.standsAside() || c.backlogged() {
+		return
+	}
+	end, err := ParsePoint(m.Entries[0].Data)
+	if err != nil {
+		return
+	}
+	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})
+	c.drain()
+	if end.Applied.Index > c.commit && !c.log.holds(end.Applied) {
+		stopped := c.Point()
+		c.rebase(end)
+		c.gap, c.filling, c.receiving = &end, c.filling || c.receiving, false
+		c.resume(stopped)
+		c.restartRaft()
+		c.write(c.log.last(), nil)
+	}
+	c.hold(from, Message{Kind: AppendReply, Term: c.Term, Log: EntryID{Index: end.Applied.Index}})
+}
+
+// couldPassOn says whether this replica, which has a gap, is needed as a leader, and would find a voter to take its log.
+func (c *Core) couldPassOn() bool {
+	end := c.gap.Applied
+	return c.outranks && slices.ContainsFunc(c.members.electorate(), func(id NodeID) bool {
+		return id != c.opts.ID && c.here(id) && !c.peer(id).last.Before(end) && c.peer(id).last.Index >= end.Index
+	})
+}
+
+// outOfReach says whether this leader has a gap, and a member lacks entries from before its end.
+func (c *Core) outOfReach(id NodeID) bool {
+	return c.gap != nil && c.progress(id).Next <= c.log.base.Index
+}
+
+// usefulLast is the end of the log that this replica could go on from alone.
+func (c *Core) usefulLast() EntryID {
+	if c.gap != nil {
+		return c.stopped.Applied
+	}
+	return c.log.last()
+}
