@@ -102,6 +102,7 @@ type Command struct {
 	//	*Command_Settle
 	//	*Command_Release
 	//	*Command_Erase
+	//	*Command_Split
 	//	*Command_ForgetErasures
 	//	*Command_Ends
 	//	*Command_Change
@@ -337,6 +338,15 @@ func (x *Command) GetErase() *Erase {
 	return nil
 }
 
+func (x *Command) GetSplit() *Split {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Split); ok {
+			return x.Split
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetForgetErasures() *Aged {
 	if x != nil {
 		if x, ok := x.Op.(*Command_ForgetErasures); ok {
@@ -514,6 +524,11 @@ type Command_Erase struct {
 	Erase *Erase `protobuf:"bytes,70,opt,name=erase,proto3,oneof"`
 }
 
+type Command_Split struct {
+	// Third level only. It seals the shard.
+	Split *Split `protobuf:"bytes,72,opt,name=split,proto3,oneof"`
+}
+
 type Command_ForgetErasures struct {
 	// From a shard's own leader.
 	ForgetErasures *Aged `protobuf:"bytes,71,opt,name=forget_erasures,json=forgetErasures,proto3,oneof"`
@@ -589,6 +604,8 @@ func (*Command_Release) isCommand_Op() {}
 
 func (*Command_Erase) isCommand_Op() {}
 
+func (*Command_Split) isCommand_Op() {}
+
 func (*Command_ForgetErasures) isCommand_Op() {}
 
 func (*Command_Ends) isCommand_Op() {}
@@ -655,6 +672,60 @@ func (x *Sealed) GetChildren() []uint32 {
 	return nil
 }
 
+type Split struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's own.
+	Range *api.HashRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Those that get its lower and its upper half.
+	Children      []uint32 `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Split) GetRange() *api.HashRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Split) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
 type Lengths struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReadingBytes  []uint32               `protobuf:"varint,1,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
@@ -664,7 +735,7 @@ type Lengths struct {
 
 func (x *Lengths) Reset() {
 	*x = Lengths{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +747,7 @@ func (x *Lengths) String() string {
 func (*Lengths) ProtoMessage() {}
 
 func (x *Lengths) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +760,7 @@ func (x *Lengths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lengths.ProtoReflect.Descriptor instead.
 func (*Lengths) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lengths) GetReadingBytes() []uint32 {
@@ -710,7 +781,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +793,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +806,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ticket) GetClocks() map[uint32]uint64 {
@@ -759,7 +830,7 @@ type SessionRef struct {
 
 func (x *SessionRef) Reset() {
 	*x = SessionRef{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +842,7 @@ func (x *SessionRef) String() string {
 func (*SessionRef) ProtoMessage() {}
 
 func (x *SessionRef) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +855,7 @@ func (x *SessionRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRef.ProtoReflect.Descriptor instead.
 func (*SessionRef) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SessionRef) GetDevEui() uint64 {
@@ -824,7 +895,7 @@ type SessionRefs struct {
 
 func (x *SessionRefs) Reset() {
 	*x = SessionRefs{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +907,7 @@ func (x *SessionRefs) String() string {
 func (*SessionRefs) ProtoMessage() {}
 
 func (x *SessionRefs) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +920,7 @@ func (x *SessionRefs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRefs.ProtoReflect.Descriptor instead.
 func (*SessionRefs) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SessionRefs) GetRefs() []*SessionRef {
@@ -877,7 +948,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +960,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +973,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Put) GetMeters() []*api.Meter {
@@ -960,7 +1031,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1043,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1056,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -1027,7 +1098,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1110,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1123,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -1080,7 +1151,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1163,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1176,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -1139,7 +1210,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1222,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1235,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -1214,7 +1285,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1297,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1310,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -1265,7 +1336,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1348,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1361,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -1310,7 +1381,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1393,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1406,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Position) GetName() string {
@@ -1366,7 +1437,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1449,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1462,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Claim) GetName() string {
@@ -1433,7 +1504,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1516,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1529,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetName() string {
@@ -1496,7 +1567,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1579,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1592,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Advance) GetName() string {
@@ -1569,7 +1640,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1652,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1665,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settle) GetName() string {
@@ -1651,7 +1722,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1734,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1747,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1817,7 +1888,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xed\v\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xa0\f\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1841,7 +1912,8 @@ const file_command_proto_rawDesc = "" +
 	"\aadvance\x18\r \x01(\v2\x1b.reweave.control.v1.AdvanceH\x00R\aadvance\x124\n" +
 	"\x06settle\x18\x0e \x01(\v2\x1a.reweave.control.v1.SettleH\x00R\x06settle\x127\n" +
 	"\arelease\x187 \x01(\v2\x1b.reweave.control.v1.ReleaseH\x00R\arelease\x121\n" +
-	"\x05erase\x18F \x01(\v2\x19.reweave.control.v1.EraseH\x00R\x05erase\x12C\n" +
+	"\x05erase\x18F \x01(\v2\x19.reweave.control.v1.EraseH\x00R\x05erase\x121\n" +
+	"\x05split\x18H \x01(\v2\x19.reweave.control.v1.SplitH\x00R\x05split\x12C\n" +
 	"\x0fforget_erasures\x18G \x01(\v2\x18.reweave.control.v1.AgedH\x00R\x0eforgetErasures\x12\x14\n" +
 	"\x04ends\x18\x0f \x01(\bH\x00R\x04ends\x124\n" +
 	"\x06change\x18\x10 \x01(\v2\x1a.reweave.v1.TopologyChangeH\x00R\x06change\x12&\n" +
@@ -1856,6 +1928,9 @@ const file_command_proto_rawDesc = "" +
 	"\x02op\"<\n" +
 	"\x06Sealed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x1a\n" +
+	"\bchildren\x18\x02 \x03(\rR\bchildren\"P\n" +
+	"\x05Split\x12+\n" +
+	"\x05range\x18\x01 \x01(\v2\x15.reweave.v1.HashRangeR\x05range\x12\x1a\n" +
 	"\bchildren\x18\x02 \x03(\rR\bchildren\".\n" +
 	"\aLengths\x12#\n" +
 	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\"\x83\x01\n" +
@@ -1968,82 +2043,86 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
 	(*Sealed)(nil),             // 2: reweave.control.v1.Sealed
-	(*Lengths)(nil),            // 3: reweave.control.v1.Lengths
-	(*Ticket)(nil),             // 4: reweave.control.v1.Ticket
-	(*SessionRef)(nil),         // 5: reweave.control.v1.SessionRef
-	(*SessionRefs)(nil),        // 6: reweave.control.v1.SessionRefs
-	(*Put)(nil),                // 7: reweave.control.v1.Put
-	(*AppKeyChange)(nil),       // 8: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 9: reweave.control.v1.Erase
-	(*Aged)(nil),               // 10: reweave.control.v1.Aged
-	(*Rows)(nil),               // 11: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 12: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 13: reweave.control.v1.Meters
-	(*Position)(nil),           // 14: reweave.control.v1.Position
-	(*Claim)(nil),              // 15: reweave.control.v1.Claim
-	(*Release)(nil),            // 16: reweave.control.v1.Release
-	(*Advance)(nil),            // 17: reweave.control.v1.Advance
-	(*Settle)(nil),             // 18: reweave.control.v1.Settle
-	(*Result)(nil),             // 19: reweave.control.v1.Result
-	nil,                        // 20: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 21: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 22: reweave.v1.Node
-	(*api.Meter)(nil),          // 23: reweave.v1.Meter
-	(*api.Span)(nil),           // 24: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 25: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 26: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 27: reweave.v1.KeyConflict
+	(*Split)(nil),              // 3: reweave.control.v1.Split
+	(*Lengths)(nil),            // 4: reweave.control.v1.Lengths
+	(*Ticket)(nil),             // 5: reweave.control.v1.Ticket
+	(*SessionRef)(nil),         // 6: reweave.control.v1.SessionRef
+	(*SessionRefs)(nil),        // 7: reweave.control.v1.SessionRefs
+	(*Put)(nil),                // 8: reweave.control.v1.Put
+	(*AppKeyChange)(nil),       // 9: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 10: reweave.control.v1.Erase
+	(*Aged)(nil),               // 11: reweave.control.v1.Aged
+	(*Rows)(nil),               // 12: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 13: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 14: reweave.control.v1.Meters
+	(*Position)(nil),           // 15: reweave.control.v1.Position
+	(*Claim)(nil),              // 16: reweave.control.v1.Claim
+	(*Release)(nil),            // 17: reweave.control.v1.Release
+	(*Advance)(nil),            // 18: reweave.control.v1.Advance
+	(*Settle)(nil),             // 19: reweave.control.v1.Settle
+	(*Result)(nil),             // 20: reweave.control.v1.Result
+	nil,                        // 21: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 22: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 23: reweave.v1.Node
+	(*api.HashRange)(nil),      // 24: reweave.v1.HashRange
+	(*api.Meter)(nil),          // 25: reweave.v1.Meter
+	(*api.Span)(nil),           // 26: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 27: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 28: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 29: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
-	6,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	13, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	13, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
-	6,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
-	6,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
-	7,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
-	6,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
-	6,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	6,  // 8: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	6,  // 9: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	11, // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	14, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	15, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	17, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	18, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	16, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	9,  // 16: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	10, // 17: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	21, // 18: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	22, // 19: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	3,  // 20: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 21: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	4,  // 22: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	12, // 23: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	20, // 24: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	5,  // 25: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	23, // 26: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	5,  // 27: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	5,  // 28: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	24, // 29: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 30: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	5,  // 31: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	25, // 32: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	24, // 33: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	26, // 34: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	27, // 35: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	5,  // 36: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	5,  // 37: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	8,  // 38: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
+	14, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	14, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
+	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
+	8,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
+	7,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
+	7,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
+	7,  // 8: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	7,  // 9: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	12, // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	15, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	16, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	18, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	19, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	17, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	10, // 16: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	3,  // 17: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	11, // 18: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	22, // 19: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	23, // 20: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	4,  // 21: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 22: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	5,  // 23: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	13, // 24: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	24, // 25: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	21, // 26: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	6,  // 27: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	25, // 28: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	6,  // 29: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 30: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	26, // 31: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 32: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 33: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	27, // 34: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	26, // 35: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	28, // 36: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	29, // 37: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 38: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 39: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	9,  // 40: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2072,6 +2151,7 @@ func file_command_proto_init() {
 		(*Command_Settle)(nil),
 		(*Command_Release)(nil),
 		(*Command_Erase)(nil),
+		(*Command_Split)(nil),
 		(*Command_ForgetErasures)(nil),
 		(*Command_Ends)(nil),
 		(*Command_Change)(nil),
@@ -2080,14 +2160,14 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[14].OneofWrappers = []any{}
+	file_command_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,6 +61,10 @@ func (s *State) apply(data []byte) error {
 
 // apply runs one operation, and passes a command on to commands.
 func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
+	if d.sealed() && op.Code != entry.Command {
+		d.skip(op)
+		return nil
+	}
 	switch op.Code {
 	case entry.Clean:
 		return d.clean(op.Proof, op.Reports, nil)
@@ -95,7 +99,7 @@ func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 		if command.Borrow(op.Data) != nil {
 			return codec.ErrMalformed
 		}
-		d.events.Executed(commands.executeInOffsets(&command))
+		d.run(&command, commands)
 		command.Return()
 	}
 	return nil

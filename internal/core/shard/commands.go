@@ -7,6 +7,8 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
+var errNotFinal = control.Failure(codes.Unavailable, "this shard has yet to hear that the upgrade is final")
+
 // execute runs a command whose offsets are positions.
 func (l *lifecycle) execute(command *control.Command) *control.Result {
 	l.nowMs = command.UnixMs
@@ -39,7 +41,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 		if l.final() {
 			return l.erase(op.Erase)
 		}
-		return control.Failure(codes.Unavailable, "this shard has yet to hear that the upgrade is final")
+		return errNotFinal
+	case *control.Command_Split:
+		return l.split(op.Split)
 	case *control.Command_ForgetErasures:
 		return l.forgetErasures(op.ForgetErasures)
 	case *control.Command_End:

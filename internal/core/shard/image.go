@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -66,10 +65,6 @@ func (p *parts) tables() table.Tables {
 	return slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
 }
 
-// wholeRange is the first and last hash of the keys that a shard has, of those that are routed to it.
-// No shard splits yet, so each has all. The range is stored so that splitting needs no new version.
-var wholeRange = [2]uint64{0, math.MaxUint64}
-
 // fields are the words that follow the clock. The counts of live sessions and held copies follow from the rest.
 func (p *parts) fields(v variant) []*uint64 {
 	reasons := stats.Reasons
@@ -102,7 +97,7 @@ func (p *parts) appendHead(head []byte, v variant) []byte {
 	}
 	if v == thirdLevel {
 		head = p.accounts.Schedule.AppendHead(p.sessions.AppendIntervals(head))
-		return p.erased.AppendHead(codec.AppendWords(codec.AppendFields(head, p.thirdLevelFields()...), wholeRange[:]...))
+		return p.appendSplit(p.erased.AppendHead(p.appendRange(codec.AppendFields(head, p.thirdLevelFields()...))))
 	}
 	if p.tombstones.Batches > 0 {
 		head = codec.AppendWords(head, p.tombstones.Batches)
@@ -148,10 +143,9 @@ func (p *parts) readHead(c *codec.Cursor, v variant) error {
 		p.sessions.ReadIntervals(c)
 		p.accounts.Schedule.ReadHead(c)
 		c.Words(p.thirdLevelFields()...)
-		if hashes := [2]uint64{c.U64(), c.U64()}; hashes != wholeRange && !c.Short {
-			return fmt.Errorf("%w: a shard has been split", errors.ErrUnsupported)
-		}
+		p.readRange(c)
 		p.erased = erased.ReadHead(c)
+		p.readSplit(c)
 	} else if len(c.Data) > 0 {
 		p.tombstones.Batches = c.U64()
 	}

@@ -31,7 +31,7 @@ func (f *memoryFeed) read(offset uint64) (iter.Seq2[uint64, []byte], error) {
 func (r *rig) keepSettings() KeepSettings {
 	return KeepSettings{
 		KeptRoom: 1 << 30, RetryRate: 60_000,
-		InFleet: func(frame.DevAddr) bool { return r.state.sessions.Live() == 0 },
+		InFleet: func(frame.DevAddr) bool { return r.ample || r.state.sessions.Live() == 0 },
 	}
 }
 

@@ -46,11 +46,15 @@ type medley struct {
 	restarted  *follower // goes through checkpoints and snapshots
 	oldOnes    int       // readings of the first level, which gave a frame to each twin in turn
 	followed   int       // entries
+	halves     []Half    // the steady follower's, and then the restarted one's
 	dir        string
 	tables     *ledger.Ledger
 	registered map[[3]uint64]meter
 	counters   map[frame.Key]uint32
 	keys       map[uint64]frame.Key // by session, and no two addresses have the same
+	// A medley that only makes traffic gives it to a family, and has more meters.
+	family *family
+	names  uint64
 }
 
 func (w *medley) chance(in int) bool { return w.random.IntN(in) == 0 }
@@ -59,7 +63,7 @@ func oneOf[T any](w *medley, of ...T) T { return of[w.random.IntN(len(of))] }
 
 // meter returns a session as it was last registered, or with new settings.
 func (w *medley) meter(changed bool) meter {
-	name := [3]uint64{w.random.Uint64N(2), w.random.Uint64N(2), w.random.Uint64N(2)}
+	name := [3]uint64{w.random.Uint64N(w.names), w.random.Uint64N(w.names), w.random.Uint64N(2)}
 	m, known := w.registered[name]
 	if known && !changed {
 		return m
@@ -125,7 +129,19 @@ func (w *medley) crowd() {
 }
 
 func (w *medley) propose(command *control.Command) {
-	w.leader.Execute(Nobody, w.prepare(command))
+	if w.family != nil {
+		w.family.send(request{command: command})
+	} else {
+		w.leader.Execute(Nobody, w.prepare(command))
+	}
+}
+
+func (w *medley) send(r request) {
+	if w.family != nil {
+		w.family.send(r)
+	} else {
+		w.serve(Nobody, r)
+	}
 }
 
 func readingOf(fcnt uint32, length int) []byte {
@@ -165,13 +181,13 @@ func (w *medley) transmit() {
 			report.Radio = []byte{8, 1}
 		}
 		stored := KindOf(frame.Default(), lengths, report).AppendReport(nil, report, w.random.Uint64N(3), w.now.Milliseconds())
-		w.leader.Admit(w.now, Nobody, stored)
+		w.send(request{report: stored})
 		if broken && w.chance(2) {
-			request := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true}}}
+			candidates := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true}}}
 			if w.chance(2) {
-				request.Expected, request.ExpectedFrom = readingOf(fcnt, format.ReadingLen()), m.DevAddr
+				candidates.Expected, candidates.ExpectedFrom = readingOf(fcnt, format.ReadingLen()), m.DevAddr
 			}
-			w.leader.Try(w.now, Nobody, request)
+			w.send(request{candidates: candidates})
 		}
 	}
 }
@@ -198,6 +214,7 @@ func (w *medley) follow() {
 	for _, entry := range w.log[w.followed:] {
 		w.must(applyAsFollower(w.steady.State, entry))
 		w.must(applyAsFollower(w.restarted.State, entry))
+		w.halves = slices.Concat(w.halves, w.steady.TakeHalves(), w.restarted.TakeHalves())
 	}
 	w.followed = len(w.log)
 }
@@ -226,16 +243,25 @@ func (w *medley) step() {
 			w.leader.Finalize()
 		}
 	case n < 95:
-		w.follow()
-		snapshot := imageBytes(w.t, w.steady.State)
-		w.must(w.restarted.reset(w.limits).Read(bytes.NewReader(snapshot)))
+		w.sendSnapshot()
 	default:
-		w.follow()
-		checkpoint := (&rig{t: w.t, state: w.restarted.State}).save(w.tables)
-		if w.chance(2) {
-			w.tables = ledger.New(vfs.System, w.dir)
-			w.must(w.restarted.reset(w.limits).Load(bytes.NewReader(checkpoint), w.tables))
-		}
+		w.checkpoint()
+	}
+}
+
+func (w *medley) sendSnapshot() {
+	w.follow()
+	snapshot := imageBytes(w.t, w.steady.State)
+	w.must(w.restarted.reset(w.limits).Read(bytes.NewReader(snapshot)))
+}
+
+// checkpoint may restart from it too.
+func (w *medley) checkpoint() {
+	w.follow()
+	checkpoint := (&rig{t: w.t, state: w.restarted.State}).save(w.tables)
+	if w.chance(2) {
+		w.tables = ledger.New(vfs.System, w.dir)
+		w.must(w.restarted.reset(w.limits).Load(bytes.NewReader(checkpoint), w.tables))
 	}
 }
 
@@ -293,7 +319,7 @@ func newMedley(t testing.TB, seed uint64) *medley {
 	w := &medley{
 		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
 		steady: new(follower).reset(limits), restarted: new(follower).reset(limits),
-		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{},
+		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{}, names: 2,
 	}
 	w.tables = ledger.New(vfs.System, w.dir)
 	return w

@@ -65,6 +65,9 @@ type parts struct {
 	// They differ once it has forked: see package numbering.
 	readingForks, verdictForks numbering.Forks
 
+	descent
+
+	limits  Limits
 	garbled garble.Watch // not replicated
 }
 
@@ -74,7 +77,6 @@ type State struct {
 	delivery  delivery
 	lifecycle lifecycle
 	events    leader.Events // of the last entry
-	limits    Limits
 }
 
 // New returns an empty shard that writes to two empty feeds.

@@ -48,6 +48,8 @@ func (d *delivery) step(data []byte) error {
 		d.kept.NoteUnconfirmed(d.sessions.Present(s.Proof.Session), s.Proof.FCnt, d.clock)
 	case entry.Surveyed:
 		return d.surveyed(&s)
+	case entry.Sorted:
+		return d.kept.Sorted(s.Number, s.Data)
 	default:
 		legacy{d.parts}.prolong(&s)
 	}

@@ -78,7 +78,10 @@ func (b *Budget) AppendPlain(dst []byte, now time.Duration) []byte {
 }
 
 // RestorePlain takes over what AppendPlain gave, on any node, so long ago.
-func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) {
+func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) { b.restorePlain(saved, now, ago) }
+
+// restorePlain keeps the budget's own rates, and returns those that were saved.
+func (b *Budget) restorePlain(saved []byte, now, ago time.Duration) (rates [groundsCount]float64) {
 	word := func() (w uint64) {
 		if len(saved) >= 8 {
 			w = binary.LittleEndian.Uint64(saved)
@@ -95,11 +98,12 @@ func (b *Budget) RestorePlain(saved []byte, now, ago time.Duration) {
 			p.owe(word(), math.Float64frombits(word()))
 		}
 		p.advance(now) // with no overflow, which the last leader has had
-		p.rate, p.overflow = b.plain.risk[i].rate, b.plain.risk[i].overflow
+		rates[i], p.rate, p.overflow = p.rate, b.plain.risk[i].rate, b.plain.risk[i].overflow
 		b.plain.risk[i] = p
 	}
 	for len(saved) >= 16 {
 		first := word()
 		b.plain.apply(debit{int(first % onlyOwedBit % groundsCount), word(), first&onlyOwedBit != 0})
 	}
+	return rates
 }

@@ -37,6 +37,8 @@ const (
 	// Surveyed lists the frames that waited at some addresses, from the third level on: Number, the
 	// feed's end at that time (8) | Data, for each | address (4) | count (8) | offsets (8 each) |.
 	Surveyed
+	// Sorted says which child of a split gets each of some frames: Number, the first one's offset (8) | Data, from kept.AppendSides.
+	Sorted
 )
 
 // Follows is what is due once a frame has been kept.
@@ -65,7 +67,7 @@ func (s *Step) append(dst []byte) []byte {
 	switch s.Code {
 	case KeepFrame:
 		dst = le.AppendUint32(append(dst, byte(s.Follows)), s.Changes)
-	case MoveFrame, MarkDue, Tried, Surveyed:
+	case MoveFrame, MarkDue, Tried, Surveyed, Sorted:
 		dst = le.AppendUint64(dst, s.Number)
 	case DeliverFrame:
 		dst = s.Proof.appendPlain(le.AppendUint64(dst, s.Number))
@@ -91,7 +93,7 @@ func ReadStep(data []byte) (Step, error) {
 		s.Number, s.Report = c.U64(), record.NextReport(c)
 	case DeliverFrame:
 		s.Number, s.Proof, s.Report = c.U64(), readPlainProof(c), record.NextReport(c)
-	case MarkDue, Tried, Surveyed:
+	case MarkDue, Tried, Surveyed, Sorted:
 		s.Number = c.U64()
 	case PlainDelivered:
 		s.Number = uint64(c.U32())

@@ -84,6 +84,10 @@ func (q *Queue) Release(c *Copy) {
 	invariant.Assert(q.Get(c.Number) == c, "a copy that does not wait is given a verdict")
 	q.copies[c.Number-q.first] = nil
 	q.count--
+	q.passReleased()
+}
+
+func (q *Queue) passReleased() {
 	for len(q.copies) > 0 && q.copies[0] == nil {
 		q.copies, q.first = q.copies[1:], q.first+1
 	}

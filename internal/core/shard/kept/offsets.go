@@ -12,9 +12,14 @@ type Offsets struct {
 }
 
 // Has is false for an offset below the base.
-func (o *Offsets) Has(offset uint64) bool {
-	i := (offset - o.base) / 64
-	return i < uint64(len(o.words)) && o.words[i]>>(offset%64)&1 == 1
+func (o *Offsets) Has(offset uint64) bool { return o.wordAt(offset)>>(offset%64)&1 == 1 }
+
+// wordAt returns the bits of the 64 offsets among which one lies.
+func (o *Offsets) wordAt(offset uint64) uint64 {
+	if i := (offset - o.base) / 64; i < uint64(len(o.words)) {
+		return o.words[i]
+	}
+	return 0
 }
 
 func (o *Offsets) clone() Offsets { return Offsets{o.base, slices.Clone(o.words)} }

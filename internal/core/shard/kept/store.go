@@ -58,6 +58,7 @@ type View struct {
 	appended   uint64            // bytes, ever
 	byStation  map[uint64]uint64 // about each one's part of the bytes that the stretches take
 	expired    hourly
+	sorting    sorting
 
 	// due[0] has the position firstDue. A leader removes addresses once it has
 	// tried them, so a new one goes on from there.
@@ -220,6 +221,7 @@ func (s *Store) append(addr frame.DevAddr, r record.Report, clock time.Duration)
 	}
 	s.end, s.counts.Waiting, s.appended = s.end+1, s.counts.Waiting+1, s.appended+SizeOf(r)
 	s.byStation[r.Station()] += SizeOf(r)
+	s.sortNewest(addr)
 }
 
 func (s *Store) remove(offset uint64) {

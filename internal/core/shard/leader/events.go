@@ -24,6 +24,8 @@ const (
 	eventHeld                       // held
 	eventReleased                   // held
 	eventExecuted                   // result
+	eventSealed
+	eventMoved
 )
 
 type event struct {
@@ -68,6 +70,12 @@ func (e *Events) Released(h *held.Copy) { e.add(event{kind: eventReleased, held:
 
 // Executed gives the result of a command.
 func (e *Events) Executed(result *control.Result) { e.add(event{kind: eventExecuted, result: result}) }
+
+// Sealed says that the last command has split the shard.
+func (e *Events) Sealed() { e.add(event{kind: eventSealed}) }
+
+// Moved stands for Recovered after that.
+func (e *Events) Moved() { e.add(event{kind: eventMoved}) }
 
 // Stepped says that a step of the kept frames has been applied, which has some size.
 func (e *Events) Stepped(s *entry.Step, size int) {

@@ -28,6 +28,7 @@ func (x *KeptIndex) Gather(r *Retry, read KeptReader, lostBefore uint64) error {
 	r.first = min(max(r.first, lostBefore), r.end)
 	err := x.cover(r.first, r.end, read)
 	if err == nil {
+		r.sides.find(x)
 		err = r.fetch(x.choose(r), read)
 	}
 	if err != nil {

@@ -144,7 +144,9 @@ func (k *retries) lastChance(now time.Duration, h *held.Copy) {
 	}
 }
 
-func (k *retries) busy() bool { return k.retry != nil || k.taken < k.dueEnd() || len(k.far.turns) > 0 }
+func (k *retries) busy() bool {
+	return k.retry != nil || k.taken < k.dueEnd() || k.unsorted() || len(k.far.turns) > 0
+}
 
 // tick does the work that the time since the last call has earned.
 func (k *retries) tick(now time.Duration) {

@@ -46,6 +46,8 @@ type View struct {
 
 	Level func() entry.Level
 	Clock func() time.Duration
+	// Sealed reports whether the shard has been split. The rest is then empty.
+	Sealed func() bool
 	// RescueDue reports whether the accounts wait for an entry.
 	RescueDue func(clock time.Duration) bool
 	// Archived returns how many batches of tombstones are, and ForkBase the base of the last fork.
@@ -123,6 +125,9 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 	l.retries.resume(t, now)
 	l.checks = checks{term: t, retries: &l.retries}
 	l.searches.resume(t, &l.retries, now)
+	if shard.Sealed() {
+		l.seal()
+	}
 	return l
 }
 
@@ -147,11 +152,13 @@ func (l *Leader) Fork(base uint64) []byte {
 
 // Admit takes reports that lie end to end. It answers once those that it did not refuse are stored.
 func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
-	if refused, count := l.checks.admit(now, reports); len(refused) == count {
+	if l.shard.Sealed() {
+		l.answer(Answer{To: id, Moved: true})
+	} else if refused, count := l.checks.admit(now, reports); len(refused) == count {
 		l.answer(Answer{To: id, Refused: refused})
 	} else {
 		invariant.Assert(!l.log.Empty(), "reports were taken, and no entry has them")
-		l.waiting = append(l.waiting, Answer{To: id, Refused: refused})
+		l.waiting = append(l.waiting, Answer{To: id, Refused: refused, commandsBefore: l.commandsWritten})
 	}
 }
 
@@ -159,6 +166,10 @@ func (l *Leader) Admit(now time.Duration, id RequestID, reports []byte) {
 // holds. It reports false at once if none does. Otherwise it answers when
 // the outcome is stored.
 func (l *Leader) Try(now time.Duration, id RequestID, request *control.Candidates) bool {
+	if l.shard.Sealed() {
+		l.answer(Answer{To: id, Moved: true})
+		return true
+	}
 	found := l.checks.try(now, request)
 	if found {
 		l.recoveries = append(l.recoveries, id)
@@ -239,15 +250,22 @@ func (l *Leader) Recycle(entry []byte) { l.log.Recycle(entry) }
 // Applied tells the leader what the oldest of its entries under way has done.
 func (l *Leader) Applied(events *Events) {
 	invariant.Assert(len(l.inFlight) > 0, "a leader hears of an entry that it did not write")
+	hear := (*Leader).hear
+	if l.shard.Sealed() {
+		hear = (*Leader).hearSealed
+	}
 	for batch := range slices.Chunk(events.list, table.WarmBatch) {
 		l.searches.warmEvents(batch)
 		for i := range batch {
-			l.hear(&batch[i])
+			hear(l, &batch[i])
 		}
 	}
 	l.stepBytes -= events.stepBytes
 	l.retries.unapplied -= events.keptBytes
 	for _, a := range pop(&l.inFlight) {
+		if l.sealedBy > 0 && a.commandsBefore >= l.sealedBy {
+			a = Answer{To: a.To, Moved: true}
+		}
 		l.answer(a)
 	}
 }
@@ -264,6 +282,7 @@ func (l *Leader) hear(e *event) {
 		l.searches.released(e.held)
 	case eventExecuted:
 		l.answer(Answer{To: pop(&l.commands), Result: e.result})
+	default:
 	}
 }
 

@@ -20,6 +20,10 @@ type Answer struct {
 	Refused []Refused       // of Admit: the reports that it did not take
 	Finding []byte          // of Try, encoded
 	Result  *control.Result // of Execute
+	// Moved, of Admit or Try, says that the shard was sealed first. The request did nothing, and is for its children.
+	Moved bool
+
+	commandsBefore uint64 // in the term's entries
 }
 
 // Refused is a report that Admit did not take, by its place in the batch.

@@ -21,6 +21,7 @@ type Retry struct {
 	addrs  []frame.DevAddr
 	tidy   bool // it wants the oldest frames, whatever their addresses, to move them
 	limits Limits
+	sides  sides
 	// The frames that waited when it began.
 	first, end uint64
 	gone       kept.Offsets
@@ -77,6 +78,8 @@ func (k *retries) stepRetry(now time.Duration, work int) (used int) {
 		switch {
 		case !r.turned:
 			k.turnPages(r)
+		case r.sides.data != nil:
+			k.reportSides(&r.sides)
 		case r.current != nil && k.hasMoved(r.current):
 			r.frames, r.current = append(r.current.frames, r.frames...), nil
 		case r.current != nil:
@@ -135,6 +138,8 @@ func (k *retries) beginRetry(now time.Duration) {
 	case len(addrs) > 0:
 		k.retried = min(k.retried, covers)
 		k.gather(&Retry{addrs: addrs, why: why, covers: k.taken})
+	case k.unsorted():
+		k.gather(&Retry{covers: k.taken})
 	case sparse && k.stepsWritten-k.stepBytes >= k.writtenByRetry:
 		k.gather(&Retry{tidy: true, covers: k.taken})
 	default:
@@ -145,6 +150,7 @@ func (k *retries) beginRetry(now time.Duration) {
 func (k *retries) gather(r *Retry) {
 	r.first, r.end, r.gone, r.limits = k.shard.Kept.Floor(), k.shard.Kept.End(), k.shard.Kept.Gone(), k.limits
 	r.from = k.nextPages()
+	r.sides.whole, r.sides.from, r.sides.to = k.shard.Kept.Unsorted()
 	k.retry, k.out.Retry = r, r
 }
 

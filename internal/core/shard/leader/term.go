@@ -32,6 +32,8 @@ type term struct {
 	out      Output
 	commands []RequestID // that are not applied yet, in order
 	holding  int         // copies that are not applied yet
+	// commandsWritten counts all of the term, and sealedBy those up to the one that sealed the shard, if any did.
+	commandsWritten, sealedBy uint64
 	// stepBytes is the size of the kept frames' steps that are not applied yet, and stepsWritten of all.
 	stepBytes, stepsWritten uint64
 	riskSavedAt             time.Duration
@@ -68,7 +70,7 @@ func (t *term) execute(id RequestID, command []byte) {
 		return
 	}
 	t.log.Command(command)
-	t.commands = append(t.commands, id)
+	t.commands, t.commandsWritten = append(t.commands, id), t.commandsWritten+1
 }
 
 // hold stores a report whose verdict has the given reason if nothing explains it.

@@ -1,0 +1,10 @@
+package consumers
+
+// CopyTo registers every consumer in a child's new registry, at the start of its feed. Each keeps its holder,
+// so a claim that has been fenced off here is there too. Their places in this shard's feed stay here.
+func (s *Registry) CopyTo(child *Registry) {
+	child.holders = s.holders
+	for _, c := range s.consumers {
+		child.consumers = append(child.consumers, &consumer{name: c.name, holder: c.holder})
+	}
+}

@@ -1,0 +1,19 @@
+package counters
+
+import (
+	"slices"
+
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// Split moves what lies outside the sessions' rows into two new Sets, so that every counter stays in its state.
+// The count of forgotten counters stays here.
+func (s *Sets) Split(sessions table.Division, lower, upper *Sets) {
+	for _, half := range []*Sets{lower, upper} {
+		half.digests.Table, half.digests.latest = newDigests(int(s.digests.depth())).Table, slices.Clone(s.digests.latest)
+	}
+	sessions.Split(s.digests.Table, lower.digests.Table, upper.digests.Table)
+	sessions.SplitOwned(s.gaps.Table, 0, lower.gaps.Table, upper.gaps.Table)
+	table.SplitMap(s.keptOnly, sessions, lower.keptOnly, upper.keptOnly)
+	s.keptOnly, s.digests.latest, s.gaps.hand = map[table.Row]keptOnly{}, nil, 0
+}

@@ -1,0 +1,284 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/store/archive"
+	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/vfs"
+)
+
+// request is one of the three things that a leader is asked.
+type request struct {
+	report     record.Report
+	candidates *control.Candidates
+	command    *control.Command
+}
+
+// key returns what routes a request, and false if it is for every shard.
+func (r request) key() (uint64, bool) {
+	ofAddr := func(addr uint32) uint64 { return uint64(frame.DevAddr(addr).NwkAddr()) }
+	switch c := r.command; {
+	case r.candidates != nil:
+		data := r.candidates.Candidates[0].Frame
+		if layout := record.RebuiltLayout(frame.Default(), data, r.candidates.Reports); layout != nil {
+			return uint64(layout.NwkAddr(data)), true
+		}
+		return 0, true
+	case c == nil:
+		if layout := r.report.Layout(frame.Default()); layout != nil {
+			return uint64(layout.NwkAddr(r.report.Frame())), true
+		}
+		return r.report.ID(), true
+	case c.GetPut() != nil:
+		return ofAddr(c.GetPut().Meters[0].DevAddr), true
+	case c.GetStrike() != nil:
+		return c.GetStrike().DevEuis[0], true
+	}
+	if refs := cmp.Or(r.command.GetEnrol(), r.command.GetUnlist()); refs != nil {
+		return refs.Refs[0].DevEui, true
+	}
+	if refs := cmp.Or(r.command.GetEnd(), r.command.GetSupersede(), r.command.GetSuspend(), r.command.GetDescribe()); refs != nil {
+		return ofAddr(refs.Refs[0].DevAddr), true
+	}
+	return 0, false
+}
+
+// serve reports whether an answer will come.
+func (r *rig) serve(id RequestID, asked request) bool {
+	switch {
+	case asked.command != nil:
+		r.leader.Execute(id, r.prepare(asked.command))
+	case asked.candidates != nil:
+		return r.leader.Try(r.now, id, asked.candidates)
+	default:
+		r.leader.Admit(r.now, id, asked.report)
+	}
+	return true
+}
+
+// member is a shard of a family, with its two followers.
+type member struct {
+	*medley
+	hashes    codec.Range
+	splitting bool
+	children  []*member
+}
+
+// family is a shard and all that have come from it, with a router that sends again what has moved.
+type family struct {
+	t       testing.TB
+	members []*member // parents first
+	twin    *family   // gets all that this one is sent, unless it is nil
+	asked   map[RequestID]request
+	lastID  RequestID
+	stored  map[uint64]bool   // the reports that were acknowledged
+	results []*control.Result // of the commands on meters
+}
+
+func newFamily(t testing.TB, seed uint64, limits Limits) *family {
+	f := &family{t: t, asked: map[RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}}
+	r := (&rig{t: t, limits: limits, ample: true, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start()
+	f.add(r, codec.Range{Of: 1}, rand.New(rand.NewPCG(seed, 1)), new(follower).reset(limits), new(follower).reset(limits))
+	return f
+}
+
+func (f *family) add(r *rig, hashes codec.Range, random *rand.Rand, steady, restarted *follower) *member {
+	w := &medley{rig: r, random: random, dir: f.t.TempDir(), steady: steady, restarted: restarted}
+	w.tables = ledger.New(vfs.System, w.dir)
+	f.members = append(f.members, &member{medley: w, hashes: hashes})
+	return f.members[len(f.members)-1]
+}
+
+func (f *family) owner(key uint64) *member {
+	m := f.members[0]
+	for m.children != nil {
+		m = m.children[m.hashes.SideOf(key)]
+	}
+	return m
+}
+
+func (f *family) live() []*member {
+	return slices.DeleteFunc(slices.Clone(f.members), func(m *member) bool { return m.children != nil })
+}
+
+func (f *family) send(r request) {
+	if f.twin != nil {
+		f.twin.send(r)
+	}
+	f.route(r)
+}
+
+func (f *family) route(r request) {
+	if key, one := r.key(); one {
+		f.lastID++
+		if f.owner(key).serve(f.lastID, r) {
+			f.asked[f.lastID] = r
+		}
+		return
+	}
+	for _, m := range f.members {
+		m.serve(Nobody, r)
+	}
+}
+
+func splitOf(hashes codec.Range, children ...uint32) *control.Command {
+	return &control.Command{Op: &control.Command_Split{Split: &control.Split{Range: &api.HashRange{Part: uint32(hashes.Part), Of: uint32(hashes.Of)}, Children: children}}}
+}
+
+func (m *member) askToSplit() {
+	m.splitting = true
+	m.serve(Nobody, request{command: splitOf(m.hashes, uint32(2*m.hashes.Of+2*m.hashes.Part), uint32(2*m.hashes.Of+2*m.hashes.Part+1))})
+}
+
+// advance lets time pass, and commits as many of each member's entries as count says.
+func (f *family) advance(d time.Duration, count func(unapplied int) int) {
+	for _, m := range f.members {
+		m.now += d
+	}
+	for _, m := range f.members {
+		m.flush()
+		m.apply(count(len(m.unapplied)))
+		if halves := m.state.TakeHalves(); halves != nil {
+			f.beginChildren(m, halves)
+		}
+		f.hearAnswers(m)
+	}
+}
+
+func everyEntry(unapplied int) int { return unapplied }
+
+// rest runs until no member has work.
+func (f *family) rest() {
+	busy := func(m *member) bool { m.flush(); return len(m.unapplied) > 0 || m.leader.Retrying() }
+	for f.advance(0, everyEntry); slices.ContainsFunc(f.members, busy); {
+		f.advance(100*time.Millisecond, everyEntry)
+	}
+}
+
+func (f *family) hearAnswers(m *member) {
+	for len(m.answers) > 0 {
+		a := pop(&m.answers)
+		switch r := f.asked[a.To]; {
+		case a.Moved || a.Result == Moved || a.Result == Stale:
+			f.route(r)
+		case r.report != nil && len(a.Refused) == 0:
+			f.stored[r.report.ID()] = true
+		case r.command != nil:
+			f.results = append(f.results, a.Result)
+		}
+		delete(f.asked, a.To)
+	}
+}
+
+// copyOf returns an archive with the same batches, of which the first has all records.
+func copyOf(t testing.TB, from *archive.Archive) *archive.Archive {
+	page, err := from.Page(0, archive.Record{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	to := archive.New(nil, "")
+	for to.Batches() < from.Batches() {
+		var records []archive.Record
+		for one := range slices.Chunk(page, archive.RecordBytes) {
+			records = append(records, archive.Record(one))
+		}
+		to.Add(records)
+		page = nil
+	}
+	return to
+}
+
+// beginChildren starts each replica of each child from its own replica of the parent.
+func (f *family) beginChildren(parent *member, halves []Half) {
+	parent.checkReplicas()
+	parent.must(parent.state.Check())
+	for side, half := range halves {
+		r := &rig{
+			t: f.t, limits: parent.limits, ample: true, archiveAt: parent.archiveAt, spare: parent.spare,
+			now: parent.now, appliedAt: parent.appliedAt, kept: slices.Clone(parent.kept), archive: copyOf(f.t, parent.archive),
+		}
+		r.state = half.State(&r.readings, &r.verdicts)
+		r.state.KeepIn(&r.kept)
+		var followers [2]*follower
+		for i := range followers {
+			one := &follower{kept: slices.Clone(parent.kept)}
+			one.State = parent.halves[2*i+side].State(&one.readings, &one.verdicts)
+			one.KeepIn(&one.kept)
+			one.ArchiveInto(archive.New(nil, ""))
+			if followers[i] = one; !bytes.Equal(imageBytes(f.t, one.State), imageBytes(f.t, r.state)) {
+				f.t.Fatalf("follower %d begins another child", i)
+			}
+		}
+		r.must(r.state.Check())
+		r.lead()
+		parent.children = append(parent.children, f.add(r, parent.hashes.Half(codec.Side(side)), parent.random, followers[0], followers[1]))
+	}
+}
+
+// totals returns the sum over all members, of what is a number.
+func (f *family) totals() *api.ShardTotals {
+	sum := new(api.ShardTotals)
+	for _, m := range f.members {
+		one := m.state.Totals()
+		fields := one.ProtoReflect().Descriptor().Fields()
+		for i := range fields.Len() {
+			if n, ok := one.ProtoReflect().Get(fields.Get(i)).Interface().(uint64); ok {
+				sum.ProtoReflect().Set(fields.Get(i), protoreflect.ValueOfUint64(sum.ProtoReflect().Get(fields.Get(i)).Uint()+n))
+			}
+		}
+	}
+	return sum
+}
+
+// readings returns them by address, as a consumer gets them that finishes a parent before its children.
+func (f *family) readings() map[uint32][]*api.Reading {
+	all := map[uint32][]*api.Reading{}
+	for _, m := range f.members {
+		for position, reading := range m.delivered() {
+			if !m.state.Erased().HasReading(uint64(position), m.readings[position]) {
+				reading = proto.CloneOf(reading)
+				reading.Offset = 0
+				all[reading.DevAddr] = append(all[reading.DevAddr], reading)
+			}
+		}
+	}
+	return all
+}
+
+// verdicts returns them by their reports' ids.
+func (f *family) verdicts() map[uint64][]byte {
+	all := map[uint64][]byte{}
+	for _, m := range f.members {
+		for position, verdict := range m.verdicts {
+			id := record.Report(verdict).ID()
+			if _, twice := all[id]; twice {
+				f.t.Fatalf("report %d has two verdicts", id)
+			}
+			if all[id] = verdict; m.state.Erased().HasVerdict(uint64(position), verdict, frame.Default()) {
+				all[id] = nil
+			}
+		}
+	}
+	return all
+}
+
+func (f *family) check() {
+	for _, m := range f.members {
+		m.checkReplicas()
+		m.must(m.state.Check())
+	}
+}

@@ -1,0 +1,193 @@
+package stats
+
+import (
+	"maps"
+	"slices"
+
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
+)
+
+// A sealed shard keeps the accounts of its readings, and a cluster's are the sum over all shards, sealed or live.
+// But a rescue, a loss or an unheard reading may yet be taken back, and only the child with its
+// session hears of that. So those move to the children, account by account. No sum changes, and no figure falls below 0.
+
+// Split gives two new Accounts their parts. It must come before the sessions are moved. present follows a session that has changed its row.
+func (as *Accounts) Split(sessions table.Division, present func(table.Row) table.Row, lower, upper *Accounts) {
+	halves := [2]*Accounts{lower, upper}
+	for _, half := range halves {
+		half.typeNames = slices.Clone(as.typeNames)
+		half.types.copyEmpty(&as.types)
+		half.stations.copyEmpty(&as.stations)
+		half.rescues.copyAll(&as.rescues)
+		half.losses.copyAll(&as.losses) // a child asks only about its own sessions
+		half.unheard.copyAll(&as.unheard)
+		half.counted = as.counted
+		half.Schedule.stations, half.Schedule.numbers = slices.Clone(as.Schedule.stations), maps.Clone(as.Schedule.numbers)
+	}
+	as.splitRescues(sessions, present, halves)
+	as.splitLosses(sessions, halves)
+	as.splitUnheard(sessions, halves)
+	sessions.Split(as.Schedule.beats, lower.Schedule.beats, upper.Schedule.beats)
+	for _, ns := range []*notes{&as.rescues, &as.losses, &as.unheard} {
+		ns.Truncate(0)
+		ns.added = 0
+	}
+	as.counted = 0
+	for _, each := range []*Accounts{as, lower, upper} {
+		each.Loaded()
+	}
+}
+
+// copyEmpty opens another book's accounts, with no figures, so that both have the same days.
+func (b *book) copyEmpty(of *book) {
+	b.merged = of.merged
+	of.between(0, 0, func(a account) { b.Add(a[:deliveredAt]) })
+}
+
+func (ns *notes) copyAll(of *notes) {
+	ns.added = of.added
+	for r := range table.Row(of.Rows()) {
+		ns.Add(of.At(r))
+	}
+}
+
+// give moves some of a figure to the same account in a child's book.
+func give(from account, f figure, n uint64, to *book) {
+	from.sub(f, n)
+	to.open(from.owner(), from.day()).add(f, n)
+}
+
+// giveNear moves so much of a figure, from the accounts in which it would be taken back. There must be that much.
+func (as *Accounts) giveNear(o origin, f figure, n uint64, to *Accounts) {
+	move := func(from, to *book, owner uint64) {
+		for left := n; left > 0; {
+			a := from.find(f, owner, o.day)
+			part := min(left, a.get(f))
+			give(a, f, part, to)
+			left -= part
+		}
+	}
+	move(&as.types, &to.types, uint64(o.deviceType))
+	move(&as.stations, &to.stations, o.station)
+}
+
+// splitRescues leaves each note open in one child. That of a session whose row has gone stays open in the lower one, to be counted.
+func (as *Accounts) splitRescues(sessions table.Division, present func(table.Row) table.Row, halves [2]*Accounts) {
+	for r := range table.Row(as.rescues.Rows()) {
+		n := note(as.rescues.At(r))
+		side, to, _ := sessions.Of(present(n.session()))
+		heir := halves[side]
+		note(heir.rescues.Edit(r)).setRescue(to, n.airtime(), n.clock())
+		halves[1-side].rescues.Edit(r)[noteStateAt] = noteTakenBack
+		if n[noteStateAt] != noteCounted {
+			continue
+		}
+		as.rescued.counted, heir.rescued.counted = as.rescued.counted-1, heir.rescued.counted+1
+		as.retryAirtime, heir.retryAirtime = as.retryAirtime-n.airtime(), heir.retryAirtime+n.airtime()
+		from := as.open(n.origin())
+		for i, book := range []*book{&heir.types, &heir.stations} {
+			give(from[i], rescuedAt, 1, book)
+			give(from[i], airtimeWithoutAt, n.airtime(), book)
+		}
+	}
+}
+
+// splitLosses gives a child the losses of its own sessions, as far as there are notes of them, and half of the rest.
+func (as *Accounts) splitLosses(sessions table.Division, halves [2]*Accounts) {
+	left := as.lost.counted - as.lost.back
+	var noted hints // which spares most sessions a look-up
+	for r := range table.Row(as.losses.Rows()) {
+		noted.add(table.First8Bytes(as.losses.At(r)), 0)
+	}
+	for r, side := range sessions.All() {
+		if left == 0 {
+			break
+		}
+		if id := record.Session(as.sessions.Rows.At(r)).ID(); noted.mayHave(id, 0) {
+			for _, at := range slices.Sorted(as.losses.Find(id)) {
+				n := note(as.losses.At(at))
+				lost := min(as.stillLost(r, n), left)
+				as.giveNear(n.origin(), lostAt, lost, halves[side])
+				halves[side].lost.counted, left = halves[side].lost.counted+lost, left-lost
+			}
+		}
+	}
+	as.types.halve(lostAt, &halves[0].types, &halves[1].types)
+	as.stations.halve(lostAt, &halves[0].stations, &halves[1].stations)
+	halves[0].lost.counted += left / 2
+	halves[1].lost.counted += left - left/2
+	as.lost.counted = as.lost.back
+}
+
+// stillLost returns how many of a note's counters may yet be delivered. Of a long run it takes all to be.
+func (as *Accounts) stillLost(r table.Row, n note) (open uint64) {
+	const mostLooks = 512
+	count := uint64(n.last()-n.first()) + 1
+	if count > mostLooks {
+		return count
+	}
+	for i := range uint32(count) {
+		if as.sessions.IsOpen(r, n.first()+i) {
+			open++
+		}
+	}
+	return open
+}
+
+// halve moves all of a figure. Of its sum, the lower book gets half, rounded down.
+func (b *book) halve(f figure, lower, upper *book) {
+	var odd uint64
+	for r := range table.Row(b.Rows()) {
+		if n := account(b.At(r)).get(f); n > 0 {
+			half := (n + odd) / 2
+			odd = (n + odd) % 2
+			give(b.Edit(r), f, half, lower)
+			give(b.Edit(r), f, n-half, upper)
+		}
+	}
+}
+
+// splitUnheard gives a child the unheard readings that its meters may still send.
+func (as *Accounts) splitUnheard(sessions table.Division, halves [2]*Accounts) {
+	s := &as.Schedule
+	for r, side := range sessions.All() {
+		b := s.of(r)
+		if b == nil || s.unheard == 0 {
+			break
+		}
+		if owed := min(uint64(b.owed()), s.unheard); owed > 0 {
+			m := record.Session(as.sessions.Rows.At(r))
+			firstMs := b.unixMs(0) - int64(owed)*as.sessions.IntervalMs(m)
+			as.giveNear(origin{station: s.stationOf(b.station()), deviceType: as.knownType(m), day: dayOf(firstMs)}, unheardAt, owed, halves[side])
+			s.unheard, halves[side].Schedule.unheard = s.unheard-owed, halves[side].Schedule.unheard+owed
+		}
+	}
+}
+
+// knownType is typeOf without numbering a new type.
+func (as *Accounts) knownType(m record.Session) uint16 {
+	return uint16(1 + slices.Index(as.typeNames, as.sessions.TypeOf(m)))
+}
+
+// Split moves the traces into two that are empty.
+func (ts *Traces) Split(sessions table.Division, lower, upper *Traces) {
+	for i, t := range ts.tables {
+		lower.addTable(ts.lengths[i])
+		upper.addTable(ts.lengths[i])
+		if i == 0 {
+			sessions.Split(t, lower.tables[i], upper.tables[i])
+		} else {
+			sessions.SplitOwned(t, 1, lower.tables[i], upper.tables[i])
+		}
+	}
+	for i, t := range lower.tables {
+		for r := range table.Row(t.Rows()) {
+			if i > 0 || t.At(r)[0] != 0 {
+				lower.count++
+			}
+		}
+	}
+	upper.count = ts.count - lower.count
+	*ts = Traces{}
+}

@@ -1,0 +1,120 @@
+package table
+
+import (
+	"iter"
+	"maps"
+
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/hugepage"
+)
+
+// Division says where a split takes each row of a table. Rows keep their order, and
+// each side's are numbered from 0 with no gaps, so a child is as small as if it had been filled afresh.
+type Division struct {
+	// A place is 0 for a row that goes nowhere, and else twice its new number plus its side, plus 2.
+	places []uint32
+}
+
+// Sort makes the division of a table that has a key. Free rows go nowhere, nor do those for which sideOf reports false.
+func (t *Table) Sort(sideOf func(row []byte) (codec.Side, bool)) Division {
+	d, next := Division{hugepage.Make[uint32](t.rows)}, [2]uint32{2, 3}
+	for r := range Row(t.rows) {
+		if t.free.has(r) {
+			continue
+		}
+		if side, goes := sideOf(t.At(r)); goes {
+			d.places[r] = next[side]
+			next[side] += 2
+		}
+	}
+	return d
+}
+
+// Of returns where a row goes. It reports false if that is nowhere, or there is no such row.
+func (d Division) Of(r Row) (_ codec.Side, to Row, goes bool) {
+	if int(r) >= len(d.places) || d.places[r] == 0 {
+		return 0, 0, false
+	}
+	return codec.Side(d.places[r] & 1), Row(d.places[r]/2 - 1), true
+}
+
+// All yields the rows that go somewhere, with their sides.
+func (d Division) All() iter.Seq2[Row, codec.Side] {
+	return func(yield func(Row, codec.Side) bool) {
+		for r, place := range d.places {
+			if place != 0 && !yield(Row(r), codec.Side(place&1)) {
+				return
+			}
+		}
+	}
+}
+
+// Split moves a table's rows into two empty tables of the same width, and leaves it empty. It is
+// the table that was sorted, or one whose rows stand beside that one's, as far as it has any.
+func (d Division) Split(t, lower, upper *Table) { d.split(t, [2]*Table{lower, upper}, nil) }
+
+// SplitOwned is Split for a table whose key is a row of the one that was sorted, plus some number.
+func (d Division) SplitOwned(t *Table, plus uint32, lower, upper *Table) {
+	own := t.Sort(func(row []byte) (codec.Side, bool) {
+		side, _, goes := d.Of(Row(le.Uint32(row) - plus))
+		return side, goes
+	})
+	own.split(t, [2]*Table{lower, upper}, func(row []byte) {
+		_, to, _ := d.Of(Row(le.Uint32(row) - plus))
+		le.PutUint32(row, uint32(to)+plus)
+	})
+}
+
+// split fills the halves with the chunks that it has emptied. So it needs little more memory than the table
+// had, and waits for few page faults, which would take longer than the copying. See the journal's dividing-a-shard.md.
+func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
+	places := d.places[:min(t.rows, len(d.places))]
+	var rows [2]int
+	for _, place := range places {
+		rows[place&1] = max(rows[place&1], int(place/2))
+	}
+	var emptied [][]byte
+	var room [2][]byte // in each half's last chunk
+	for r, place := range places {
+		if r > 0 && r%chunkRows == 0 && t.image.Load() == nil { // an image would still read it
+			emptied = append(emptied, t.chunks[r/chunkRows-1])
+		}
+		if place == 0 {
+			continue
+		}
+		side := place & 1
+		if len(room[side]) == 0 {
+			room[side] = addChunk(halves[side], min(rows[side]-halves[side].rows, chunkRows), &emptied)
+		}
+		if copy(room[side], t.At(Row(r))); rekey != nil {
+			rekey(room[side][:t.width])
+		}
+		room[side] = room[side][t.width:]
+	}
+	t.Truncate(0)
+	t.changes = nil
+	Tables(halves[:]).reindex()
+}
+
+// addChunk adds so many rows, which the caller must fill.
+func addChunk(t *Table, rows int, emptied *[][]byte) []byte {
+	t.rows += rows
+	t.seenRows, t.calmRows = t.rows, t.rows
+	if n := len(*emptied); n > 0 && rows == chunkRows {
+		t.chunks, *emptied = append(t.chunks, (*emptied)[n-1]), (*emptied)[:n-1]
+	} else {
+		t.chunks = append(t.chunks, nil)
+		t.resizeLast(rows + t.slack()/2)
+	}
+	return t.chunks[len(t.chunks)-1][:rows*t.width]
+}
+
+// SplitMap moves what a map has for each row into two empty maps.
+func SplitMap[V any](m map[Row]V, d Division, lower, upper map[Row]V) {
+	maps.DeleteFunc(m, func(r Row, v V) bool {
+		if side, to, goes := d.Of(r); goes {
+			[2]map[Row]V{lower, upper}[side][to] = v
+		}
+		return true
+	})
+}
