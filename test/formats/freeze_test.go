@@ -188,15 +188,13 @@ func (s *site) leaveInDoubt(name string) {
 	}
 }
 
-// fillLog repeats a command that changes nothing and compresses well, until
-// every group has a checkpoint and the start of the log is gone.
+// fillLog repeats a command that changes nothing, until every group has a checkpoint. It
+// stops as soon as it can, since an encrypted log makes the archive larger by all of its size.
 func (s *site) fillLog() {
-	for range 30 {
-		s.put(slices.Repeat(sessionsOf(0)[2:12], 300)...)
-	}
 	for _, n := range s.Nodes() {
+		count := func(pattern string) int { return len(must(filepath.Glob(filepath.Join(n.Data, pattern)))) }
 		await.Until(s, "checkpoints and sealed blocks are on disk", func() bool {
-			count := func(pattern string) int { return len(must(filepath.Glob(filepath.Join(n.Data, pattern)))) }
+			s.put(slices.Repeat(sessionsOf(0)[2:12], 30)...)
 			return count("replicas/checkpoints/[0-9]") == shards+1 && count("feeds/*/readings/*") > 0 && count("feeds/*/verdicts/*") > 0 &&
 				count("tombstones/*/*") >= shards
 		})

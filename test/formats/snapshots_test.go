@@ -75,7 +75,7 @@ func (s *site) recordSnapshots(path string) {
 			streams[le.Uint32(sent.Bytes()[8:])] = sent.Bytes()
 		}
 	}
-	listener := must(tls.Listen("tcp", wiped.Address, s.nodeCredential(3).ServerTLS(snapshotProtocol, "reweave-peer/1", "h2")))
+	listener := must(tls.Listen("tcp", wiped.Address, s.nodeCredential(3).ServerTLS(snapshotProtocol, "reweave-peer/3", "h2")))
 	defer listener.Close()
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
