@@ -18,7 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/server/node"
 	"fernmoor.example/reweave/internal/server/roster"
 	"fernmoor.example/reweave/internal/store/marks"
-	"fernmoor.example/reweave/internal/store/sealed"
+	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -74,7 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer listener.Close()
 	s.roster, err = roster.Open(vfs.System, cfg.Dir)
-	if errors.Is(err, sealed.ErrCorrupt) {
+	if errors.Is(err, protofile.ErrCorrupt) {
 		s.Logger.Warn("the other nodes will supply the roster again", "error", err)
 	} else if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 	"sync"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/store/sealed"
+	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -46,8 +46,8 @@ func (b *Book) path(day uint32) string { return filepath.Join(b.dir, strconv.Ito
 // Get returns nil for a day that it lacks. A corrupt file counts as lacking, and so is fetched again.
 func (b *Book) Get(day uint32) (*control.Day, error) {
 	d := new(control.Day)
-	err := sealed.Read(b.fs, b.path(day), version, d)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, sealed.ErrCorrupt) {
+	err := protofile.Read(b.fs, b.path(day), version, d)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, protofile.ErrCorrupt) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		delete(b.asOf, day)
@@ -96,7 +96,7 @@ func (b *Book) survey() error {
 
 // Put stores a day.
 func (b *Book) Put(d *control.Day) error {
-	if err := errors.Join(vfs.MakeDir(b.fs, b.dir), sealed.Write(b.fs, b.path(d.Day), version, d)); err != nil {
+	if err := errors.Join(vfs.MakeDir(b.fs, b.dir), protofile.Write(b.fs, b.path(d.Day), version, d)); err != nil {
 		return err
 	}
 	b.mu.Lock()

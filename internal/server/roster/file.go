@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/store/sealed"
+	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -26,12 +26,12 @@ type file struct {
 	savedAt time.Time
 }
 
-// Open reads the roster in a data directory. If the error is sealed.ErrCorrupt, the
+// Open reads the roster in a data directory. If the error is protofile.ErrCorrupt, the
 // roster is empty and can be used: the other nodes fill it again.
 func Open(files vfs.FS, dir string) (*Roster, error) {
 	r := &Roster{stations: map[uint64]*station{}, holders: map[holding]*holder{}, file: file{fs: files, path: filepath.Join(dir, "roster")}}
 	var stored api.NodeStatus
-	if err := sealed.Read(files, r.file.path, version, &stored); errors.Is(err, fs.ErrNotExist) {
+	if err := protofile.Read(files, r.file.path, version, &stored); errors.Is(err, fs.ErrNotExist) {
 		return r, nil
 	} else if err != nil {
 		return r, err
@@ -68,5 +68,5 @@ func (r *Roster) Save(now time.Time) error {
 	for _, h := range stored.Credentials.Holders {
 		h.Connected = false
 	}
-	return sealed.Write(r.file.fs, r.file.path, version, stored)
+	return protofile.Write(r.file.fs, r.file.path, version, stored)
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/store/sealed"
+	"fernmoor.example/reweave/internal/store/protofile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -70,16 +70,16 @@ func TestANodeSpeaksOnlyForThoseThatNoOtherHas(t *testing.T) {
 func TestACorruptRosterIsBegunAgainAndALaterOneIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "roster")
-	if err := sealed.Write(vfs.System, path, version+1, new(api.NodeStatus)); err != nil {
+	if err := protofile.Write(vfs.System, path, version+1, new(api.NodeStatus)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(vfs.System, dir); err == nil || errors.Is(err, sealed.ErrCorrupt) {
+	if _, err := Open(vfs.System, dir); err == nil || errors.Is(err, protofile.ErrCorrupt) {
 		t.Errorf("a later version gave %v", err)
 	}
 	if err := os.WriteFile(path, []byte("garbage"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if r, err := Open(vfs.System, dir); !errors.Is(err, sealed.ErrCorrupt) || r.Save(now) != nil {
+	if r, err := Open(vfs.System, dir); !errors.Is(err, protofile.ErrCorrupt) || r.Save(now) != nil {
 		t.Errorf("garbage gave %v", err)
 	}
 	open(t, dir)

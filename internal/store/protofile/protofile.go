@@ -1,7 +1,7 @@
-// Package sealed keeps one protobuf message in a file that is replaced as a whole:
+// Package protofile keeps one protobuf message in a file that is replaced as a whole:
 //
 //	| CRC-32 of the rest (4) | version (1) | the message |
-package sealed
+package protofile
 
 import (
 	"encoding/binary"
