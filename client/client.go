@@ -186,7 +186,7 @@ func (c *Client) on(ctx context.Context, server string, use func(context.Context
 	case code == codes.Canceled, code == codes.DeadlineExceeded:
 		answer = status.New(codes.Unavailable, answer.Message())
 	case code == codes.Unimplemented:
-		return refusal{status.Newf(code, "node %s cannot do this yet: upgrade every node, and make the upgrade final (%s)", server, answer.Message())}
+		return refusal{status.Newf(code, "the cluster cannot do this yet: upgrade every node, and make the upgrade final (node %s: %s)", server, answer.Message())}
 	case code != codes.Unavailable:
 		return refusal{answer}
 	}

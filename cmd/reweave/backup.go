@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"filippo.io/age"
-	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/google/renameio/v2"
 
 	"fernmoor.example/reweave/client"
@@ -157,9 +157,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return failed(err)
 	}
-	fmt.Printf("The backup is of %s, and has %s sessions.\n", from.Taken.UTC().Format(time.RFC3339), humanize.Comma(int64(made.Sessions)))
+	fmt.Printf("The backup is of %s, and has %s.\n", from.Taken.UTC().Format(time.RFC3339), english.Plural(int(made.Sessions), "session", ""))
 	if len(witnesses) > 0 {
-		fmt.Printf("The forwarders stored %s later readings, which will not be delivered again.\n", humanize.Comma(int64(made.Witnessed)))
+		fmt.Printf("The forwarders stored %s, which will not be delivered again.\n", english.Plural(int(made.Witnessed), "later reading", ""))
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
 	fmt.Println("Then repeat every revocation, removal and import that came after the backup.")

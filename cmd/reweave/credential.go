@@ -118,14 +118,14 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var revoked []*api.Revocation
+	var top *api.Topology
 	if !c.Offline {
 		if err := c.with(func(admin *client.Client) error {
 			// The status, unlike the topology, is never given without the revocations.
 			status, err := admin.GetStatus(ctx, &api.StatusRequest{})
-			revoked = status.GetTopology().GetRevoked()
+			top = status.GetTopology()
 			if len(c.Server) == 0 {
-				issuer.Servers = topology.Addresses(status.GetTopology())
+				issuer.Servers = topology.Addresses(top)
 			}
 			return err
 		}); err != nil {
@@ -134,7 +134,7 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 	}
 	var problems error
 	for _, path := range c.Files {
-		if err := issuer.Renew(path, revoked); err != nil {
+		if err := issuer.Renew(path, top); err != nil {
 			problems = errors.Join(problems, err)
 		} else {
 			fmt.Println(path)

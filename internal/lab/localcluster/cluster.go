@@ -86,6 +86,9 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := c.followTopology(); err != nil {
+		return nil, err
+	}
 	for _, member := range c.record.Nodes {
 		n, err := c.newNode(member.ID, member.NodeSpec)
 		if err != nil {

@@ -2,6 +2,7 @@ package localcluster_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -54,6 +55,23 @@ func TestAClusterComesBackAsItWas(t *testing.T) {
 	}
 	if _, err := admin.GetMeter(t.Context(), 9); err != nil {
 		t.Errorf("the meter is gone: %v", err)
+	}
+}
+
+func TestAClusterComesBackWithTheNodeThatReplacedAnother(t *testing.T) {
+	config := localcluster.Config{Dir: t.TempDir(), Binary: clustertest.Binary(t), Shards: 2}
+	cluster := clustertest.Start(t, config)
+	cluster.Node(2).Kill()
+	replace := exec.CommandContext(t.Context(), config.Binary, "cluster", "replace", "2", "--no-wait", "--credential", cluster.Dir.Admin())
+	if out, err := replace.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if err := cluster.Stop(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Close()
+	if again := clustertest.Start(t, config); len(again.Nodes()) != 3 || again.Node(2) != nil || !again.Node(4).Ready() {
+		t.Errorf("it came back on %v", again.Servers())
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -29,16 +30,18 @@ func (i Issuer) Issue(id pki.Identity, path string) error {
 	return credential.Save(path)
 }
 
-// Renew gives the credential in a file a new key and term. It refuses a revoked
-// one, which a renewal of a whole directory would otherwise bring back to life.
-func (i Issuer) Renew(path string, revoked []*api.Revocation) error {
+// Renew gives the credential in a file a new key and term. It refuses one that the topology,
+// which may be nil, bars: a renewal of a whole directory would otherwise seem to bring it back to life.
+func (i Issuer) Renew(path string, top *api.Topology) error {
 	old, err := pki.LoadCredential(path)
 	switch {
 	case err != nil:
 		return err
 	case !i.Authority.Signed(old):
 		return fmt.Errorf("%s belongs to another cluster", path)
-	case pki.Revoked(revoked, old.Certificate()):
+	case old.Identity().Role == pki.Node && topology.Find(top, old.Identity().NodeID()).GetState() == api.NodeState_NODE_STATE_REMOVED:
+		return fmt.Errorf("%s is of node %d, which has been removed for good: delete the file", path, old.Identity().NodeID())
+	case pki.Revoked(top.GetRevoked(), old.Certificate()):
 		return fmt.Errorf("%s is revoked: issue a new credential if %s is to be trusted again", path, old.Identity())
 	}
 	renewed, err := i.Authority.Issue(old.Identity(), i.Servers, i.ValidFor)

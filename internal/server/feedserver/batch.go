@@ -98,6 +98,7 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	} else {
 		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Replay: f.replay, Types: types}
 	}
+	f.atOldest = false
 	began := f.server.now()
 	err = out.send(b, cap(b.records))
 	if now := f.server.now(); now-began >= heldUp {
@@ -117,10 +118,12 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	b.records, b.shard, b.from, b.to = b.records[:0], uint32(f.number), 0, 0
 	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
 		run, err := f.take(limit)
-		if runs > 0 && status.Code(err) == codes.OutOfRange {
-			// The rest was trimmed meanwhile. What was read still goes, so that a client which
-			// asked for the oldest record gets one. The next batch meets the error again.
-			return nil
+		if f.atOldest && status.Code(err) == codes.OutOfRange { // it was trimmed just now, so the batch begins again
+			if err := f.seekOldest(); err != nil {
+				return err
+			}
+			b.records, b.from, b.to, f.origins, runs = b.records[:0], 0, 0, f.origins[:0], -1
+			continue
 		}
 		if err != nil || run.First >= run.End {
 			return err

@@ -127,20 +127,12 @@ func (f *follower) check() error {
 // take returns the next records, at most a block of them, that lie before limit.
 // They are valid until the next call.
 func (f *follower) take(limit uint64) (feed.Run, error) {
-	atOldest := f.atOldest
-	f.atOldest = false
 	if f.offset >= min(limit, f.feed.End()) {
 		return feed.Run{}, nil
 	}
 	run, err := f.reader.Read(f.offset)
 	if stale := f.check(); stale != nil {
 		return run, stale
-	}
-	if errors.Is(err, feed.ErrExpired) && atOldest { // it was trimmed just now
-		if err := f.seekOldest(); err != nil {
-			return run, err
-		}
-		return f.take(limit)
 	}
 	if errors.Is(err, feed.ErrExpired) {
 		return run, cmp.Or(f.checkComplete(), f.notKept())

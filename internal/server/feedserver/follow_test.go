@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
-func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
+func TestATrimMovesOnlyAReaderThatHasBeenSentNothing(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -43,42 +44,47 @@ func TestATrimMovesOnlyAReaderThatHasNotBegun(t *testing.T) {
 		f, err := s.newFollower(0, false)
 		must(err)
 		must(f.seekOldest())
+		f.stations = newStationSet([]uint64{1}) // so that a batch takes many blocks
 		return f
 	}
-	var last uint64
-	read := func(f *follower) error {
-		run, err := f.take(math.MaxUint64)
-		last = run.First
+	var sent batchesSent
+	send := func(f *follower) error {
+		_, err := f.sendBatch(s.share(&sent), math.MaxUint64, true)
 		return err
 	}
-	begun, waiting := fromOldest(), fromOldest()
-	must(read(begun))
-	must(records.Trim(feed.Retention{Needed: math.MaxUint64}))
-	if err := read(begun); status.Code(err) != codes.OutOfRange {
-		t.Errorf("a reader that was overtaken got %v", err)
+	begun, waiting, filling := fromOldest(), fromOldest(), fromOldest()
+	must(send(begun))
+	filling.InTouch = func() bool { // it is asked after each block
+		must(records.Trim(feed.Retention{Needed: math.MaxUint64}))
+		return true
 	}
+	must(send(filling))
+	must(send(waiting))
 	oldest, err := records.Oldest()
 	must(err)
-	must(read(waiting))
-	if last != oldest || oldest == 0 {
-		t.Errorf("it began at %d, and the oldest is %d", last, oldest)
+	if !slices.Equal(sent.from, []uint64{0, oldest, oldest}) || oldest == 0 {
+		t.Errorf("the batches began at %v, and the oldest is %d", sent.from, oldest)
+	}
+	if err := send(begun); status.Code(err) != codes.OutOfRange {
+		t.Errorf("a reader that was overtaken got %v", err)
 	}
 	begun.Incomplete = func() bool { return true }
-	for _, err := range []error{read(begun), begun.seekOldest()} {
+	for _, err := range []error{send(begun), begun.seekOldest()} {
 		if status.Code(err) != codes.Unavailable {
 			t.Errorf("a replica that has lost its oldest readings gave %v", err)
 		}
 	}
 }
 
-// endsSent keeps the feed's end that each batch gives.
-type endsSent struct {
+// batchesSent keeps where each batch begins, and the feed's end that it gives.
+type batchesSent struct {
 	grpc.ServerStream
-	ends []uint64
+	from, ends []uint64
 }
 
-func (s *endsSent) SendMsg(m any) error {
-	s.ends = append(s.ends, m.(*batch).rest.(*api.ReadingBatch).EndOffset)
+func (s *batchesSent) SendMsg(m any) error {
+	b := m.(*batch)
+	s.from, s.ends = append(s.from, b.from), append(s.ends, b.rest.(*api.ReadingBatch).EndOffset)
 	return nil
 }
 
@@ -92,7 +98,7 @@ func TestABatchNeverGivesAShortEnd(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var sent endsSent
+	var sent batchesSent
 	out := s.share(&sent)
 	f.offset = 7 // read from a replica that is a moment ahead of this one
 	if _, err := f.sendBatch(out, math.MaxUint64, true); err != nil || sent.ends[0] != 7 {

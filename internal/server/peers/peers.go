@@ -69,11 +69,7 @@ func AskLeader[Request, Reply any](ctx context.Context, p *Peers, number uint32,
 	if err != nil {
 		return nil, err
 	}
-	reply, err := method(peer, ctx, request)
-	if status.Code(err) == codes.Unimplemented {
-		return nil, status.Errorf(codes.FailedPrecondition, "node %d has yet to be upgraded", leader)
-	}
-	return reply, err
+	return method(peer, ctx, request)
 }
 
 // FullestModels returns the fullest models that a peer has.
