@@ -1444,8 +1444,10 @@ type MeterPage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sessions []*ListedSession       `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// 0 after the last page.
-	Next          uint32 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Next  uint32 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// If any, the shard has been split, and the page is empty. Ask each of these with the same `from`.
+	Children      []uint32 `protobuf:"varint,4,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,6 +1501,13 @@ func (x *MeterPage) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *MeterPage) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
 }
 
 type ListedSession struct {
@@ -1740,8 +1749,12 @@ type NodeStatus struct {
 	EarlierS       float64 `protobuf:"fixed64,32,opt,name=earlier_s,json=earlierS,proto3" json:"earlier_s,omitempty"`
 	// About when its last process stopped; 0 if that is not known.
 	StoppedUnixMs int64 `protobuf:"varint,33,opt,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The holders of credentials, as role:name, that have just read a feed here without follows_splits.
+	ReadersMissingSplits []string `protobuf:"bytes,34,rep,name=readers_missing_splits,json=readersMissingSplits,proto3" json:"readers_missing_splits,omitempty"`
+	// How much more it could keep in memory. Absent if it does not know its machine's.
+	SpareMemoryBytes *uint64 `protobuf:"varint,35,opt,name=spare_memory_bytes,json=spareMemoryBytes,proto3,oneof" json:"spare_memory_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1966,6 +1979,20 @@ func (x *NodeStatus) GetEarlierS() float64 {
 func (x *NodeStatus) GetStoppedUnixMs() int64 {
 	if x != nil {
 		return x.StoppedUnixMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReadersMissingSplits() []string {
+	if x != nil {
+		return x.ReadersMissingSplits
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetSpareMemoryBytes() uint64 {
+	if x != nil && x.SpareMemoryBytes != nil {
+		return *x.SpareMemoryBytes
 	}
 	return 0
 }
@@ -3075,7 +3102,8 @@ func (*TopologyChange_Split) isTopologyChange_Change() {}
 
 // Split asks for shards to be divided in two. The call returns once their children are recorded
 // as pending, and the nodes then split them in turn. It cannot be taken back. A shard that is
-// splitting or sealed already is left as it is. It fails with FAILED_PRECONDITION while an upgrade is not final.
+// splitting or sealed already is left as it is. It fails with FAILED_PRECONDITION while an upgrade is not final,
+// a reader would miss the children, or a replica of one of the shards is not ready or lacks the room.
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -3463,11 +3491,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x10silent_since_day\x18\x04 \x01(\rR\x0esilentSinceDay\x12\x1d\n" +
 	"\n" +
 	"count_only\x18\x05 \x01(\bR\tcountOnly\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x1e \x01(\x03R\tnowUnixMs\"l\n" +
+	"\vnow_unix_ms\x18\x1e \x01(\x03R\tnowUnixMs\"\x88\x01\n" +
 	"\tMeterPage\x125\n" +
 	"\bsessions\x18\x01 \x03(\v2\x19.reweave.v1.ListedSessionR\bsessions\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\rR\x04next\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xf9\x01\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1a\n" +
+	"\bchildren\x18\x04 \x03(\rR\bchildren\"\xf9\x01\n" +
 	"\rListedSession\x12+\n" +
 	"\x04info\x18\x01 \x01(\v2\x17.reweave.v1.SessionInfoR\x04info\x122\n" +
 	"\atrouble\x18\x02 \x01(\v2\x18.reweave.v1.MeterTroubleR\atrouble\x12\x19\n" +
@@ -3480,7 +3509,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eauthority_step\x18\x1e \x01(\rR\rauthorityStep\"o\n" +
 	"\rClusterStatus\x120\n" +
 	"\btopology\x18\x01 \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12,\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xc8\b\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.reweave.v1.NodeStatusR\x05nodes\"\xc8\t\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -3511,7 +3540,10 @@ const file_admin_proto_rawDesc = "" +
 	"\vcredentials\x18\x1e \x01(\v2\x17.reweave.v1.CredentialsR\vcredentials\x12'\n" +
 	"\x0fearlier_reports\x18\x1f \x01(\x04R\x0eearlierReports\x12\x1b\n" +
 	"\tearlier_s\x18  \x01(\x01R\bearlierS\x12&\n" +
-	"\x0fstopped_unix_ms\x18! \x01(\x03R\rstoppedUnixMs\"w\n" +
+	"\x0fstopped_unix_ms\x18! \x01(\x03R\rstoppedUnixMs\x124\n" +
+	"\x16readers_missing_splits\x18\" \x03(\tR\x14readersMissingSplits\x121\n" +
+	"\x12spare_memory_bytes\x18# \x01(\x04H\x00R\x10spareMemoryBytes\x88\x01\x01B\x15\n" +
+	"\x13_spare_memory_bytes\"w\n" +
 	"\vCredentials\x12\x19\n" +
 	"\bown_step\x18\x01 \x01(\rR\aownStep\x12\x1f\n" +
 	"\vnewest_step\x18\x02 \x01(\rR\n" +
@@ -3805,6 +3837,7 @@ func file_admin_proto_init() {
 	file_station_proto_init()
 	file_topology_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{}
+	file_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	file_admin_proto_msgTypes[31].OneofWrappers = []any{
 		(*TopologyChange_Add)(nil),
 		(*TopologyChange_Drain)(nil),

@@ -398,7 +398,9 @@ type ReadRequest struct {
 	// reception from one of them. At most 32,768.
 	Stations []uint64 `protobuf:"fixed64,5,rep,packed,name=stations,proto3" json:"stations,omitempty"`
 	// Readings only: fill each batch's types.
-	WithTypes     bool `protobuf:"varint,6,opt,name=with_types,json=withTypes,proto3" json:"with_types,omitempty"`
+	WithTypes bool `protobuf:"varint,6,opt,name=with_types,json=withTypes,proto3" json:"with_types,omitempty"`
+	// The caller goes on into the children that a batch names.
+	FollowsSplits bool `protobuf:"varint,7,opt,name=follows_splits,json=followsSplits,proto3" json:"follows_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +477,13 @@ func (x *ReadRequest) GetWithTypes() bool {
 	return false
 }
 
+func (x *ReadRequest) GetFollowsSplits() bool {
+	if x != nil {
+		return x.FollowsSplits
+	}
+	return false
+}
+
 // ReadingBatch holds readings of one shard: consecutive ones, unless filtered.
 type ReadingBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +498,12 @@ type ReadingBatch struct {
 	InDoubt []*Span `protobuf:"bytes,6,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// If the request had with_types: for each reading, the type that its session
 	// has now. It is empty if there is none, and may be once the session has ended.
-	Types         []string `protobuf:"bytes,7,rep,name=types,proto3" json:"types,omitempty"`
+	Types []string `protobuf:"bytes,7,rep,name=types,proto3" json:"types,omitempty"`
+	// The shard has been split, and end_offset is its end for good. Not in a replay.
+	Sealed bool `protobuf:"varint,8,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// In a sealed shard's last batch: the shards that go on from here. A stream
+	// ends once each of its shards has had its last batch.
+	Children      []uint32 `protobuf:"varint,9,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +587,20 @@ func (x *ReadingBatch) GetTypes() []string {
 	return nil
 }
 
+func (x *ReadingBatch) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *ReadingBatch) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
+}
+
 type Reading struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Offset  uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
@@ -617,7 +645,9 @@ type Reading struct {
 	// payload of the reading with the same session and counter.
 	Correction bool `protobuf:"varint,23,opt,name=correction,proto3" json:"correction,omitempty"`
 	// Its meter has been erased, and only its offset is left. Pass over it.
-	Erased        bool `protobuf:"varint,24,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,24,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Set only in Admin's answers, since a batch names its own: the shard whose feed has it.
+	Shard         *uint32 `protobuf:"varint,25,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +829,13 @@ func (x *Reading) GetErased() bool {
 	return false
 }
 
+func (x *Reading) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
 type Reception struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway's EUI.
@@ -853,11 +890,14 @@ func (x *Reception) GetReport() *Report {
 }
 
 type VerdictBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Verdicts      []*Verdict             `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	NextOffset    uint64                 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	EndOffset     uint64                 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Verdicts   []*Verdict             `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	NextOffset uint64                 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	EndOffset  uint64                 `protobuf:"varint,4,opt,name=end_offset,json=endOffset,proto3" json:"end_offset,omitempty"`
+	// These two are as in ReadingBatch.
+	Sealed        bool     `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Children      []uint32 `protobuf:"varint,6,rep,packed,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +958,20 @@ func (x *VerdictBatch) GetEndOffset() uint64 {
 		return x.EndOffset
 	}
 	return 0
+}
+
+func (x *VerdictBatch) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
+func (x *VerdictBatch) GetChildren() []uint32 {
+	if x != nil {
+		return x.Children
+	}
+	return nil
 }
 
 // Verdict says what became of a report. Every acknowledged report has one; a
@@ -1287,7 +1341,9 @@ type SubscribeRequest struct {
 	Resume []*Cursor `protobuf:"bytes,4,rep,name=resume,proto3" json:"resume,omitempty"`
 	// Send only each shard's first batch, and end. A holder that is stopping
 	// learns from it how far the cluster had sent.
-	Stopping      bool `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// The caller takes the children that a batch names, under the same holder number.
+	FollowsSplits bool `protobuf:"varint,6,opt,name=follows_splits,json=followsSplits,proto3" json:"follows_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1409,13 @@ func (x *SubscribeRequest) GetResume() []*Cursor {
 func (x *SubscribeRequest) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetFollowsSplits() bool {
+	if x != nil {
+		return x.FollowsSplits
 	}
 	return false
 }
@@ -1600,7 +1663,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\x88\x02\n" +
+	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xaf\x02\n" +
 	"\vReadRequest\x12,\n" +
 	"\acursors\x18\x01 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12,\n" +
 	"\x12shards_from_oldest\x18\x02 \x03(\rR\x10shardsFromOldest\x12,\n" +
@@ -1608,7 +1671,8 @@ const file_feed_proto_rawDesc = "" +
 	"\x16confirmed_repeats_only\x18\x04 \x01(\bR\x14confirmedRepeatsOnly\x12\x1a\n" +
 	"\bstations\x18\x05 \x03(\x06R\bstations\x12\x1d\n" +
 	"\n" +
-	"with_types\x18\x06 \x01(\bR\twithTypes\"\xf0\x01\n" +
+	"with_types\x18\x06 \x01(\bR\twithTypes\x12%\n" +
+	"\x0efollows_splits\x18\a \x01(\bR\rfollowsSplits\"\xa4\x02\n" +
 	"\fReadingBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12\x1f\n" +
@@ -1618,7 +1682,9 @@ const file_feed_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
 	"\x06replay\x18\x05 \x01(\bR\x06replay\x12+\n" +
 	"\bin_doubt\x18\x06 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\x12\x14\n" +
-	"\x05types\x18\a \x03(\tR\x05types\"\xb7\x05\n" +
+	"\x05types\x18\a \x03(\tR\x05types\x12\x16\n" +
+	"\x06sealed\x18\b \x01(\bR\x06sealed\x12\x1a\n" +
+	"\bchildren\x18\t \x03(\rR\bchildren\"\xdc\x05\n" +
 	"\aReading\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x17\n" +
 	"\adev_eui\x18\x02 \x01(\x06R\x06devEui\x12\x19\n" +
@@ -1647,18 +1713,22 @@ const file_feed_proto_rawDesc = "" +
 	"\n" +
 	"correction\x18\x17 \x01(\bR\n" +
 	"correction\x12\x16\n" +
-	"\x06erased\x18\x18 \x01(\bR\x06erasedB\b\n" +
-	"\x06_fport\"Q\n" +
+	"\x06erased\x18\x18 \x01(\bR\x06erased\x12\x19\n" +
+	"\x05shard\x18\x19 \x01(\rH\x01R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_fportB\b\n" +
+	"\x06_shard\"Q\n" +
 	"\tReception\x12\x18\n" +
 	"\astation\x18\x01 \x01(\x06R\astation\x12*\n" +
-	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\x95\x01\n" +
+	"\x06report\x18\x02 \x01(\v2\x12.reweave.v1.ReportR\x06report\"\xc9\x01\n" +
 	"\fVerdictBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x13.reweave.v1.VerdictR\bverdicts\x12\x1f\n" +
 	"\vnext_offset\x18\x03 \x01(\x04R\n" +
 	"nextOffset\x12\x1d\n" +
 	"\n" +
-	"end_offset\x18\x04 \x01(\x04R\tendOffset\"\x89\x03\n" +
+	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12\x16\n" +
+	"\x06sealed\x18\x05 \x01(\bR\x06sealed\x12\x1a\n" +
+	"\bchildren\x18\x06 \x03(\rR\bchildren\"\x89\x03\n" +
 	"\aVerdict\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x18\n" +
 	"\astation\x18\x02 \x01(\x06R\astation\x12*\n" +
@@ -1686,13 +1756,14 @@ const file_feed_proto_rawDesc = "" +
 	"\x0eConfirmRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
-	"\x0fConfirmResponse\"\x9a\x01\n" +
+	"\x0fConfirmResponse\"\xc1\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04take\x18\x03 \x03(\rR\x04take\x12*\n" +
 	"\x06resume\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x06resume\x12\x1a\n" +
-	"\bstopping\x18\x05 \x01(\bR\bstopping\"5\n" +
+	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
+	"\x0efollows_splits\x18\x06 \x01(\bR\rfollowsSplits\"5\n" +
 	"\rReplayRequest\x12$\n" +
 	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\"K\n" +
 	"\rSettleRequest\x12\x12\n" +

@@ -47,6 +47,11 @@ const (
 // another replica. An offset that is no longer kept gives OUT_OF_RANGE. The
 // other calls work on any node, and are safe to repeat.
 //
+// A split seals a shard: its feeds end, and two children with new numbers take
+// over its meters. The shard's last batch names them. Read each from offset 0,
+// and only then, so that each meter's readings stay in order. Once a cluster has
+// had a split, a stream without follows_splits ends with FAILED_PRECONDITION.
+//
 // A consumer credential named N may use the consumer names N and N/anything.
 type FeedClient interface {
 	GetTopology(ctx context.Context, in *GetTopologyRequest, opts ...grpc.CallOption) (*Topology, error)
@@ -247,6 +252,11 @@ func (c *feedClient) Release(ctx context.Context, in *ReleaseRequest, opts ...gr
 // with UNAVAILABLE on one that does not, or that is behind or cut off: go on at
 // another replica. An offset that is no longer kept gives OUT_OF_RANGE. The
 // other calls work on any node, and are safe to repeat.
+//
+// A split seals a shard: its feeds end, and two children with new numbers take
+// over its meters. The shard's last batch names them. Read each from offset 0,
+// and only then, so that each meter's readings stay in order. Once a cluster has
+// had a split, a stream without follows_splits ends with FAILED_PRECONDITION.
 //
 // A consumer credential named N may use the consumer names N and N/anything.
 type FeedServer interface {

@@ -254,8 +254,10 @@ func (c *Client) holders(shard uint32) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var servers []string
-	for _, id := range c.topology.Shards[shard].Nodes {
-		servers = append(servers, topology.Find(c.topology, id).GetAddress())
+	if int(shard) < len(c.topology.Shards) { // or else it is a child that the next survey brings
+		for _, id := range c.topology.Shards[shard].Nodes {
+			servers = append(servers, topology.Find(c.topology, id).GetAddress())
+		}
 	}
 	for _, server := range topology.Addresses(c.topology) {
 		if !slices.Contains(servers, server) {

@@ -8,71 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
-
-// Share picks part Index of Count, from 0, of the shards, so that several
-// processes can split a feed. The zero value is the whole.
-type Share struct{ Index, Count int }
-
-// UnmarshalText reads the form "2/3", which counts from 1.
-func (s *Share) UnmarshalText(text []byte) error {
-	var nth, count int
-	if _, err := fmt.Sscanf(string(text)+"\n", "%d/%d\n", &nth, &count); err != nil || nth < 1 || nth > count {
-		return fmt.Errorf("a share is I/N, with I from 1 to N, not %q", text)
-	}
-	*s = Share{nth - 1, count}
-	return nil
-}
-
-// Has reports whether a shard is in the share.
-func (s Share) Has(shard uint32) bool { return int(shard)%max(s.Count, 1) == s.Index }
-
-// Of returns the share's shards, out of a cluster's count. It returns none for
-// a share that makes no sense.
-func (s Share) Of(shards int) (mine []uint32) {
-	for shard := range shards {
-		if s.Has(uint32(shard)) {
-			mine = append(mine, uint32(shard))
-		}
-	}
-	return mine
-}
-
-// eachShard runs one goroutine for each shard of a share, until one fails.
-//
-// Each shard has a stream of its own on its node's one connection. A stream
-// fails as a whole, so in a shared one a shard with no leader would stop the rest.
-func (c *Client) eachShard(ctx context.Context, share Share, run func(ctx context.Context, shard uint32) error) error {
-	count, err := c.shardCount(ctx)
-	if err != nil {
-		return err
-	}
-	mine := share.Of(count)
-	if len(mine) == 0 {
-		return fmt.Errorf("%d shards have no share %d/%d", count, share.Index+1, share.Count)
-	}
-	shards, ctx := errgroup.WithContext(ctx)
-	for _, shard := range mine {
-		shards.Go(func() error { return run(ctx, shard) })
-	}
-	return shards.Wait()
-}
-
-// shardCount asks a node only the first time, since the number never changes.
-func (c *Client) shardCount(ctx context.Context) (int, error) {
-	c.mu.Lock()
-	t := c.topology
-	c.mu.Unlock()
-	var err error
-	if t == nil {
-		t, err = c.Topology(ctx)
-	}
-	return len(t.GetShards()), err
-}
 
 // oneAtATime serialises a handler, and never calls it again after it has failed.
 func oneAtATime[Batch any](handle func(*Batch) error) func(*Batch) error {

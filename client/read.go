@@ -2,16 +2,18 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"google.golang.org/grpc"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
-// Start says where to begin in a shard that has no cursor.
+// Start says where to begin in a shard that has no cursor. It does not apply to the
+// children of a shard that has one, or that splits while it is read: they are read whole.
 type Start int
 
 const (
@@ -26,6 +28,11 @@ type ReadOptions struct {
 	Cursors Cursors
 	Start   Start
 	Share   Share
+	// Shards, if any, are read with their descendants in place of the Share.
+	Shards []uint32
+	// ToEnd makes the call return nil once every shard has been read as far as its
+	// end as of the start, and perhaps a little further.
+	ToEnd bool
 	// Concurrent lets the handler run for several shards at once. Within a
 	// shard it is always called in order, one batch at a time.
 	Concurrent bool
@@ -45,6 +52,9 @@ type ReadOptions struct {
 // any failure of nodes. Each shard's first batch may be empty, and tells where
 // it begins. The handler may keep a batch.
 //
+// When a shard has been split, its last batch names its children, and theirs come
+// after it. So each meter's readings stay in order. Keep the parent's cursor too.
+//
 // It returns when ctx ends, handle fails, or a node refuses for good, as with
 // OUT_OF_RANGE for a cursor that is no longer kept. It confirms nothing.
 func (c *Client) ReadReadings(ctx context.Context, options ReadOptions, handle func(*api.ReadingBatch) error) error {
@@ -54,19 +64,21 @@ func (c *Client) ReadReadings(ctx context.Context, options ReadOptions, handle f
 // ReadVerdicts is ReadReadings for the audit feed.
 func (c *Client) ReadVerdicts(ctx context.Context, options ReadOptions, handle func(*api.VerdictBatch) error) error {
 	return read(ctx, c, options, api.FeedClient.ReadVerdicts, func(b *api.VerdictBatch) extent {
-		return extent{b.Shard, b.NextOffset, len(b.Verdicts)}
+		return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Verdicts), b.Sealed, b.Children}
 	}, handle)
 }
 
 // extent is where a batch lies in its feed.
 type extent struct {
-	shard   uint32
-	next    uint64
-	records int
+	shard     uint32
+	next, end uint64
+	records   int
+	sealed    bool
+	children  []uint32
 }
 
 func readingsExtent(b *api.ReadingBatch) extent {
-	return extent{shard: b.Shard, next: b.NextOffset, records: len(b.Readings)}
+	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Readings), b.Sealed, b.Children}
 }
 
 func (e extent) first() uint64 { return e.next - uint64(e.records) }
@@ -83,7 +95,7 @@ type position struct {
 // advance reports whether a batch is news, and not just a sign of life. One
 // that would skip or repeat a record is an error, whatever the node says.
 func (p *position) advance(e extent) (bool, error) {
-	if e.records == 0 && (e.shard != p.shard || p.begun && e.next <= p.next) {
+	if e.records == 0 && (e.shard != p.shard || p.begun && e.next <= p.next && len(e.children) == 0) {
 		return false, nil
 	}
 	if e.shard != p.shard || p.known && (e.first() < p.next || e.first() > p.next && !p.sparse && !api.Jumps(p.next, e.first())) {
@@ -100,14 +112,33 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, open r
 	if !options.Concurrent {
 		handle = oneAtATime(handle)
 	}
-	return c.eachShard(ctx, options.Share, func(ctx context.Context, shard uint32) error {
+	shards, err := c.shardMap(ctx, slices.Collect(maps.Keys(cursors))...)
+	if err != nil {
+		return err
+	}
+	first := options.Shards
+	if len(first) == 0 {
+		if first, err = options.Share.firstShards(shards); err != nil {
+			return err
+		}
+	}
+	w := new(walk)
+	ctx, result := w.untilCaughtUp(ctx, options.ToEnd)
+	w.read = func(ctx context.Context, l *leg) error {
+		shard := l.shard
 		at := position{shard: shard, sparse: options.ConfirmedRepeatsOnly || len(options.Stations) > 0}
 		at.next, at.known = cursors[shard]
+		if !at.known && cursors.anyBelow(shards, int(shard)) { // the reader began after this shard had ended
+			l.placed = false
+			return l.handOver(shardmap.Numbers(shards.Children(int(shard))))
+		}
+		l.placed = l.placed || at.known
+		at.known = l.placed
 		return stream[Batch]{
 			shard: shard,
 			roams: true,
 			open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[Batch], error) {
-				request := &api.ReadRequest{ConfirmedRepeatsOnly: options.ConfirmedRepeatsOnly, Stations: options.Stations, WithTypes: options.WithTypes}
+				request := &api.ReadRequest{ConfirmedRepeatsOnly: options.ConfirmedRepeatsOnly, Stations: options.Stations, WithTypes: options.WithTypes, FollowsSplits: true}
 				switch {
 				case at.known:
 					request.Cursors = []*api.Cursor{{Shard: shard, Offset: at.next}}
@@ -122,32 +153,47 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, open r
 				return open(api.NewFeedClient(ch), ctx, request)
 			},
 			take: func(b *Batch) error {
-				if news, err := at.advance(locate(b)); !news {
+				e := locate(b)
+				if !at.known && options.Start == Newest && len(e.children) > 0 {
+					return l.handOver(e.children) // unseen, since a cursor here would stand for all of the children
+				}
+				l.placed = l.placed || options.Start == Newest
+				if news, err := at.advance(e); !news {
 					return err
 				}
-				return handle(b)
+				if err := handle(b); err != nil {
+					return err
+				}
+				return l.passed(e)
 			},
 		}.follow(ctx, c)
-	})
+	}
+	return result(w.run(ctx, first))
 }
 
-var errComplete = errors.New("the span is complete")
+// anyBelow reports whether one of a shard's descendants has a cursor.
+func (c Cursors) anyBelow(shards *shardmap.Map, shard int) bool {
+	return slices.ContainsFunc(shards.Children(shard), func(child int) bool {
+		_, known := c[uint32(child)]
+		return known || c.anyBelow(shards, child)
+	})
+}
 
 // Replay gives handle the readings of a span, in batches marked as a replay,
 // and returns nil at its end.
 func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.ReadingBatch) error) error {
-	t, err := c.Topology(ctx)
+	shards, err := c.shardMap(ctx, span.Shard)
 	if err != nil {
 		return err
 	}
-	if int(span.Shard) >= len(t.Shards) || span.From > span.To {
-		return fmt.Errorf("%d shards have no span %d:%d-%d", len(t.Shards), span.Shard, span.From, span.To)
+	if !shards.Has(int(span.Shard)) || span.From > span.To {
+		return fmt.Errorf("%d shards have no span %d:%d-%d", len(shards.All()), span.Shard, span.From, span.To)
 	}
 	if span.From == span.To {
 		return nil
 	}
 	at := position{shard: span.Shard, next: span.From, known: true, begun: true}
-	err = stream[api.ReadingBatch]{
+	return unlessComplete(stream[api.ReadingBatch]{
 		shard: span.Shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
 			return api.NewFeedClient(ch).Replay(ctx, &api.ReplayRequest{Span: &api.Span{Shard: span.Shard, From: at.next, To: span.To}})
@@ -161,9 +207,5 @@ func (c *Client) Replay(ctx context.Context, span *api.Span, handle func(*api.Re
 			}
 			return errComplete
 		},
-	}.follow(ctx, c)
-	if errors.Is(err, errComplete) {
-		return nil
-	}
-	return err
+	}.follow(ctx, c))
 }

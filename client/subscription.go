@@ -30,8 +30,8 @@ const (
 // SubscribeOptions configures a Subscription. The zero value is usable.
 type SubscribeOptions struct {
 	Share Share
-	// Concurrent is as in ReadOptions.
-	Concurrent bool
+	// These two are as in ReadOptions.
+	Concurrent, ToEnd bool
 	// ManualConfirm is for a handler that returns before its work is done. It
 	// must call Confirm, or its shard stops after 4,096 readings.
 	ManualConfirm bool
@@ -96,16 +96,27 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 		}
 		return nil
 	}
-	finish := func() bool { return s.options.Finish && ctx.Err() != nil }
+	shards, err := s.client.shardMap(ctx)
+	if err != nil {
+		return err
+	}
+	first, err := s.options.Share.firstShards(shards)
+	if err != nil {
+		return err
+	}
 	var late singleflight.Group
-	err = s.client.eachShard(ctx, s.options.Share, func(ctx context.Context, shard uint32) error {
+	w := new(walk)
+	ctx, result := w.untilCaughtUp(ctx, s.options.ToEnd)
+	finish := func() bool { return s.options.Finish && ctx.Err() != nil }
+	w.read = func(ctx context.Context, l *leg) error {
+		shard := l.shard
 		h := &holding{news: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
 		s.mu.Lock()
 		s.shards[shard] = h
 		s.mu.Unlock()
 		both, ctx := errgroup.WithContext(ctx)
 		both.Go(func() error {
-			err := s.receive(ctx, shard, h, deliver, finish)
+			err := s.receive(ctx, l, h, deliver, finish)
 			if h.begun || status.Code(err) != codes.NotFound || slices.ContainsFunc(registered.Unconfirmed, func(in *api.Span) bool { return in.Shard == shard }) {
 				return err
 			}
@@ -114,11 +125,12 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 			if err != nil {
 				return err
 			}
-			return s.receive(ctx, shard, h, deliver, finish)
+			return s.receive(ctx, l, h, deliver, finish)
 		})
 		both.Go(func() error { return s.keepConfirming(ctx, shard, h) })
 		return both.Wait()
-	})
+	}
+	err = result(w.run(ctx, first))
 	if errors.As(err, new(refusal)) && status.Code(err) == codes.Aborted {
 		err = ErrFenced
 	}
@@ -162,8 +174,10 @@ func (s *Subscription) Flush(ctx context.Context) error {
 	return all.Wait()
 }
 
-func (s *Subscription) receive(ctx context.Context, shard uint32, h *holding, deliver func(*api.ReadingBatch) error, finish func() bool) error {
+// receive returns nil after a shard's last batch, whose confirmations may be yet to come.
+func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver func(*api.ReadingBatch) error, finish func() bool) error {
 	var stopping, failed bool
+	shard := l.shard
 	at := position{shard: shard}
 	resumed := false // until a resumed stream's first batch
 	lapse := func(to uint64) (handled uint64) {
@@ -187,13 +201,15 @@ func (s *Subscription) receive(ctx context.Context, shard uint32, h *holding, de
 			return err
 		}
 		err := deliver(b)
-		failed = err != nil
-		return err
+		if failed = err != nil; failed {
+			return err
+		}
+		return l.passed(e)
 	}
 	feed := stream[api.ReadingBatch]{
 		shard: shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
-			request := &api.SubscribeRequest{Name: s.name, Holder: s.holder, Take: []uint32{shard}, Stopping: stopping}
+			request := &api.SubscribeRequest{Name: s.name, Holder: s.holder, Take: []uint32{shard}, Stopping: stopping, FollowsSplits: true}
 			if at.begun {
 				request.Take, request.Resume = nil, []*api.Cursor{{Shard: shard, Offset: lapse(at.next)}}
 			}
@@ -214,8 +230,8 @@ func (s *Subscription) receive(ctx context.Context, shard uint32, h *holding, de
 			return errComplete
 		},
 	}
-	err := feed.follow(ctx, s.client)
-	if finish() && at.begun && !failed {
+	err := unlessComplete(feed.follow(ctx, s.client))
+	if err != nil && finish() && at.begun && !failed {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), partingWait)
 		defer cancel()

@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -59,24 +60,43 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		if err := backup.CheckReplaceable(c.File, opener, authority.Cluster()); err != nil {
 			return err
 		}
-		top, err := admin.Topology(ctx)
-		if err != nil {
-			return err
+		file, err := c.take(ctx, admin, key, authority)
+		for ; errors.Is(err, backup.ErrSplit); file, err = c.take(ctx, admin, key, authority) {
+			say("A shard was split meanwhile, so the backup begins again.")
+			time.Sleep(time.Second) // for the topology to say so
 		}
-		file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)), renameio.WithStaticPermissions(0o600))
 		if err != nil {
-			return err
-		}
-		defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
-		if err := backup.Take(ctx, file, key, authority, top); err != nil {
 			return fmt.Errorf("no backup was made: %w", err)
 		}
+		defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
 		if err := errors.Join(file.CloseAtomicallyReplace(), vfs.Sync(vfs.System, filepath.Dir(c.File))); err != nil {
 			return err
 		}
 		fmt.Printf("Wrote %s. Keep it, and the passphrase, away from the cluster's site.\n", c.File)
 		return nil
 	})
+}
+
+// take writes a backup beside the file, once no split is under way.
+func (c *backupCmd) take(ctx context.Context, admin *client.Client, key age.Recipient, authority *pki.Authority) (*renameio.PendingFile, error) {
+	top, err := admin.Topology(ctx)
+	for ; err == nil && provision.Splitting(top) != nil; top, err = admin.Topology(ctx) {
+		say("Waiting for the splits that are under way.")
+		if err := (provision.Operator{Admin: admin}).AwaitSplits(ctx, provision.Splitting(top), nil); err != nil {
+			return nil, err
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return nil, err
+	}
+	if err := backup.Take(ctx, file, key, authority, top); err != nil {
+		return nil, errors.Join(err, file.Cleanup())
+	}
+	return file, nil
 }
 
 type restoreCmd struct {

@@ -19,6 +19,7 @@ type clusterCmd struct {
 	Drain      clusterDrainCmd   `cmd:"" help:"Move all replicas off a node."`
 	Remove     clusterRemoveCmd  `cmd:"" help:"Take a node out for good, draining it first if it is up."`
 	Replace    clusterReplaceCmd `cmd:"" help:"Put a new node in the place of another."`
+	Split      clusterSplitCmd   `cmd:"" help:"Divide shards in two, under load, so that more nodes can share them."`
 	Finalize   finalizeCmd       `cmd:"" help:"Make an upgrade final. No node can go back to the earlier release afterwards."`
 	Vouch      vouchCmd          `cmd:"" help:"Say that the survivors' disks were not restored, so that waiting groups go on with nothing lost."`
 	AcceptLoss acceptLossCmd     `cmd:"" help:"Restart groups that wait for disks that are gone for good, and lose what only those held."`

@@ -30,6 +30,7 @@ type simRunCmd struct {
 	Linger        *time.Duration `placeholder:"10ms" help:"How long a station holds a report for others to join it."`
 	Drain         time.Duration  `default:"30s" help:"How long stations go on retrying after the last report is due."`
 	VerdictsAfter bool           `help:"Read the verdicts only after the nodes' CPU has been measured."`
+	SplitAt       *time.Duration `placeholder:"10s" help:"Split every shard in two this long into the log."`
 	CPUProfile    string         `type:"path" placeholder:"FILE" help:"Write a profile of the player itself to this new file."`
 
 	Scenario string        `group:"In place of a log" placeholder:"NAME" help:"Generate this scenario while it plays. See 'sim generate'."`
@@ -119,7 +120,7 @@ func (c *simRunCmd) config() (config play.Config, err error) {
 	case c.Timeline < 0:
 		return config, errors.New("--timeline cannot be negative")
 	}
-	config = play.Config{KillAt: c.KillAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
+	config = play.Config{KillAt: c.KillAt, SplitAt: c.SplitAt, Freeze: c.Freeze, CutOff: c.CutOff, Drain: c.Drain, VerdictsAfter: c.VerdictsAfter, SplitFeeds: c.SplitFeeds, Interval: c.Timeline, Logf: say}
 	if c.Linger != nil {
 		config.Station.Linger = cmp.Or(*c.Linger, -1) // to the client, 0 means the default
 	}

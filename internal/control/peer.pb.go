@@ -559,8 +559,10 @@ type ShardAccountsRequest struct {
 	SinceDay       uint32                 `protobuf:"varint,2,opt,name=since_day,json=sinceDay,proto3" json:"since_day,omitempty"`
 	UntilDay       uint32                 `protobuf:"varint,3,opt,name=until_day,json=untilDay,proto3" json:"until_day,omitempty"`
 	SilentSinceDay uint32                 `protobuf:"varint,4,opt,name=silent_since_day,json=silentSinceDay,proto3" json:"silent_since_day,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller asks the shard's children too. If it has some and this is not set, the call fails with UNAVAILABLE.
+	Sealed        bool `protobuf:"varint,5,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardAccountsRequest) Reset() {
@@ -619,6 +621,13 @@ func (x *ShardAccountsRequest) GetSilentSinceDay() uint32 {
 		return x.SilentSinceDay
 	}
 	return 0
+}
+
+func (x *ShardAccountsRequest) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
 }
 
 type ListDaysRequest struct {
@@ -1303,12 +1312,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eHistoryRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\x02of\x18\x02 \x01(\v2\x1f.reweave.v1.MeterHistoryRequestR\x02of\x12\x1b\n" +
-	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"\x90\x01\n" +
+	"\tdev_addrs\x18\x03 \x03(\aR\bdevAddrs\"\xa8\x01\n" +
 	"\x14ShardAccountsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\tsince_day\x18\x02 \x01(\rR\bsinceDay\x12\x1b\n" +
 	"\tuntil_day\x18\x03 \x01(\rR\buntilDay\x12(\n" +
-	"\x10silent_since_day\x18\x04 \x01(\rR\x0esilentSinceDay\"\x11\n" +
+	"\x10silent_since_day\x18\x04 \x01(\rR\x0esilentSinceDay\x12\x16\n" +
+	"\x06sealed\x18\x05 \x01(\bR\x06sealed\"\x11\n" +
 	"\x0fListDaysRequest\"\x98\x01\n" +
 	"\aDayList\x12N\n" +
 	"\ras_of_unix_ms\x18\x01 \x03(\v2+.reweave.control.v1.DayList.AsOfUnixMsEntryR\n" +

@@ -69,13 +69,13 @@ func (m *Monitor) Run(ctx context.Context) {
 func (m *Monitor) look(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, lookEvery)
 	defer cancel()
-	consumer, err := m.source.Client.GetConsumer(ctx, m.source.Name)
+	consumer, err := m.source.owed(ctx, m.source.Client.GetConsumer)
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
-	unconfirmed := m.readingsIn(consumer.Unconfirmed)
+	unconfirmed := readingsIn(consumer.Unconfirmed)
 	m.unconfirmed.Set(float64(unconfirmed))
-	m.inDoubt.Set(float64(m.readingsIn(consumer.InDoubt)))
+	m.inDoubt.Set(float64(readingsIn(consumer.InDoubt)))
 
 	forwarded, failures := m.source.Counts.forwarded.Load(), m.source.Counts.failures.Load()
 	moved, failed := forwarded > m.forwarded, failures > m.failures
@@ -92,11 +92,9 @@ func (m *Monitor) look(ctx context.Context) error {
 	return nil
 }
 
-func (m *Monitor) readingsIn(spans []*api.Span) (readings uint64) {
+func readingsIn(spans []*api.Span) (readings uint64) {
 	for _, span := range spans {
-		if m.source.Share.Has(span.Shard) {
-			readings += span.To - span.From - span.Gap
-		}
+		readings += span.To - span.From - span.Gap
 	}
 	return readings
 }

@@ -74,12 +74,12 @@ func (p *Pace) follow(ctx context.Context, from Source) {
 	var rates []float64
 	ends, endsAt := client.Cursors{}, time.Now()
 	for ticks := time.Tick(time.Second); ctx.Err() == nil; {
-		if consumer, err := from.Client.GetConsumerPartly(ctx, from.Name); err == nil {
+		if consumer, err := from.owed(ctx, from.Client.GetConsumerPartly); err == nil {
 			before, elapsed, grown := ends, time.Since(endsAt), uint64(0)
 			ends, endsAt = client.Cursors{}, time.Now()
 			for _, span := range consumer.Unconfirmed {
 				ends[span.Shard] = span.To
-				if was, known := before[span.Shard]; known && from.Share.Has(span.Shard) && was < span.To && !api.Jumps(was, span.To) {
+				if was, known := before[span.Shard]; known && was < span.To && !api.Jumps(was, span.To) {
 					grown += span.To - was
 				}
 			}

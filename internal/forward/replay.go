@@ -13,11 +13,11 @@ import (
 // Replay sends its share of the readings in doubt again, labelled as replays, and
 // settles them. It does not take the subscription, so a forwarder may be running.
 func Replay(ctx context.Context, from Source, to Target) error {
-	consumer, err := from.Client.GetConsumer(ctx, from.Name)
+	consumer, err := from.owed(ctx, from.Client.GetConsumer)
 	if err != nil {
 		return err
 	}
-	doubts := slices.DeleteFunc(consumer.InDoubt, func(span *api.Span) bool { return !from.Share.Has(span.Shard) })
+	doubts := consumer.InDoubt // parents before their children
 	conn, err := to.Connect(ctx)
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 const (
@@ -28,16 +30,50 @@ const (
 
 // Store is a system that commits cursors together with readings, and so gets each exactly once.
 type Store interface {
-	// Open connects, gives each shard that has no cursor the one in initial, and returns them all.
-	Open(ctx context.Context, from Source, initial client.Cursors) (StoreConn, client.Cursors, error)
+	// Open connects, adds the cursors that it lacks of initial, and returns them all.
+	Open(ctx context.Context, from Source, initial Initial) (StoreConn, client.Cursors, error)
 	// String names the place of the readings, and holds no secret.
 	String() string
+}
+
+// Initial has the cursors at which a new store begins. They are by family, which
+// is one of the cluster's first shards with its descendants.
+type Initial map[uint32]client.Cursors
+
+// initialOf leaves out a family in which the consumer was not found everywhere.
+func initialOf(consumer *api.Consumer, shards *shardmap.Map) Initial {
+	initial, found := Initial{}, cursorsOf(consumer)
+	for _, shard := range shards.All() {
+		first := uint32(shards.Lineage(shard)[0])
+		if shard == int(first) {
+			initial[first] = client.Cursors{}
+		}
+		if offset, known := found[uint32(shard)]; known && initial[first] != nil {
+			initial[first][uint32(shard)] = offset
+		} else {
+			delete(initial, first)
+		}
+	}
+	return initial
+}
+
+// Lacking returns the cursors of the families that a store has not begun. In the others it must read each child
+// from its start, even if the cluster has had a confirmation there, since the store may have lost what it confirmed.
+func (initial Initial) Lacking(stored client.Cursors) client.Cursors {
+	lacking := client.Cursors{}
+	for first, family := range initial {
+		if _, begun := stored[first]; !begun {
+			maps.Copy(lacking, family)
+		}
+	}
+	return lacking
 }
 
 // StoreConn is one connection to a Store. It is not used again after an error.
 type StoreConn interface {
 	// Commit stores the readings that the store lacks, and counts them. read is
 	// the cursor after the last reading before these batches, and moves on with them.
+	// The children that a batch names begin at offset 0.
 	Commit(ctx context.Context, read client.Cursors, batches []*api.ReadingBatch) (int, error)
 	// Skip moves a shard's cursor to the end of a span of lost readings, unless it is past that.
 	Skip(ctx context.Context, lost *api.Span) error
@@ -49,8 +85,8 @@ var ErrWrongStore = errors.New("these readings do not belong there")
 
 // CheckUnused keeps a new store from sharing the default name with another by accident.
 // Each would confirm readings that the other lacks, and the cluster would delete them.
-func (s Source) CheckUnused(confirmed client.Cursors) error {
-	for _, offset := range confirmed {
+func (s Source) CheckUnused(initial Initial) error {
+	for _, offset := range initial.Lacking(nil) {
 		if offset > 0 && !s.Named {
 			return fmt.Errorf("%w: this table or topic is new, but the forwarder's default name has been in use: "+
 				"give it a --name of its own, or --name %s if it takes the old one's place", ErrWrongStore, s.Name)
@@ -76,9 +112,9 @@ type storeError struct{ error }
 
 type storer struct {
 	Source
-	store  Store
-	shards int
-	lost   *api.Span // or nil
+	store Store
+	first []uint32  // the shards that the cluster began with
+	lost  *api.Span // or nil
 
 	mu          sync.Mutex
 	unconfirmed client.Cursors // committed in the store
@@ -97,16 +133,10 @@ func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) err
 	}); err != nil {
 		return err
 	}
-	topology, err := f.Client.Topology(ctx)
+	initial, err := f.register(ctx, f.Client.RegisterPartly)
 	if err != nil {
 		return err
 	}
-	f.shards = len(topology.Shards)
-	consumer, err := f.Client.RegisterPartly(ctx, f.Name)
-	if err != nil {
-		return err
-	}
-	initial := cursorsOf(consumer)
 	for retrier := NewRetrier(f.Source); ; {
 		err = f.session(ctx, initial)
 		if !errors.As(err, new(storeError)) || !retrier.Pause(ctx, err) {
@@ -123,6 +153,21 @@ func RunStore(ctx context.Context, from Source, store Store, lost *api.Span) err
 	return nil
 }
 
+// register returns where a new store would begin.
+func (f *storer) register(ctx context.Context, call func(context.Context, string) (*api.Consumer, error)) (Initial, error) {
+	consumer, err := call(ctx, f.Name)
+	if err != nil {
+		return nil, err
+	}
+	topology, err := f.Client.Topology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shards := shardmap.Of(topology)
+	f.first = client.Share{}.Of(shards.First())
+	return initialOf(consumer, shards), nil
+}
+
 func cursorsOf(consumer *api.Consumer) client.Cursors {
 	cursors := client.Cursors{}
 	for _, span := range consumer.GetUnconfirmed() {
@@ -132,28 +177,27 @@ func cursorsOf(consumer *api.Consumer) client.Cursors {
 }
 
 // open connects, and returns the store's cursors.
-func (f *storer) open(ctx context.Context, initial client.Cursors) (StoreConn, client.Cursors, error) {
+func (f *storer) open(ctx context.Context, initial Initial) (StoreConn, client.Cursors, error) {
 	ctx, cancel := context.WithTimeout(ctx, StorePatience)
 	defer cancel()
 	return f.store.Open(ctx, f.Source, initial)
 }
 
 // session follows the feed from the store's cursors, over one connection.
-func (f *storer) session(ctx context.Context, initial client.Cursors) error {
+func (f *storer) session(ctx context.Context, initial Initial) error {
 	conn, cursors, err := f.open(ctx, initial)
 	if errors.Is(err, ErrWrongStore) {
 		return err
 	} else if err != nil {
 		return storeError{err}
 	}
-	if len(cursors) < f.shards {
+	for slices.ContainsFunc(f.first, func(shard uint32) bool { _, begun := cursors[shard]; return !begun }) {
 		conn.Close(ctx)
 		f.Log.Warn("a new store waits until every shard has a leader")
-		consumer, err := f.Client.AwaitRegistration(ctx, f.Name)
-		if err != nil {
+		if initial, err = f.register(ctx, f.Client.AwaitRegistration); err != nil {
 			return err
 		}
-		conn, cursors, err = f.open(ctx, cursorsOf(consumer))
+		conn, cursors, err = f.open(ctx, initial)
 		if err != nil {
 			return storeError{err}
 		}

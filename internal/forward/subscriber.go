@@ -50,6 +50,18 @@ func (s Source) CheckNew(ctx context.Context, reach func() error) error {
 	return nil
 }
 
+// owed returns what get says of the source's consumer, in its share of the shards.
+func (s Source) owed(ctx context.Context, get func(context.Context, string) (*api.Consumer, error)) (*api.Consumer, error) {
+	consumer, err := get(ctx, s.Name)
+	if err == nil {
+		consumer.Unconfirmed, err = s.Client.InShare(ctx, s.Share, consumer.Unconfirmed)
+	}
+	if err == nil {
+		consumer.InDoubt, err = s.Client.InShare(ctx, s.Share, consumer.InDoubt)
+	}
+	return consumer, err
+}
+
 // Subscriber gives a Target each reading of a named subscription once, or
 // leaves it on the subscription's in-doubt list.
 //
@@ -145,8 +157,8 @@ func (s *Subscriber) hold(ctx, work context.Context, shards int) error {
 	defer unsubscribe()
 	subscription := s.Client.NewSubscription(s.Name, client.SubscribeOptions{Share: s.Share, ManualConfirm: true, Finish: true})
 	// A subscription has little time to finish, so there is room here for all
-	// that the cluster may send ahead.
-	received := make(chan *api.ReadingBatch, shards*(api.SubscriptionAhead+1))
+	// that the cluster may send ahead, also once every shard has had two children.
+	received := make(chan *api.ReadingBatch, 3*shards*(api.SubscriptionAhead+1))
 	var ended error
 	go func() {
 		defer close(received)

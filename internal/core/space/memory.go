@@ -48,8 +48,7 @@ func MostReplicas(memory, used uint64, replicas int) uint32 {
 	if memory == 0 || used == 0 || replicas == 0 {
 		return 0
 	}
-	usable := memory - memory/16 - min(memory/8, 512<<20) // less the kernel's share, and garbage
-	return uint32(min(max(usable*uint64(replicas)/used, 1), math.MaxUint32))
+	return uint32(min(max(usable(memory)*uint64(replicas)/used, 1), math.MaxUint32))
 }
 
 // Overfilled returns the nodes to which next would add more replicas than they have
@@ -64,3 +63,6 @@ func Overfilled(now, next *api.Topology, mostReplicas func(node uint32) uint32) 
 	slices.Sort(nodes)
 	return nodes
 }
+
+// usable leaves out the kernel's share, and garbage.
+func usable(memory uint64) uint64 { return memory - memory/16 - min(memory/8, 512<<20) }

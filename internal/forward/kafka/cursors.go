@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -47,7 +48,7 @@ func (t *Topic) parsePosition(text []byte, cluster string) (p position, err erro
 }
 
 // resume fences earlier connections, and takes up their last position.
-func (c *connection) resume(ctx context.Context, from forward.Source, initial client.Cursors) error {
+func (c *connection) resume(ctx context.Context, from forward.Source, initial forward.Initial) error {
 	opened := &kgo.Record{Topic: c.cursors, Key: []byte(openedKey), Value: []byte(from.Name)}
 	if err := c.transact(ctx, opened); err != nil {
 		return err
@@ -64,11 +65,7 @@ func (c *connection) resume(ctx context.Context, from forward.Source, initial cl
 	if err != nil {
 		return err
 	}
-	for shard, offset := range initial {
-		if _, known := c.position.Cursors[shard]; !known {
-			c.position.Cursors[shard] = offset
-		}
-	}
+	maps.Copy(c.position.Cursors, initial.Lacking(c.position.Cursors))
 	return nil
 }
 

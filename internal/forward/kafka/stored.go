@@ -15,6 +15,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -33,6 +34,7 @@ type Stored struct {
 type shardFile struct {
 	*os.File
 	buffered *bufio.Writer
+	lastAddr frame.DevAddr
 }
 
 type storedReading struct {
@@ -126,8 +128,9 @@ func (s *Stored) add(record *kgo.Record) error {
 		if err != nil {
 			return err
 		}
-		s.shards[r.Shard] = &shardFile{file, bufio.NewWriter(file)}
+		s.shards[r.Shard] = &shardFile{File: file, buffered: bufio.NewWriter(file)}
 	}
+	s.shards[r.Shard].lastAddr = r.DevAddr
 	delivery := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}
 	return binary.Write(s.shards[r.Shard].buffered, binary.LittleEndian, storedReading{r.Offset, delivery})
 }
@@ -151,6 +154,18 @@ func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit 
 		}
 	})
 	return cursor, cmp.Or(err, forward.CheckComplete("topic", from, cursor, found))
+}
+
+// Addresses gives, for each shard of which the topic has had readings, the address of the last, or 0.
+func (s *Stored) Addresses(context.Context) (map[uint32]frame.DevAddr, error) {
+	addresses := map[uint32]frame.DevAddr{}
+	for number := range s.position.Cursors {
+		addresses[number] = 0
+	}
+	for number, file := range s.shards {
+		addresses[number] = file.lastAddr
+	}
+	return addresses, nil
 }
 
 func (f *shardFile) each(visit func(storedReading)) error {

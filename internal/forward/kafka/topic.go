@@ -85,7 +85,7 @@ type connection struct {
 }
 
 // Open implements forward.Store.
-func (t *Topic) Open(ctx context.Context, from forward.Source, initial client.Cursors) (forward.StoreConn, client.Cursors, error) {
+func (t *Topic) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
 	producer, err := t.dial(kgo.TransactionalID("reweave."+t.readings), kgo.TransactionTimeout(forward.StorePatience), kgo.ProducerLinger(0))
 	if err != nil {
 		return nil, nil, err

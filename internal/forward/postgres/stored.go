@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -69,4 +70,19 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 	})
 	cursor = s.cursors[number]
 	return cursor, cmp.Or(err, forward.CheckComplete("table", from, cursor, uint64(found.RowsAffected())))
+}
+
+// Addresses gives, for each shard of which the table has had readings, the address of the last, or 0.
+func (s *Stored) Addresses(ctx context.Context) (map[uint32]frame.DevAddr, error) {
+	rows, _ := s.conn.Query(ctx, "SELECT c.shard, coalesce((SELECT dev_addr FROM "+s.table.readings.Sanitize()+
+		" r WHERE r.shard = c.shard ORDER BY feed_offset DESC LIMIT 1), '0') FROM "+s.table.cursors.Sanitize()+" c WHERE next_offset > 0") // ForEachRow has the error
+	addresses := map[uint32]frame.DevAddr{}
+	var number uint32
+	var hex string
+	_, err := pgx.ForEachRow(rows, []any{&number, &hex}, func() error {
+		addr, err := strconv.ParseUint(hex, 16, 32)
+		addresses[number] = frame.DevAddr(addr)
+		return err
+	})
+	return addresses, err
 }

@@ -85,6 +85,7 @@ func (t *Table) String() string { return strings.Join(t.readings, ".") }
 type connection struct {
 	*Table
 	conn      *pgx.Conn
+	cluster   string
 	log       *slog.Logger
 	filled    []column
 	migrateAt time.Time // zero if the table lacks no column
@@ -92,12 +93,12 @@ type connection struct {
 }
 
 // Open implements forward.Store.
-func (t *Table) Open(ctx context.Context, from forward.Source, initial client.Cursors) (forward.StoreConn, client.Cursors, error) {
+func (t *Table) Open(ctx context.Context, from forward.Source, initial forward.Initial) (forward.StoreConn, client.Cursors, error) {
 	conn, err := pgx.ConnectConfig(ctx, t.config)
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &connection{Table: t, conn: conn, log: from.Log, complaint: rate.Sometimes{Interval: time.Hour}}
+	c := &connection{Table: t, conn: conn, cluster: from.Cluster, log: from.Log, complaint: rate.Sometimes{Interval: time.Hour}}
 	cursors, err := t.prepare(ctx, conn, from, initial)
 	if err == nil {
 		err = c.migrate(ctx)
@@ -111,9 +112,9 @@ func (t *Table) Open(ctx context.Context, from forward.Source, initial client.Cu
 
 func (c *connection) Close(ctx context.Context) { c.conn.Close(ctx) }
 
-// prepare makes the tables if they are missing, gives each shard that has no
-// cursor the one in initial, and returns them all.
-func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source, initial client.Cursors) (stored client.Cursors, err error) {
+// prepare makes the tables if they are missing, adds the cursors
+// that they lack of initial, and returns them all.
+func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source, initial forward.Initial) (stored client.Cursors, err error) {
 	err = pgx.BeginTxFunc(ctx, conn, begin, func(tx pgx.Tx) error {
 		if err := t.lockSchema(ctx, tx); err != nil {
 			return err
@@ -130,7 +131,10 @@ func (t *Table) prepare(ctx context.Context, conn *pgx.Conn, from forward.Source
 				return err
 			}
 		}
-		if err := t.addCursors(ctx, tx, from.Cluster, initial); err != nil {
+		if stored, err = t.lockCursors(ctx, tx); err != nil {
+			return err
+		}
+		if err := t.addCursors(ctx, tx, from.Cluster, initial.Lacking(stored)); err != nil {
 			return err
 		}
 		stored, err = t.lockCursors(ctx, tx)
@@ -229,6 +233,22 @@ func (c *connection) insert(ctx context.Context, read client.Cursors, batches []
 					stored[batch.Shard], moved[batch.Shard] = r.Offset+1, r.Offset+1
 				}
 				passed[batch.Shard] = r.Offset + 1
+			}
+			if len(batch.Children) == 0 {
+				continue
+			}
+			// A child gets its cursor only in a table that has all of its parent, so a lost commit of either shows.
+			if next, known := stored[batch.Shard]; !known || passed[batch.Shard] > next {
+				return errRewound
+			}
+			children := client.Cursors{}
+			for _, child := range batch.Children {
+				if _, known := stored[child]; !known {
+					stored[child], children[child] = 0, 0
+				}
+			}
+			if err := c.addCursors(ctx, tx, c.cluster, children); err != nil {
+				return err
 			}
 		}
 		if len(moved) == 0 {

@@ -18,6 +18,7 @@ func (a *Auditor) Reader(name string) *Reader {
 // Readings records a batch that the consumer got.
 func (r *Reader) Readings(at time.Time, batch *api.ReadingBatch) {
 	advance(&r.cursors, batch.Shard, batch.Readings, batch.NextOffset, Duplicate)
+	r.checkDescent(batch.Shard, len(batch.Readings), batch.Children)
 	r.auditor.enterReadings(at, r.source(batch.Shard), batch)
 }
 

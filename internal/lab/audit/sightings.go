@@ -65,6 +65,7 @@ type cursors struct {
 	feed subjectKind // aboutReading or aboutVerdict
 	mu   sync.Mutex
 	next map[uint32]uint64
+	descent
 	// Filtered is set, before the first batch, for a consumer that asked for
 	// only some stations. Its offsets have gaps; what it misses is still found.
 	Filtered bool

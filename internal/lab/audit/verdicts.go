@@ -19,6 +19,7 @@ func (a *Auditor) VerdictReader(name string) *VerdictReader {
 // Verdicts records a batch that the consumer got.
 func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 	advance(&r.cursors, batch.Shard, batch.Verdicts, batch.NextOffset, OffsetRepeated)
+	r.checkDescent(batch.Shard, len(batch.Verdicts), batch.Children)
 	a, source := r.auditor, r.source(batch.Shard)
 	feed := a.verdicts.lock(batch.Shard)
 	defer feed.mu.Unlock()

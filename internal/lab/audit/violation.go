@@ -35,6 +35,8 @@ const (
 	OffsetSkipped Kind = "offset_skipped"
 	// OffsetRepeated: a consumer was taken back, or given a verdict twice.
 	OffsetRepeated Kind = "offset_repeated"
+	// OutOfOrder: a consumer was given a child's records before the last of its parent's, so a meter's came out of order.
+	OutOfOrder Kind = "out_of_order"
 	// OffsetChanged: one offset was seen to hold two different records.
 	OffsetChanged Kind = "offset_changed"
 	// VerdictWrongMeter: a verdict that gives a report to another transmission.

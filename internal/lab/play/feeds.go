@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -31,7 +32,8 @@ type feeds struct {
 	part          client.Share
 	verdictsAfter bool
 
-	handled []atomic.Uint64 // each shard's readings cursor
+	shards  *shardmap.Map // as of the start
+	handled sync.Map      // each shard's readings cursor
 	// opened is closed once it is fixed where every stream begins. Nothing may
 	// be played before that.
 	opened chan struct{}
@@ -67,7 +69,7 @@ func (r *run) joinAsConsumer(ctx context.Context) (c *client.Client, leave func(
 
 func (r *run) newFeeds(c *client.Client, name string) *feeds {
 	f := &feeds{
-		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, handled: make([]atomic.Uint64, r.shards),
+		client: c, name: name, auditor: r.Auditor, verdictsAfter: r.VerdictsAfter, shards: r.shards,
 		opened: make(chan struct{}), release: make(chan struct{}), caughtUp: make(chan struct{}),
 	}
 	if share := r.Traffic.share; share.Of > 1 { // or the nodes would send both feeds whole to every share
@@ -87,14 +89,14 @@ func (f *feeds) split() bool { return f.part.Count > 1 }
 // run reads until ctx ends, and then returns nil.
 func (f *feeds) run(ctx context.Context) error {
 	streams, reading := errgroup.WithContext(ctx)
-	shards := len(f.handled)
+	shards := len(f.shards.Live())
 	opened, caughtUp := newCountdown(2*shards, f.opened), newCountdown(2*shards, f.caughtUp)
-	ownPart, beat := f.part.Of(shards), time.Now()
-	for shard := range uint32(shards) {
+	ownPart, beat := f.part.Of(f.shards.First()), time.Now()
+	for _, shard := range f.shards.Live() {
 		for _, verdicts := range []bool{false, true} {
-			live := slices.Contains(ownPart, shard) && (!verdicts || !f.verdictsAfter)
+			live := slices.Contains(ownPart, uint32(f.shards.Lineage(shard)[0])) && (!verdicts || !f.verdictsAfter)
 			s := stream{
-				options: client.ReadOptions{Start: client.Newest, Share: client.Share{Index: int(shard), Count: shards}},
+				options: client.ReadOptions{Start: client.Newest, Shards: []uint32{uint32(shard)}},
 				beat:    beat, opened: sync.OnceFunc(opened), caughtUp: sync.OnceFunc(caughtUp),
 			}
 			if !live || !f.split() {
@@ -132,7 +134,10 @@ func (f *feeds) readings(options client.ReadOptions) readFunc {
 				inTurn(times, b.Readings, b.NextOffset, func(at time.Time, readings []*api.Reading, next uint64) {
 					reader.Readings(at, &api.ReadingBatch{Shard: b.Shard, Readings: readings, NextOffset: next})
 				})
-				f.handled[b.Shard].Store(b.NextOffset)
+				if b.Children != nil {
+					reader.Readings(time.Now(), &api.ReadingBatch{Shard: b.Shard, NextOffset: b.NextOffset, Children: b.Children})
+				}
+				f.handled.Store(b.Shard, b.NextOffset)
 			}})
 		})
 	}
@@ -155,10 +160,8 @@ func (f *feeds) verdicts(options client.ReadOptions) readFunc {
 
 func (f *feeds) confirm(ctx context.Context) {
 	cursors := client.Cursors{}
-	for shard := range f.handled {
-		if cursor := f.handled[shard].Load(); cursor > 0 { // a shard that is put off has none yet
-			cursors[uint32(shard)] = cursor
-		}
+	for shard, cursor := range f.handled.Range { // a shard that is put off has none yet
+		cursors[shard.(uint32)] = cursor.(uint64)
 	}
 	_ = f.client.Confirm(ctx, f.name, cursors) // the next one covers it
 }

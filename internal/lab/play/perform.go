@@ -12,9 +12,11 @@ import (
 
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
+	"fernmoor.example/reweave/internal/ops/provision"
 )
 
 // play connects the consumer and the stations, performs, and fills in the result.
@@ -180,6 +182,14 @@ func (r *run) perform(ctx context.Context, stations *stations, tally *tally, liv
 	res.PlaySeconds, res.PlayerCPUSeconds = time.Since(start).Seconds(), (ownCPU() - cpuBefore).Seconds()
 	_ = nodes.sample(ctx) // as above
 	res.Nodes, res.Timeline = nodes.nodes(), timeline.points
+	res.Shards = len(r.shards.Live())
+	if t, err := r.admin.Topology(ctx); err == nil { // as above
+		res.Shards = len(topology.LiveShards(t))
+	}
+	if r.SplitAt != nil {
+		began := start.Add(*r.SplitAt)
+		res.SplitWaitMs = float64(r.Auditor.WorstAck(began, began.Add(time.Duration(res.SplitSeconds*float64(time.Second))))) / float64(time.Millisecond)
+	}
 	if r.KillAt != nil {
 		killed := start.Add(*r.KillAt)
 		res.FailoverMs = float64(r.Auditor.WorstAck(killed.Add(-time.Second), killed.Add(5*time.Second))) / float64(time.Millisecond)
@@ -234,10 +244,29 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 	if r.KillAt != nil {
 		after(*r.KillAt, func() error { return r.loseNode(ctx) })
 	}
+	if r.SplitAt != nil {
+		after(*r.SplitAt, func() error { return r.splitAll(ctx) })
+	}
 	if r.During != nil {
 		after(0, func() error { return r.During(ctx, start, r.cast.speaking) })
 	}
 	return group.Wait()
+}
+
+// splitAll returns once every shard has been split.
+func (r *run) splitAll(ctx context.Context) error {
+	began, operator := time.Now(), provision.Operator{Admin: r.admin}
+	parents, err := operator.Split(ctx, nil)
+	if err == nil {
+		r.Logf("Splitting %d shards.", len(parents))
+		err = operator.AwaitSplits(ctx, parents, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("split the shards: %w", err)
+	}
+	r.result.SplitSeconds = time.Since(began).Seconds()
+	r.Logf("Split them in %.1f s.", r.result.SplitSeconds)
+	return nil
 }
 
 // liveFeeds says which feeds are being read in all their shards.

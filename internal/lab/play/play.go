@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/localcluster"
@@ -42,6 +43,8 @@ type Config struct {
 	KillAt *time.Duration
 	// Freeze stops that node at KillAt, and kills it only once the others have taken over. CutOff parts it from its peers instead.
 	Freeze, CutOff bool
+	// SplitAt, if set, is when to split every shard.
+	SplitAt *time.Duration
 	// During runs beside the log, which begins at start. The run waits for it
 	// before it waits for what the cluster still owes.
 	During func(ctx context.Context, start time.Time, fleet sim.Fleet) error
@@ -71,7 +74,7 @@ type run struct {
 	Config
 	admin   *client.Client
 	servers []string
-	shards  int
+	shards  *shardmap.Map
 	cast    *cast
 	result  Result
 }
@@ -102,6 +105,8 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, errors.New("only a node that the run itself started can be killed")
 	case config.KillAt != nil && (*config.KillAt < 0 || *config.KillAt > t.Length+audit.Deadline):
 		return Result{}, fmt.Errorf("a kill at %v lies outside the run, whose last report is due at %v", *config.KillAt, t.Length.Round(time.Millisecond))
+	case config.SplitAt != nil && (*config.SplitAt < 0 || *config.SplitAt > t.Length+audit.Deadline):
+		return Result{}, fmt.Errorf("a split at %v lies outside the run, whose last report is due at %v", *config.SplitAt, t.Length.Round(time.Millisecond))
 	}
 	r, err := prepare(ctx, config)
 	if err != nil {
@@ -146,7 +151,7 @@ func prepare(ctx context.Context, config Config) (_ *run, err error) {
 		return nil, err
 	}
 	t := r.Traffic
-	r.servers, r.shards = topology.Addresses(layout), len(layout.Shards)
+	r.servers, r.shards = topology.Addresses(layout), shardmap.Of(layout)
 	roster, held, err := loadRoster(ctx, r.admin, t)
 	if err != nil {
 		return nil, err

@@ -46,6 +46,11 @@ type Result struct {
 	Frozen     bool    `json:"frozen,omitzero"`
 	CutOff     bool    `json:"cut_off,omitzero"`
 	FailoverMs float64 `json:"failover_ms,omitzero"`
+	// Shards counts those that take reports at the end. SplitSeconds is how long it took to split
+	// them all, and SplitWaitMs the longest wait for an acknowledgement among the reports offered meanwhile.
+	Shards       int     `json:"shards"`
+	SplitSeconds float64 `json:"split_s,omitzero"`
+	SplitWaitMs  float64 `json:"split_wait_ms,omitzero"`
 	// Crashed describes the local nodes that ended by themselves.
 	Crashed []string `json:"crashed,omitzero"`
 
@@ -118,6 +123,9 @@ func (r Result) WriteText(out io.Writer) error {
 			fate = "cut off"
 		}
 		line("node %d %s\tacknowledgements waited up to %.0f ms", r.KilledNode, fate, r.FailoverMs)
+	}
+	if r.SplitSeconds > 0 {
+		line("split into %d shards\tin %.1f s, and acknowledgements waited up to %.0f ms", r.Shards, r.SplitSeconds, r.SplitWaitMs)
 	}
 	for _, n := range r.Nodes {
 		line("node %d\t%.1f CPU-s, at most %.0f MB", n.ID, n.CPUSeconds, n.RSSMaxMB)

@@ -3,6 +3,7 @@ package play
 import (
 	"context"
 	"errors"
+	"math"
 	"sort"
 	"sync"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"fernmoor.example/reweave/client"
 )
 
-// A stream takes one shard of one feed to the auditor.
+// A stream takes one shard of one feed, and its descendants, to the auditor.
 type stream struct {
 	read    readFunc
 	options client.ReadOptions
@@ -48,12 +49,12 @@ const lookEvery = 500 * time.Millisecond
 // record then counts as having come when the feed was first seen to hold it,
 // which is never too early, so the deadlines are still checked.
 func (s stream) putOff(ctx context.Context, release <-chan struct{}) error {
-	first, err := s.look(ctx)
+	var times timetables
+	cursors, err := s.look(ctx, &times)
 	if err != nil {
 		return err
 	}
 	s.opened()
-	var times timetable
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 		for {
@@ -61,11 +62,9 @@ func (s stream) putOff(ctx context.Context, release <-chan struct{}) error {
 			if err := sleepUntil(ctx, time.Now().Add(lookEvery-time.Since(s.beat)%lookEvery)); err != nil {
 				return err
 			}
-			b, err := s.look(ctx)
-			if err != nil {
+			if _, err := s.look(ctx, &times); err != nil {
 				return err
 			}
-			times.note(b.end, time.Now())
 		}
 	})
 	tasks.Go(func() error {
@@ -75,30 +74,52 @@ func (s stream) putOff(ctx context.Context, release <-chan struct{}) error {
 			return ctx.Err()
 		}
 		options := s.options
-		options.Cursors = client.Cursors{first.shard: first.next}
-		return s.read(ctx, options, func(b batch) error {
-			b.audit(&times)
-			if b.next >= b.end {
-				s.caughtUp()
-			}
+		options.Cursors, options.ToEnd = cursors, true
+		audit := func(b batch) error {
+			b.audit(times.of(b.shard))
+			cursors[b.shard] = b.next
 			return nil
-		})
+		}
+		if err := s.read(ctx, options, audit); err != nil {
+			return err
+		}
+		s.caughtUp()
+		options.ToEnd = false
+		return s.read(ctx, options, audit)
 	})
 	return tasks.Wait()
 }
 
 var errSeen = errors.New("the end of the feed has been seen")
 
-// look returns the first batch of a stream from the feed's end.
-func (s stream) look(ctx context.Context) (first batch, err error) {
-	err = s.read(ctx, s.options, func(b batch) error {
-		first = b
-		return errSeen
+// look notes where the stream's live shards end, and returns a cursor near there for each.
+func (s stream) look(ctx context.Context, times *timetables) (client.Cursors, error) {
+	cursors, options := client.Cursors{}, s.options
+	options.ToEnd = true
+	err := s.read(ctx, options, func(b batch) error {
+		times.of(b.shard).note(b.end, time.Now())
+		if cursors[b.shard] = b.next; b.shard == options.Shards[0] {
+			return errSeen // it has no descendants to wait for
+		}
+		return nil
 	})
-	if errors.Is(err, errSeen) {
-		err = nil
+	if err != nil && !errors.Is(err, errSeen) {
+		return nil, err
 	}
-	return first, err
+	for shard, t := range times.byShard.Range {
+		if _, live := cursors[shard.(uint32)]; !live { // it is sealed, and so has all its records by now
+			t.(*timetable).note(math.MaxUint64, time.Now())
+		}
+	}
+	return cursors, nil
+}
+
+// timetables has one for each shard.
+type timetables struct{ byShard sync.Map }
+
+func (t *timetables) of(shard uint32) *timetable {
+	found, _ := t.byShard.LoadOrStore(shard, new(timetable))
+	return found.(*timetable)
 }
 
 // A timetable says by when a feed was seen to hold each offset.

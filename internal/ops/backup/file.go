@@ -6,7 +6,7 @@
 //	| "reweave-backup" | version (1) | a zstd stream |
 //
 // The stream is protobuf messages, each after its length as a varint: a control.BackupHead,
-// and then for each shard in turn the control.Chunks of its snapshot, and an empty one.
+// and then for each live or sealed shard in turn the control.Chunks of its snapshot, and an empty one.
 // If the head says so, the control.Days of a day book follow, and an empty one.
 package backup
 

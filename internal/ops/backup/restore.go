@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,8 +18,10 @@ import (
 	"filippo.io/age"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -57,6 +60,8 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 type Witness interface {
 	// Delivered visits its readings of a shard from an offset on, each meter's in order, and returns its cursor.
 	Delivered(ctx context.Context, shard uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error)
+	// Addresses gives, for each shard of which it has had readings, the address of the last. That is 0 if it has kept none.
+	Addresses(ctx context.Context) (map[uint32]frame.DevAddr, error)
 }
 
 // Restored describes a new cluster.
@@ -112,6 +117,32 @@ type restorer struct {
 	Restored
 	witnesses []Witness
 	nodes     map[uint32]hosted.Restorer
+	// later has, for each live shard, those that were split from it after the backup.
+	later map[uint32][]laterShard
+}
+
+// laterShard is one that a witness knows of, and the backup does not.
+type laterShard struct {
+	witness Witness
+	number  uint32
+}
+
+// findLater needs no topology of the lost cluster: all of such a shard's addresses are in one shard of the backup.
+func (r *restorer) findLater(ctx context.Context, shards *shardmap.Map) error {
+	r.later = map[uint32][]laterShard{}
+	for _, w := range r.witnesses {
+		addresses, err := w.Addresses(ctx)
+		if err != nil {
+			return err
+		}
+		for _, number := range slices.Sorted(maps.Keys(addresses)) { // parents first
+			if !slices.Contains(shards.All(), int(number)) {
+				ancestor := uint32(shards.OfAddr(addresses[number].NwkAddr()))
+				r.later[ancestor] = append(r.later[ancestor], laterShard{w, number})
+			}
+		}
+	}
+	return nil
 }
 
 func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) error {
@@ -128,7 +159,11 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 		}
 		r.nodes[n.Id] = restorer
 	}
-	for number := range r.Topology.Shards {
+	shards := shardmap.Of(r.Topology)
+	if err := r.findLater(ctx, shards); err != nil {
+		return err
+	}
+	for _, number := range shards.All() {
 		if err := r.restoreShard(ctx, number, &snapshot{reader: from.rest}); err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
@@ -202,11 +237,12 @@ func (r *restorer) receive(id uint32, number int, from io.Reader) (hosted.Restor
 func (r *restorer) catchUp(ctx context.Context, state *shard.State, number uint32) (era uint64, err error) {
 	end := state.Reopen()
 	cursors := []uint64{end}
+	closeCounter := func(d shard.Delivery) {
+		state.Close(d)
+		r.Witnessed++
+	}
 	for _, w := range r.witnesses {
-		cursor, err := w.Delivered(ctx, number, end, func(d shard.Delivery) {
-			state.Close(d)
-			r.Witnessed++
-		})
+		cursor, err := w.Delivered(ctx, number, end, closeCounter)
 		if err != nil {
 			return 0, err
 		}
@@ -214,6 +250,14 @@ func (r *restorer) catchUp(ctx context.Context, state *shard.State, number uint3
 	}
 	for _, cursor := range slices.Sorted(slices.Values(cursors)) {
 		era = state.Rejoin(cursor)
+	}
+	// A split may give the same numbers again, so their old cursors too must be of an earlier era.
+	for _, later := range r.later[number] {
+		cursor, err := later.witness.Delivered(ctx, later.number, 0, closeCounter)
+		if err != nil {
+			return 0, fmt.Errorf("its descendant, shard %d: %w", later.number, err)
+		}
+		era = max(era, cursor>>api.EraShift)
 	}
 	return era + 1, nil
 }

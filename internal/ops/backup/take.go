@@ -21,6 +21,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/pki"
 )
@@ -31,6 +32,9 @@ const (
 	// leaderPatience outlasts a failover.
 	leaderPatience = 30 * time.Second
 )
+
+// ErrSplit ends a backup whose topology lacks some shard's children. One with a newer topology may succeed.
+var ErrSplit = errors.New("a shard was split meanwhile")
 
 // Take writes a backup of a running cluster. Each shard is copied from its leader, at a moment of its own.
 func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki.Authority, top *api.Topology) error {
@@ -55,10 +59,13 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	if err := w.write(head); err != nil {
 		return err
 	}
-	for number, placement := range top.Shards {
+	shards := shardmap.Of(top)
+	for _, number := range shards.All() {
 		// During a move, or if its usual leader is down, any node may lead it.
-		order := append([]uint32{placement.Nodes[0]}, slices.Sorted(maps.Keys(nodes))...)
-		if err := copyShard(ctx, w, nodes, order, uint32(number)); err != nil {
+		order := append([]uint32{top.Shards[number].Nodes[0]}, slices.Sorted(maps.Keys(nodes))...)
+		if err := copyShard(ctx, w, nodes, order, &control.ExportRequest{Shard: uint32(number), Sealed: shards.Sealed(number)}); status.Code(err) == codes.Aborted {
+			return ErrSplit
+		} else if err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
 	}
@@ -99,11 +106,11 @@ func connect(authority *pki.Authority, top *api.Topology) (map[uint32]*grpc.Clie
 	return nodes, nil
 }
 
-func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn, order []uint32, number uint32) error {
+func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn, order []uint32, request *control.ExportRequest) error {
 	for giveUp := time.Now().Add(leaderPatience); ; time.Sleep(200 * time.Millisecond) {
 		var refusals error
 		for _, id := range order {
-			began, err := export(ctx, w, control.NewBackupClient(nodes[id]), number)
+			began, err := export(ctx, w, control.NewBackupClient(nodes[id]), request)
 			switch code := status.Code(err); {
 			case began || code != codes.Unavailable:
 				return err
@@ -117,8 +124,8 @@ func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn
 }
 
 // export reports whether it wrote anything.
-func export(ctx context.Context, w *writer, node control.BackupClient, number uint32) (began bool, err error) {
-	stream, err := node.Export(ctx, &control.ExportRequest{Shard: number})
+func export(ctx context.Context, w *writer, node control.BackupClient, request *control.ExportRequest) (began bool, err error) {
+	stream, err := node.Export(ctx, request)
 	if err != nil {
 		return false, err
 	}

@@ -1,9 +1,11 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // Group describes a shard, or the metadata group, as all its replicas see it.
@@ -11,6 +13,10 @@ type Group struct {
 	ID       uint32 `json:"id"`
 	Metadata bool   `json:"metadata,omitempty"`
 	State    State  `json:"state"`
+	// A shard that is Sealed has been split. It takes no reports, and keeps its feeds for consumers and
+	// its accounts for reports. One that has Children and is not sealed is splitting.
+	Sealed   bool     `json:"sealed,omitempty"`
+	Children []uint32 `json:"children,omitempty"`
 	// Leader is a node that says that it leads and waits for nothing, or 0. A
 	// follower's word is not taken: it names a dead leader until the next election.
 	Leader uint32 `json:"leader"`
@@ -29,6 +35,8 @@ type Group struct {
 	vouchable []uint32 // the nodes whose replicas would go on at an operator's word
 }
 
+func (g Group) takesReports() bool { return !g.Metadata && !g.Sealed }
+
 // Wait is what one node's replica waits for.
 type Wait struct {
 	Node uint32 `json:"node"`
@@ -36,10 +44,10 @@ type Wait struct {
 }
 
 func groupsOf(status *api.ClusterStatus) []Group {
-	placements := append(slices.Clone(status.Topology.GetShards()), status.Topology.GetMetadata())
+	placements := topology.Groups(cmp.Or(status.Topology, new(api.Topology)))
 	groups := make([]Group, len(placements))
 	for i, p := range placements {
-		groups[i] = Group{ID: uint32(i), Metadata: i == len(placements)-1,
+		groups[i] = Group{ID: uint32(i), Metadata: i == topology.MetadataGroup(status.Topology), Sealed: p.GetState() == api.ShardState_SHARD_STATE_SEALED, Children: p.GetChildren(),
 			Placed: append([]uint32{}, p.GetNodes()...), Ready: []uint32{}, Waiting: []Wait{}}
 	}
 	leaderTerm := make([]uint64, len(groups))
@@ -74,7 +82,7 @@ func groupsOf(status *api.ClusterStatus) []Group {
 		if g.Leader == 0 && len(g.Ready) == len(g.Placed) {
 			g.Leader = g.Furthest.GetLeader() // it changed hands between two nodes' answers
 		}
-		if g.Leader != 0 && !g.Metadata {
+		if g.Leader != 0 && g.takesReports() {
 			fullFollower := slices.ContainsFunc(g.Ready, func(node uint32) bool { return !roomy[node] })
 			roomyFollower := slices.ContainsFunc(g.Placed, func(node uint32) bool { return node != g.Leader && roomy[node] })
 			g.Full = !roomy[g.Leader] || fullFollower && !roomyFollower
@@ -88,5 +96,5 @@ func groupsOf(status *api.ClusterStatus) []Group {
 			g.State = Healthy
 		}
 	}
-	return groups
+	return slices.DeleteFunc(groups, func(g Group) bool { return placements[g.ID].GetState() == api.ShardState_SHARD_STATE_PENDING })
 }

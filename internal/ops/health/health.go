@@ -31,6 +31,7 @@ type Report struct {
 	Problems  []Problem  `json:"problems"`
 	Nodes     []Node     `json:"nodes"`
 	Groups    []Group    `json:"groups"`
+	Shards    Shards     `json:"shards"`
 	Consumers []Consumer `json:"consumers"`
 	Totals    Totals     `json:"totals"`
 	// Level is that of the formats which the cluster has taken up.
@@ -83,6 +84,8 @@ func Assess(status *api.ClusterStatus, now time.Time) Report {
 		r.WrongPerYear += WrongPerYear(s.ExpectedWrong, s.UptimeS)
 	}
 	slices.SortFunc(r.Nodes, func(a, b Node) int { return cmp.Compare(a.ID, b.ID) })
+
+	r.Shards = shardsOf(r.Groups, status)
 
 	lag := map[string]uint64{}
 	for _, g := range r.Groups {

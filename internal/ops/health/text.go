@@ -26,11 +26,11 @@ func (r Report) String() string {
 		}
 	}
 	for _, g := range r.Groups {
-		if !g.Metadata && g.State != Unavailable {
+		if g.takesReports() && g.State != Unavailable {
 			serving++
 		}
 	}
-	fmt.Fprintf(&b, "%s: %d of %d nodes answer, and %d of %d shards take reports\n", r.State, answering, len(r.Nodes), serving, len(r.Groups)-1)
+	fmt.Fprintf(&b, "%s: %d of %d nodes answer, and %d of %d shards take reports\n", r.State, answering, len(r.Nodes), serving, r.Shards.Live)
 	for _, p := range r.Problems {
 		fmt.Fprintf(&b, "\n! %s\n", report.Printable(p.What))
 		for _, d := range p.Details {
@@ -46,6 +46,7 @@ func (r Report) String() string {
 			fmt.Fprintf(&b, "\nNote: %s. %s\n", c, topology.CrowdingRemedy)
 		}
 	}
+	b.WriteString(r.Shards.notes())
 	if r.Rotation != nil {
 		fmt.Fprintf(&b, "\n%s", r.Rotation)
 	}
@@ -82,6 +83,9 @@ func (r Report) String() string {
 	fmt.Fprintf(w, "Unrecoverable reports\t%s\n", cmp.Or(strings.Join(reasons, ", "), "none"))
 	fmt.Fprintf(w, "Frames kept for late keys\t%s waiting, %s delivered, %s expired, %s dropped\n",
 		count(t.Kept.Waiting), count(t.Kept.Delivered), count(t.Kept.Expired), count(t.Kept.Dropped))
+	if r.Shards.Sealed > 0 {
+		fmt.Fprintf(w, "Shards\t%d live, and %d that have been split\n", r.Shards.Live, r.Shards.Sealed)
+	}
 	fmt.Fprintf(w, "Level of formats\t%d\n", r.Level)
 	fmt.Fprintf(w, "Expected wrong deliveries\t%.2g a year\n", r.WrongPerYear)
 	for _, c := range r.Consumers {

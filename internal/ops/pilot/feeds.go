@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/store/numbering"
 )
 
@@ -27,19 +28,20 @@ func timeOf(r record) time.Time { return time.UnixMilli(r.GetTimeUnixMs()) }
 // Offsets jump at a restore or an accepted loss. Spans are therefore of positions, which are the
 // offsets with the jumps taken out.
 type feed[R record] struct {
+	shards *shardmap.Map
 	// forks has each shard's jumps, once held has found them.
 	forks []numbering.Forks
 	read  func(ctx context.Context, o client.ReadOptions, handle func(records []R, next, end uint64) error) error
 }
 
-func verdictFeed(c *client.Client, shards int) feed[*api.Verdict] {
-	return feed[*api.Verdict]{make([]numbering.Forks, shards), func(ctx context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
+func verdictFeed(c *client.Client, shards *shardmap.Map) feed[*api.Verdict] {
+	return feed[*api.Verdict]{shards, make([]numbering.Forks, shards.Len()), func(ctx context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
 		return c.ReadVerdicts(ctx, o, func(b *api.VerdictBatch) error { return handle(b.Verdicts, b.NextOffset, b.EndOffset) })
 	}}
 }
 
-func readingFeed(c *client.Client, shards int) feed[*api.Reading] {
-	return feed[*api.Reading]{make([]numbering.Forks, shards), func(ctx context.Context, o client.ReadOptions, handle func([]*api.Reading, uint64, uint64) error) error {
+func readingFeed(c *client.Client, shards *shardmap.Map) feed[*api.Reading] {
+	return feed[*api.Reading]{shards, make([]numbering.Forks, shards.Len()), func(ctx context.Context, o client.ReadOptions, handle func([]*api.Reading, uint64, uint64) error) error {
 		return c.ReadReadings(ctx, o, func(b *api.ReadingBatch) error { return handle(b.Readings, b.NextOffset, b.EndOffset) })
 	}}
 }
@@ -49,7 +51,7 @@ var errEnough = errors.New("enough was read")
 // scan visits a shard's records from an offset, or from the oldest if that is 0, until
 // visit says to stop or the feed ends. It returns the offset at which the feed ends.
 func (f feed[R]) scan(ctx context.Context, shard uint32, from uint64, visit func(R) bool) (end uint64, err error) {
-	o := client.ReadOptions{Share: client.Share{Index: int(shard), Count: len(f.forks)}}
+	o := client.ReadOptions{Shards: []uint32{shard}}
 	if from > 0 {
 		o.Cursors = client.Cursors{shard: from}
 	}
@@ -195,8 +197,8 @@ func (f feed[R]) eachShard(ctx context.Context, work func(ctx context.Context, s
 	const atOnce = 8
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
-	for shard := range uint32(len(f.forks)) {
-		group.Go(func() error { return work(ctx, shard) })
+	for _, shard := range f.shards.All() {
+		group.Go(func() error { return work(ctx, uint32(shard)) })
 	}
 	return group.Wait()
 }

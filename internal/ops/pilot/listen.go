@@ -112,21 +112,17 @@ type window struct{ from, to time.Time }
 // of reports, so a reading at a busy hour is as likely to be in one as any other.
 func plan(ctx context.Context, f feed[*api.Verdict], spans []span, o Options) (windows []window, whole bool, err error) {
 	var total uint64
-	var shard uint32
-	for i, s := range spans {
+	for _, s := range spans {
 		total += s.len()
-		if s.len() > spans[shard].len() {
-			shard = uint32(i)
-		}
 	}
 	if total <= uint64(min(o.Reports, mostAtOnce)) {
 		return []window{{o.From, o.To}}, true, nil
 	}
-	s, err := f.during(ctx, shard, spans[shard], o.From, o.To)
+	ruler, err := newRuler(ctx, f, spans, o)
 	timeAt := func(share float64) time.Time {
 		var at time.Time
 		if err == nil {
-			at, err = f.look(ctx, shard, s.from+uint64(share*float64(s.len()-1)))
+			at, err = ruler.timeAt(ctx, f, share)
 		}
 		if at.Before(o.From) {
 			return o.From

@@ -50,23 +50,32 @@ type uplink struct {
 	port uint32
 }
 
-// sampleMeters reads whole shards, which are even samples of the fleet, until it has read enough.
+// sampleMeters reads whole shards with their descendants, which are even samples of the fleet, until it has read enough.
 func sampleMeters(ctx context.Context, f feed[*api.Reading], o Options) (*meters, error) {
 	o.Logf("reading payloads")
 	m := &meters{bySession: map[uint64]*meter{}, below: math.MaxUint64, from: o.From}
 	left := uint64(o.Reports)
-	for i, shard := range streamReservoir.rand(o.Seed).Perm(len(f.forks)) {
-		s, err := f.held(ctx, uint32(shard), time.Time{}, o.To) // history may be older than the pilot
-		if err != nil {
-			return nil, err
+	for i, first := range streamReservoir.rand(o.Seed).Perm(f.shards.First()) {
+		family := slices.DeleteFunc(slices.Clone(f.shards.All()), func(shard int) bool { return f.shards.Lineage(shard)[0] != first })
+		spans, total := make([]span, len(family)), uint64(0)
+		for n, shard := range family {
+			var err error
+			if spans[n], err = f.held(ctx, uint32(shard), time.Time{}, o.To); err != nil { // history may be older than the pilot
+				return nil, err
+			}
+			total += spans[n].len()
 		}
-		if s.len() > left && i > 0 {
+		if total > left && i > 0 {
 			break
 		}
-		s.from = s.to - min(s.len(), left)
-		left -= s.len()
-		if err := f.each(ctx, uint32(shard), s, m.add); err != nil {
-			return nil, err
+		excess := total - min(total, left)
+		left -= total - excess
+		for n, s := range spans { // the oldest go first
+			dropped := min(excess, s.len())
+			excess, s.from = excess-dropped, s.from+dropped
+			if err := f.each(ctx, uint32(family[n]), s, m.add); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, session := range slices.Sorted(maps.Keys(m.bySession)) {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // Options says what to sample.
@@ -63,7 +64,7 @@ func Take(ctx context.Context, cluster *client.Client, o Options) (*Sample, erro
 		return nil, err
 	}
 	s := &Sample{seed: o.Seed, logf: o.Logf}
-	s.reception, err = listen(ctx, verdictFeed(cluster, len(t.Shards)), o)
+	s.reception, err = listen(ctx, verdictFeed(cluster, shardmap.Of(t)), o)
 	if err != nil {
 		return nil, fmt.Errorf("audit feed: %w", err)
 	}
@@ -71,7 +72,7 @@ func Take(ctx context.Context, cluster *client.Client, o Options) (*Sample, erro
 	if err := s.enough(); err != nil {
 		return nil, err
 	}
-	s.meters, err = sampleMeters(ctx, readingFeed(cluster, len(t.Shards)), o)
+	s.meters, err = sampleMeters(ctx, readingFeed(cluster, shardmap.Of(t)), o)
 	if err != nil {
 		return nil, fmt.Errorf("readings feed: %w", err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/lab/sim/damage"
 	"fernmoor.example/reweave/internal/store/numbering"
@@ -198,11 +199,11 @@ func aWeek(shards int, reportsASecond float64) (feed[*api.Verdict], Options) {
 		v.Offset = offset
 		return v
 	}
-	return feed[*api.Verdict]{make([]numbering.Forks, shards), func(_ context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
-		for next := max(o.Cursors[uint32(o.Share.Index)], oldest); ; {
+	return feed[*api.Verdict]{shardmap.Even(shards), make([]numbering.Forks, shards), func(_ context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
+		for next := max(o.Cursors[o.Shards[0]], oldest); ; {
 			var batch []*api.Verdict
 			for ; len(batch) < 32 && next < end; next++ {
-				batch = append(batch, verdict(o.Share.Index, next))
+				batch = append(batch, verdict(int(o.Shards[0]), next))
 			}
 			if err := handle(batch, next, end); err != nil {
 				return err
@@ -270,7 +271,7 @@ func TestOffsetsThatWereJumpedOverAreNotReports(t *testing.T) {
 		{numbering.Forks{{At: 7, Base: numbering.Base(1, 77)}}, 3500},
 		{numbering.Forks{{At: 41, Base: numbering.Base(1, 5)}, {At: 900, Base: numbering.Base(2, 9)}, {At: 900, Base: numbering.Base(3, 1)}}, 2000},
 	} {
-		f := feed[*api.Verdict]{make([]numbering.Forks, 1), func(_ context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
+		f := feed[*api.Verdict]{shardmap.Even(1), make([]numbering.Forks, 1), func(_ context.Context, o client.ReadOptions, handle func([]*api.Verdict, uint64, uint64) error) error {
 			at, known := c.forks.Position(o.Cursors[0])
 			if !known {
 				return errors.New("the cursor is of another history")

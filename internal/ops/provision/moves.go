@@ -83,7 +83,7 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus) Moves {
 				ready++
 			}
 		}
-		if ready == wanted {
+		if ready == wanted && placement.State != api.ShardState_SHARD_STATE_SPLITTING {
 			m.Settled++
 		}
 	}

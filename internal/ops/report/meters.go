@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/ops/explain"
 	"fernmoor.example/reweave/internal/ops/meterlist"
 )
@@ -27,30 +28,38 @@ type Registry interface {
 }
 
 // eachPage visits every shard's pages, one at a time but in no order. visit may narrow the request for the later ones.
-func eachPage(ctx context.Context, from Registry, top *api.Topology, request *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
+func eachPage(ctx context.Context, registry Registry, top *api.Topology, request *api.ListMetersRequest, visit func(*api.MeterPage) error) error {
 	const shardsAtOnce = 6
 	var mu sync.Mutex
 	shards, ctx := errgroup.WithContext(ctx)
 	shards.SetLimit(shardsAtOnce)
-	for shard := range top.Shards {
-		shards.Go(func() error {
-			for next, more := uint32(0), true; more; more = next != 0 {
-				mu.Lock()
-				asked := proto.CloneOf(request)
-				mu.Unlock()
-				asked.Shard, asked.From = uint32(shard), next
-				page, err := from.ListMeters(ctx, asked)
-				if err == nil {
-					mu.Lock()
-					next, err = page.Next, visit(page)
-					mu.Unlock()
-				}
-				if err != nil {
+	var list func(shard, from uint32) error
+	list = func(shard, from uint32) error {
+		for more := true; more; more = from != 0 {
+			mu.Lock()
+			asked := proto.CloneOf(request)
+			mu.Unlock()
+			asked.Shard, asked.From = shard, from
+			page, err := registry.ListMeters(ctx, asked)
+			if err != nil {
+				return err
+			}
+			for _, child := range page.Children { // it has been split meanwhile
+				if err := list(child, from); err != nil {
 					return err
 				}
 			}
-			return nil
-		})
+			mu.Lock()
+			from, err = page.Next, visit(page)
+			mu.Unlock()
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for _, shard := range shardmap.Of(top).Live() {
+		shards.Go(func() error { return list(uint32(shard), 0) })
 	}
 	return shards.Wait()
 }

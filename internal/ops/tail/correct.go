@@ -21,7 +21,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
 // A Corrector prints the readings that their meters' present AppSKeys decrypt otherwise than they
@@ -52,23 +52,9 @@ func (c *Corrector) Feeds(ctx context.Context) error {
 			return c.checkAll(ctx, readings)
 		}
 	}
-	t, err := c.Cluster.Topology(ctx)
-	if err != nil {
-		return err
-	}
-	p := &place{shards: len(t.Shards), mark: bookmark{Cursors: client.Cursors{}}, ends: map[uint32]uint64{}}
-	err = c.Cluster.ReadReadings(ctx, client.ReadOptions{Concurrent: true}, func(b *api.ReadingBatch) error {
-		// The other shards have been checked to their ends by then, since they advance only afterwards.
-		err := c.check(ctx, b.Shard, b.Readings)
-		if err == nil && p.advance(b.Shard, b.NextOffset, b.EndOffset) {
-			return errAtEnd
-		}
-		return err
+	return c.Cluster.ReadReadings(ctx, client.ReadOptions{Concurrent: true, ToEnd: true}, func(b *api.ReadingBatch) error {
+		return c.check(ctx, b.Shard, b.Readings)
 	})
-	if errors.Is(err, errAtEnd) {
-		return nil
-	}
-	return err
 }
 
 func (c *Corrector) lookUp(ctx context.Context) (readings []*api.Reading, complete bool, err error) {
@@ -131,6 +117,9 @@ func parseReading(text []byte) (*api.Reading, error) {
 		PhyPayload: slices.Concat(make([]byte, header), line.Ciphertext, make([]byte, mic)),
 		Profile:    api.Profile(api.Profile_value["PROFILE_"+strings.ToUpper(line.Profile)]),
 	}
+	if fields["shard"] != nil {
+		r.Shard = &line.Shard
+	}
 	for _, station := range line.Stations {
 		r.Receptions = append(r.Receptions, &api.Reception{Station: uint64(station)})
 	}
@@ -143,9 +132,13 @@ func (c *Corrector) checkAll(ctx context.Context, readings []*api.Reading) error
 	if err != nil {
 		return err
 	}
-	byShard := make([][]*api.Reading, len(t.Shards))
+	shards := shardmap.Of(t)
+	byShard := make([][]*api.Reading, shards.Len())
 	for _, r := range readings {
-		number := shard.OfAddr(frame.DevAddr(r.DevAddr).NwkAddr(), len(byShard))
+		number := shards.OfAddr(frame.DevAddr(r.DevAddr).NwkAddr())
+		if r.Shard != nil && slices.Contains(shards.Lineage(number), int(*r.Shard)) { // its offset is of that one
+			number = int(*r.Shard)
+		}
 		byShard[number] = append(byShard[number], r)
 	}
 	for number, readings := range byShard {

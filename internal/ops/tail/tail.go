@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -50,27 +51,18 @@ var errAtEnd = errors.New("every shard is at its end")
 
 // Run prints until ctx ends, which is no error.
 func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) error {
-	t, err := cluster.Topology(ctx)
-	if err != nil {
-		return err
-	}
-	p := &place{path: o.CursorsFile, mark: bookmark{1, o.Cluster, o.Audit, client.Cursors{}}, ends: map[uint32]uint64{}}
+	p := &place{path: o.CursorsFile, mark: bookmark{1, o.Cluster, o.Audit, client.Cursors{}}}
 	if err := p.load(); err != nil {
 		return err
-	}
-	if !o.Follow {
-		p.shards = len(o.Share.Of(len(t.Shards)))
 	}
 	reading, stop := context.WithCancelCause(ctx)
 	var saver sync.WaitGroup
 	saver.Go(func() { stop(p.keepSaving(reading)) })
 
 	printer := &Printer{Out: out, Relayed: o.Relayed}
-	// passed stops by way of the context, since a handler's error would leave
-	// its own batch unconfirmed.
-	passed := func(printErr error, shard uint32, next, end uint64) error {
-		if printErr == nil && p.advance(shard, next, end) {
-			stop(errAtEnd)
+	passed := func(printErr error, shard uint32, next uint64) error {
+		if printErr == nil {
+			p.advance(shard, next)
 		}
 		return printErr
 	}
@@ -78,20 +70,21 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 		for _, span := range b.InDoubt {
 			o.OnDoubt(span)
 		}
-		return passed(printer.Readings(b), b.Shard, b.NextOffset, b.EndOffset)
+		return passed(printer.Readings(b), b.Shard, b.NextOffset)
 	}
-	options := client.ReadOptions{Cursors: p.mark.Cursors, Start: o.Start, Share: o.Share, Stations: o.Stations}
+	options := client.ReadOptions{Cursors: p.mark.Cursors, Start: o.Start, Share: o.Share, Stations: o.Stations, ToEnd: !o.Follow}
+	var err error
 	switch {
 	case o.Audit:
 		err = cluster.ReadVerdicts(reading, options, func(b *api.VerdictBatch) error {
-			return passed(printer.Verdicts(b), b.Shard, b.NextOffset, b.EndOffset)
+			return passed(printer.Verdicts(b), b.Shard, b.NextOffset)
 		})
 	case o.Subscription != "":
-		err = cluster.NewSubscription(o.Subscription, client.SubscribeOptions{Share: o.Share, Finish: true}).Run(reading, readings)
+		err = cluster.NewSubscription(o.Subscription, client.SubscribeOptions{Share: o.Share, Finish: true, ToEnd: !o.Follow}).Run(reading, readings)
 	default:
 		err = cluster.ReadReadings(reading, options, readings)
 	}
-	stop(err)
+	stop(cmp.Or(err, errAtEnd))
 	saver.Wait()
 	err = context.Cause(reading)
 	if errors.Is(err, errAtEnd) || ctx.Err() != nil {
@@ -103,32 +96,17 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 // place is how far the output has got. The file never runs ahead of the output,
 // so a crash may repeat a second of lines, and never skips one.
 type place struct {
-	path   string
-	shards int // how many must reach their end; 0 to go on for ever
+	path string
 
 	mu    sync.Mutex
 	mark  bookmark
 	dirty bool
-	ends  map[uint32]uint64
 }
 
-// advance reports whether the job is done.
-func (p *place) advance(shard uint32, next, end uint64) bool {
+func (p *place) advance(shard uint32, next uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.mark.Cursors[shard], p.dirty = next, true
-	if _, known := p.ends[shard]; !known {
-		p.ends[shard] = end
-	}
-	if len(p.ends) != p.shards {
-		return false
-	}
-	for shard, end := range p.ends {
-		if p.mark.Cursors[shard] < end {
-			return false
-		}
-	}
-	return true
 }
 
 func (p *place) load() error {

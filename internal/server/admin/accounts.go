@@ -69,11 +69,13 @@ func (s Service) sumAccounts(ctx context.Context, r *api.AccountsRequest) (*api.
 	var silent uint64
 	sum, allCounted := newAccountSum(), true
 	calls, ctx := loop.WithGroup(ctx, s.Process)
-	for first := range uint32(atOnce) {
+	shards := s.Router.Shards().Map // a sealed one keeps its accounts, from which its children's may take something back
+	for first := range atOnce {
 		calls.Try(func() error {
-			for number := first; number < uint32(s.Shards); number += atOnce {
+			for i := first; i < len(shards.All()); i += atOnce {
+				number := uint32(shards.All()[i])
 				part, err := peers.AskLeader(ctx, s.Peers, number, control.PeerClient.GetShardAccounts,
-					&control.ShardAccountsRequest{Shard: number, SinceDay: r.SinceDay, UntilDay: r.UntilDay, SilentSinceDay: r.SilentSinceDay})
+					&control.ShardAccountsRequest{Shard: number, SinceDay: r.SinceDay, UntilDay: r.UntilDay, SilentSinceDay: r.SilentSinceDay, Sealed: shards.Sealed(int(number))})
 				if err != nil {
 					return err
 				}
@@ -115,6 +117,9 @@ func (p PeerService) GetShardAccounts(ctx context.Context, r *control.ShardAccou
 		if err != nil {
 			return nil, err
 		}
+	}
+	if !r.Sealed && p.childrenOf(r.Shard) != nil {
+		return nil, errJustSplit(codes.Unavailable, r.Shard)
 	}
 	owed := overdue.Accounts()
 	sum := newAccountSum().add(all).add(owed).accounts()

@@ -40,6 +40,10 @@ type Node struct {
 	Assessment func() *fitness.Assessment
 	// PlacementAlerts says why silent nodes keep their replicas.
 	PlacementAlerts func() []string
+	// ReadersMissingSplits names those that a split would stop.
+	ReadersMissingSplits func() []string
+	// SpareMemory returns how much more the node could keep in memory, or nil if that is unknown.
+	SpareMemory func() *uint64
 	// Describe adds what there is to say of credentials, and of the node's earlier runs, to its status.
 	Describe func(*api.StatusRequest, *api.NodeStatus)
 }

@@ -23,16 +23,35 @@ func (s Service) logAppKeyChange(c *control.AppKeyChange) {
 
 // CorrectReadings implements api.AdminServer.
 func (s Service) CorrectReadings(ctx context.Context, r *api.CorrectReadingsRequest) (*api.Corrections, error) {
-	elsewhere := func(reading *api.Reading) bool {
-		return shard.OfAddr(frame.DevAddr(reading.GetDevAddr()).NwkAddr(), s.Shards) != int(r.Shard)
-	}
-	switch {
-	case len(r.Readings) > api.MaxCorrected:
+	if len(r.Readings) > api.MaxCorrected {
 		return nil, status.Errorf(codes.InvalidArgument, "a call may bring at most %d readings", api.MaxCorrected)
-	case uint64(r.Shard) >= uint64(s.Shards) || slices.ContainsFunc(r.Readings, elsewhere):
-		return nil, status.Errorf(codes.InvalidArgument, "the readings are not all of shard %d", r.Shard)
 	}
-	return peers.AskLeader(ctx, s.Peers, r.Shard, control.PeerClient.DecryptAgain, r)
+	if err := s.Peers.CheckShard(ctx, r.Shard); err != nil {
+		return nil, err
+	}
+	// The keys for a sealed shard's readings are with its descendants.
+	shards, byShard := s.Router.Shards().Map, map[int]*api.CorrectReadingsRequest{}
+	for _, reading := range r.Readings {
+		live := shards.OfAddr(frame.DevAddr(reading.GetDevAddr()).NwkAddr())
+		switch {
+		case slices.Contains(shards.Children(live), int(r.Shard)):
+			return nil, errJustSplit(codes.Unavailable, uint32(live))
+		case !slices.Contains(shards.Lineage(live), int(r.Shard)):
+			return nil, status.Errorf(codes.InvalidArgument, "the readings are not all of shard %d", r.Shard)
+		case byShard[live] == nil:
+			byShard[live] = &api.CorrectReadingsRequest{Shard: uint32(live)}
+		}
+		byShard[live].Readings = append(byShard[live].Readings, reading)
+	}
+	all := &api.Corrections{}
+	for _, request := range inOrderOfKeys(byShard) {
+		part, err := peers.AskLeader(ctx, s.Peers, request.Shard, control.PeerClient.DecryptAgain, request)
+		if err != nil {
+			return nil, err
+		}
+		all.Readings, all.Keyless = append(all.Readings, part.Readings...), all.Keyless+part.Keyless
+	}
+	return all, nil
 }
 
 // DecryptAgain implements control.PeerServer. The shard is held up only while the keys are looked up.
@@ -40,6 +59,9 @@ func (p PeerService) DecryptAgain(ctx context.Context, r *api.CorrectReadingsReq
 	keys, err := readState(ctx, p, r.Shard, func(s *shard.State) *shard.AppKeys { return new(s.AppKeysFor(r.Readings)) })
 	if err != nil {
 		return nil, err
+	}
+	if p.childrenOf(r.Shard) != nil {
+		return nil, errJustSplit(codes.Unavailable, r.Shard)
 	}
 	return keys.Correct(r.Readings), nil
 }

@@ -40,6 +40,9 @@ func (b BackupService) Export(r *control.ExportRequest, stream control.Backup_Ex
 		}
 		sent = out.sent.Load()
 	}
+	if !r.Sealed && b.childrenOf(r.Shard) != nil {
+		return errJustSplit(codes.Aborted, r.Shard)
+	}
 	return failed
 }
 

@@ -7,13 +7,16 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
+	"fernmoor.example/reweave/internal/server/peers"
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
@@ -38,11 +41,7 @@ func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Expla
 	}
 	all := &api.Explanation{Meter: meter, Complete: true}
 	for i, session := range traced {
-		peer, err := s.Peers.Client(s.Router.Leader(int(session.Shard)).Node)
-		if err != nil {
-			return nil, err
-		}
-		one, err := peer.Trace(ctx, &control.TraceRequest{DevEui: r.DevEui, Session: session, Fcnt: r.Fcnt})
+		one, err := s.trace(ctx, &control.TraceRequest{DevEui: r.DevEui, Session: session, Fcnt: r.Fcnt})
 		if err != nil {
 			return nil, err
 		}
@@ -54,6 +53,35 @@ func (s Service) Explain(ctx context.Context, r *api.ExplainRequest) (*api.Expla
 		all.Neighbours = append(all.Neighbours, one.Neighbours...)
 		all.Complete = all.Complete && one.Complete
 	}
+	return all, nil
+}
+
+// trace asks a session's shard and its ancestors, and answers as one shard with all their records would.
+func (s Service) trace(ctx context.Context, r *control.TraceRequest) (*api.Explanation, error) {
+	lineage := s.lineage(r.Session.Shard)
+	parts, calls := make([]*api.Explanation, len(lineage)), loop.NewGroup(s.Process)
+	for i, number := range lineage {
+		there := proto.CloneOf(r)
+		there.Session.Shard = number
+		calls.Try(func() (err error) {
+			parts[i], err = peers.AskLeader(ctx, s.Peers, number, control.PeerClient.Trace, there)
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil || len(parts) == 1 {
+		return parts[0], err
+	}
+	all := &api.Explanation{Complete: true}
+	for _, part := range parts {
+		all.Readings, all.Verdicts = append(all.Readings, part.Readings...), append(all.Verdicts, part.Verdicts...)
+		all.Neighbours, all.Complete = append(all.Neighbours, part.Neighbours...), all.Complete && part.Complete
+	}
+	if all.Neighbours = beside(all.Neighbours, r.Fcnt); len(all.Readings) > 0 {
+		all.Neighbours = nil
+	}
+	all.Verdicts = slices.DeleteFunc(all.Verdicts, func(v *api.Verdict) bool {
+		return !s.concerns(r, all, shard.AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &shard.Finding{EUI: v.DevEui, Session: v.Session, FCnt: v.Fcnt}, v.TimeUnixMs)
+	})
 	return all, nil
 }
 
@@ -95,10 +123,14 @@ func (p PeerService) neighbours(ctx context.Context, s *hosted.Shard, r *control
 		Keys: []uint64{shard.ReadingKey(r.DevEui)}, Most: mostInHistory,
 		Match: func(record []byte) bool { return shard.ReadingEUI(record) == r.DevEui },
 	})
-	all = slices.DeleteFunc(all, func(other *api.Reading) bool { return other.Session != r.Session.GetSession() })
+	return beside(slices.DeleteFunc(all, func(other *api.Reading) bool { return other.Session != r.Session.GetSession() }), r.Fcnt), err
+}
+
+// beside returns those of a session's readings that have the nearest counters on each side of one.
+func beside(all []*api.Reading, fcnt uint32) []*api.Reading {
 	slices.SortFunc(all, func(a, b *api.Reading) int { return cmp.Compare(a.Fcnt, b.Fcnt) })
-	at, _ := slices.BinarySearchFunc(all, r.Fcnt, func(a *api.Reading, fcnt uint32) int { return cmp.Compare(a.Fcnt, fcnt) })
-	return all[max(at-1, 0):min(at+1, len(all))], err
+	at, _ := slices.BinarySearchFunc(all, fcnt, func(a *api.Reading, fcnt uint32) int { return cmp.Compare(a.Fcnt, fcnt) })
+	return all[max(at-1, 0):min(at+1, len(all))]
 }
 
 // mayBeBetween reports whether a counter can have been sent at some time, given the readings beside it.
@@ -114,11 +146,11 @@ func mayBeBetween(neighbours []*api.Reading, fcnt uint32, unixMs int64) bool {
 // concerns reports whether a verdict is, or may be, about a transmission. A
 // damaged frame does not show its counter, so while a transmission has no
 // reading, every unexplained report at its address may be of it, unless its time rules that out.
-func (p PeerService) concerns(r *control.TraceRequest, found *api.Explanation, report shard.Report, f *shard.Finding, unixMs int64) bool {
+func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report shard.Report, f *shard.Finding, unixMs int64) bool {
 	if f.EUI != 0 || f.Session != 0 {
 		return f.Session == r.Session.GetSession() && f.FCnt == r.Fcnt
 	}
-	l, data := report.Layout(p.Format), report.Frame()
+	l, data := report.Layout(n.Format), report.Frame()
 	switch {
 	case l == nil || l.NwkAddr(data) != frame.DevAddr(r.Session.GetDevAddr()).NwkAddr():
 		return false

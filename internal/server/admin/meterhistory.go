@@ -36,10 +36,12 @@ func (s Service) GetMeterHistory(ctx context.Context, r *api.MeterHistoryRequest
 	}
 	byShard := map[uint32]*control.HistoryRequest{}
 	for _, session := range meter.Sessions {
-		if byShard[session.Shard] == nil {
-			byShard[session.Shard] = &control.HistoryRequest{Shard: session.Shard, Of: r}
+		for _, number := range s.lineage(session.Shard) {
+			if byShard[number] == nil {
+				byShard[number] = &control.HistoryRequest{Shard: number, Of: r}
+			}
+			byShard[number].DevAddrs = append(byShard[number].DevAddrs, session.DevAddr)
 		}
-		byShard[session.Shard].DevAddrs = append(byShard[session.Shard].DevAddrs, session.DevAddr)
 	}
 	parts, calls := make([]*api.MeterHistory, len(byShard)), loop.NewGroup(s.Process)
 	for i, request := range inOrderOfKeys(byShard) {
@@ -135,6 +137,7 @@ func (p PeerService) searchReadings(ctx context.Context, s *hosted.Shard, q feed
 	var decoder shard.Decoder
 	for _, record := range found {
 		if reading, err := decoder.Reading(record.Offset, record.Data); err == nil {
+			reading.Shard = new(uint32(s.Number()))
 			readings = append(readings, reading)
 		}
 	}

@@ -63,7 +63,7 @@ func (s Service) addLengths(ctx context.Context, lengths []uint32) error {
 	} else if next == now {
 		return nil
 	}
-	result, err := s.Router.Execute(ctx, s.Shards, &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{ReadingBytes: lengths}}})
+	result, err := s.Router.Execute(ctx, topology.MetadataGroup(now), &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{ReadingBytes: lengths}}})
 	if err != nil {
 		return err
 	}
@@ -86,5 +86,9 @@ func (s Service) ListMeters(ctx context.Context, r *api.ListMetersRequest) (*api
 
 // ListSessions implements control.PeerServer.
 func (p PeerService) ListSessions(ctx context.Context, r *api.ListMetersRequest) (*api.MeterPage, error) {
-	return readState(ctx, p, r.Shard, func(s *shard.State) *api.MeterPage { return s.ListSessions(r) })
+	page, err := readState(ctx, p, r.Shard, func(s *shard.State) *api.MeterPage { return s.ListSessions(r) })
+	if children := p.childrenOf(r.Shard); children != nil {
+		return &api.MeterPage{Children: children}, nil // its sessions keep their rows there
+	}
+	return page, err
 }

@@ -15,6 +15,9 @@ import (
 
 // ChangeTopology implements api.AdminServer.
 func (s Service) ChangeTopology(ctx context.Context, change *api.TopologyChange) (*api.Topology, error) {
+	if err := s.checkSplit(ctx, change); err != nil {
+		return nil, err
+	}
 	command := &control.Command{Op: &control.Command_Change{Change: change}}
 	if level := change.GetFinalize(); level > topology.LevelOf(s.Layout.Get()) {
 		if err := topology.CheckRaise(s.clusterStatus(ctx, &api.StatusRequest{}), level); err != nil {

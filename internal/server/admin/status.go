@@ -87,6 +87,7 @@ func (n *Node) Status(r *api.StatusRequest) *api.NodeStatus {
 	s.ReportsAcked, s.ReportsRefused = n.Intake.Counts()
 	s.FailedTagTrials, s.ExpectedWrong = n.Replicas.Risk()
 	s.CpuS, s.ResidentBytes = usage()
+	s.ReadersMissingSplits, s.SpareMemoryBytes = n.ReadersMissingSplits(), n.SpareMemory()
 	s.HistoryIndexing = n.Historian.Indexing()
 	for h := range n.Replicas.All() {
 		s.Replicas = append(s.Replicas, h.Status())

@@ -65,7 +65,7 @@ func (b *batch) MarshalToSizedBufferVT(buf []byte) (int, error) {
 func (b *batch) UnmarshalVT([]byte) error { return errors.ErrUnsupported }
 
 // sendBatch sends the next records that lie before limit. If there are none,
-// it sends a batch only if one is due, or the offset has jumped.
+// it sends a batch only if one is due, or the offset has jumped. After a sealed shard's last one it returns errLastBatch.
 func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bool, err error) {
 	out.takeTurn()
 	defer out.turn.Release()
@@ -89,20 +89,29 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if err != nil {
 		return false, err
 	}
-	end := f.feed.End()
+	children := f.children()
+	end, sealed := f.feed.End(), children != nil
 	if err := f.check(); err != nil { // after the end is read, which emptying the feed sets back
 		return false, err
 	}
+	if f.offset < end {
+		children = nil
+	} else if sealed && !f.followsSplits {
+		return false, errMissesSplits
+	}
 	if f.feed == f.Verdicts {
-		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset)}
+		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Sealed: sealed, Children: children}
 	} else {
-		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Replay: f.replay, Types: types}
+		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Sealed: sealed, Children: children, Replay: f.replay, Types: types}
 	}
 	f.atOldest = false
 	began := f.server.now()
 	err = out.send(b, cap(b.records))
 	if now := f.server.now(); now-began >= heldUp {
 		f.largeUntil = now + largeFor
+	}
+	if err == nil && children != nil {
+		err = errLastBatch
 	}
 	return true, err
 }

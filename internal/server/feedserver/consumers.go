@@ -95,7 +95,7 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 		return err
 	}
 	for _, item := range items {
-		if err := s.checkShard(item.GetShard()); err != nil {
+		if err := s.cfg.CheckShard(ctx, item.GetShard()); err != nil {
 			return err
 		}
 	}

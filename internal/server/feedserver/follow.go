@@ -23,15 +23,16 @@ const manyVerdicts = 1024
 // in a feed is committed, so any replica that is in touch may serve it.
 type follower struct {
 	*Replica
-	server   *Server
-	number   int
-	feed     feed.Numbered
-	reader   feed.NumberedReader
-	window   holding // what the reader has between batches
-	offset   uint64
-	atOldest bool // and the client has not been told which offset that is
-	stations *stationSet
-	replay   bool
+	server        *Server
+	number        int
+	feed          feed.Numbered
+	reader        feed.NumberedReader
+	window        holding // what the reader has between batches
+	offset        uint64
+	atOldest      bool // and the client has not been told which offset that is
+	stations      *stationSet
+	replay        bool
+	followsSplits bool
 	// repeatsOnly keeps only the verdicts that have a standard frame.
 	repeatsOnly bool
 	inTouchAt   time.Duration
@@ -41,9 +42,6 @@ type follower struct {
 }
 
 func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {
-	if err := s.checkShard(number); err != nil {
-		return nil, err
-	}
 	r, err := s.cfg.Replica(number)
 	if err != nil {
 		return nil, err
@@ -146,7 +144,7 @@ func (f *follower) take(limit uint64) (feed.Run, error) {
 }
 
 // pump sends batches until the follower reaches the offset that limit gives,
-// and again on each beat.
+// and again on each beat. At the end of a sealed shard it returns errLastBatch.
 func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStream) error {
 	// Nothing waits on a verdict but the answer to a confirmed repeat.
 	patient := f.feed == f.Verdicts && !f.repeatsOnly
@@ -155,9 +153,12 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 		if err := f.check(); err != nil {
 			return err
 		}
+		if !f.followsSplits && f.server.hasSplit() {
+			return errMissesSplits
+		}
 		began := f.offset
 		for end := min(limit(), f.feed.End()); ; {
-			due := f.server.now()-sentAt >= timing.FeedHeartbeat-slowBeatEvery/2
+			due := f.server.now()-sentAt >= timing.FeedHeartbeat-slowBeatEvery/2 || f.atLastEnd()
 			if f.offset >= end && !due {
 				break
 			}

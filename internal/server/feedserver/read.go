@@ -2,6 +2,7 @@ package feedserver
 
 import (
 	"context"
+	"errors"
 	"math"
 
 	"google.golang.org/grpc"
@@ -43,7 +44,7 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 		starts.add(number, func(ctx context.Context, f *follower) error { return f.seek(ctx, f.feed.End()) })
 	}
 	out := s.share(stream)
-	return starts.run(stream.Context(), s, verdicts, func(ctx context.Context, f *follower) error {
+	return starts.run(stream.Context(), s, verdicts, request.FollowsSplits, func(ctx context.Context, f *follower) error {
 		f.stations, f.repeatsOnly, f.withTypes = stations, request.ConfirmedRepeatsOnly, request.WithTypes
 		return f.pump(ctx, noLimit, out)
 	})
@@ -54,6 +55,9 @@ func (s *Server) Replay(request *api.ReplayRequest, stream api.Feed_ReplayServer
 	span, ctx := request.Span, stream.Context()
 	if span == nil || span.From > span.To {
 		return status.Error(codes.InvalidArgument, "a replay needs a span that does not end before it starts")
+	}
+	if err := s.cfg.CheckShard(ctx, span.Shard); err != nil {
+		return err
 	}
 	f, err := s.newFollower(span.Shard, false)
 	if err != nil {
@@ -93,20 +97,29 @@ func (t *shardTasks) add(number uint32, start func(context.Context, *follower) e
 	*t = append(*t, shardTasks{{number, start}}...)
 }
 
-// run serves every shard, each on its own goroutine, until one fails.
-func (t shardTasks) run(ctx context.Context, s *Server, verdicts bool, serve func(context.Context, *follower) error) (err error) {
+// run serves every shard, each on its own goroutine, until one fails or all have had their last batches.
+func (t shardTasks) run(ctx context.Context, s *Server, verdicts, followsSplits bool, serve func(context.Context, *follower) error) error {
 	if len(t) == 0 {
 		return status.Error(codes.InvalidArgument, "the request names no shard")
 	}
+	ended, err := s.admit(ctx, followsSplits)
+	if err != nil {
+		return err
+	}
+	defer ended()
 	followers := map[uint32]*follower{}
 	for _, task := range t {
 		if followers[task.number] != nil {
 			return status.Errorf(codes.InvalidArgument, "the request names shard %d twice", task.number)
 		}
+		if err := s.cfg.CheckShard(ctx, task.number); err != nil {
+			return err
+		}
 		followers[task.number], err = s.newFollower(task.number, verdicts)
 		if err != nil {
 			return err
 		}
+		followers[task.number].followsSplits = followsSplits
 	}
 	tasks, ctx := loop.WithGroup(ctx, s.cfg.Process)
 	for _, task := range t {
@@ -115,7 +128,10 @@ func (t shardTasks) run(ctx context.Context, s *Server, verdicts bool, serve fun
 			if err := task.start(ctx, followers[task.number]); err != nil {
 				return err
 			}
-			return serve(ctx, followers[task.number])
+			if err := serve(ctx, followers[task.number]); !errors.Is(err, errLastBatch) {
+				return err
+			}
+			return nil
 		})
 	}
 	return tasks.Wait()

@@ -36,6 +36,8 @@ type Config struct {
 	// Replica returns this node's replica of a shard if it is fit to answer,
 	// and otherwise a gRPC status.
 	Replica func(shard uint32) (*Replica, error)
+	// CheckShard returns a gRPC status unless this node knows of a shard. By default it checks nothing.
+	CheckShard func(ctx context.Context, shard uint32) error
 }
 
 // Replica is one stream's hold on a shard's feeds.
@@ -50,6 +52,8 @@ type Replica struct {
 	// Erased, if set, returns the records that must be withheld, of those that have been read. Format is of the cluster's own reading length.
 	Erased func() *erased.List
 	Format *frame.Format
+	// Children, if set, returns nil until the shard is sealed and its feeds have all their records.
+	Children func() []uint32
 	// Visit has read called with the shard's state, unless it returns false.
 	Visit func(read func(*shard.State)) bool
 }
@@ -64,6 +68,7 @@ type Server struct {
 	slowBeat         beat
 	catchingUp       loop.Lock
 	sending, windows budget
+	earlier          earlierReaders
 }
 
 // New returns a server, whose streams move only on its beats.
@@ -72,7 +77,11 @@ func New(cfg Config) *Server {
 	if cfg.HangUp == nil {
 		cfg.HangUp = func(context.Context) {}
 	}
+	if cfg.CheckShard == nil {
+		cfg.CheckShard = func(context.Context, uint32) error { return nil }
+	}
 	s := &Server{cfg: cfg, catchingUp: loop.NewLock(max(1, cfg.Cores)), sending: budget{limit: sendingBytes}, windows: budget{limit: windowBytes}}
+	s.earlier.seen = map[string]earlierReader{}
 	return s
 }
 
@@ -85,13 +94,6 @@ func (s *Server) GetTopology(ctx context.Context, _ *api.GetTopologyRequest) (*a
 		return top, nil
 	}
 	return &api.Topology{Version: top.Version, ReadingBytes: top.ReadingBytes, OtherReadingBytes: top.OtherReadingBytes, Nodes: top.Nodes, Shards: top.Shards, Metadata: top.Metadata, MetadataGroup: top.MetadataGroup, Revoked: topology.NodeRevocations(top)}, nil
-}
-
-func (s *Server) checkShard(number uint32) error {
-	if shards := s.cfg.Shards().Map; !shards.Has(int(number)) {
-		return status.Errorf(codes.InvalidArgument, "there is no shard %d: the cluster has %d", number, len(shards.All()))
-	}
-	return nil
 }
 
 func (s *Server) checkShardCount(named int) error {

@@ -36,7 +36,7 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 	if r.Stopping {
 		serve = func(context.Context, *follower) error { return nil }
 	}
-	return claims.run(stream.Context(), s, false, serve)
+	return claims.run(stream.Context(), s, false, r.FollowsSplits, serve)
 }
 
 // subscription is one Subscribe stream.
@@ -56,7 +56,9 @@ func (s *subscription) claim(handled *uint64) func(context.Context, *follower) e
 		f.offset = result.Sent
 		s.out.takeTurn()
 		defer s.out.turn.Release()
-		return s.out.send(&api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: result.End, InDoubt: inDoubt(f.number, result)}, 0)
+		return s.out.send(&api.ReadingBatch{
+			Shard: uint32(f.number), NextOffset: f.offset, EndOffset: result.End, InDoubt: inDoubt(f.number, result), Sealed: len(result.Children) > 0,
+		}, 0)
 	}
 }
 

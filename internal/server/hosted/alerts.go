@@ -13,11 +13,10 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/space"
 )
 
 const (
-	// leastDiskPerShard leaves room beside the segments in which its feeds end.
-	leastDiskPerShard = 20 << 20
 	// tellDropsFor is how long the alert outlasts the last frame that found no room.
 	tellDropsFor = time.Hour
 )
@@ -53,7 +52,7 @@ func diskAlerts(set *Set) (alerts []string) {
 	if d.Exhausted {
 		alert += " Its replicas stop copying wherever the other two suffice, and go on by themselves when there is room."
 	}
-	if least := uint64(len(shards)) * leastDiskPerShard; d.Total < least {
+	if least := uint64(len(shards)) * space.LeastDiskPerShard; d.Total < least {
 		alert += fmt.Sprintf(" It is too small: %d shards need %d MB, in files that cannot be trimmed.", len(shards), least>>20)
 	}
 	if kept < (d.Total-d.Free)/100 {

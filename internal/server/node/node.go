@@ -86,7 +86,7 @@ func (n *Node) Open() (err error) {
 		searcher.Node{Process: n.Process, Mesh: n.mesh, Router: n.router, Intake: n.intake, Historian: models, Metrics: n.metrics},
 		search.Config{Format: n.format, Shards: n.router.Map, Node: n.ID, Workers: n.searchWorkers(), MaxBytes: waitingBytes})
 	n.feeds = feedserver.New(feedserver.Config{
-		Process: n.Process, Node: n.ID, Shards: n.router.Shards, Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp,
+		Process: n.Process, Node: n.ID, Shards: n.router.Shards, Topology: n.layout.Get, Cores: max(2, n.Cores), HangUp: n.HangUp, CheckShard: others.CheckShard,
 		Replica: func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
 	})
 	keys, followKeys := n.openKeyring()
@@ -119,6 +119,7 @@ func (n *Node) Open() (err error) {
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
 		Days:       daybook.In(n.FS, n.Dir),
 		Assessment: n.watcher.Assessment, PlacementAlerts: placer.Alerts, Describe: n.Network.Describe,
+		ReadersMissingSplits: n.feeds.ReadersMissingSplits, SpareMemory: n.spareMemory,
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
@@ -259,4 +260,11 @@ func (n *Node) awaitFailure(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (n *Node) spareMemory() *uint64 {
+	if n.MemoryUsed == nil {
+		return nil
+	}
+	return space.SpareMemory(n.Memory, n.MemoryUsed())
 }

@@ -12,7 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/mesh"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -56,10 +58,24 @@ func Ask[Request, Reply any](ctx context.Context, p *Peers, id uint32, method Me
 	return method(peer, ctx, request)
 }
 
+// CheckShard returns a gRPC status unless this node knows of a shard. A caller may have heard of a
+// child before this node has, so only the metadata group's leader can say that there is no such shard.
+func (p *Peers) CheckShard(ctx context.Context, number uint32) error {
+	known := p.Router.Shards().Map
+	if known.Has(int(number)) {
+		return nil
+	}
+	newest, err := Ask(ctx, p, p.Router.Leader(known.First()).Node, control.PeerClient.GetTopology, &api.GetTopologyRequest{})
+	if shards := shardmap.Of(newest); err == nil && !shards.Has(int(number)) {
+		return status.Errorf(codes.InvalidArgument, "there is no shard %d: the cluster has %d", number, len(shards.All()))
+	}
+	return status.Errorf(codes.Unavailable, "node %d has not heard of shard %d", p.Self, number)
+}
+
 // AskLeader calls the leader of a shard.
 func AskLeader[Request, Reply any](ctx context.Context, p *Peers, number uint32, method Method[Request, Reply], request Request) (*Reply, error) {
-	if !p.Router.Shards().Map.Has(int(number)) {
-		return nil, status.Errorf(codes.InvalidArgument, "there is no shard %d", number)
+	if err := p.CheckShard(ctx, number); err != nil {
+		return nil, err
 	}
 	leader := p.Router.Leader(int(number)).Node
 	if leader == 0 {

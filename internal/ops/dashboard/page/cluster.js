@@ -24,9 +24,10 @@ export function showHealth(health, loads) {
     return [name, element("span", `pill ${n.state}`, n.state), ...figures];
   })));
 
-  fill($("#shards"), ...health.groups.map((g) => {
+  fill($("#shards"), ...health.groups.filter((g) => !g.sealed || g.state !== "healthy").map((g) => {
     const cell = element("span", g.state, g.metadata ? "M" : `${g.leader || "!"}`);
     cell.title = [`${g.metadata ? "Metadata group" : "Shard"} ${g.id}: ${g.full ? "disks are full" : g.state}`,
+      ...(g.children ? [`${g.sealed ? "Split" : "Splitting"} into ${g.children.join(" and ")}`] : []),
       g.leader ? `Led by node ${g.leader}` : "No leader",
       `Placed on ${g.placed.join(", ")}; ready on ${g.ready.join(", ") || "none"}`,
       ...g.waiting.map((w) => `Node ${w.node}: ${w.for}`)].join("\n");

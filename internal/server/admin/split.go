@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/space"
+)
+
+// checkSplit refuses a change that splits shards, if now is no time for that.
+func (s Service) checkSplit(ctx context.Context, change *api.TopologyChange) error {
+	if change.GetSplit() == nil || !s.Layout.Final() { // the metadata group refuses that
+		return nil
+	}
+	if err := space.CheckSplit(s.clusterStatus(ctx, &api.StatusRequest{}), change.GetSplit().Shards); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	return nil
+}
+
+// childrenOf returns those of a shard of which this node has a replica, once it is sealed.
+// Whoever has read the shard's state before, and gets nil, has read it with all its meters.
+func (n *Node) childrenOf(number uint32) []uint32 {
+	if shards := n.Router.Shards().Map; shards.Sealed(int(number)) {
+		return shardmap.Numbers(shards.Children(int(number)))
+	}
+	return nil
+}
+
+func errJustSplit(code codes.Code, number uint32) error {
+	return status.Errorf(code, "shard %d has just been split: try again", number)
+}
+
+// lineage lists the shards whose feeds may have the records of a live shard's meters, oldest first.
+func (n *Node) lineage(number uint32) []uint32 {
+	return shardmap.Numbers(n.Router.Shards().Map.Lineage(int(number)))
+}
