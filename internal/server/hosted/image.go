@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -29,7 +30,7 @@ type shardImage struct {
 	kept               feed.Image
 	keptState          shard.Kept
 	tombstones         *archive.Image
-	archived           bool
+	archived, sealed   bool
 	ages               ages
 	erased             *erased.List
 }
@@ -38,8 +39,10 @@ type shardImage struct {
 func (s *Shard) Capture() replica.Image { return s.imageWith(s.state.Capture()) }
 
 func (s *Shard) imageWith(state *shard.Image) *shardImage {
+	tombstones, own := s.tombstones.Capture(), s.state.Range()
+	tombstones.Wants = func(key uint32) bool { return sessions.IsTombstoneOf(own, key) }
 	return &shardImage{s, s.Readings.Capture(), s.Verdicts.Capture(), state, s.state.Needed(), s.kept.Capture(), s.state.Kept(),
-		s.tombstones.Capture(), s.state.HasArchived(), slices.Clone(s.ages), s.state.Erased()}
+		tombstones, s.state.HasArchived(), s.state.Children() != nil, slices.Clone(s.ages), s.state.Erased()}
 }
 
 // inOrder runs steps until one fails.
@@ -103,10 +106,18 @@ func (s *Shard) Load(r io.Reader) error {
 
 // removeOldTables finishes what a crash may have cut short, since an old file may have keys in the clear.
 func (s *Shard) removeOldTables() error {
-	if err := s.tables.Prune(); err != nil {
+	if err := errors.Join(s.tables.Prune(), s.dropArchiveIf(s.state.Children() != nil)); err != nil {
 		s.env.Logger.Warn("cannot delete tables that only old checkpoints need", "shard", s.number, "error", err)
 	}
 	return nil
+}
+
+// dropArchiveIf is for a sealed shard whose checkpoint says so. Its children have the tombstones.
+func (s *Shard) dropArchiveIf(sealed bool) error {
+	if !sealed {
+		return nil
+	}
+	return s.tombstones.Reset()
 }
 
 func (s *Shard) removeLeftovers() error {
@@ -199,7 +210,7 @@ func (im *shardImage) Release(saved bool) {
 	if !saved {
 		return
 	}
-	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.tables.Prune(), im.tombstones.Saved()); err != nil {
+	if err := errors.Join(im.readings.Saved(), im.verdicts.Saved(), im.kept.Saved(), im.service.tables.Prune(), im.tombstones.Saved(), im.service.dropArchiveIf(im.sealed)); err != nil {
 		im.service.env.Logger.Warn("cannot delete files that only old checkpoints need", "shard", im.service.number, "error", err)
 	}
 }

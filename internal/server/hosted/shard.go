@@ -82,6 +82,10 @@ func newShard(h *Group) *Shard {
 func (s *Shard) newState() *shard.State {
 	state := shard.New(s.env.Format, s.Readings, s.Verdicts)
 	state.SetLimits(s.env.Limits)
+	return s.attach(state)
+}
+
+func (s *Shard) attach(state *shard.State) *shard.State {
 	state.KeepIn(s.kept)
 	state.ArchiveInto(s.tombstones)
 	state.SetLearner(s.lessons)

@@ -14,6 +14,8 @@ import (
 //	checkpoint: | count of runs (4) | and for each | its extent (4 x 8) | its index (4 each) |
 //	snapshot:   | first batch (8) | end of the batches (8) | pages, each after its count of records (4) | 0 (4) |
 type Image struct {
+	// Wants, if it is set, says which keys will ever be asked for. The others are left out of what the image merges or sends.
+	Wants   func(key uint32) bool
 	archive *Archive
 	runs    []*run
 }
@@ -27,7 +29,7 @@ const (
 )
 
 // Capture returns the present archive.
-func (a *Archive) Capture() *Image { return &Image{a, a.current()} }
+func (a *Archive) Capture() *Image { return &Image{archive: a, runs: a.current()} }
 
 // Save puts the batches that are in memory in a file, and writes a checkpoint. It gives up when w refuses an empty write.
 func (im *Image) Save(w io.Writer) error {
@@ -75,7 +77,7 @@ func (im *Image) merge(runs []*run, checkpoint io.Writer) error {
 	a, span, count := im.archive, spanOf(runs), 0
 	span.File = a.newFile()
 	fresh, err := a.write(a.fs, span, func(put func(*Record) error) error {
-		return a.merged(runs, Record{})(func(r *Record) error {
+		return im.wanted(runs)(func(r *Record) error {
 			count++
 			if count%pageRecords == 0 {
 				if _, err := checkpoint.Write(nil); err != nil {
@@ -183,7 +185,7 @@ func (im *Image) Send(w io.Writer, have uint64) error {
 		page = page[:4]
 		return err
 	}
-	err := im.archive.merged(lacked, Record{})(func(r *Record) error {
+	err := im.wanted(lacked)(func(r *Record) error {
 		if len(page) > pageRecords*RecordBytes {
 			if err := flush(); err != nil {
 				return err

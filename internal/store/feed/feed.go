@@ -79,7 +79,8 @@ type Feed struct {
 	writeErr     error  // why it is stuck, if it is
 	oldest       uint64 // the first offset of block oldestOf-1, as last read
 	oldestOf     uint64
-	sending      int // images on their way out, and a segment being packed, which Trim must not outrun
+	sending      int  // images on their way out, and a segment being packed, which Trim must not outrun
+	inherited    bool // another feed has begun from this one, and no later image has been saved
 	closed       bool
 	doubted      map[uint64]doubt // the first blocks of the segments that Mend should check
 	lostBefore   uint64           // the end of the newest damaged segment that no replica has
@@ -280,7 +281,7 @@ func (f *Feed) Reset() error {
 		f.changed.Wait(f.Process, &f.mu)
 	}
 	f.closed, f.checkpointed, f.writeErr, f.lostBefore = closed, 0, nil, 0
-	f.unpacked = nil
+	f.unpacked, f.inherited = nil, false
 	clear(f.doubted)
 	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))

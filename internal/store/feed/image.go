@@ -24,13 +24,15 @@ type Image struct {
 	feed   *Feed
 	sealed uint64
 	open   block
+	// inherited is the feed's at that moment.
+	inherited bool
 }
 
 // Capture returns the feed as it is now.
 func (f *Feed) Capture() Image {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return Image{f, f.sealed, slices.Clone(f.open.block)}
+	return Image{f, f.sealed, slices.Clone(f.open.block), f.inherited}
 }
 
 // awaitWritten returns once the first `blocks` blocks are in their files.
@@ -115,6 +117,7 @@ func (im Image) Saved() error {
 	err := f.files.remove(func(start uint64) bool { return start < first })
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.inherited = f.inherited && !im.inherited
 	f.checkpointed = min(im.sealed, f.written) // last, lest Trim count what has just gone
 	return err
 }

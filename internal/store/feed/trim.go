@@ -49,7 +49,7 @@ func (f *Feed) Trim(keep Retention) error {
 			return err
 		}
 		f.mu.Lock()
-		unmoved := f.first == first && f.spared(keep) >= spared && f.sending == 0
+		unmoved := f.first == first && f.spared(keep) >= spared && f.sending == 0 && !f.inherited
 		if unmoved {
 			f.first = after
 		}

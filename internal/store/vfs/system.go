@@ -49,6 +49,7 @@ func (system) List(dir string) (names []string, err error) {
 
 func (system) Mkdir(dir string) error       { return os.Mkdir(dir, 0o700) }
 func (system) Rename(from, to string) error { return os.Rename(from, to) }
+func (system) Link(from, to string) error   { return os.Link(from, to) }
 func (system) RemoveAll(path string) error  { return os.RemoveAll(path) }
 
 func (system) Space(dir string) (available, total uint64, err error) {

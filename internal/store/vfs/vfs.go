@@ -20,6 +20,8 @@ type FS interface {
 	List(dir string) ([]string, error)
 	Mkdir(dir string) error
 	Rename(from, to string) error
+	// Link gives a file a second name.
+	Link(from, to string) error
 	// RemoveAll succeeds if there is nothing to remove.
 	RemoveAll(path string) error
 	// Space returns the bytes of the file system that holds dir.
@@ -127,6 +129,23 @@ func Replace(files FS, path string, flag int, write func(io.Writer) error) error
 		return errors.Join(err, files.RemoveAll(file.Name()))
 	}
 	return Sync(files, filepath.Dir(path))
+}
+
+// Share gives a file that will never change a second name, or copies it where the file system
+// has no links. The file must be durable, and the name is once its directory has been synced.
+func Share(files FS, from, to string) error {
+	if err := MakeDir(files, filepath.Dir(to)); err != nil || files.Link(from, to) == nil {
+		return err
+	}
+	original, err := files.Open(from, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	return Replace(files, to, 0, func(w io.Writer) error {
+		_, err := io.Copy(w, Contents(original))
+		return err
+	})
 }
 
 // WriteFile is Replace with the given content.

@@ -17,7 +17,7 @@ type Op string
 // The operations.
 const (
 	Look   Op = "look"   // Stat, List, Space, Lock, and an Open that changes nothing
-	Change Op = "change" // Mkdir, Rename, RemoveAll, and an Open that may create or truncate
+	Change Op = "change" // Mkdir, Rename, Link, RemoveAll, and an Open that may create or truncate
 	Read   Op = "read"
 	Write  Op = "write" // and Reserve
 	Sync   Op = "sync"

@@ -165,6 +165,25 @@ func (m *mount) Rename(from, to string) error {
 	})
 }
 
+// Link makes a copy that is as durable as the file, since only files that never change are linked.
+// So the second name takes room, and rots by itself.
+func (m *mount) Link(from, to string) error {
+	return m.change(to, func(dir *inode, name string) error {
+		n, err := m.tree.find(from)
+		switch {
+		case err != nil:
+			return err
+		case dir.entries[name] != nil:
+			return syscall.EEXIST
+		case n.bytes() > m.room():
+			return syscall.ENOSPC
+		}
+		m.tree.used += n.bytes()
+		m.tree.link(dir, link{name: name, to: n.clone()})
+		return nil
+	})
+}
+
 // RemoveAll takes a directory's entries one by one, as the real one does.
 func (m *mount) RemoveAll(path string) error {
 	names, _ := m.List(path) // a file has none, and the removal meets any other error again

@@ -1,0 +1,18 @@
+package hosted
+
+import (
+	"errors"
+
+	"fernmoor.example/reweave/internal/core/shard"
+)
+
+// handDown fills a new replica of a child, which does not run yet, within the entry that has sealed this shard.
+// It waits for no large write, and the child's first checkpoint makes all durable. After an error
+// the child can run all the same: the files that it lacks are mended from its other replicas.
+func (s *Shard) handDown(half shard.Half, child *Shard) error {
+	err := child.Reset() // a crash may have cut an earlier attempt short
+	now := s.env.Process.Now()
+	child.state, child.appliedAt, child.budget = child.attach(half.State(child.Readings, child.Verdicts)), now, s.budget.Half(now)
+	child.renumber()
+	return errors.Join(err, child.kept.Inherit(s.kept), child.tombstones.Inherit(s.env.FS, s.tombstones))
+}

@@ -1,0 +1,88 @@
+package feed
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"syscall"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+// withoutLinks is a file system that has none.
+type withoutLinks struct{ vfs.FS }
+
+func (withoutLinks) Link(string, string) error { return syscall.EPERM }
+
+func TestAnHeirHasItsParentsRecordsWhateverBecomesOfTheParent(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(rt *rapid.T) {
+		disk := fake.New(rapid.Uint64().Draw(rt, "disk"))
+		on := Options{FS: disk.Mount(loop.System), SegmentBlocks: 4}
+		if rapid.Bool().Draw(rt, "copies") {
+			on.FS = withoutLinks{on.FS}
+		}
+		parent, heir := New("/0/kept", on), New("/1/kept", on)
+		fill(parent, rapid.IntRange(0, 100).Draw(rt, "saved"))
+		checkpoint(rt, parent)
+		needed := rapid.Uint64Range(0, parent.End()).Draw(rt, "needed")
+		must(rt, parent.Trim(Retention{Needed: needed}))
+		fill(parent, rapid.IntRange(0, 100).Draw(rt, "unsaved"))
+		earlier := parent.Capture()
+
+		must(rt, heir.Inherit(parent))
+		expect(rt, heir, needed, parent.End())
+		must(rt, errors.Join(earlier.Save(new(bytes.Buffer)), earlier.Saved(), parent.Trim(Retention{Needed: math.MaxUint64, PastCheckpoint: true})))
+		expect(rt, parent, needed, parent.End()) // a crash now would have the heir begin again
+
+		fill(heir, rapid.IntRange(0, 100).Draw(rt, "own"))
+		saved, end := checkpoint(rt, heir), heir.End()
+		checkpoint(rt, parent)
+		must(rt, parent.Trim(Retention{Needed: math.MaxUint64}))
+		if parent.Bytes() >= 4*blockBytes {
+			rt.Fatalf("the parent still takes %d bytes", parent.Bytes())
+		}
+		parent.Close()
+		heir.Close()
+		disk.Crash()
+		on.FS = disk.Mount(loop.System)
+		heir = New("/1/kept", on)
+		defer heir.Close()
+		must(rt, heir.Load(bytes.NewReader(saved)))
+		expect(rt, heir, needed, end)
+	})
+}
+
+func TestHeirsShareFullSegmentsAndMendWhatTheyCouldNotInherit(t *testing.T) {
+	t.Parallel()
+	dir, on := t.TempDir(), Options{SegmentBlocks: 4}
+	parent, whole, damaged := New(dir+"/0", on), New(dir+"/1", on), New(dir+"/2", on)
+	defer func() { parent.Close(); whole.Close(); damaged.Close() }()
+	for parent.Have() < 11 {
+		fill(parent, 1)
+	}
+	checkpoint(t, parent)
+	must(t, whole.Inherit(parent))
+	checkpoint(t, whole)
+	for segment, shared := range []bool{true, true, false} {
+		a, _ := os.Stat(parent.files.path(uint64(segment)))
+		b, _ := os.Stat(whole.files.path(uint64(segment)))
+		if os.SameFile(a, b) != shared {
+			t.Errorf("segment %d is shared: %t", segment, !shared)
+		}
+	}
+
+	must(t, errors.Join(os.Remove(parent.files.path(1)), os.Truncate(parent.files.path(2), 2*blockBytes)))
+	if damaged.Inherit(parent) == nil || !damaged.Damaged() {
+		t.Fatal("the damage went unnoticed")
+	}
+	fill(damaged, 30)
+	must(t, damaged.Mend(whole.Blocks))
+	expect(t, damaged, 0, damaged.End())
+}
