@@ -13,7 +13,7 @@ func (l *Layout) Marks(frame []byte) (m Marks) {
 	if len(frame) != l.size {
 		return Marks(uint(1)<<l.spec.Chunks - 1)
 	}
-	checks, width := l.Syndrome(frame).Lo, uint(l.spec.ChunkCheckBits)
+	checks, width := l.lo.sum(frame), uint(l.spec.ChunkCheckBits)
 	for k := range l.spec.Chunks {
 		m |= Marks(min(checks&(1<<width-1), 1)) << k
 		checks >>= width
@@ -28,7 +28,7 @@ func (l *Layout) Intact(frame []byte) bool {
 	if l.profile == Plain {
 		return isDataUplink(frame)
 	}
-	return len(frame) == l.size && l.Syndrome(frame).And(l.checks).IsZero()
+	return len(frame) == l.size && l.lo.sum(frame)&l.checks.Lo == 0 && (l.checks.Hi == 0 || l.hi.sum(frame)&l.checks.Hi == 0)
 }
 
 // fits reports whether frame is long enough to read its fields.
@@ -45,31 +45,33 @@ func (l *Layout) NwkAddr(frame []byte) NwkAddr {
 	if l.profile == Plain {
 		return DevAddr(binary.LittleEndian.Uint32(frame[addrAt:])).NwkAddr()
 	}
-	return NwkAddr(l.addr[0].compress(binary.LittleEndian.Uint64(frame)))
+	return NwkAddr(l.addr[0].get(frame))
 }
 
 // Addr returns the address of an intact frame. Damage anywhere in a lean or
 // strong frame scrambles the prefix, and leaves only the NwkAddr readable.
 func (l *Layout) Addr(frame []byte) DevAddr {
-	if !l.fits(frame) {
-		return 0
-	}
-	if l.profile == Plain {
-		return DevAddr(binary.LittleEndian.Uint32(frame[addrAt:]))
-	}
-	return l.Syndrome(frame).prefix() | DevAddr(l.NwkAddr(frame))
+	addr, _ := l.AddrAndCounter(frame)
+	return addr
 }
 
 // Counter returns the low CounterBits of an intact frame's counter. Damage
 // anywhere in a lean or strong frame scrambles them.
 func (l *Layout) Counter(frame []byte) uint32 {
+	_, counter := l.AddrAndCounter(frame)
+	return counter
+}
+
+// AddrAndCounter returns both for the price of one.
+func (l *Layout) AddrAndCounter(frame []byte) (DevAddr, uint32) {
 	if !l.fits(frame) {
-		return 0
+		return 0, 0
 	}
 	if l.profile == Plain {
-		return uint32(binary.LittleEndian.Uint16(frame[fcntAt:]))
+		return DevAddr(binary.LittleEndian.Uint32(frame[addrAt:])), uint32(binary.LittleEndian.Uint16(frame[fcntAt:]))
 	}
-	return l.Syndrome(frame).counter()
+	s := Syndrome{Hi: l.hi.sum(frame)}
+	return s.prefix() | DevAddr(l.addr[0].get(frame)), s.counter()
 }
 
 // Verify reports whether an intact frame bears the tag that session s gives it
@@ -93,7 +95,7 @@ func (l *Layout) Verify(frame []byte, s *Session, fcnt uint32) bool {
 	l = l.SentBy(s)
 	var buf [MaxSize]byte
 	msg, ok := l.appendMessage(buf[:0], frame, s, fcnt)
-	return ok && l.sentTag(frame) == l.tag(messageMAC(s, fcnt, msg))
+	return ok && l.tagBits.number(frame) == l.tag(messageMAC(s, fcnt, msg))
 }
 
 // HasForm reports whether an intact frame can be read as session s sends its frames.
@@ -118,12 +120,6 @@ func (l *Layout) SentBy(s *Session) *Layout {
 		return l.whole()
 	}
 	return l
-}
-
-func (l *Layout) sentTag(frame []byte) uint64 {
-	var padded bitString
-	copy(padded[:], frame)
-	return l.tagBits.number(&padded)
 }
 
 // Decrypt returns the uplink in a frame that Verify accepted for the same
@@ -163,7 +159,7 @@ func (l *Layout) AppendPHYPayload(dst, frame []byte, s *Session, fcnt uint32) []
 	if !ok {
 		return append(dst, frame...)
 	}
-	return binary.LittleEndian.AppendUint32(dst, uint32(l.sentTag(frame)))
+	return binary.LittleEndian.AppendUint32(dst, uint32(l.tagBits.number(frame)))
 }
 
 // appendMessage appends the standard frame that frame stands for, less its MIC.
@@ -199,13 +195,11 @@ func (l *Layout) encode(dst []byte, s *Session, u Uplink) []byte {
 
 // assemble appends the frame that has these fields, and computes its other bits.
 func (l *Layout) assemble(dst []byte, addr DevAddr, fcnt uint32, reading *bitString, tag uint64) []byte {
-	var padded bitString
-	l.addr.putNumber(&padded, uint64(addr.NwkAddr()))
-	l.reading.scatter(&padded, reading)
-	l.tagBits.putNumber(&padded, tag)
-
-	dst = append(dst, padded[:l.size]...)
+	dst = append(dst, make([]byte, l.size)...)
 	frame := dst[len(dst)-l.size:]
+	l.addr.putNumber(frame, uint64(addr.NwkAddr()))
+	l.reading.scatter(frame, reading)
+	l.tagBits.putNumber(frame, tag)
 	wrong := l.Syndrome(frame).Xor(HeaderSyndrome(addr, fcnt))
 	for _, p := range l.parity {
 		frame[p.frameBit/8] |= p.of.And(wrong).parity() << (p.frameBit % 8)

@@ -28,19 +28,24 @@ func (l *Layout) ReadingBit(i int) int { return int(l.readingBits[i]) }
 // AppendCipher appends to dst the encrypted reading in a frame of the right
 // length, damaged or not. The layout must not be Plain.
 func (l *Layout) AppendCipher(dst, frame []byte) []byte {
-	var padded, reading bitString
-	copy(padded[:], frame)
-	l.reading.gather(&reading, &padded)
-	return append(dst, reading[:l.readingLen]...)
+	return l.reading.gather(dst, l.sized(frame))
 }
 
 // PutCipher is the reverse of AppendCipher. It leaves frame's other bits as they are.
 func (l *Layout) PutCipher(frame, cipher []byte) {
-	var padded, reading bitString
-	copy(padded[:], frame)
+	var reading bitString
 	copy(reading[:], cipher)
-	l.reading.scatter(&padded, &reading)
-	copy(frame, padded[:l.size])
+	whole := l.sized(frame)
+	l.reading.scatter(whole, &reading)
+	copy(frame, whole)
+}
+
+// sized returns frame, or a copy that ends in zeros if it is too short.
+func (l *Layout) sized(frame []byte) []byte {
+	if len(frame) >= l.size {
+		return frame
+	}
+	return slices.Concat(frame, make([]byte, l.size-len(frame)))
 }
 
 // layFields gives each bit of a lean or strong frame its field.

@@ -134,8 +134,7 @@ func (l *Layout) split(s cargoSplit) *Layout {
 		columns[i] = l.Column(i).Xor(residues()).Xor(ofZeros)
 		frame[i/8] = 0
 	}
-	part.zeroFrame = l.zeroFrame.Xor(ofZeros)
-	part.tabulate(columns)
+	part.tabulate(columns, l.Syndrome(frame).Xor(ofZeros))
 	return &part
 }
 
@@ -144,11 +143,11 @@ func (l *Layout) whole() *Layout { return l.code.format.full.whole() }
 
 // residues returns those of the cargo's last bytes, with the very last in the low byte. l must be whole.
 func (l *Layout) residues(frame []byte) (residues uint64) {
-	var padded, cargo bitString
-	copy(padded[:], frame)
-	l.reading.gather(&cargo, &padded)
+	var space [MaxSize]byte
+	frame = l.sized(frame)
+	cargo := l.reading.gather(space[:0], frame)
 	from := max(0, l.readingLen-MaxFill-1)
-	crc := newCargoCRC(l.NwkAddr(frame), l.tagBits.number(&padded)).after(cargo[:from]...)
+	crc := newCargoCRC(l.NwkAddr(frame), l.tagBits.number(frame)).after(cargo[:from]...)
 	for _, b := range cargo[from:l.readingLen] {
 		residues, crc = residues<<8|uint64(b^byte(crc)), crc.after(b)
 	}

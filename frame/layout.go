@@ -82,12 +82,9 @@ type Layout struct {
 	addr, reading, tagBits selection
 	readingBits            []uint16
 
-	// The syndrome of a frame is zeroFrame XOR an entry of table[i] for each
-	// nibble of byte i. Entries for whole bytes would halve the look-ups, but no
-	// longer fit the first-level cache.
-	table     [][2][16]Syndrome
-	zeroFrame Syndrome
-	checks    Syndrome // the bits that are zero for an intact frame
+	// The syndrome's two words are summed apart, since most callers need only one.
+	lo, hi wordTable
+	checks Syndrome // the bits that are zero for an intact frame
 	// steps lists the frame bits that the encoder computes, in an order in
 	// which none disturbs the syndrome bit of an earlier one.
 	steps  []encoderStep
@@ -97,7 +94,7 @@ type Layout struct {
 func newLayout(p Profile, spec Spec, readingLen int) (*Layout, error) {
 	l := &Layout{profile: p, spec: spec, size: readingLen + spec.Overhead, readingLen: readingLen}
 	switch {
-	case l.size > MaxSize || spec.Chunks < 1 || spec.Chunks > min(MaxChunks, l.size),
+	case l.size < 8 || l.size > MaxSize || spec.Chunks < 1 || spec.Chunks > min(MaxChunks, l.size),
 		spec.ChunkCheckBits < 0 || spec.ChunkCheckBits >= len(chunkPolys) || spec.Chunks*spec.ChunkCheckBits > 64,
 		spec.TagBits < 1 || spec.TagBits > maxField,
 		spec.FoldedAddrBits < 0 || spec.FoldedAddrBits > PrefixBits,

@@ -5,7 +5,6 @@ package frame
 //	MHDR 1 | DevAddr 4 | FCtrl 1 | FCnt 2 | FOpts 0-15 | FPort 0-1 | FRMPayload | MIC 4
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -134,9 +133,8 @@ type block = aes128.Block
 // uplinkBlock returns the block that LoRaWAN derives both its key stream
 // (kind 0x01) and the start of its MIC input (kind 0x49) from.
 func uplinkBlock(kind byte, addr DevAddr, fcnt uint32, last byte) (b block) {
-	b[0], b[15] = kind, last
-	binary.LittleEndian.PutUint32(b[6:], uint32(addr))
-	binary.LittleEndian.PutUint32(b[10:], fcnt)
+	binary.LittleEndian.PutUint64(b[:], uint64(kind)|uint64(addr)<<48)
+	binary.LittleEndian.PutUint64(b[8:], uint64(addr)>>16|uint64(fcnt)<<16|uint64(last)<<56)
 	return b
 }
 
@@ -181,9 +179,21 @@ func (k *KeyStream) XOR(payload []byte, fcnt uint32) {
 			k.cipher.Encrypt(&some[i])
 		}
 		for i := range some {
-			payload = payload[subtle.XORBytes(payload, payload, some[i][:]):]
+			payload = xorBlock(payload, &some[i])
 		}
 	}
+}
+
+// xorBlock adds b to the start of data, and returns the rest. For so few bytes, subtle.XORBytes costs more than AES does.
+func xorBlock(data []byte, b *block) []byte {
+	le, with := binary.LittleEndian, b[:]
+	for ; len(data) >= 8 && len(with) >= 8; data, with = data[8:], with[8:] {
+		le.PutUint64(data, le.Uint64(data)^le.Uint64(with))
+	}
+	for ; len(data) > 0 && len(with) > 0; data, with = data[1:], with[1:] {
+		data[0] ^= with[0]
+	}
+	return data
 }
 
 // messageMAC returns the AES-CMAC (RFC 4493) whose first four bytes are the MIC
@@ -203,7 +213,7 @@ func messageMAC(s *Session, fcnt uint32, msg []byte) block {
 		last[n] = 0x80
 		double(&subkey)
 	}
-	subtle.XORBytes(last[:], last[:], subkey[:])
+	xorBlock(last[:], &subkey)
 	c.Chain(&state, last[:])
 	return state
 }

@@ -54,13 +54,42 @@ func (s Syndrome) prefix() DevAddr {
 func (s Syndrome) counter() uint32 { return uint32(s.Hi >> (syndromeCounterAt - 64)) }
 
 // Syndrome returns the syndrome of a lean or strong frame of the right length.
-func (l *Layout) Syndrome(frame []byte) Syndrome {
-	s := l.zeroFrame
-	table := l.table[:len(frame)]
-	for i, b := range frame {
-		s = s.Xor(table[i][0][b&15].Xor(table[i][1][b>>4]))
+func (l *Layout) Syndrome(frame []byte) Syndrome { return Syndrome{l.lo.sum(frame), l.hi.sum(frame)} }
+
+// wordTable gives one word of a frame's syndrome: that of a frame of zeros, XOR an entry for each
+// nibble. Entries for whole bytes would halve the look-ups, but no longer fit the first-level cache.
+type wordTable struct {
+	ofZeros uint64
+	bytes   []byteTable
+}
+
+type byteTable [2][16]uint64
+
+func (t *byteTable) of(b byte) uint64 { return t[0][b&15] ^ t[1][b>>4] }
+
+func (w *wordTable) sum(frame []byte) uint64 {
+	sum, tables := w.ofZeros, w.bytes[:len(frame)]
+	for ; len(frame) >= 8; frame, tables = frame[8:], tables[8:] {
+		t, b := (*[8]byteTable)(tables), (*[8]byte)(frame)
+		sum ^= t[0].of(b[0]) ^ t[1].of(b[1]) ^ t[2].of(b[2]) ^ t[3].of(b[3])
+		sum ^= t[4].of(b[4]) ^ t[5].of(b[5]) ^ t[6].of(b[6]) ^ t[7].of(b[7])
 	}
-	return s
+	for i, b := range frame {
+		sum ^= tables[i].of(b)
+	}
+	return sum
+}
+
+// newWordTable takes the word of each frame bit's column.
+func newWordTable(ofZeros uint64, size int, column func(bit int) uint64) wordTable {
+	w := wordTable{ofZeros, make([]byteTable, size)}
+	for i := range 2 * size {
+		nibble := &w.bytes[i/2][i%2]
+		for v := uint(1); v < 16; v++ {
+			nibble[v] = nibble[v&(v-1)] ^ column(4*i+bits.TrailingZeros(v))
+		}
+	}
+	return w
 }
 
 // Column returns what flipping frame bit i does to the syndrome.
@@ -68,7 +97,7 @@ func (l *Layout) Column(i int) Syndrome { return l.ByteColumn(i/8, 1<<(i%8)) }
 
 // ByteColumn returns what XORing frame byte i with flips does to the syndrome.
 func (l *Layout) ByteColumn(i int, flips byte) Syndrome {
-	return l.table[i][0][flips&15].Xor(l.table[i][1][flips>>4])
+	return Syndrome{l.lo.bytes[i].of(flips), l.hi.bytes[i].of(flips)}
 }
 
 // CheckMask returns the syndrome bits that are zero for an intact frame.
@@ -131,7 +160,7 @@ type encoderStep struct{ frameBit, syndromeBit int }
 // buildCode derives the syndrome table and the encoder's steps from the Spec.
 func (l *Layout) buildCode() {
 	bodyAt := l.bodyBits()
-	columns := make([]Syndrome, 8*l.size)
+	columns, zeroFrame := make([]Syndrome, 8*l.size), Syndrome{}
 	carry := func(frameBits, syndromeBits []int) {
 		for j, bit := range frameBits {
 			columns[bit] = columns[bit].Xor(SyndromeField(1, syndromeBits[j]))
@@ -146,36 +175,31 @@ func (l *Layout) buildCode() {
 	if l.spec.FoldedCounter {
 		folded = append(span(syndromeCounterAt, counterBits), folded...)
 	}
-	foldCRC.addTo(columns, &l.zeroFrame, bodyAt[:counterAt], folded)
+	foldCRC.addTo(columns, &zeroFrame, bodyAt[:counterAt], folded)
 	carry(bodyAt[counterAt:checksumAt], span(syndromeCounterAt, counterBits))
 	carry(bodyAt[prefixAt:], span(SyndromePrefixAt, PrefixBits))
 
 	width := l.spec.ChunkCheckBits
 	checksum := span(l.spec.Chunks*width, l.spec.ChecksumBits())
 	covered := slices.Concat(bodyAt[:checksumAt], bodyAt[prefixAt:])
-	checksumCRC(len(checksum)).addTo(columns, &l.zeroFrame, covered, checksum)
+	checksumCRC(len(checksum)).addTo(columns, &zeroFrame, covered, checksum)
 	carry(bodyAt[checksumAt:prefixAt], checksum)
 
 	for k := range l.spec.Chunks {
 		from, to := l.Chunk(k)
 		check := span(k*width, width)
-		crc{width, Syndrome{Lo: chunkPolys[width]}}.addTo(columns, &l.zeroFrame, span(8*from, 8*(to-from)-width), check)
+		crc{width, Syndrome{Lo: chunkPolys[width]}}.addTo(columns, &zeroFrame, span(8*from, 8*(to-from)-width), check)
 		carry(span(8*to-width, width), check)
 	}
 
-	l.tabulate(columns)
+	l.tabulate(columns, zeroFrame)
 }
 
-// tabulate makes the syndrome table from each frame bit's column.
-func (l *Layout) tabulate(columns []Syndrome) {
+// tabulate makes the tables from each frame bit's column, and the syndrome of a frame of zeros.
+func (l *Layout) tabulate(columns []Syndrome, zeroFrame Syndrome) {
 	l.checks = lowBits(l.spec.CheckBits())
-	l.table = make([][2][16]Syndrome, l.size)
-	for i := range 2 * l.size {
-		nibble := &l.table[i/2][i%2]
-		for v := uint(1); v < 16; v++ {
-			nibble[v] = nibble[v&(v-1)].Xor(columns[4*i+bits.TrailingZeros(v)])
-		}
-	}
+	l.lo = newWordTable(zeroFrame.Lo, l.size, func(bit int) uint64 { return columns[bit].Lo })
+	l.hi = newWordTable(zeroFrame.Hi, l.size, func(bit int) uint64 { return columns[bit].Hi })
 }
 
 // span returns the n numbers that start at from.
