@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"fernmoor.example/reweave/internal/lab/sim/damage"
@@ -117,36 +118,93 @@ func (g *Generator) All() iter.Seq[Transmission] {
 	return func(yield func(Transmission) bool) {
 		source := rand.NewPCG(0, 0)
 		r := rand.New(source)
-		var retries []emission
-		send := func(e emission) bool {
-			source.Seed(e.seed, mix(e.seed+uint64(e.attempt)))
-			t := g.receive(r, e)
-			if s := &g.scenario; s.Surprise != "" && !e.Noise && e.attempt == 0 && (!s.SurpriseOnlyLost || !t.HasCleanCopy()) {
-				s.Surprise.apply(t.Payload, s.Population.Source(g.fleetSeed, t.Meter), e.seed) // retransmissions share the bytes
+		var retries []*emission
+		send := func(a attempt) bool {
+			if a.retry != nil {
+				retries = append(retries, a.retry)
 			}
-			if !e.Noise && e.attempt < maxRetransmissions && r.Float64() < g.scenario.Retransmit {
-				e.At, e.channel, e.attempt = e.At+retryAfter, r.Uint64(), e.attempt+1
-				e.Earlier = nil
-				retries = append(retries, e)
-			}
-			return yield(t)
+			return yield(a.Transmission)
 		}
 		retryBefore := func(now time.Duration) bool {
 			for len(retries) > 0 && retries[0].At < now {
 				e := retries[0]
 				retries = retries[1:]
-				if !send(e) {
+				if !send(g.attempt(source, r, *e)) {
 					return false
 				}
 			}
 			return true
 		}
-		for e := range g.emissions() {
-			if !retryBefore(e.At) || !send(e) {
+		for a := range g.firstAttempts() {
+			if !retryBefore(a.At) || !send(a) {
 				return
 			}
 		}
 		retryBefore(g.scenario.Duration)
+	}
+}
+
+// An attempt is an emission as it was heard, and its retransmission if it has one.
+type attempt struct {
+	Transmission
+	retry *emission
+}
+
+// attempt depends on the emission alone. It seeds source, which must be r's.
+func (g *Generator) attempt(source *rand.PCG, r *rand.Rand, e emission) attempt {
+	source.Seed(e.seed, mix(e.seed+uint64(e.attempt)))
+	a, s := attempt{Transmission: g.receive(r, e)}, &g.scenario
+	if s.Surprise != "" && !e.Noise && e.attempt == 0 && (!s.SurpriseOnlyLost || !a.HasCleanCopy()) {
+		s.Surprise.apply(a.Payload, s.Population.Source(g.fleetSeed, a.Meter), e.seed) // retransmissions share the bytes
+	}
+	if !e.Noise && e.attempt < maxRetransmissions && r.Float64() < s.Retransmit {
+		a.retry = new(e)
+		a.retry.At, a.retry.channel, a.retry.attempt, a.retry.Earlier = e.At+retryAfter, r.Uint64(), e.attempt+1, nil
+	}
+	return a
+}
+
+// firstAttempts works some batches ahead, on several cores. One makes only about 400,000 a second.
+func (g *Generator) firstAttempts() iter.Seq[attempt] {
+	type batch struct {
+		emissions []emission
+		attempts  []attempt
+		made      sync.WaitGroup
+	}
+	const batchSize = 512
+	return func(yield func(attempt) bool) {
+		next, stop := iter.Pull(g.emissions())
+		defer stop()
+		begin := func(b *batch) {
+			for b.emissions, b.attempts = b.emissions[:0], b.attempts[:0]; len(b.emissions) < batchSize; {
+				e, more := next()
+				if !more {
+					break
+				}
+				b.emissions = append(b.emissions, e)
+			}
+			b.made.Go(func() {
+				source := rand.NewPCG(0, 0)
+				r := rand.New(source)
+				for _, e := range b.emissions {
+					b.attempts = append(b.attempts, g.attempt(source, r, g.withReading(e)))
+				}
+			})
+		}
+		var ahead [16]batch
+		for i := range ahead {
+			begin(&ahead[i])
+			defer ahead[i].made.Wait()
+		}
+		for i := 0; len(ahead[i].emissions) > 0; i = (i + 1) % len(ahead) {
+			ahead[i].made.Wait()
+			for _, a := range ahead[i].attempts {
+				if !yield(a) {
+					return
+				}
+			}
+			begin(&ahead[i])
+		}
 	}
 }
 
@@ -183,7 +241,7 @@ func (g *Generator) emissions() iter.Seq[emission] {
 			if e.Noise {
 				owner = e.neighbour
 			}
-			if owner >= from && owner < to && !yield(g.withReading(e)) {
+			if owner >= from && owner < to && !yield(e) {
 				return
 			}
 		}
