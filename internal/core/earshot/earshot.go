@@ -53,24 +53,38 @@ func (m *Map) Near(home, station Home) bool {
 	return home == 0 || home == station || word.Load()&bit != 0
 }
 
-// Learn notes that a meter with some home has been heard at a station.
-func (m *Map) Learn(home, station Home) {
-	if home == 0 || station == 0 {
-		return
-	}
-	outcome := int64(one)
-	if !m.Near(home, station) {
-		outcome = 0
-		word, bit := m.place(home, station)
-		word.Or(bit)
-		if m.count.Add(1)%mostPairs == 0 {
-			for i := range m.pairs {
-				m.pairs[i].Store(0)
-			}
-		}
+// Hearing says that a meter with some home has been heard at a station.
+type Hearing struct{ Home, Station Home }
+
+// Learn takes many at once, so that their cache misses overlap, and the cores seldom write to the same line.
+func (m *Map) Learn(hearings ...Hearing) {
+	for _, h := range hearings {
+		word, _ := m.place(h.Home, h.Station)
+		word.Load()
 	}
 	foreseen := m.foreseen.Load()
-	m.foreseen.Store(foreseen + (outcome-foreseen)/memory)
+	for _, h := range hearings {
+		if h.Home == 0 || h.Station == 0 {
+			continue
+		}
+		outcome := int64(one)
+		if !m.Near(h.Home, h.Station) {
+			outcome = 0
+			m.add(h)
+		}
+		foreseen += (outcome - foreseen) / memory
+	}
+	m.foreseen.Store(foreseen)
+}
+
+func (m *Map) add(h Hearing) {
+	word, bit := m.place(h.Home, h.Station)
+	word.Or(bit)
+	if m.count.Add(1)%mostPairs == 0 {
+		for i := range m.pairs {
+			m.pairs[i].Store(0)
+		}
+	}
 }
 
 // FarCost returns, in bits, how much less likely a copy is to be from a meter that is not Near.

@@ -11,7 +11,7 @@ func heard(readings, reach int) *Map {
 	for range readings {
 		first := r.IntN(1800)
 		station := func() Home { return HomeOf(uint64(1 + (first+r.IntN(reach))%1800)) }
-		m.Learn(station(), station())
+		m.Learn(Hearing{station(), station()})
 	}
 	return m
 }

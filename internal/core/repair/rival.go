@@ -51,16 +51,18 @@ func bursts(a, b []byte) (count int) {
 
 // differingNibbles counts the nibbles in which two frames differ, and only in bits of a certain kind.
 func differingNibbles(a, b []byte, counts func(bit int) bool) (nibbles int) {
-	for i := range 2 * len(a) {
-		flips := (a[i/2] ^ b[i/2]) >> (i % 2 * 4) & 15
-		if flips == 0 {
-			continue
-		}
-		for flips != 0 && counts(4*i+bits.TrailingZeros8(flips)) {
-			flips &= flips - 1
-		}
-		if flips == 0 {
-			nibbles++
+	for at := range a {
+		for i, both := 2*at, a[at]^b[at]; both != 0; i, both = i+1, both>>4 {
+			flips := both & 15
+			if flips == 0 {
+				continue
+			}
+			for flips != 0 && counts(4*i+bits.TrailingZeros8(flips)) {
+				flips &= flips - 1
+			}
+			if flips == 0 {
+				nibbles++
+			}
 		}
 	}
 	return nibbles

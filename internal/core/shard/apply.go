@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -29,6 +28,9 @@ func (s *State) Follow(data []byte) error {
 	return s.apply(data)
 }
 
+// An entry of sweepFrom bytes has some dozens of readings.
+const sweepFrom = 4 << 10
+
 func (s *State) apply(data []byte) error {
 	header, err := s.log.Open(data)
 	if err != nil {
@@ -43,6 +45,10 @@ func (s *State) apply(data []byte) error {
 	s.lifecycle.endExpired()
 	s.accounts.CountRescues(s.clock)
 	s.kept.Expire(s.clock)
+	if len(data) >= sweepFrom {
+		s.counters.Sweep(&s.delivery.ahead)
+		table.Sweep(&s.delivery.ahead, s.garbled.Sieve())
+	}
 	for {
 		ops, err := s.log.Next()
 		s.delivery.prefetch(ops)
@@ -53,6 +59,7 @@ func (s *State) apply(data []byte) error {
 			return fmt.Errorf("log entry: %w", err)
 		}
 		if len(ops) == 0 {
+			s.delivery.arrivals.Take(&s.delivery.arrived)
 			s.settleErasures()
 			return nil
 		}
@@ -108,19 +115,17 @@ func (d *delivery) apply(op *entry.Op, commands *lifecycle) error {
 // prefetch brings into the cache what a batch of operations will need.
 func (d *delivery) prefetch(ops []entry.Op) {
 	var (
-		hashSpace [2 * table.WarmBatch]uint64
 		heldSpace [table.WarmBatch]*held.Copy
 		keySpace  [table.WarmBatch]uint64
 	)
-	copies, stations, hashes := heldSpace[:0], keySpace[:0], hashSpace[:0]
+	copies, stations := heldSpace[:0], keySpace[:0]
 	for i := range ops {
 		switch op := &ops[i]; op.Code {
 		case entry.Clean:
 			d.prefetchSession(op.Proof.Session)
-			stations, hashes = append(stations, stats.StationKey(op.Reports)), arrivals.AppendHashes(hashes, record.Report(op.Reports).Frame())
+			stations = append(stations, stats.StationKey(op.Reports))
 		case entry.Recovered:
 			d.prefetchSession(op.Proof.Session)
-			hashes = arrivals.AppendHashes(hashes, op.Frame)
 		case entry.Judged:
 			_, session, fcnt, _ := record.Peek(op.Data[len(op.Reports):])
 			d.accounts.Prefetch(&d.ahead, session, fcnt)
@@ -132,10 +137,9 @@ func (d *delivery) prefetch(ops []entry.Op) {
 		}
 	}
 	for _, h := range copies {
-		d.ahead.AddEnds(h.Report)
+		d.ahead.AddBytes(h.Report)
 	}
 	d.ahead.Read()
-	d.warmed += d.arrivals.Warm(hashes)
 	d.accounts.WarmStations(stations)
 }
 

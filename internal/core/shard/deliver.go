@@ -28,7 +28,7 @@ type delivery struct {
 	fingerprint          frame.Fingerprint
 	lesson               Lesson
 	ahead                table.Prefetch
-	warmed               byte // keeps the compiler from dropping the reads that only warm the cache
+	arrived              arrivals.Batch
 }
 
 // offer is a frame whose tag has held.
@@ -97,7 +97,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	f := record.Finding{EUI: m.EUI(), Session: m.ID(), FCnt: fcnt, Frame: o.data}
 	receipt, reason := d.take(o, m)
 	if f.Reason = reason; receipt.First() {
-		d.arrivals.Add(o.layout, o.data)
+		d.arrived.Add(o.layout, o.data)
 		d.appendReading(o, m, &keys)
 	} else if !o.Rebuilt && reason == api.Reason_REASON_UNSPECIFIED {
 		d.heardClean(f.Session, fcnt) // a kept frame gets no further verdict

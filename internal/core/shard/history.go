@@ -36,10 +36,11 @@ func (d *delivery) remember(r table.Row, m record.Session, u *frame.Uplink) {
 		return
 	}
 	trace := d.traces.Edit(r, byte(kind.Len), byte(d.format.ReadingLen()))
-	before := append(d.lesson.Before[:0], trace...)
+	l := &d.lesson
+	l.Before = append(l.Before[:0], trace...)
 	if trace.Push(u.FCnt, u.Payload) && d.learner != nil {
-		d.lesson = Lesson{kind, m.EUI(), m.Addr(), m.AppSKey(), u.FCnt, before, trace}
-		d.learner.Learn(&d.lesson)
+		l.Kind, l.Meter, l.Addr, l.AppKey, l.FCnt, l.After = kind, m.EUI(), m.Addr(), m.AppSKey(), u.FCnt, trace
+		d.learner.Learn(l)
 	}
 }
 

@@ -149,13 +149,15 @@ func (b *Budget) windowPayer(now time.Duration, from Station, l *frame.Layout, g
 // with the least Distance, and only if any station could pay for it. It charges
 // nothing, so after a failure the caller must call Clean, which makes the same
 // trial again and counts it. A plain frame gets none, since it must match only one meter.
-func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, likeliest Meter) Result {
+func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, counter Counter, likeliest Meter) Result {
 	p := &b.tagged[cleanBucket]
 	p.advance(now)
 	if l.Profile() == frame.Plain || (p.level-p.mostOwed)/2 < trialRisk(l) {
 		return Result{}
 	}
-	return Try(l, data, []Meter{likeliest}, Window, 1)
+	t := trials{Counter: counter, layout: l, data: data, meters: []Meter{likeliest}, allowance: 1}
+	t.window(Window)
+	return t.Result
 }
 
 // Candidate finds the sender of a frame that repair proposed, charging the

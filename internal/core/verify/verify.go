@@ -146,9 +146,10 @@ func (t *trials) try(meter int, fcnt int64) bool {
 type Counter struct{ low, wrap int64 }
 
 // CounterOf returns an intact frame's.
-func CounterOf(l *frame.Layout, data []byte) Counter {
-	return Counter{int64(l.Counter(data)), 1 << l.CounterBits()}
-}
+func CounterOf(l *frame.Layout, data []byte) Counter { return CounterIn(l, l.Counter(data)) }
+
+// CounterIn is CounterOf for a caller that has read the frame's bits already.
+func CounterIn(l *frame.Layout, low uint32) Counter { return Counter{int64(low), 1 << l.CounterBits()} }
 
 // guess returns a meter's counter in the Window.
 func (c Counter) guess(next uint32) int64 {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/loop"
@@ -172,9 +171,9 @@ func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error
 			continue
 		}
 		if f.withTypes {
-			f.origins = append(f.origins, shard.OriginOf(stored))
+			f.origins = append(f.origins, record.OriginOf(stored))
 		}
-		dst, err = shard.AppendReading(dst, offset, stored)
+		dst, err = record.AppendReading(dst, offset, stored)
 		if err != nil {
 			break
 		}
@@ -185,7 +184,7 @@ func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error
 func (f *follower) appendVerdicts(dst []byte, run feed.Run) ([]byte, error) {
 	withheld, skipped := f.erasedIn(run)
 	for offset, stored := range run.All() {
-		if !f.stations.has(shard.VerdictStation(stored)) {
+		if !f.stations.has(record.VerdictStation(stored)) {
 			continue
 		}
 		if withheld.HasVerdict(offset-skipped, stored, f.Format) {
@@ -194,12 +193,12 @@ func (f *follower) appendVerdicts(dst []byte, run feed.Run) ([]byte, error) {
 			}
 			continue
 		}
-		report, finding, err := shard.ParseVerdict(stored)
+		report, finding, err := record.ParseVerdict(stored)
 		if err != nil {
 			return dst, err
 		}
 		if !f.repeatsOnly || len(finding.Repeat) > 0 {
-			dst = shard.AppendVerdict(dst, offset, report, &finding)
+			dst = record.AppendVerdict(dst, offset, report, &finding)
 		}
 	}
 	return dst, nil

@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
@@ -76,14 +76,14 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	shards := in.cfg.Shards()
 	for _, r := range batch.Reports {
 		reason := busy
-		var kind shard.Kind
-		if err := shard.CheckReport(r); err != nil {
+		var kind record.Kind
+		if err := record.CheckReport(r); err != nil {
 			s.malformed(now, r.Id, err)
 			st.refused++
 			continue
 		}
 		if reason == taken {
-			kind = shard.KindOf(in.cfg.Format, in.lengths.Load().Lengths, r)
+			kind = record.KindOf(in.cfg.Format, in.lengths.Load().Lengths, r)
 			cost := st.cost(r, rate)
 			reason = api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 			if allowance.Has(cost) {
@@ -95,7 +95,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 			}
 		}
 		if reason != taken {
-			s.answer(now, now, r.Id, reason)
+			s.turnAway(now, r.Id, reason)
 			st.refused++
 			if !backlog && (reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT || reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED) {
 				s.restUntil = now + retryAfter[reason]/2
@@ -110,7 +110,7 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 }
 
 // queue takes a report from a stream that has `ahead` in flight.
-func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind shard.Kind, r *api.Report, heardAt int64) api.RefusalReason {
+func (in *Intake) queue(shards *shardmap.Map, s *stream, ahead int, kind record.Kind, r *api.Report, heardAt int64) api.RefusalReason {
 	key := kind.Key(r)
 	box := &in.outboxes[shards.OfKey(key)]
 	box.mu.Lock()

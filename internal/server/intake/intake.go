@@ -255,15 +255,25 @@ func (in *Intake) Answer() {
 func (in *Intake) answer(senders []sender, o Outcome, since, sent time.Duration) {
 	now, acked := in.now(), uint64(0)
 	slices.SortFunc(o.Some, func(a, b shard.Refused) int { return a.Index - b.Index })
-	for i, from := range senders {
-		reason := o.All
+	for i := 0; i < len(senders); {
+		from, reason, end := senders[i], o.All, len(senders)
 		if len(o.Some) > 0 && o.Some[0].Index == i {
 			reason, o.Some = o.Some[0].Reason, o.Some[1:]
 		}
-		if reason == taken {
-			acked++
+		if reason != taken {
+			from.stream.turnAway(now, from.id, reason)
+			i++
+			continue
 		}
-		from.stream.answer(now, since, from.id, reason)
+		if len(o.Some) > 0 {
+			end = min(end, o.Some[0].Index)
+		}
+		run := i + 1 // a station's reports lie together
+		for run < end && senders[run].stream == from.stream {
+			run++
+		}
+		from.stream.acknowledge(now, since, senders[i:run])
+		acked, i = acked+uint64(run-i), run
 	}
 	in.acked.Add(acked)
 	if acked > 0 {

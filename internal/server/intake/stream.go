@@ -187,17 +187,23 @@ var retryAfter = map[api.RefusalReason]time.Duration{
 	api.RefusalReason_REFUSAL_REASON_RISK_BUDGET:       2 * time.Second,
 }
 
-// answer acknowledges a report, or refuses it for now.
-func (s *stream) answer(now, cameAt time.Duration, id uint64, reason api.RefusalReason) {
+// acknowledge is for some of the stream's reports, which came at cameAt or later.
+func (s *stream) acknowledge(now, cameAt time.Duration, reports []sender) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if reason == taken {
-		s.receipt.Acked = append(s.receipt.Acked, id)
-	} else {
-		s.refuse(id, reason, "")
-		s.promptUntil = now + promptFor
+	for _, r := range reports {
+		s.receipt.Acked = append(s.receipt.Acked, r.id)
 	}
-	s.answered(now, cameAt, reason == taken)
+	s.answered(now, cameAt, len(reports), true)
+}
+
+// turnAway refuses a report for now.
+func (s *stream) turnAway(now time.Duration, id uint64, reason api.RefusalReason) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refuse(id, reason, "")
+	s.promptUntil = now + promptFor
+	s.answered(now, now, 1, false)
 }
 
 func (s *stream) malformed(now time.Duration, id uint64, err error) {
@@ -205,7 +211,7 @@ func (s *stream) malformed(now time.Duration, id uint64, err error) {
 	defer s.mu.Unlock()
 	s.refuse(id, api.RefusalReason_REFUSAL_REASON_MALFORMED, err.Error())
 	s.promptUntil = now + promptFor
-	s.answered(now, now, false)
+	s.answered(now, now, 1, false)
 }
 
 func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
@@ -222,9 +228,9 @@ func (s *stream) refuse(id uint64, reason api.RefusalReason, detail string) {
 	s.receipt.Refused = append(s.receipt.Refused, &api.Refusal{Ids: []uint64{id}, Reason: reason, RetryAfterMs: uint32(wait), Detail: detail})
 }
 
-func (s *stream) answered(now, cameAt time.Duration, acked bool) {
-	s.inFlight--
-	s.unsent++
+func (s *stream) answered(now, cameAt time.Duration, reports int, acked bool) {
+	s.inFlight -= reports
+	s.unsent += reports
 	due := now
 	if s.inFlight > 0 {
 		due += gatherFor

@@ -175,10 +175,32 @@ func (r *Rows) Add(row []byte) {
 		r.words[i].Add(binary.LittleEndian.Uint64(row))
 	}
 	if len(row) > 0 {
-		var last [8]byte
-		copy(last[:], row)
-		r.words[i].Add(binary.LittleEndian.Uint64(last[:]))
+		r.words[i].Add(wordOf(row))
 	}
+}
+
+// AddEvery appends the rows of some width that begin a stride apart in data. It takes a word of all at a time.
+func (r *Rows) AddEvery(data []byte, width, stride int) {
+	count := (len(data)-width)/stride + 1
+	for i := range (width + 7) / 8 {
+		column := &r.words[i]
+		had := len(column.values)
+		column.values = slices.Grow(column.values, count)[:had+count]
+		mask, at := ^uint64(0)>>(8*max(0, 8*i+8-width)), 8*i
+		for j, values := 0, column.values[had:]; j < len(values); j, at = j+1, at+stride {
+			if at+8 <= len(data) {
+				values[j] = binary.LittleEndian.Uint64(data[at:]) & mask
+			} else {
+				values[j] = wordOf(data[at:]) & mask
+			}
+		}
+	}
+}
+
+func wordOf(short []byte) uint64 {
+	var word [8]byte
+	copy(word[:], short)
+	return binary.LittleEndian.Uint64(word[:])
 }
 
 // AppendNext appends the next row, which has n bytes.

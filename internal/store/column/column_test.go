@@ -89,3 +89,22 @@ func TestRareValuesComeBackAndCostOnlyTheirOwnRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsAddedTogetherAreStoredAsIfOneByOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for width := 1; width <= 255; width++ {
+		stride, count := width+random.IntN(10), 1+random.IntN(5)
+		data := make([]byte, stride*count-random.IntN(1+stride-width))
+		for i := range data {
+			data[i] = byte(random.Uint32())
+		}
+		var together, singly Rows
+		together.AddEvery(data, width, stride)
+		for i := range count {
+			singly.Add(data[i*stride:][:width])
+		}
+		if !bytes.Equal(NewSet(&together).Append(nil), NewSet(&singly).Append(nil)) {
+			t.Fatalf("%d rows of %d bytes, %d apart, are stored otherwise", count, width, stride)
+		}
+	}
+}

@@ -31,6 +31,21 @@ func (x *Index) Number(key uint64) (number int, known bool) {
 	return len(x.keys) - 1, false
 }
 
+// Warm reads the whole index in order, if that is quicker than the cache misses of so many look-ups.
+func (x *Index) Warm(lookUps int) (sum byte) {
+	const cellsInLine, keysInLine, linesForAMiss = 16, 8, 16
+	if len(x.cells) > lookUps*cellsInLine*linesForAMiss {
+		return 0
+	}
+	for i := 0; i < len(x.cells); i += cellsInLine {
+		sum += byte(x.cells[i])
+	}
+	for i := 0; i < len(x.keys); i += keysInLine {
+		sum += byte(x.keys[i])
+	}
+	return sum
+}
+
 func (x *Index) cell(key uint64) *uint32 {
 	high, low := bits.Mul64(key, 0x9e3779b97f4a7c15)
 	for at := high ^ low>>32; ; at++ {

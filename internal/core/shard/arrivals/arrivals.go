@@ -43,7 +43,7 @@ func AppendHashes(hashes []uint64, data []byte) []uint64 {
 	return hashes
 }
 
-// Warm reads the cells of some hashes, so that their misses overlap. An atomic store would wait for each.
+// Warm reads the cells of some hashes, so that their misses overlap.
 func (a *Table) Warm(hashes []uint64) (sum byte) {
 	if a == nil {
 		return 0
@@ -54,14 +54,33 @@ func (a *Table) Warm(hashes []uint64) (sum byte) {
 	return sum
 }
 
-// Add notes a frame that has been delivered.
-func (a *Table) Add(layout *frame.Layout, data []byte) {
-	if a == nil || layout.Profile() == frame.Plain {
+// Batch gathers frames that have been delivered. An atomic store waits for all that its
+// core has written, so those of many frames are made together. The zero Batch is empty.
+type Batch struct {
+	hashes []uint64
+	addrs  []frame.NwkAddr // by hash
+}
+
+// Add notes a frame.
+func (b *Batch) Add(layout *frame.Layout, data []byte) {
+	if layout.Profile() == frame.Plain {
 		return
 	}
-	for _, hash := range AppendHashes(make([]uint64, 0, 2), data) {
-		atomic.StoreUint64(&a.cells[hash>>42], hash<<nwkAddrBits|uint64(layout.NwkAddr(data)))
+	b.hashes = AppendHashes(b.hashes, data)
+	for addr := layout.NwkAddr(data); len(b.addrs) < len(b.hashes); {
+		b.addrs = append(b.addrs, addr)
 	}
+}
+
+// Take enters a batch's frames, and empties it.
+func (a *Table) Take(b *Batch) {
+	if a != nil {
+		a.Warm(b.hashes) // atomic loads are never dropped
+		for i, hash := range b.hashes {
+			atomic.StoreUint64(&a.cells[hash>>42], hash<<nwkAddrBits|uint64(b.addrs[i]))
+		}
+	}
+	b.hashes, b.addrs = b.hashes[:0], b.addrs[:0]
 }
 
 // Sender returns the address of the frame that a copy is of, if the copy shows another.

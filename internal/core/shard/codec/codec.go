@@ -77,11 +77,32 @@ func (c *Cursor) Uvarint() uint64 {
 	return v
 }
 
-// Varint reads what binary.AppendVarint wrote.
-func (c *Cursor) Varint() int64 {
-	v := c.Uvarint()
-	return int64(v>>1) ^ -int64(v&1)
+// Uvarints reads some of them, for less than a call for each.
+func (c *Cursor) Uvarints(into []uint64) {
+	data, at := c.Data, 0
+	for i := range into {
+		if at+3 <= len(data) {
+			switch b := (*[3]byte)(data[at:]); {
+			case b[0] < 0x80:
+				into[i], at = uint64(b[0]), at+1
+				continue
+			case b[1] < 0x80:
+				into[i], at = uint64(b[0]&0x7f)|uint64(b[1])<<7, at+2
+				continue
+			case b[2] < 0x80:
+				into[i], at = uint64(b[0]&0x7f)|uint64(b[1]&0x7f)<<7|uint64(b[2])<<14, at+3
+				continue
+			}
+		}
+		c.Data = data[at:]
+		into[i] = c.Uvarint()
+		data, at = c.Data, 0
+	}
+	c.Data = data[at:]
 }
+
+// Signed turns what Uvarint has read into what binary.AppendVarint was given.
+func Signed(v uint64) int64 { return int64(v>>1) ^ -int64(v&1) }
 
 // Counted reads a count (8), and calls read that often.
 func (c *Cursor) Counted(read func()) {

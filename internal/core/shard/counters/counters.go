@@ -244,3 +244,6 @@ func (s *Sets) FollowRows() { s.digests.follow(s.rows, s.limits.Digests) }
 
 // Prefetch adds the places that Take will need.
 func (v *View) Prefetch(p *table.Prefetch, r table.Row) { p.AddRow(v.digests.Table, r) }
+
+// Sweep reads what Take writes to at a place that cannot be foreseen.
+func (v *View) Sweep(p *table.Prefetch) { table.Sweep(p, v.digests.latest) }

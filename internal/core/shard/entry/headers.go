@@ -81,12 +81,22 @@ func (h *headers) newReader(c *codec.Cursor) headerReader {
 		return headerReader{}
 	}
 	h.turn = turn
-	for at := 0; at+1 < len(names); at += 2 { // so that their cache misses overlap
-		if number := int(le.Uint16(names[at:]) & mostStations); number < len(h.stations) {
-			h.warmed += byte(h.stations[number].station)
+	return headerReader{headers: h, names: names, rest: codec.Cursor{Data: rest}}
+}
+
+// warmNext reads the stations of the next few headers, so that their cache misses overlap.
+func (h *headerReader) warmNext(count int) {
+	if len(h.names) == 0 { // as at the first level, which has no headers at all
+		return
+	}
+	var sum uint64
+	stations := h.stations
+	for names := h.names[:min(2*count, len(h.names))]; len(names) >= 2; names = names[2:] {
+		if number := int(le.Uint16(names) & mostStations); number < len(stations) {
+			sum += stations[number].station + uint64(stations[number].Micros)
 		}
 	}
-	return headerReader{headers: h, names: names, rest: codec.Cursor{Data: rest}}
+	h.warmed += byte(sum)
 }
 
 // appendNext appends a header, without its frame's length.
@@ -100,17 +110,22 @@ func (h *headerReader) appendNext(dst []byte) []byte {
 	name := le.Uint16(h.names)
 	h.names = h.names[2:]
 	channel, last := h.readChannel(rest, name&nameHasChannel != 0), h.readStation(rest, int(name&mostStations))
-	last.ID += uint64(rest.Varint() + usualIDStep)
-	last.Micros += uint32(rest.Varint())
-	h.unixMs += rest.Varint()
-	var marks uint64
+	var v [6]uint64 // id, tmst, ms, then marks if it has any, rssi and snr
+	var marks, rssi, snr uint64
 	if name&nameHasMarks != 0 {
-		marks = rest.Uvarint()
+		rest.Uvarints(v[:])
+		marks, rssi, snr = v[3], v[4], v[5]
+	} else {
+		rest.Uvarints(v[:5])
+		rssi, snr = v[3], v[4]
 	}
+	last.ID += uint64(codec.Signed(v[0]) + usualIDStep)
+	last.Micros += uint32(codec.Signed(v[1]))
+	h.unixMs += codec.Signed(v[2])
 	le.PutUint16(r[1:], uint16(channel))
 	le.PutUint16(r[3:], uint16(marks))
-	le.PutUint16(r[5:], uint16(rest.Varint()+usualRSSI))
-	le.PutUint16(r[7:], uint16(rest.Varint()))
+	le.PutUint16(r[5:], uint16(codec.Signed(rssi)+usualRSSI))
+	le.PutUint16(r[7:], uint16(codec.Signed(snr)))
 	le.PutUint32(r[9:], uint32(channel>>16))
 	le.PutUint32(r[13:], last.TmstAt(h.unixMs))
 	le.PutUint64(r[17:], last.ID)
@@ -165,14 +180,17 @@ func (w *headerWriter) appendHeaders(dst []byte) []byte {
 	dst = le.AppendUint32(append(dst, w.turn), uint32(2*count))
 	w.turn = nextTurn(w.turn)
 	names := len(dst)
-	for i := range count { // this loop and the next stand alone, so that their cache misses overlap
+	w.warmed += w.stations.Warm(count)
+	for i := range count {
 		dst = le.AppendUint16(dst, w.numberOf(w.header(i).Station()))
 	}
-	for at := names; at < len(dst); at += 2 {
-		if number := int(le.Uint16(dst[at:])); number < len(w.latest) {
-			w.warmed += byte(w.latest[number].ID)
+	var sum uint64
+	for rest := dst[names:]; len(rest) >= 2; rest = rest[2:] { // so that their cache misses overlap
+		if number := int(le.Uint16(rest)); number < len(w.latest) {
+			sum += w.latest[number].ID
 		}
 	}
+	w.warmed += byte(sum)
 	dst = append(dst, 0, 0, 0, 0)
 	rest := len(dst)
 	var unixMs int64

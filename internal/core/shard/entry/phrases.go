@@ -65,10 +65,10 @@ func (p *phrases) readImage(c *codec.Cursor) {
 // one, their cache misses were most of the cost of writing and reading.
 func (p *phrases) warm(names []byte) {
 	var sum byte
-	for i := 0; i+1 < len(names); i += 2 {
-		if at := (int(le.Uint16(names[i:])) - 1) * phraseAlign; at >= 0 && at+p.usual < len(p.ring) {
-			sum += p.ring[at] + p.ring[at+p.usual]
-		}
+	ring, last := p.ring, len(p.ring)-1-p.usual
+	for ; len(names) >= 2 && last >= 0; names = names[2:] {
+		at := min(int(le.Uint16(names)-1)*phraseAlign, last) // with no branch for 0, which no processor could foresee
+		sum += ring[at] + ring[at+p.usual]
 	}
 	p.warmed += sum
 }
@@ -78,14 +78,21 @@ type phraseReader struct {
 	*phrases
 	names, spelled []byte
 	namesAt, at    int
+	warmedTo       int // in names
 	failed         bool
 }
 
 func (p *phrases) newReader(c *codec.Cursor) phraseReader {
 	end := c.U32()
-	r := phraseReader{phrases: p, names: c.Large(), spelled: c.Large(), failed: int64(end) != int64(p.end)}
-	p.warm(r.names)
-	return r
+	return phraseReader{phrases: p, names: c.Large(), spelled: c.Large(), failed: int64(end) != int64(p.end)}
+}
+
+// warmNext warms the next few phrases. Those of a whole entry would have left the cache again before their turn.
+func (r *phraseReader) warmNext(count int) {
+	if end := min(r.namesAt+2*count, len(r.names)); end > r.warmedTo {
+		r.warm(r.names[r.warmedTo:end])
+		r.warmedTo = end
+	}
 }
 
 // next returns a phrase that is valid until the next call.
@@ -153,6 +160,11 @@ func (w *phraseWriter) guess(hash uint32) (pair *[2]guess, name uint16) {
 
 // appendPhrases ends the entry.
 func (w *phraseWriter) appendPhrases(dst []byte) []byte {
+	var sum uint16
+	for _, hash := range w.hashes { // so that their cache misses overlap
+		sum += w.guesses[int(hash)&(len(w.guesses)-1)][0].name
+	}
+	w.warmed += byte(sum)
 	guessed := w.guessed[:0]
 	for _, hash := range w.hashes {
 		_, name := w.guess(hash)

@@ -68,6 +68,8 @@ func (r *Reader) Open(entry []byte) (Header, error) {
 // Next returns some more of the entry's operations, or none after the last.
 func (r *Reader) Next() ([]Op, error) {
 	r.memory = r.memory[:0]
+	r.phrases.warmNext(2 * len(r.batch))
+	r.reports.warmNext(len(r.batch))
 	n := 0
 	for n < len(r.batch) && len(r.ops.Data)+len(r.plain.Data) > 0 {
 		if len(r.plain.Data) > 0 {
@@ -91,7 +93,9 @@ func (r *Reader) Next() ([]Op, error) {
 }
 
 func (r *Reader) proof() Proof {
-	return Proof{table.Row(r.ops.Uvarint()), uint32(r.ops.Uvarint()), record.Usual(r.ops.Take(2))}
+	var v [2]uint64
+	r.ops.Uvarints(v[:])
+	return Proof{table.Row(v[0]), uint32(v[1]), record.Usual(r.ops.Take(2))}
 }
 
 // read sets only the fields that the operation's code has.

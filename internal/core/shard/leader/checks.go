@@ -19,7 +19,7 @@ type checks struct {
 
 	// Scratch for one batch.
 	unknown     []unknown
-	unexplained []unexplained
+	unexplained []shown // damaged, and to be held
 }
 
 const taken = api.RefusalReason_REFUSAL_REASON_UNSPECIFIED
@@ -30,36 +30,64 @@ type unknown struct {
 	report    record.Report
 	layout    *frame.Layout
 	addr      frame.DevAddr
+	counter   verify.Counter
 	likeliest record.Session // of those at addr, if any
 	row       table.Row      // of likeliest
 }
 
-// unexplained is a damaged report that is to be held.
-type unexplained struct {
+// shown is a report, with the address that it shows if it has a layout.
+type shown struct {
+	index  int
 	report record.Report
 	layout *frame.Layout
 	addr   frame.NwkAddr
 }
 
+// admitAtOnce reports go through each step together: enough for their cache misses
+// to overlap, and so few that what one step has read is still near for the next.
+const admitAtOnce = 2 * table.WarmBatch
+
 // admit writes an operation for each report that it does not refuse.
 func (c *checks) admit(now time.Duration, reports []byte) (refused []Refused, count int) {
-	c.unknown, c.addrs = c.unknown[:0], c.addrs[:0]
 	c.recent.age(now)
 	c.room.Age(now)
-	c.warmRecent(reports)
+	var space [admitAtOnce]shown
+	batch := space[:0]
 	for r := range record.Reports(reports) {
-		if reason := c.sort(count, r); reason != taken {
-			refused = append(refused, Refused{count, reason})
+		if c.isUnsure(r) {
+			r = c.reconsider(r)
 		}
-		count++
+		one := shown{index: count, report: r, layout: c.layoutOf(r)}
+		if one.layout != nil {
+			one.addr = one.layout.NwkAddr(r.Frame())
+		}
+		batch, count = append(batch, one), count+1
+		if len(batch) == len(space) {
+			refused, batch = c.admitSome(now, batch, refused), batch[:0]
+		}
+	}
+	return c.admitSome(now, batch, refused), count
+}
+
+func (c *checks) admitSome(now time.Duration, batch []shown, refused []Refused) []Refused {
+	var space [admitAtOnce]frame.NwkAddr
+	for i := range batch {
+		space[i] = batch[i].addr
+	}
+	c.warmed += c.recent.warm(space[:len(batch)])
+	c.unknown, c.addrs = c.unknown[:0], c.addrs[:0]
+	for i := range batch {
+		if reason := c.sort(&batch[i]); reason != taken {
+			refused = append(refused, Refused{batch[i].index, reason})
+		}
 	}
 	c.shard.Sessions.Warm(c.addrs)
 	for i := range c.unknown {
 		c.choose(&c.unknown[i], false)
 	}
 	for i := range c.unknown {
-		if m := c.unknown[i].likeliest; m != nil {
-			c.warmed += m[record.SessionBytes-1]
+		if u := &c.unknown[i]; u.likeliest != nil {
+			c.warmed += u.likeliest[record.NwkSKeyAt] + u.likeliest[record.SessionBytes-1] + c.warmHome(u.row)
 		}
 	}
 	for i := range c.unknown {
@@ -68,43 +96,28 @@ func (c *checks) admit(now time.Duration, reports []byte) (refused []Refused, co
 		}
 	}
 	clear(c.unknown)
+	c.passOnHearings()
 	c.holdUnexplained()
-	return refused, count
-}
-
-func (c *checks) warmRecent(reports []byte) {
-	var space [table.WarmBatch]frame.NwkAddr
-	addrs := space[:0]
-	for r := range record.Reports(reports) {
-		if layout := c.layoutOf(r); layout != nil {
-			addrs = append(addrs, layout.NwkAddr(r.Frame()))
-		}
-		if len(addrs) == len(space) {
-			c.warmed, addrs = c.warmed+c.recent.warm(addrs), addrs[:0]
-		}
-	}
-	c.warmed += c.recent.warm(addrs)
+	return refused
 }
 
 // sort deals with a report, unless that needs the meter table.
-func (c *checks) sort(index int, r record.Report) api.RefusalReason {
-	if c.isUnsure(r) {
-		r = c.reconsider(r)
-	}
-	layout, data := c.layoutOf(r), r.Frame()
+func (c *checks) sort(s *shown) api.RefusalReason {
+	r, layout, nwkAddr, data := s.report, s.layout, s.addr, s.report.Frame()
 	if layout == nil {
 		c.log.Judged(r, &record.Finding{Reason: c.whyNoLayout(r)})
 		return taken
 	}
-	nwkAddr, sound := layout.NwkAddr(data), r.CRC() != api.RadioCRC_RADIO_CRC_BAD
+	sound := r.CRC() != api.RadioCRC_RADIO_CRC_BAD
 	if f, ok := c.recent.match(nwkAddr, data); ok && sound {
 		f.Frame = nil
 		c.log.Judged(r, &f)
 		return taken
 	}
 	if sound && layout.Intact(data) {
-		addr := layout.Addr(data)
-		c.unknown, c.addrs = append(c.unknown, unknown{index: index, report: r, layout: layout, addr: addr}), append(c.addrs, uint64(addr))
+		addr, low := layout.AddrAndCounter(data)
+		c.unknown = append(c.unknown, unknown{index: s.index, report: r, layout: layout, addr: addr, counter: verify.CounterIn(layout, low)})
+		c.addrs = append(c.addrs, uint64(addr))
 		return taken
 	}
 	if r.CRC() == api.RadioCRC_RADIO_CRC_GOOD { // as it was sent, and no data uplink
@@ -120,7 +133,7 @@ func (c *checks) sort(index int, r record.Report) api.RefusalReason {
 		c.log.Judged(r, &f)
 		return taken
 	}
-	c.unexplained = append(c.unexplained, unexplained{r, layout, nwkAddr})
+	c.unexplained = append(c.unexplained, *s)
 	return taken
 }
 
@@ -142,8 +155,6 @@ func (c *checks) holdUnexplained() {
 // sender, so at a crowded address the others' keys are never fetched. Nor are their
 // kinds, unless it must be one that expects such a frame.
 func (c *checks) choose(u *unknown, onlyExpected bool) {
-	var counter verify.Counter
-	found := 0
 	u.likeliest = nil
 	for r := range c.shard.Sessions.Find(u.addr) {
 		m := c.shard.Sessions.At(r)
@@ -152,11 +163,7 @@ func (c *checks) choose(u *unknown, onlyExpected bool) {
 				continue
 			}
 		}
-		found++
-		if found == 2 {
-			counter = verify.CounterOf(u.layout, u.report.Frame())
-		}
-		if found == 1 || counter.Distance(m.Next()) < counter.Distance(u.likeliest.Next()) {
+		if u.likeliest == nil || u.counter.Distance(m.Next()) < u.counter.Distance(u.likeliest.Next()) {
 			u.likeliest, u.row = m, r
 		}
 	}
@@ -181,7 +188,7 @@ func (c *checks) firstWay(u *unknown) (header record.Usual, ok bool) {
 func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	if header, ok := c.firstWay(u); ok && u.likeliest.Usable() {
 		c.keys = append(c.keys[:0], u.likeliest.Keys(header))
-		if result := c.Budget.Foretaste(now, u.layout, u.report.Frame(), verify.Meter{Session: &c.keys[0], Next: u.likeliest.Next()}); result.OK {
+		if result := c.Budget.Foretaste(now, u.layout, u.report.Frame(), u.counter, verify.Meter{Session: &c.keys[0], Next: u.likeliest.Next()}); result.OK {
 			c.log.Clean(entry.Proof{Session: u.row, FCnt: result.FCnt, Usual: header}, u.report)
 			c.heardAt(u.row, u.report.Station())
 			return taken
@@ -258,6 +265,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 			}
 			c.log.Recovered(c.proof(result), candidate.Frame, request.Reports, expected)
 			c.heardAt(c.proof(result).Session, newest.Station())
+			c.passOnHearings()
 			return true
 		}
 	}

@@ -20,8 +20,23 @@ func (t *term) heardAt(r table.Row, station uint64) {
 		t.homes = slices.Grow(t.homes, rows-len(t.homes))[:rows]
 	}
 	home := earshot.HomeOf(station)
-	t.Earshot.Learn(t.homes[r], home)
-	t.homes[r] = home
+	t.hearings, t.homes[r] = append(t.hearings, earshot.Hearing{Home: t.homes[r], Station: home}), home
+}
+
+// passOnHearings must follow some calls of heardAt.
+func (t *term) passOnHearings() {
+	if len(t.hearings) > 0 {
+		t.Earshot.Learn(t.hearings...)
+		t.hearings = t.hearings[:0]
+	}
+}
+
+// warmHome reads what heardAt will need.
+func (t *term) warmHome(r table.Row) byte {
+	if int(r) >= len(t.homes) {
+		return 0
+	}
+	return byte(t.homes[r])
 }
 
 // isFar reports whether a station is not known to hear meters that have a session's home.

@@ -67,7 +67,7 @@ func (c *checks) signedAsFull(m record.Session, u *unknown) bool {
 }
 
 // whyUnrepaired returns the reason for a damaged copy that shows a registered address, if nothing explains it.
-func (c *checks) whyUnrepaired(u unexplained) api.Reason {
+func (c *checks) whyUnrepaired(u shown) api.Reason {
 	if !u.report.Stamped() || !c.isSparse() {
 		return api.Reason_REASON_TOO_DAMAGED
 	}

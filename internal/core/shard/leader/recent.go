@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/hugepage"
 )
@@ -48,13 +47,13 @@ func (r *recent) bucket(addr frame.NwkAddr) *[bucketCells]uint64 {
 	return (*[bucketCells]uint64)(r.cells[codec.Spread(uint64(addr)|1<<32, len(r.cells)/bucketCells)*bucketCells:])
 }
 
-// warm reads the buckets of at most warmBatch addresses, and then their newest
+// warm reads the buckets of some addresses, and then their newest
 // findings, so that their misses overlap.
 func (r *recent) warm(addrs []frame.NwkAddr) (sum byte) {
 	for _, addr := range addrs {
 		sum += byte(r.bucket(addr)[0])
 	}
-	var scratch [table.WarmBatch]uint64
+	var scratch [admitAtOnce]uint64
 	newest, size := scratch[:0], uint64(len(r.ring))
 	for _, addr := range addrs {
 		if cell, found := r.cell(addr); found && r.end-*cell&positionMask <= size {

@@ -170,7 +170,7 @@ func (s *searches) warmEvents(events []event) {
 		switch e := &events[i]; e.kind {
 		case eventVerified:
 			addrs = append(addrs, e.addr)
-		case eventHeld:
+		case eventHeld, eventReleased:
 			addrs = append(addrs, s.addrOf(e.held))
 		default:
 		}

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/earshot"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
@@ -40,9 +41,10 @@ type term struct {
 
 	// room charges a damaged copy for as long as it could be held, however soon it is explained.
 	// Otherwise a station could tell from what is refused whether its copies had matched their meters' history.
-	room   admit.Window
-	recent recent
-	homes  homes
+	room     admit.Window
+	recent   recent
+	homes    homes
+	hearings []earshot.Hearing // of which Earshot has yet to learn
 
 	// Scratch for one address's meters.
 	proofs []entry.Proof // with no counter

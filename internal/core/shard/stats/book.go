@@ -78,11 +78,7 @@ func (b *book) lookUp(owner uint64, d day) (table.Row, bool) {
 	if d <= b.merged {
 		d = 0
 	}
-	key := keyOfAccount(owner, d)
-	if r, ok := b.First(key); ok && account(b.At(r)).owner() == owner && account(b.At(r)).day() == d {
-		return r, true
-	}
-	for r := range b.Find(key) {
+	for r := range b.Find(keyOfAccount(owner, d)) {
 		if account(b.At(r)).owner() == owner {
 			return r, true
 		}

@@ -25,11 +25,11 @@ type image struct {
 	unsaved *unsaved
 
 	mu   sync.Mutex
-	kept map[int][]byte // by a page's first row
+	kept [][]byte // by page; empty until the first change
 }
 
 func (t *Table) capture() *image {
-	im := &image{of: t, stored: t.stored, rows: t.rows, chunks: slices.Clone(t.chunks), unsaved: &t.unsaved, kept: map[int][]byte{}}
+	im := &image{of: t, stored: t.stored, rows: t.rows, chunks: slices.Clone(t.chunks), unsaved: &t.unsaved}
 	if t.truncated { // a ledger can only add rows
 		t.unsaved, t.changes, t.truncated = unsaved{}, nil, false
 	}
@@ -43,8 +43,8 @@ func (im *image) release() { im.of.image.CompareAndSwap(im, nil) }
 
 // page returns a page as it was captured. im.mu must be held while it is used.
 func (im *image) page(first int) []byte {
-	if kept := im.kept[first]; kept != nil {
-		return kept
+	if number := first / pageRows; number < len(im.kept) && im.kept[number] != nil {
+		return im.kept[number]
 	}
 	return im.chunks[first/chunkRows][first%chunkRows*im.of.width:][:min(pageRows, im.rows-first)*im.of.width]
 }
@@ -55,8 +55,11 @@ func (im *image) from(r int) []byte { return im.page(r - r%pageRows)[r%pageRows*
 func (im *image) preserve(r Row) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	if first := int(r - r%pageRows); int(r) < im.rows && im.kept[first] == nil {
-		im.kept[first] = slices.Clone(im.page(first))
+	if im.kept == nil {
+		im.kept = make([][]byte, (im.rows+pageRows-1)/pageRows)
+	}
+	if number := int(r / pageRows); int(r) < im.rows && im.kept[number] == nil {
+		im.kept[number] = slices.Clone(im.page(number * pageRows))
 	}
 }
 

@@ -91,16 +91,6 @@ func (t *Table) Find(key uint64) iter.Seq[Row] {
 	}
 }
 
-// First returns the row in the cell where Find would begin, if there is one. It may have
-// another key. Most rows lie there, so a caller that can tell spares itself the rest.
-func (t *Table) First(key uint64) (Row, bool) {
-	if t.rows == 0 {
-		return 0, false
-	}
-	cell, _ := t.probe(key)
-	return Row(t.index[cell]&t.rowMask - 1), t.index[cell] != 0
-}
-
 // Between yields the rows for which the low half of the key's hash is at least from, and less than to.
 func (t *Table) Between(from, to uint64) iter.Seq[Row] {
 	return func(yield func(Row) bool) {

@@ -44,27 +44,30 @@ func (im *image) writePackedChanges(w io.Writer, changes []change) error {
 	if _, err := w.Write(le.AppendUint32(nil, uint32(len(changes)))); err != nil {
 		return err
 	}
-	var rows [gathered][]byte
+	var ahead Prefetch
+	var flat [2][]byte // by kind, one change after another
 	p, last := newChangeColumns(im.stored.width), change(0)
 	for batch := range slices.Chunk(changes, changesInBatch) {
 		p.set.Reset()
 		for some := range slices.Chunk(batch, gathered) {
 			im.mu.Lock()
-			for i, c := range some {
-				rows[i] = im.from(int(c.row()))
+			for _, c := range some {
+				ahead.AddBytes(im.from(int(c.row()))[:im.of.width])
 			}
-			for _, data := range rows[:len(some)] { // as Table.Warm does
-				p.warmed += data[0] + data[im.of.width-1]
-			}
-			for i, c := range some {
-				p.data = im.appendChanged(p.data[:0], rows[i], c)
-				for at := 0; at < len(p.data); at += pieceBytes {
-					p.bytes[c&1][at/pieceBytes].Add(p.data[at:min(at+pieceBytes, len(p.data))])
-				}
+			ahead.Read()
+			for _, c := range some {
+				flat[c&1] = im.appendChanged(flat[c&1], im.from(int(c.row())), c)
 				p.steps.Add(uint64(c - last))
 				last = c
 			}
 			im.mu.Unlock()
+			for kind, data := range flat {
+				size := im.stored.storedBytes(change(kind)) - 4
+				for at := 0; at < size && len(data) > 0; at += pieceBytes {
+					p.bytes[kind][at/pieceBytes].AddEvery(data[at:], min(pieceBytes, size-at), size)
+				}
+				flat[kind] = data[:0]
+			}
 		}
 		p.data = p.set.Append(append(p.data[:0], 0, 0, 0, 0))
 		le.PutUint32(p.data, uint32(len(p.data)-4))

@@ -1,5 +1,7 @@
 package table
 
+import "unsafe"
+
 // Most of a shard's time would go in waiting for memory: a session's row, a
 // recent frame and a held copy each lie at random in megabytes. So before a run
 // of work, the places that it will need are read in tight loops, where the
@@ -7,6 +9,8 @@ package table
 
 // WarmBatch is how many reports or operations are prefetched at once.
 const WarmBatch = 64
+
+const lineBytes = 64
 
 // places gathers what is to be read. With nothing else between the reads, far more of them overlap.
 type places[T byte | uint64] struct {
@@ -37,9 +41,11 @@ type Prefetch struct {
 	words places[uint64]
 }
 
-// AddEnds adds the first and last of some bytes.
-func (p *Prefetch) AddEnds(data []byte) {
-	p.bytes.add(&data[0])
+// AddBytes adds each cache line that some bytes lie in.
+func (p *Prefetch) AddBytes(data []byte) {
+	for at := 0; at < len(data)-1; at += lineBytes {
+		p.bytes.add(&data[at])
+	}
 	p.bytes.add(&data[len(data)-1])
 }
 
@@ -49,11 +55,20 @@ func (p *Prefetch) AddWord(word *uint64) { p.words.add(word) }
 // AddRow adds a row, if there is one, and its bits among the changes.
 func (p *Prefetch) AddRow(t *Table, r Row) {
 	if int64(r) < int64(t.rows) {
-		p.AddEnds(t.At(r))
+		p.AddBytes(t.At(r))
 	}
 	if int(r/32) < len(t.changes) {
 		p.words.add(&t.changes[r/32])
 	}
+}
+
+// Sweep reads all of an array. For a small one that is quicker than a few dozen misses, one after another.
+func Sweep[T byte | uint64](p *Prefetch, array []T) {
+	var sum T
+	for at := 0; at < len(array); at += lineBytes / int(unsafe.Sizeof(sum)) {
+		sum += array[at]
+	}
+	p.bytes.sum += byte(sum)
 }
 
 // Read reads all that has been added.
@@ -67,24 +82,32 @@ func (t *Table) Warm(keys []uint64) {
 	if t.rows == 0 {
 		return
 	}
-	var sum uint32
-	for _, key := range keys {
-		cell, _ := t.probe(key)
-		sum += t.index[cell]
-	}
-	var scratch [256]Row
-	rows := scratch[:0]
-	for _, key := range keys {
-		for cell, tag := t.probe(key); cell < len(t.index) && t.index[cell] != 0; cell++ {
-			if t.index[cell]&^t.rowMask == tag {
-				rows = append(rows, Row(t.index[cell]&t.rowMask-1))
+	var rows places[byte]
+	var cells, tags [2 * WarmBatch]uint32
+	for len(keys) > 0 {
+		some := keys[:min(len(keys), len(cells))]
+		keys = keys[len(some):]
+		for i, key := range some {
+			cell, tag := t.probe(key)
+			cells[i], tags[i] = uint32(cell), tag
+		}
+		index, mask, sum := t.index, t.rowMask, uint32(0)
+		for _, cell := range cells[:len(some)] {
+			sum += index[cell]
+		}
+		for i, first := range cells[:len(some)] {
+			for _, entry := range index[first:] {
+				if entry == 0 {
+					break
+				}
+				if entry&^mask == tags[i] {
+					rows.add(&t.At(Row(entry&mask - 1))[0])
+				}
 			}
 		}
+		rows.read()
+		t.warmed += sum + uint32(rows.sum)
 	}
-	for _, r := range rows {
-		sum += uint32(t.At(r)[0])
-	}
-	t.warmed += sum
 }
 
 // WarmAhead is for a loop that looks items up in a table, and has come to the i-th.
