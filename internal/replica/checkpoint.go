@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica/consensus"
-	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -62,66 +60,11 @@ func (g *Group) erase() error {
 	return err
 }
 
-// load brings the machine to its checkpoint and returns its point, or else the
-// empty one. The log is then of use only if it still begins at the beginning.
-func (g *Group) load() (p consensus.Point, ok bool) {
-	ok = g.insist(g.ctx, "read the checkpoint", func() error {
-		f, err := g.host.cfg.FS.Open(g.host.checkpointPath(g.id), vfs.Direct|os.O_RDONLY)
-		if errors.Is(err, fs.ErrNotExist) {
-			return g.erase()
-		} else if err != nil {
-			return err
-		}
-		defer f.Close()
-		p, err = g.readCheckpoint(f)
-		switch {
-		case err == nil:
-			return nil
-		case errors.Is(err, seal.ErrNoKey):
-			return g.refuse(fmt.Errorf("%s: %w", f.Name(), err))
-		case errors.Is(err, errors.ErrUnsupported):
-			return g.refuse(fmt.Errorf("%s was written by another release: %w", f.Name(), err))
-		}
-		g.logger.Error("the checkpoint is unusable; rebuilding this replica from the others", "error", err)
-		p, g.spoilt = consensus.Point{}, true
-		return nil
-	})
-	return p, ok
-}
-
-// refuse stops the node over data that is sound, and that it cannot read.
-func (g *Group) refuse(why error) error {
-	g.host.fail(why)
-	g.stop()
-	return why
-}
-
 // usable erases a machine that failed to load. That waits until there is
 // something to put in its place, since the same fault may have hit every replica.
 // It returns false only if the group is stopping.
 func (g *Group) usable() bool {
 	return !g.spoilt || g.insist(g.ctx, "reset the replica", g.erase)
-}
-
-func (g *Group) readCheckpoint(f vfs.File) (consensus.Point, error) {
-	info, err := g.host.cfg.FS.Stat(f.Name())
-	if err != nil {
-		return consensus.Point{}, err
-	}
-	g.checkpointBytes.Store(info.Size)
-	frames, sealedBy, err := g.host.cfg.Keys.Reader(vfs.NewReader(vfs.Contents(f)))
-	if err != nil {
-		return consensus.Point{}, err
-	}
-	r := &frameReader{r: frames}
-	p, err := r.point()
-	if err == nil {
-		err = g.machine.Load(r)
-	}
-	if err == nil {
-		g.sealedBy.Store(&sealedBy)
-	}
-	return p, err
 }
 
 // insist repeats a step that cannot be skipped, and says whether it worked before ctx ended.

@@ -32,10 +32,11 @@ type Group struct {
 	logger  *slog.Logger
 	mail    mailbox
 
-	ctx    context.Context
-	stop   context.CancelFunc
-	halted chan struct{} // closed after the last turn
-	done   chan struct{}
+	ctx                context.Context
+	stop               context.CancelFunc
+	halted             chan struct{} // closed after the last turn
+	done               chan struct{}
+	mayLoad, loadEnded chan struct{}
 	// final is what the disk holds, once done is closed.
 	final consensus.Stored
 	// busy is held for as long as there is an Image, or the machine's state is being replaced.
@@ -65,6 +66,8 @@ type Group struct {
 	grewAt time.Duration
 	// spoilt says that the machine failed to load and has not been Reset yet.
 	spoilt bool
+	// loading says that the machine is not the group's to use yet.
+	loading bool
 	// life ends with the core, and with it the streams that serve that core.
 	life      context.Context
 	endLife   context.CancelFunc
@@ -85,7 +88,7 @@ func newGroup(h *Host, id GroupID) *Group {
 	g := &Group{
 		id: id, host: h, process: h.cfg.Process, logger: h.cfg.Logger.With("group", id), streaming: map[NodeID]bool{},
 		halted: make(chan struct{}), done: make(chan struct{}), busy: loop.NewLock(1), tasks: loop.NewGroup(h.cfg.Process),
-		grewAt: h.lockedAt,
+		mayLoad: loop.NewBell(), loadEnded: make(chan struct{}), grewAt: h.lockedAt,
 	}
 	g.mail.slot = h.scheduler.slot(g.takeTurn)
 	g.ctx, g.stop = context.WithCancel(h.ctx)
@@ -163,7 +166,7 @@ func (g *Group) Vouch() {
 
 func (g *Group) run(stored consensus.Stored) {
 	defer close(g.done)
-	p, ok := g.load()
+	checkpoint, ok := g.openCheckpoint()
 	if !ok {
 		g.final = stored
 		_, jobs := g.mail.take(nil, nil, true)
@@ -172,9 +175,16 @@ func (g *Group) run(stored consensus.Stored) {
 		}
 		return
 	}
-	g.begin(stored, p)
-	g.loaded.Store(true)
-	g.mail.open()
+	if checkpoint == nil {
+		g.begin(stored, consensus.Point{})
+		g.mail.open()
+	} else {
+		g.loading = true
+		g.mail.hold()
+		g.begin(stored, checkpoint.point)
+		g.mail.open()
+		g.load(checkpoint)
+	}
 	loop.Await(g.process, g.halted)
 	g.status.Store(&Status{Waiting: "stopped"})
 	_ = g.tasks.Wait()            // none of them fails
@@ -186,20 +196,25 @@ func (g *Group) run(stored consensus.Stored) {
 func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.life, g.endLife = context.WithCancel(g.ctx)
 	g.placed, g.checkpointed = nil, p.Applied
-	needs := stored.Needs(p)
-	g.needs.Store(uint64(needs))
 	opts := consensus.Options{
 		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), KeepVote: g.host.cfg.KeepVote,
+		Loading: g.loading,
 	}
 	g.core = consensus.New(opts, world{g}, stored, p)
+	if !g.loading {
+		g.serve(p)
+	}
 	g.mail.Wake()
 }
 
 // takeTurn returns false once the group has stopped.
 func (g *Group) takeTurn() bool {
-	last := g.ctx.Err() != nil
-	if last {
+	stopped := g.ctx.Err() != nil
+	if stopped {
 		g.core.Halt()
+	}
+	last := stopped && !g.loading
+	if last {
 		defer close(g.halted)
 	}
 	g.letters, g.jobs = g.mail.take(g.letters, g.jobs, last)
@@ -239,6 +254,9 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 		g.host.syncDue.Store(true)
 	}
 	g.askForReplay()
+	if !g.loaded.Load() {
+		return
+	}
 	if g.life.Err() == nil && g.core.Superseded() {
 		g.rebuild()
 	}

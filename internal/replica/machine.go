@@ -25,8 +25,8 @@ type NodeID = consensus.NodeID
 // GroupID names a replicated state machine. Ids start at 0.
 type GroupID uint32
 
-// Machine is the state that a group replicates. Every method but Receive runs
-// on the group's own goroutine.
+// Machine is the state that a group replicates. Every method but Load and Receive runs
+// on the group's own goroutine. None runs beside Load.
 type Machine interface {
 	// Apply takes the committed entries in order. data is immutable.
 	Apply(data []byte)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"fernmoor.example/reweave/internal/replica/consensus"
@@ -24,11 +25,11 @@ type letter struct {
 type mailbox struct {
 	*slot
 
-	mu          sync.Mutex
-	letters     []letter
-	letterBytes int
-	jobs        []func()
-	closed      bool
+	mu           sync.Mutex
+	letters      []letter
+	letterBytes  int
+	jobs         []func()
+	held, closed bool
 }
 
 // post drops l if the box is full, as the network might have.
@@ -54,14 +55,32 @@ func (m *mailbox) add(job func(), limit int) bool {
 	return ok
 }
 
+// hold keeps the jobs waiting, while letters are taken.
+func (m *mailbox) hold() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.held = true
+}
+
+// release lets the jobs that were held run, after first.
+func (m *mailbox) release(first func()) {
+	m.mu.Lock()
+	m.jobs, m.held = slices.Insert(m.jobs, 0, first), false
+	m.mu.Unlock()
+	m.Wake()
+}
+
 // take empties the box, and reuses the slices that it gave out before. After last, the box takes nothing.
+// It leaves the jobs there while they are held.
 func (m *mailbox) take(letters []letter, jobs []func(), last bool) ([]letter, []func()) {
 	clear(letters)
 	clear(jobs)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	letters, m.letters = m.letters, letters[:0]
-	jobs, m.jobs = m.jobs, jobs[:0]
+	if jobs = jobs[:0]; !m.held {
+		jobs, m.jobs = m.jobs, jobs
+	}
 	m.letterBytes, m.closed = 0, last
 	return letters, jobs
 }

@@ -37,6 +37,11 @@ func (h *Host) replayGroups() {
 	for h.cfg.Process.Wait(h.ctx, h.replayDue, loop.Forever) {
 		for g := h.mostUrgent(); g != nil && h.ctx.Err() == nil; g = h.mostUrgent() {
 			loop.Signal(h.replayDue) // there may be one for another replayer too
+			if !g.loaded.Load() {    // the load's end gives up the claim
+				loop.Signal(g.mayLoad)
+				h.cfg.Process.Wait(h.ctx, g.loadEnded, loadPatience)
+				continue
+			}
 			if g.call(g.replaySlice) != nil {
 				g.urgency.Store(int32(consensus.NoReplay))
 			}
@@ -45,7 +50,7 @@ func (h *Host) replayGroups() {
 	}
 }
 
-// mostUrgent claims a group that has a log to replay, or returns nil.
+// mostUrgent claims a group that has a machine to load or a log to replay, or returns nil.
 func (h *Host) mostUrgent() *Group {
 	for urgency := consensus.Awaited; urgency > consensus.NoReplay; urgency-- {
 		for _, g := range h.inOrder() {

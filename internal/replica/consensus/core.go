@@ -117,6 +117,8 @@ type Options struct {
 	TailBytes int
 	// Mark is what Env.Keep was last given, or nil if that is not known.
 	Mark *Mark
+	// Loading says that the machine is not ready yet. Until Core.Loaded the replica only votes and stores.
+	Loading bool
 	// KeepVote is how long a leader leaves an absent voter its vote, if no other member can take it.
 	KeepVote time.Duration
 }
@@ -178,7 +180,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 		peers: map[NodeID]*peer{},
 		now:   retainEntriesFor, // so that tick 0 is long ago
 	}
-	c.Dropped = false
+	c.Dropped, c.loading = false, opts.Loading
 	c.boot = c.rand.Uint64() | 1
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
@@ -186,6 +188,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c.recall(opts.Mark)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)
+	c.noteBacklog()
 	c.Flush()
 	return c
 }
@@ -318,6 +321,7 @@ func (c *Core) Tick(heartbeat bool) {
 	if c.role == raft.StateLeader {
 		c.tickLeader(heartbeat)
 	} else {
+		c.tickReplay()
 		c.tickVouch()
 		c.tickElection()
 		c.tickForce()

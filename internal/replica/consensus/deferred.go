@@ -23,6 +23,10 @@ type deferral struct {
 	// replaying is deferring for want of time rather than of disk. Only apportioned messages are then applied.
 	replaying   bool
 	apportioned int
+	// loading is replaying that cannot begin yet. The machine must be left alone.
+	loading bool
+	// awaitedFor is how long another voter has been unable to win for want of this replica's log.
+	awaitedFor ticks
 }
 
 func (c *Core) applyWhatFits() {
@@ -56,7 +60,7 @@ func (c *Core) relief() NodeID {
 	if c.gap != nil && c.now >= c.nextHandover { // any whole voter is better, even one that would rather not lead
 		return cmp.Or(first(c.members.voters, c.usable), first(c.members.electorate(), func(id NodeID) bool { return id != c.opts.ID && c.current(id, 2) }))
 	}
-	if !c.deferring || c.now < c.nextHandover || !c.shedding && c.now-c.appliedAt < stalledAfter {
+	if !c.deferring || c.now < c.nextHandover || !c.shedding && !c.replaying && c.now-c.appliedAt < stalledAfter {
 		return 0
 	}
 	return first(c.members.voters, c.usable)

@@ -182,7 +182,7 @@ func (c *Core) onHello(from NodeID, m *Message) {
 // Offered says whether to take the snapshot that m offers. After a yes nothing
 // is applied until Installed or Abandon.
 func (c *Core) Offered(from NodeID, m *Message) bool {
-	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.standsAside() || !c.follows(from, m) {
+	if m.Kind != Offer || !c.admit(from, m) || c.receiving || c.filling || c.loading || c.standsAside() || !c.follows(from, m) {
 		return false
 	}
 	c.step(from, &Message{Kind: Heartbeat, Term: m.Term})

@@ -73,7 +73,7 @@ func (c *Core) noteWhole(from NodeID, m *Message) {
 	p := c.peer(from)
 	switch p.gapped = m.has(flagGap); {
 	case p.gapped:
-		if m.Kind == HeartbeatReply && m.Hint != 0 && m.Hint <= c.applied.Index && c.gap == nil && !p.streaming {
+		if m.Kind == HeartbeatReply && m.Hint != 0 && m.Hint <= c.applied.Index && c.gap == nil && !c.loading && !p.streaming {
 			c.offer(from, Message{Kind: Offer, Term: c.Term, Echo: p.fence})
 		}
 	case m.Kind == AppendReply && !m.has(flagReject):

@@ -1,16 +1,24 @@
 package consensus
 
-import "go.etcd.io/raft/v3"
+import (
+	"slices"
 
-// A replica that has just started, or has been away, may have minutes of entries to apply. Its group
-// needs only its log: to elect a leader after a power cut, or to commit beside a second failure. So it
-// votes and stores at once, and applies when its host calls Replay. It does not campaign until it is done.
+	"go.etcd.io/raft/v3"
+)
+
+// A replica that has just started, or has been away, may have a large machine to load and minutes of entries to apply.
+// Its group needs only its log: to elect a leader after a power cut, or to commit beside a second failure. So it
+// votes and stores at once, and applies when its host calls Replay. It does not campaign until it is done,
+// unless a voter that is done cannot win without its log. It then leads just long enough to pass that on.
 
 // How many committed entries a replica applies as they come: one that has yet to be trusted, and any other.
 // The second is what makes it no longer Current, so that a busy follower stays in step with its leader.
 const fewAtStart, fewInService = 16, farBehind
 
-// Urgency says how much a group needs this replica to finish its replay.
+// passOnAfter is how long such a voter waits for this replica's replay, which may end sooner than two elections would.
+const passOnAfter = second / 2
+
+// Urgency says how much a group needs this replica to finish loading and replaying.
 type Urgency int32
 
 const (
@@ -20,6 +28,9 @@ const (
 	Unneeded
 	// Needed ones have none.
 	Needed
+	// NeededSooner ones are also second in their placement. So after a power cut the
+	// nodes begin with different groups, and each group waits for only one replay.
+	NeededSooner
 	// Awaited ones are meant to lead, or have a log that another voter cannot win against.
 	Awaited
 )
@@ -31,38 +42,53 @@ func (c *Core) noteBacklog() {
 		few = fewAtStart
 	}
 	switch far := max(c.commit, c.leaderCommit) > c.applied.Index+few; {
-	case c.role == raft.StateLeader, c.gap != nil, c.applied.Index >= c.commit:
+	case c.gap != nil, c.applied.Index >= c.commit && !c.loading:
 		c.replaying = false
-	case far:
+	case c.loading, far && c.role != raft.StateLeader:
 		c.replaying, c.deferring = true, true
 	}
 }
 
-// replaysFirst says whether a campaign must wait. If the disk holds up the replay of the only
-// log that can win, this replica leads just long enough to pass that log on.
+// Loaded says that the machine has reached the point that New was given. See Options.Loading.
+func (c *Core) Loaded() {
+	c.loading = false
+	c.noteBacklog()
+}
+
+// replaysFirst says whether a campaign must wait.
 func (c *Core) replaysFirst() bool {
 	if c.gap != nil {
 		return !c.couldPassOn()
 	}
-	return c.replaying && (!c.outranks || !c.env.Backlogged())
+	return c.replaying && (!c.outranks || c.awaitedFor < passOnAfter && (c.loading || !c.env.Backlogged()))
 }
 
-// Urgency says whether to call Replay, and for which group first.
+func (c *Core) tickReplay() {
+	if c.awaitedFor++; !c.outranks {
+		c.awaitedFor = 0
+	}
+}
+
+// Urgency says whether to load the machine or call Replay, and for which group first.
 func (c *Core) Urgency() Urgency {
-	switch {
-	case !c.replaying || c.halted || c.receiving || c.env.Backlogged():
+	const meeting = 2 // ticks in which the node starts its other groups, and they hear of their leaders
+	if c.loading && !c.halted && c.now < c.startedAt+meeting || !c.loading && (!c.replaying || c.halted || c.receiving || c.env.Backlogged()) {
 		return NoReplay
-	case c.leader != 0:
+	}
+	switch rank := slices.Index(c.placement(), c.opts.ID); {
+	case c.leader != 0 && c.leader != c.opts.ID:
 		return Unneeded
-	case c.preferred == c.opts.ID || c.outranks:
+	case c.preferred == c.opts.ID || c.preferred == 0 && rank == 0 || c.outranks || c.leader != 0:
 		return Awaited
+	case rank <= 1:
+		return NeededSooner
 	}
 	return Needed
 }
 
 // Replay applies about a message's worth of entries.
 func (c *Core) Replay() {
-	if c.halted {
+	if c.halted || c.loading {
 		return
 	}
 	c.Flush()

@@ -182,6 +182,7 @@ func TestForceOnAReplicaWithAGap(t *testing.T) {
 			w.await("a new lineage", 3*time.Second, func() bool { return c.status().Lineage != 0 && len(c.life.unsynced) == 0 })
 			c.crash()
 			c.start()
+			w.wait(300 * ms)
 			if s := c.status(); s.Gap || len(c.life.machine.delivered()) < had {
 				w.fail("node %d has lost what it had before its gap", c.id)
 			}

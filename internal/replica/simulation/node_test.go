@@ -62,6 +62,8 @@ type life struct {
 	*node
 	core    *consensus.Core
 	machine machine
+	// unloaded is the checkpoint, until the machine has it.
+	unloaded []byte
 
 	head      consensus.Position
 	unsynced  []storedRecord
@@ -114,11 +116,11 @@ func (n *node) begin(stored consensus.Stored) {
 	var p consensus.Point
 	if n.disk.point != nil {
 		p = must(consensus.ParsePoint(n.disk.point))
-		l.machine.load(n.disk.state)
+		l.unloaded = n.disk.state
 	}
 	n.life = l
 	n.release(stored.Needs(p))
-	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote}
+	opts := consensus.Options{ID: n.id, Seed: n.Uint64(), Spread: uint32(len(n.nodes)), TailBytes: 1 << 10, KeepVote: n.keepVote, Loading: l.unloaded != nil}
 	if n.mark != nil {
 		opts.Mark = new(must(consensus.ParseMark(n.mark)))
 	}
@@ -199,12 +201,23 @@ func (l *life) do(f func(*life)) {
 		l.core.Flush()
 		if !l.replayDue && l.core.Urgency() != consensus.NoReplay {
 			l.replayDue = true
-			l.later(l.replayTakes, func() { l.replayDue = false; l.core.Replay() })
+			l.later(l.replayTakes, func() { l.replayDue = false; l.replay() })
 		}
 		if l.life == l && l.core.Superseded() {
 			l.replace(l.core.Empty())
 		}
 	}
+}
+
+// replay is a slice of it. The first loads the checkpoint.
+func (l *life) replay() {
+	if l.unloaded == nil {
+		l.core.Replay()
+		return
+	}
+	l.machine.load(l.unloaded)
+	l.unloaded = nil
+	l.core.Loaded()
 }
 
 func (l *life) later(d time.Duration, f func()) { l.after(d, func() { l.do(func(*life) { f() }) }) }
@@ -363,7 +376,7 @@ func (l *life) save(p consensus.Point, then func()) {
 
 // checkpoint saves the machine and releases the log, sparing lagging members or not.
 func (l *life) checkpoint(spare bool) {
-	if l.busy {
+	if l.busy || l.unloaded != nil {
 		return
 	}
 	l.busy = true
@@ -390,7 +403,7 @@ func (l *life) checkpoint(spare bool) {
 }
 
 func (l *life) Save() {
-	if l.busy {
+	if l.busy || l.unloaded != nil {
 		l.later(ms, l.Save)
 		return
 	}
@@ -447,6 +460,9 @@ func (l *life) receive(p consensus.Point, state []byte, whole bool) {
 }
 
 func (l *life) Apply(data []byte) {
+	if l.unloaded != nil {
+		l.fail("node %d applied an entry before it had loaded its checkpoint", l.id)
+	}
 	if l.leading {
 		if len(l.proposed) == 0 || !bytes.Equal(l.proposed[0], data) {
 			l.fail("node %d leads and applied an entry that it did not propose next", l.id)

@@ -48,17 +48,21 @@ func TestReturningNodeStoresBeforeItApplies(t *testing.T) {
 	})
 }
 
-// The replica that is slowest to replay is the only one that can win.
-func TestBestLogLeadsOnceItHasReplayed(t *testing.T) {
+// The replica that is slowest to load and replay is the only one that can win, so it passes its log on.
+func TestPowerCutWaitsForNoSlowReplayOfTheBestLog(t *testing.T) {
 	scenario(t, func(w *world) {
 		best := w.leader()
-		w.wait(3 * time.Second)
+		w.wait(2 * time.Second)
+		if w.chance(0.5) {
+			w.compact()
+		}
+		w.wait(time.Second)
 		w.isolate(best.id, false, true)
 		w.wait(200 * ms)
 		for _, n := range w.nodes {
 			n.crash()
 		}
-		best.replayTakes = time.Second
+		best.replayTakes = []time.Duration{time.Second, 10 * time.Second}[w.IntN(2)]
 		w.heal()
 		w.start(w.nodes...)
 		w.awaitAck(restartLimit)
