@@ -4,9 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 )
@@ -14,8 +11,8 @@ import (
 // EraseMeters removes some meters, and then has every shard withhold their records. Any shard may
 // have some: those of sessions that are no longer listed, and copies whose addresses were damaged.
 func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
-	if g.NotFinal {
-		return nil, status.Error(codes.FailedPrecondition, "a meter can be erased only once the upgrade is final: see 'reweave cluster finalize'")
+	if err := g.requireFinal(ctx, "a meter can be erased only once the upgrade is final: see 'reweave cluster finalize'"); err != nil {
+		return nil, err
 	}
 	removed, err := g.RemoveMeters(ctx, r)
 	if err != nil {

@@ -36,12 +36,6 @@ func (g Registry) check(meters []*api.Meter) error {
 		if err := checkMeter(m); err != nil {
 			return status.Errorf(codes.InvalidArgument, "meter %s: %v", frame.EUI64(m.DevEui), err)
 		}
-		if g.NotFinal && m.Profile == api.Profile_PROFILE_FULL {
-			return status.Errorf(codes.FailedPrecondition, "meter %s: the profile full needs the upgrade to be final: run 'reweave cluster finalize' first", frame.EUI64(m.DevEui))
-		}
-		if g.NotFinal && m.GetIntervalS() > 0 {
-			return status.Errorf(codes.FailedPrecondition, "meter %s: an interval needs the upgrade to be final: run 'reweave cluster finalize' first", frame.EUI64(m.DevEui))
-		}
 		from := sender{m.DevAddr, frame.Key(m.NwkSKey)}
 		if other, seen := senders[from]; seen && other != m.DevEui {
 			return status.Errorf(codes.InvalidArgument, "meters %s and %s have the same address and network key, so their frames could not be told apart",
@@ -52,11 +46,27 @@ func (g Registry) check(meters []*api.Meter) error {
 	return nil
 }
 
+// checkLevel refuses the settings that the last release cannot store, while a node may go back to it.
+func (g Registry) checkLevel(ctx context.Context, meters []*api.Meter) error {
+	const reason = "meter %s: %s needs the upgrade to be final: run 'reweave cluster finalize' first"
+	for _, m := range meters {
+		if m.Profile == api.Profile_PROFILE_FULL {
+			return g.requireFinal(ctx, reason, frame.EUI64(m.DevEui), "the profile full")
+		} else if m.GetIntervalS() > 0 {
+			return g.requireFinal(ctx, reason, frame.EUI64(m.DevEui), "an interval")
+		}
+	}
+	return nil
+}
+
 // PutMeters adds or re-keys meters. It lists their sessions at home, stores them
 // at their addresses, takes those that were refused there off the list again,
 // and marks the sessions that the rest replace.
 func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.PutMetersResponse, error) {
 	if err := g.check(r.Meters); err != nil {
+		return nil, err
+	}
+	if err := g.checkLevel(ctx, r.Meters); err != nil {
 		return nil, err
 	}
 	meters, mixed, err := g.leaveOutMixed(ctx, r.Meters)

@@ -23,12 +23,24 @@ import (
 // Registry serves the meter calls of the admin API. It keeps no state.
 type Registry struct {
 	Shards control.Shards
-	// NotFinal says that the cluster has an upgrade that is not final yet.
-	NotFinal bool
+	// Final, if set, says whether the cluster's last upgrade is final. It is asked only about calls that need that.
+	Final func(context.Context) (bool, error)
 	// AddLengths, if set, is told of meters' reading lengths before they are stored.
 	AddLengths func(context.Context, []uint32) error
 	// OnAppKeyChange, if set, is told of each live session that is given another AppSKey, even by a call that then fails.
 	OnAppKeyChange func(*control.AppKeyChange)
+}
+
+// requireFinal refuses a call, for the reason given, unless the upgrade is final.
+func (g Registry) requireFinal(ctx context.Context, format string, args ...any) error {
+	if g.Final == nil {
+		return nil
+	}
+	final, err := g.Final(ctx)
+	if err == nil && !final {
+		return status.Errorf(codes.FailedPrecondition, format, args...)
+	}
+	return err
 }
 
 func (g Registry) homeOf(eui uint64) int { return g.Shards.Map.Home(eui) }

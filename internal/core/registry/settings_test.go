@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -87,11 +88,12 @@ func TestBadSettingsAreRefused(t *testing.T) {
 func TestFullIsRefusedUntilTheUpgradeIsFinal(t *testing.T) {
 	_, g := newCluster(2)
 	meters := []*api.Meter{joined(1, 1), with(joined(2, 1), &api.Meter{Profile: api.Profile_PROFILE_FULL})}
-	g.NotFinal = true
+	final := false
+	g.Final = func(context.Context) (bool, error) { return final, nil }
 	if _, err := put(t, g, meters...); status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "cluster finalize") || len(sessionsOf(t, g, 1)) > 0 {
 		t.Fatalf("before the upgrade is final: %v", err)
 	}
-	g.NotFinal = false
+	final = true
 	if mustPut(t, g, meters...); sessionsOf(t, g, 2)[0].Profile != api.Profile_PROFILE_FULL {
 		t.Error("the meter has another profile")
 	}

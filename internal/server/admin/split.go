@@ -13,8 +13,11 @@ import (
 
 // checkSplit refuses a change that splits shards, if now is no time for that.
 func (s Service) checkSplit(ctx context.Context, change *api.TopologyChange) error {
-	if change.GetSplit() == nil || !s.Layout.Final() { // the metadata group refuses that
+	if change.GetSplit() == nil {
 		return nil
+	}
+	if final, err := s.final(ctx); !final { // the metadata group refuses that
+		return err
 	}
 	if err := space.CheckSplit(s.clusterStatus(ctx, &api.StatusRequest{}), change.GetSplit().Shards); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())

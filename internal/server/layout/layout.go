@@ -34,8 +34,9 @@ type Layout struct {
 	cfg  Config
 	path string
 
-	writing loop.Lock // the file
-	top     atomic.Pointer[api.Topology]
+	writing  loop.Lock // the file
+	top      atomic.Pointer[api.Topology]
+	unstored atomic.Bool
 }
 
 func versionOf(top *api.Topology) byte {
@@ -161,11 +162,22 @@ func (l *Layout) Adopt(top *api.Topology) {
 			break
 		}
 	}
-	l.cfg.Process.Go(func() {
-		loop.Await(l.cfg.Process, l.writing)
-		defer l.writing.Release()
-		if err := l.save(l.Get()); err != nil {
-			l.cfg.Logger.Warn("cannot store the topology; peers will supply it after a restart", "error", err)
+	l.cfg.Process.Go(l.store)
+}
+
+func (l *Layout) store() {
+	loop.Await(l.cfg.Process, l.writing)
+	defer l.writing.Release()
+	if err := l.save(l.Get()); !l.unstored.Swap(err != nil) && err != nil {
+		l.cfg.Logger.Warn("cannot store the topology; retrying", "error", err)
+	}
+}
+
+// Run stores a topology that the disk has refused, once it can.
+func (l *Layout) Run(ctx context.Context) {
+	loop.Every(ctx, l.cfg.Process, time.Second, func() {
+		if l.unstored.Load() {
+			l.store()
 		}
 	})
 }

@@ -125,7 +125,7 @@ func (n *Node) Open() (err error) {
 
 	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, steered.FollowLengths,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
-	n.tasks = append(n.tasks, followKeys)
+	n.tasks = append(n.tasks, followKeys, n.layout.Run)
 	for range n.searchWorkers() {
 		n.tasks = append(n.tasks, n.searcher.Work, n.searcher.Help)
 	}
