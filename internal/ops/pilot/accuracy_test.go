@@ -139,7 +139,15 @@ func TestAPilotForetellsTheGain(t *testing.T) {
 	sample := must(pilot.Take(t.Context(), admin, o))
 	t.Run("its report is right", func(t *testing.T) {
 		t.Parallel()
-		report, truths := tr.replay(t, sample)
+		var progress []float64
+		report, truths := tr.replay(t, sample.TellingAtOnce(func(format string, args ...any) {
+			if strings.Contains(format, "% done") {
+				progress = append(progress, args[0].(float64))
+			}
+		}))
+		if len(progress) == 0 || !slices.IsSorted(progress) || progress[0] > 10 || slices.Max(progress) < 90 {
+			t.Errorf("it told of this progress: %.0f", slices.Compact(progress))
+		}
 		check(t, report, truths, 0.04) // 3,500 lost readings leave each side a point of chance
 
 		recovered := map[string]float64{}

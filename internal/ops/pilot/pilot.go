@@ -48,6 +48,7 @@ var ErrTooLittle = errors.New("too little data for an estimate")
 type Sample struct {
 	seed      uint64
 	logf      func(format string, args ...any)
+	tellEvery time.Duration // how far a replay has come
 	reception *reception
 	meters    *meters
 	library   *library
@@ -63,7 +64,7 @@ func Take(ctx context.Context, cluster *client.Client, o Options) (*Sample, erro
 	if err != nil {
 		return nil, err
 	}
-	s := &Sample{seed: o.Seed, logf: o.Logf}
+	s := &Sample{seed: o.Seed, logf: o.Logf, tellEvery: 3 * time.Second}
 	s.reception, err = listen(ctx, verdictFeed(cluster, shardmap.Of(t)), o)
 	if err != nil {
 		return nil, fmt.Errorf("audit feed: %w", err)

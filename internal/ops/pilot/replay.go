@@ -165,7 +165,6 @@ func (s *Sample) replay(parts []*part, profile frame.Profile, proceed func(done 
 
 // replayAll replays in every profile at once, and tells how far it is if that takes a while.
 func (s *Sample) replayAll(ctx context.Context, parts []*part) ([]map[uint32]time.Duration, error) {
-	const tellEvery = 3 * time.Second
 	var (
 		replays sync.WaitGroup
 		mu      sync.Mutex
@@ -179,7 +178,7 @@ func (s *Sample) replayAll(ctx context.Context, parts []*part) ([]map[uint32]tim
 				mu.Lock()
 				defer mu.Unlock()
 				shares[i] = done
-				if time.Since(told) >= tellEvery {
+				if time.Since(told) >= s.tellEvery {
 					s.logf("replaying: %.0f%% done", 100*slices.Min(shares))
 					told = time.Now()
 				}

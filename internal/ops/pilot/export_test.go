@@ -1,0 +1,8 @@
+package pilot
+
+// TellingAtOnce returns a copy that tells of every step of its replay.
+func (s *Sample) TellingAtOnce(logf func(format string, args ...any)) *Sample {
+	telling := *s
+	telling.logf, telling.tellEvery = logf, 0
+	return &telling
+}
