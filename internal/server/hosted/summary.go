@@ -68,7 +68,10 @@ func (s *Shard) summarize() {
 	if was := s.summary.Load(); s.leading && now.at > was.at {
 		delivering = float64(now.delivered-was.delivered) / (now.at - was.at).Seconds()
 	}
-	newSecond := now.at/time.Second != s.summary.Load().at/time.Second
+	// Shards' seconds begin at different surveys. If all settled their tables at once, the old arrays would
+	// be counted beside the new ones, and the node would take that much more memory.
+	phase := time.Duration(s.number) * diskEvery
+	newSecond := (now.at+phase)/time.Second != (s.summary.Load().at+phase)/time.Second
 	rate := 0.0 // only the leader's budget fills, so that replicas do not triple it
 	if s.term != nil {
 		now.worst, s.term.leader.MaxHeld = s.summary.Load().worst, env.maxHeld()
