@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 )
@@ -78,12 +81,37 @@ func TestFramesThatWereKeptBeforeAnErasureAreNeverDelivered(t *testing.T) {
 	r.checkFollower()
 }
 
-func TestAKeptFrameThatIsMovedStaysErased(t *testing.T) {
-	const eui, addr = 1, frame.DevAddr(0x26000001)
-	before := new(erased.List).With([]uint64{eui}, map[uint64][]frame.DevAddr{eui: {addr}}, erased.Ends{Kept: 5}, 0)
-	if !before.Moved(addr, 4, 10).HasKept(eui, 9) || before.Moved(addr, 5, 10).HasKept(eui, 9) || before.Moved(addr+1, 4, 10).HasKept(eui, 9) || before.HasKept(eui, 9) {
-		t.Error("only the move of a frame that was erased should carry the erasure along")
-	}
+// The meters have no session, so their addresses are not known.
+func TestMovingKeptFramesChangesNoErasure(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l, meters := new(erased.List), uint64(0)
+		var waiting []uint64              // offsets
+		erasedFrom := map[uint64]uint64{} // by offset: the first meter that was erased after the frame came
+		for end := uint64(0); end < 40; {
+			switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
+			case step == 0 && meters < 8:
+				l, meters = l.With([]uint64{meters}, nil, erased.Ends{Kept: end}, 0).Settled(0, 0), meters+1
+			case step <= 1 || len(waiting) == 0:
+				waiting, erasedFrom[end], end = append(waiting, end), meters, end+1
+			default:
+				i := rapid.IntRange(0, min(len(waiting)-1, 2)).Draw(t, "frame")
+				l, erasedFrom[end] = l.Moved(waiting[i], waiting[0], end+1), erasedFrom[waiting[i]]
+				waiting, end = append(slices.Delete(waiting, i, i+1), end), end+1
+			}
+			floor := append(waiting, end)[0]
+			l = erased.ReadHead(&codec.Cursor{Data: l.Forgetting(erased.Ends{Kept: floor}, erased.RememberFor).AppendHead(nil)})
+			for _, offset := range waiting {
+				for eui := range meters {
+					if got := l.HasKept(eui, offset); got != (eui >= erasedFrom[offset]) {
+						t.Fatalf("the erasure of meter %d covers the frame at %d: %t", eui, offset, got)
+					}
+				}
+			}
+		}
+		if l.Forgetting(erased.Ends{Kept: 40}, erased.RememberFor).Len() > 0 {
+			t.Error("an erasure outlasts all its frames")
+		}
+	})
 }
 
 func TestAnErasureIsForgottenOnlyWhenNothingOfItCanBeServed(t *testing.T) {

@@ -28,9 +28,9 @@ func (d *delivery) step(data []byte) error {
 	case entry.DropFrame:
 		d.kept.CountDropped()
 	case entry.MoveFrame:
-		if addr := layout.Addr(s.Report.Frame()); d.kept.Waits(s.Number) {
-			d.kept.Move(s.Number, addr, s.Report, d.clock)
-			d.erased = d.erased.Moved(addr, s.Number, d.kept.End())
+		if floor := d.kept.Floor(); d.kept.Waits(s.Number) {
+			d.kept.Move(s.Number, layout.Addr(s.Report.Frame()), s.Report, d.clock)
+			d.erased = d.erased.Moved(s.Number, floor, d.kept.End())
 		}
 	case entry.DeliverFrame:
 		return d.deliverKept(&s, layout)

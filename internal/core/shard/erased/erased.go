@@ -47,6 +47,7 @@ type erasure struct {
 // List is a shard's erasures. The zero value is empty.
 type List struct {
 	erasures []erasure // oldest first
+	moves    []move    // in order
 	// Floors has the Readings and Verdicts before which an erasure has been forgotten.
 	Floors Ends
 	// Purges counts the times at which the shard's tables must be written afresh, since old copies of them may have an erased meter's keys.
@@ -83,7 +84,7 @@ func (l *List) indexed() *index {
 
 // clone returns a list that may be changed until it is shown to anyone.
 func (l *List) clone() *List {
-	return &List{erasures: slices.Clone(l.erasures), Floors: l.Floors, Purges: l.Purges}
+	return &List{erasures: slices.Clone(l.erasures), moves: l.moves, Floors: l.Floors, Purges: l.Purges}
 }
 
 // Len returns how many erasures there are.
@@ -130,22 +131,9 @@ func (l *List) Settled(heldBefore, verdicts uint64) *List {
 	return next
 }
 
-// Moved returns the list after a kept frame has been moved to just before the end of its feed.
-func (l *List) Moved(addr frame.DevAddr, from, end uint64) *List {
-	if from >= l.indexed().byAddr[addr.NwkAddr()].Kept {
-		return l
-	}
-	next := l.clone()
-	for i, e := range next.erasures {
-		if from < e.Kept && slices.Contains(e.addrs, addr) {
-			next.erasures[i].Kept = end
-		}
-	}
-	return next
-}
-
 // Spent returns how many of the oldest erasures are old enough to forget, and cover nothing from some ends on.
 func (l *List) Spent(gone Ends, clock time.Duration) int {
+	gone.Kept = l.oldestOrigin(gone.Kept)
 	n := slices.IndexFunc(l.erasures, func(e erasure) bool {
 		return e.at+RememberFor > clock || e.Readings > gone.Readings || e.Verdicts > gone.Verdicts || e.Kept > gone.Kept
 	})
@@ -161,7 +149,7 @@ func (l *List) Forgetting(gone Ends, clock time.Duration) *List {
 	if n == 0 {
 		return l
 	}
-	next := &List{erasures: slices.Clone(l.erasures[n:]), Floors: l.Floors, Purges: l.Purges + 1}
+	next := &List{erasures: slices.Clone(l.erasures[n:]), moves: l.movesFrom(gone.Kept), Floors: l.Floors, Purges: l.Purges + 1}
 	for _, e := range l.erasures[:n] {
 		next.Floors = furthest(next.Floors, Ends{Readings: e.Readings, Verdicts: e.Verdicts})
 	}
@@ -196,12 +184,13 @@ func (l *List) HasVerdict(position uint64, verdict []byte, format *frame.Format)
 
 // HasKept reports whether a kept frame, which has proved to be a meter's, must never be delivered.
 func (l *List) HasKept(eui, offset uint64) bool {
-	return len(l.erasures) > 0 && offset < l.indexed().byEUI[eui].Kept
+	return len(l.erasures) > 0 && l.origin(offset) < l.indexed().byEUI[eui].Kept
 }
 
-// AppendHead appends the two floors, the count of purges, and a counted list, all in words (8):
+// AppendHead appends the two floors, the count of purges, and counted lists of erasures and of moves, all in words (8):
 //
 //	| EUI | clock | readings | verdicts | kept | held | a counted list of addresses |
+//	| first | end | before |
 func (l *List) AppendHead(head []byte) []byte {
 	head = codec.AppendWords(head, l.Floors.Readings, l.Floors.Verdicts, l.Purges, uint64(len(l.erasures)))
 	for _, e := range l.erasures {
@@ -209,6 +198,10 @@ func (l *List) AppendHead(head []byte) []byte {
 		for _, addr := range e.addrs {
 			head = codec.AppendWords(head, uint64(addr))
 		}
+	}
+	head = codec.AppendWords(head, uint64(len(l.moves)))
+	for _, m := range l.moves {
+		head = codec.AppendWords(head, m.first, m.end, m.before)
 	}
 	return head
 }
@@ -221,6 +214,7 @@ func ReadHead(c *codec.Cursor) *List {
 		c.Counted(func() { e.addrs = append(e.addrs, frame.DevAddr(c.U64())) })
 		l.erasures = append(l.erasures, e)
 	})
+	c.Counted(func() { l.moves = append(l.moves, move{c.U64(), c.U64(), c.U64()}) })
 	return l
 }
 
@@ -228,7 +222,7 @@ func ReadHead(c *codec.Cursor) *List {
 func (l *List) Check(now Ends) error {
 	var last erasure
 	for _, e := range l.erasures {
-		if e.at < last.at || e.Readings < last.Readings || e.Verdicts < last.Verdicts {
+		if e.at < last.at || e.Readings < last.Readings || e.Verdicts < last.Verdicts || e.Kept < last.Kept {
 			return errors.New("the erasures are out of order")
 		}
 		if e.Readings > now.Readings || e.Verdicts != open && e.Verdicts > now.Verdicts || e.Kept > now.Kept {
