@@ -19,3 +19,17 @@ func TestAForgottenMetersReadingsAreNotSaved(t *testing.T) {
 		t.Errorf("saved %q, %v", saved, err)
 	}
 }
+
+func TestAKindWhoseMetersAreAllForgottenCanStillBeFitted(t *testing.T) {
+	ms, kind, meters := NewModels(), Kind{Len: 8, Port: 1}, []uint64{}
+	for meter := range uint64(2 * leastRows) {
+		trace := make(Trace, TraceSize(kind.Len))
+		trace.Push(0, []byte("erased.."))
+		ms.add(kind).offer(meter, trace, 1, []byte("erased.."))
+		meters = append(meters, meter)
+	}
+	ms.Forget(meters)
+	if ms.Fit(); ms.add(kind).family.Load() != nil {
+		t.Error("it has a model")
+	}
+}

@@ -142,6 +142,10 @@ func (l *learner) fit(n int) *family {
 	samples := slices.Clone(l.reservoir.samples)
 	l.reservoir.fresh, l.meters = 0, len(l.reservoir.held)
 	l.mu.Unlock()
+	if len(samples) == 0 { // its meters have been erased, perhaps since it was found due
+		l.rows = 0
+		return &family{}
+	}
 	rows := rowsOf(samples, n)
 	l.rows = len(rows)
 	return fitFamily(rows)
