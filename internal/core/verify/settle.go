@@ -53,6 +53,7 @@ type Settler struct {
 
 	pass, place int  // of the next frame to try
 	found       bool // in this pass
+	wide        bool // the near guesses have brought all that they can
 	trials      int
 	choices     []choice // scratch
 }
@@ -73,15 +74,16 @@ func (b *Budget) NewSettler(frames []Frame, leads []Lead) *Settler {
 // is nil until the last step.
 //
 // The frames that have no match are tried until that brings no more, forwards
-// and backwards in turn, since a backlog may come either way.
+// and backwards in turn, since a backlog may come either way. All get their near guesses
+// before any gets the rest, so that a short budget is not spent on the first few strangers.
 func (s *Settler) Step(now time.Duration, work int) (_ *Settlement, trials int) {
 	s.now, s.trials = now, 0
 	for s.trials < work {
 		if s.place == len(s.frames) {
-			if !s.found {
+			if !s.found && s.wide {
 				return s.judge(), s.trials
 			}
-			s.pass, s.place, s.found = s.pass+1, 0, false
+			s.pass, s.place, s.found, s.wide = s.pass+1, 0, false, s.wide || !s.found
 		}
 		i := s.place
 		if s.pass%2 == 1 {
@@ -117,13 +119,13 @@ func (s *Settler) prove(i int, g guess) {
 	s.result.Proven = append(s.result.Proven, Proven{i, g.meter, g.fcnt})
 }
 
-// reach notes that a meter has been at a counter. Of those that lie close, the latest stands for all.
+// reach notes that a meter has been at a counter. Of those that lie close, the lowest and the highest stand for all, in whichever order they come.
 func (s *Settler) reach(meter, fcnt uint32) {
 	next, all := min(fcnt, math.MaxUint32-1)+1, s.reached[meter]
 	if i := slices.IndexFunc(all, func(n uint32) bool { return n/PlainStep == next/PlainStep }); i >= 0 {
-		all[i] = next
+		all[i], all[i+1] = min(all[i], next), max(all[i+1], next)
 	} else {
-		s.reached[meter] = append(all, next)
+		s.reached[meter] = append(all, next, next)
 	}
 }
 
@@ -193,6 +195,9 @@ func (s *Settler) try(i int) bool {
 			c.matched = s.budget.plain.matches(f.Layout, f.Data, session, c.fcnt)
 			s.record(i, c.guess)
 			continue
+		}
+		if !s.wide && c.distance >= nearAhead {
+			break
 		}
 		r := s.budget.windowPayer(s.now, f.Station, f.Layout, 1).try(f.Data, []Meter{{Session: session, Next: c.fcnt}}, Window)
 		if r.Starved {

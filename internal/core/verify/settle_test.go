@@ -76,3 +76,20 @@ func TestWhatAFarSearchFindsNeedsASecondFrame(t *testing.T) {
 		}
 	}
 }
+
+// The strangers' frames come first, and all their guesses would cost more than the budget has.
+func TestStrangersAtACrowdedAddressDoNotStarveAnExpectedFrame(t *testing.T) {
+	l, meters := format.Layout(frame.Lean), make([]verify.Meter, 100)
+	for i := range meters {
+		meters[i] = meter(frame.Lean, i, uint32(1000+37*i))
+		meters[i].ID = uint32(i)
+	}
+	var frames []verify.Frame
+	for fcnt := range uint32(600) {
+		frames = append(frames, verify.Frame{Layout: l, Data: send(meter(frame.Lean, 200, 0), fcnt), Station: 1, Meters: meters})
+	}
+	frames = append(frames, verify.Frame{Layout: l, Data: send(meters[7], meters[7].Next+3), Station: 1, Meters: meters})
+	if got := settle(verify.NewBudget(0, perSecond), frames); !got.Starved || len(got.Proven) != 1 {
+		t.Errorf("starved: %t, and proven: %v", got.Starved, got.Proven)
+	}
+}
