@@ -1,6 +1,9 @@
 package vfs
 
-import "io"
+import (
+	"io"
+	"math/bits"
+)
 
 // streamBytes is the size of a stream's reads and writes. Each costs about as
 // much CPU whatever its size.
@@ -13,11 +16,14 @@ type Writer struct {
 }
 
 // NewWriter returns a writer to a Direct file.
-func NewWriter(to io.Writer) *Writer { return &Writer{to, Buffer(streamBytes)[:0]} }
+func NewWriter(to io.Writer) *Writer { return &Writer{to: to} }
 
 func (w *Writer) Write(p []byte) (n int, err error) {
+	if need := len(w.buf) + len(p); need > cap(w.buf) && cap(w.buf) < streamBytes { // most files are small
+		w.buf = append(Buffer(min(max(Align, 2<<bits.Len(uint(need))), streamBytes))[:0], w.buf...)
+	}
 	for n < len(p) && err == nil {
-		copied := copy(w.buf[len(w.buf):streamBytes], p[n:])
+		copied := copy(w.buf[len(w.buf):cap(w.buf)], p[n:])
 		w.buf, n = w.buf[:len(w.buf)+copied], n+copied
 		if len(w.buf) == streamBytes {
 			err = w.Flush()
