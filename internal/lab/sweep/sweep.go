@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var enough = flag.Int64("failures", 3, "how many seeds of a test may fail before it stops")
@@ -21,24 +22,30 @@ func Seeds[Counts any](t *testing.T, first uint64, n int, run func(seed uint64) 
 		failures atomic.Int64
 		mu       sync.Mutex
 		runs     int
+		slowest  uint64
+		longest  time.Duration
 		workers  sync.WaitGroup
 	)
 	for seed := first; seed < first+uint64(max(n, 1)) && failures.Load() < *enough; seed++ {
 		running <- struct{}{}
 		workers.Go(func() {
 			defer func() { <-running }()
+			began := time.Now()
 			counts, err := run(seed)
+			took := time.Since(began)
 			if err != nil {
 				failures.Add(1)
 				t.Errorf("seed %d: %v", seed, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			runs++
+			if runs++; took > longest {
+				slowest, longest = seed, took
+			}
 			add(&total, counts)
 		})
 	}
 	workers.Wait()
-	t.Logf("%d runs: %+v", runs, total)
+	t.Logf("%d runs: %+v; the slowest was %d, with %v", runs, total, slowest, longest.Round(time.Millisecond))
 	return total
 }

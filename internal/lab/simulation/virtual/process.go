@@ -129,7 +129,7 @@ func (p *Process) Wait(ctx context.Context, c <-chan struct{}, timeout time.Dura
 		panic("virtual: a wait outside any task")
 	}
 	done := ctx.Done()
-	if t.received = timeout > 0 && c != nil && loop.Try(c); t.received || timeout > 0 && done != nil && loop.Try(done) {
+	if t.received = timeout > 0 && mayReceive(c) && loop.Try(c); t.received || timeout > 0 && mayReceive(done) {
 		return t.received
 	}
 	if timeout != loop.Forever {
@@ -164,8 +164,7 @@ func (p *Process) handle(e *event) {
 	} else {
 		e.run()
 	}
-	// Contexts seldom end, so they are looked at only when nothing else is left to do.
-	for p.wake(false) || p.wake(true) {
+	for p.wake() {
 		for len(p.runnable) > 0 {
 			i, last := w.IntN(len(p.runnable)), len(p.runnable)-1
 			w.current = p.runnable[i]
@@ -178,27 +177,22 @@ func (p *Process) handle(e *event) {
 }
 
 // wake looks at the oldest waiter first, so that a loop.Lock is fair. It takes more of a run's time than
-// any other function, so it reads nothing but the list, and writes only once some task has left it.
-func (p *Process) wake(contexts bool) (runnable bool) {
-	var living <-chan struct{} // many tasks share a context
-	kept := 0
-	for i := range p.waiting {
-		w := &p.waiting[i]
-		switch {
-		case !contexts && w.c != nil && loop.Try(w.c):
-			w.task.received = true
-		case !contexts && w.task == p.expired:
-		case contexts && w.done != nil && w.done != living && loop.Try(w.done):
-		default:
-			if living = w.done; kept < i {
-				p.waiting[kept] = *w
-			}
-			kept++
+// any other function, so it reads nothing but the list and the channels, and writes only once some task has left it.
+func (p *Process) wake() (runnable bool) {
+	waiting, expired, kept := p.waiting, p.expired, 0
+	for i := range waiting {
+		w := &waiting[i]
+		if rung := mayReceive(w.c); rung || w.task == expired || mayReceive(w.done) {
+			w.task.received = rung && loop.Try(w.c)
+			p.world.cancel(&w.task.timeout)
+			p.runnable = append(p.runnable, w.task)
 			continue
 		}
-		p.world.cancel(&w.task.timeout)
-		p.runnable = append(p.runnable, w.task)
+		if kept < i {
+			waiting[kept] = *w
+		}
+		kept++
 	}
-	p.waiting, p.expired = p.waiting[:kept], nil
+	p.waiting, p.expired = waiting[:kept], nil
 	return len(p.runnable) > 0
 }
