@@ -59,12 +59,13 @@ const (
 	txNamed // a verdict said that it was delivered
 	txDelivered
 	txInTime // delivered within Deadline of the first offer
+	txErased
 )
 
 func (t *truth) is(s txState) bool { return t.state&s != 0 }
 
 func (t *truth) owed() bool {
-	return !t.is(txDelivered) && (t.is(txNamed) || t.is(txCleanAcked) && !t.is(txOptional))
+	return !t.is(txDelivered|txErased) && (t.is(txNamed) || t.is(txCleanAcked) && !t.is(txOptional))
 }
 
 func (t *truth) bears(devEUI, session uint64, fcnt uint32) bool {
@@ -216,6 +217,9 @@ func (a *Auditor) hasRestarted(devEUI uint64) bool {
 
 // Forgo makes a transmission Optional after all, as when it has waited for its keys for too long.
 func (a *Auditor) Forgo(o Origin) { a.withTruth(o, func(t *truth) { t.state |= txOptional }) }
+
+// Erased records that a transmission's meter has been erased. Its reading may then be withheld, even if a verdict has named it.
+func (a *Auditor) Erased(o Origin) { a.withTruth(o, func(t *truth) { t.state |= txErased }) }
 
 // Relayed records that an agent has taken a clean copy. Its reading is then owed,
 // with no deadline, since the cluster's acknowledgement cannot be seen.

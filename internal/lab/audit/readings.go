@@ -28,6 +28,9 @@ func (a *Auditor) enterReadings(at time.Time, source uint64, batch *api.ReadingB
 	feed := a.readings.lock(batch.Shard)
 	defer feed.mu.Unlock()
 	for _, r := range batch.Readings {
+		if r.Erased {
+			continue
+		}
 		fresh, changed := feed.enter(r.Offset, mix(r.DevEui, r.Session, uint64(r.Fcnt), sum(r.Payload), sum(r.PhyPayload), uint64(r.TimeUnixMs), sum(r.ExpectedPayload)))
 		if changed {
 			a.findings.add(OffsetChanged, about(readingAt(batch.Shard, r.Offset)), "shard %d offset %d now holds meter %016x counter %d", batch.Shard, r.Offset, r.DevEui, r.Fcnt)

@@ -177,7 +177,7 @@ func (a *Auditor) finishStation(eui uint64, s *station) {
 }
 
 func (a *Auditor) finishTransmission(o Origin, t *truth) {
-	if t.is(txDelivered) {
+	if t.is(txDelivered | txErased) {
 		return
 	}
 	if t.is(txCleanAcked) && !t.is(txOptional) {

@@ -25,6 +25,7 @@ const (
 	reportRefused
 	reportAcked
 	reportResolved
+	reportUntimed
 )
 
 func (r report) is(s reportState) bool { return r.state&s != 0 }

@@ -24,6 +24,9 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 	feed := a.verdicts.lock(batch.Shard)
 	defer feed.mu.Unlock()
 	for _, v := range batch.Verdicts {
+		if v.Erased {
+			continue
+		}
 		frame := sum(v.Report.GetFrame())
 		fresh, changed := feed.enter(v.Offset, mix(v.Station, v.Report.GetId(), frame, uint64(v.Outcome)<<8|uint64(v.Reason), v.DevEui+uint64(v.Fcnt)))
 		if changed {
@@ -41,6 +44,9 @@ func (r *VerdictReader) Verdicts(at time.Time, batch *api.VerdictBatch) {
 		a.note(&e, uint64(batch.Shard))
 	}
 }
+
+// Untimed records that a report's first verdict may have gone unread, so that the one which comes has no deadline.
+func (a *Auditor) Untimed(station, id uint64) { a.mark(station, id, reportUntimed, 0) }
 
 // judgeVerdict returns the transmission that the report is a copy of.
 func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame uint64) Origin {
@@ -60,7 +66,9 @@ func (a *Auditor) judgeVerdict(now instant, shard uint32, v *api.Verdict, frame 
 	a.verdictCount.add(uint64(shard), 1)
 	if was.is(reportAcked) && !was.is(reportResolved) {
 		a.recordWait(uint64(shard), stageResolve, times.answered, now)
-		a.checkDeadline(overdue{period{times.answered, now}, ResolvedLate, v.Station, v.Report.GetId()})
+		if !was.is(reportUntimed) {
+			a.checkDeadline(overdue{period{times.answered, now}, ResolvedLate, v.Station, v.Report.GetId()})
+		}
 		defer a.unresolved.add(uint64(shard), -1) // last, so that Pending is never empty too soon
 	}
 	if uint16(frame) != was.frame {

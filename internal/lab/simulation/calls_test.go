@@ -52,6 +52,8 @@ func callerContext(id pki.Identity) context.Context {
 type call struct {
 	*end
 	ctx context.Context
+	// began is when its client made it, on the world's clock.
+	began time.Duration
 }
 
 func (ch channel) open(ctx context.Context, method string) (*call, error) {
@@ -61,7 +63,7 @@ func (ch channel) open(ctx context.Context, method string) (*call, error) {
 		ctx, cancel := context.WithCancel(callerContext(ch.as))
 		defer cancel()
 		e.onReset = cancel
-		err := l.handle(method, &call{e, ctx})
+		err := l.handle(method, &call{end: e, ctx: ctx})
 		if err == nil {
 			err = io.EOF
 		} else if _, ok := status.FromError(err); !ok {
@@ -72,7 +74,7 @@ func (ch channel) open(ctx context.Context, method string) (*call, error) {
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &call{e, ctx}, nil
+	return &call{e, ctx, ch.c.Now()}, nil
 }
 
 func (ch channel) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {

@@ -48,6 +48,8 @@ type shape struct {
 	predictable bool
 	// cohortFrames has the number of frames that each cohort may send.
 	cohortFrames []int
+	// otherLen is the reading length of some cohorts, which may be the fleet's.
+	otherLen int
 	// retiring is the number of silent meters that are registered first, and soon removed.
 	retiring int
 	// lodgers says that some meters come and go throughout.
@@ -94,6 +96,9 @@ type cluster struct {
 	subscribers            []*subscriber
 
 	meters []*meter // the fleet
+	// fleetFrames counts its transmissions, and lastOfFleet is its latest reading.
+	fleetFrames uint64
+	lastOfFleet *api.Reading
 	// aroundRejoins has its frames that depend on a replaced session, or on being kept.
 	aroundRejoins []*transmission
 	// sessions are the cohorts', and names has them by the ids under which they have been imported.
@@ -105,6 +110,7 @@ type cluster struct {
 
 	history  *audit.Auditor
 	replicas replicas
+	erasures erasures
 	counts
 	// slowestAnswer is the longest that a node has taken to answer a report since watchedFrom, on the clients' clock.
 	slowestAnswer, watchedFrom time.Duration
@@ -114,11 +120,11 @@ type cluster struct {
 func newCluster(seed uint64) *cluster {
 	c := &cluster{
 		World: virtual.NewWorld(seed), history: audit.New(audit.Config{Start: virtual.Epoch}),
-		names: map[uint64]*name{}, lastEUI: 1 << 40, counts: counts{seen: map[string]int{}},
+		names: map[uint64]*name{}, erasures: newErasures(), lastEUI: 1 << 40, counts: counts{seen: map[string]int{}},
 		replicas: replicas{at: map[position]*applied{}, latest: map[int]*applied{}, ages: map[int]*ages{}},
 	}
 	c.shape = shape{
-		nodes: pick(c, 3, 3, 3, 4, 4, 6), diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2,
+		nodes: pick(c, 3, 3, 3, 4, 4, 6), diskBytes: 16 << 20, fleetSize: 1500, rate: 60, damaged: 0.2, otherLen: frame.DefaultReadingLen,
 		usualSync: ms + c.spell(20*ms), pulse: 50 * ms, deadAfter: 12 * time.Second, keepHistory: time.Hour,
 		recentBytes: 4 << 20, waitingBytes: 8 << 20, compareEvery: 256,
 	}
@@ -273,7 +279,7 @@ func (c *cluster) run(script func()) (err error) {
 	c.seeTotals()
 	result := c.history.Finish()
 	c.readings, c.recovered = int(result.Delivered), int(result.Recovered)
-	if result.AckedUnresolved <= int64(c.seen[verdictAgedOut]) {
+	if result.AckedUnresolved <= c.unreadVerdicts() {
 		result = result.Without(audit.AckedUnresolved)
 	}
 	c.check(result.Err())
@@ -312,11 +318,12 @@ func (c *cluster) begin() {
 	}
 	c.do("the fleet and its consumers", func() {
 		c.register(append(retiring, c.meters...)...)
+		c.announceLength()
 		c.billing, c.archive = c.newConsumer("billing"), c.newConsumer("archive")
 	})
 	c.readVerdicts()
 	for i := range uint64(max(4, c.nodes/2)) {
-		s := &station{host: c.clients, eui: i + 1}
+		s := &station{host: c.clients, eui: i + 1, unjudged: map[uint64]*offer{}}
 		c.stations = append(c.stations, s)
 		c.clients.Go(func() { s.run(c.ctx) })
 	}
@@ -345,7 +352,7 @@ func (c *cluster) drain() {
 	c.clients.After(0, c.stopFleet)
 	resolved := func() bool {
 		owed := c.history.Pending()
-		return c.inTheAir == 0 && owed.Unacked == 0 && owed.Unresolved <= int64(c.seen[verdictAgedOut])
+		return c.inTheAir == 0 && owed.Unacked == 0 && owed.Unresolved <= c.unreadVerdicts()
 	}
 	c.wait(ms)
 	c.await("every verdict", patience+c.backlogTime(), resolved)
@@ -360,6 +367,7 @@ func (c *cluster) drain() {
 		return c.history.Pending().Readings == 0
 	})
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
+	c.do("the operator's questions", c.inquire)
 	c.do("the feeds afresh", func() {
 		for shard, placement := range c.topology().Shards {
 			for _, id := range placement.Nodes {
@@ -373,6 +381,11 @@ func (c *cluster) drain() {
 			}
 		}
 	})
+}
+
+// unreadVerdicts counts those that were rightly gone before anyone read them. So many reports may seem to have none.
+func (c *cluster) unreadVerdicts() int64 {
+	return int64(c.seen[verdictAgedOut] + c.seen[verdictErased])
 }
 
 // backlogTime is how long the stations may need to hand in what they still have, if all of it is damaged

@@ -26,6 +26,8 @@ type cohort struct {
 	// frames is how many more it may send, and pace the longest rest between steps.
 	frames int
 	pace   time.Duration
+	// readingLen is that of all its meters.
+	readingLen int
 }
 
 // resident is a meter of a cohort.
@@ -56,11 +58,13 @@ var steps = []step{
 	{"get new firmware", 0.3, (*cohort).changeProfile},
 	{"go back to their old keys", 0.3, (*cohort).goBack},
 	{"are removed", 1, (*cohort).remove},
+	{"are erased", 0.3, (*cohort).erase},
+	{"are looked up", 0.5, (*cohort).lookUp},
 }
 
 // newCohort draws one that sends at most so many frames.
 func (c *cluster) newCohort(frames int) *cohort {
-	k := &cohort{cluster: c, frames: frames, pace: 300*ms + c.spell(6*time.Second)}
+	k := &cohort{cluster: c, frames: frames, pace: 300*ms + c.spell(6*time.Second), readingLen: pick(c, frame.DefaultReadingLen, c.otherLen)}
 	size := c.about(1, max(1, frames/6))
 	if c.chance(0.4) {
 		for range max(1, size/pick(c, 1, 2, 4)) {
@@ -79,7 +83,7 @@ func (k *cohort) join(eui uint64) *session {
 	if len(k.addrs) > 0 && keys.Profile != frame.Plain {
 		keys.Addr = pick(k.cluster, k.addrs...)
 	}
-	return k.beginSession(eui, keys, pick(k.cluster, 0, 0, 0, k.Uint64N(300), 1<<16-k.Uint64N(200), k.Uint64N(1<<31), math.MaxUint32-3-k.Uint64N(500)))
+	return k.beginSession(eui, keys, k.readingLen, pick(k.cluster, 0, 0, 0, k.Uint64N(300), 1<<16-k.Uint64N(200), k.Uint64N(1<<31), math.MaxUint32-3-k.Uint64N(500)))
 }
 
 // live takes steps until ctx ends. The operator then puts nearly everything right, so that the frames are owed.
@@ -219,18 +223,25 @@ func (k *cohort) goBack(some []*resident) {
 func (k *cohort) importRightly(some []*resident) {
 	k.remove(slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row == nil || r.row.DevEui == r.eui }))
 	k.put(some, func(*api.Meter) {})
+	k.correct(some)
 }
 
 const mistyped = 1 << 48
 
 func (k *cohort) importWrongly(some []*resident) {
-	wrongEUI, wrongPort := k.chance(0.7), k.chance(0.7)
+	wrongEUI, wrongPort, wrongKey, wrongLen := k.chance(0.6), k.chance(0.5), k.chance(0.3), k.chance(0.3)
 	k.put(slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row != nil || len(r.replaced) > 0 }), func(row *api.Meter) {
 		if wrongEUI {
 			row.DevEui |= mistyped
 		}
 		if wrongPort {
 			row.Fport++
+		}
+		if wrongKey {
+			row.AppSKey = append([]byte{^row.AppSKey[0]}, row.AppSKey[1:]...)
+		}
+		if wrongLen {
+			row.ReadingBytes = frame.DefaultReadingLen + uint32(k.otherLen) - row.ReadingBytes
 		}
 	})
 }
@@ -286,6 +297,7 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 		request := &api.PutMetersRequest{}
 		for _, r := range batch {
 			row := listing(r.eui, r.Session)
+			row.ReadingBytes = uint32(r.readingLen)
 			row.NextFcnt = uint32(r.top - min(r.top-r.first, behind))
 			if row.CounterUnknown = unknown && r.first == 0; row.CounterUnknown {
 				row.NextFcnt = 0
@@ -308,12 +320,22 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 	k.check(calls.Wait())
 }
 
-// remove ends the meters' replaced sessions too, for good.
 func (k *cohort) remove(some []*resident) {
-	some = slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row == nil })
-	request, wasFinal := &api.RemoveMetersRequest{}, k.final
+	request := &api.RemoveMetersRequest{}
 	for _, r := range some {
-		request.DevEuis = append(request.DevEuis, r.row.DevEui)
+		if r.row != nil {
+			request.DevEuis = append(request.DevEuis, r.row.DevEui)
+		}
+	}
+	if len(request.DevEuis) > 0 {
+		k.removeBy(some, func() { k.removeMeters(request) })
+	}
+}
+
+// removeBy goes round a call that removes those of some meters that are listed. It ends their replaced sessions too, for good.
+func (k *cohort) removeBy(some []*resident, call func()) {
+	some, wasFinal := slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row == nil }), k.final
+	for _, r := range some {
 		k.beforeRemoval(r.session)
 		for _, old := range r.replaced {
 			k.abandon("its session has ended", old)
@@ -323,10 +345,7 @@ func (k *cohort) remove(some []*resident) {
 			}
 		}
 	}
-	if len(some) == 0 {
-		return
-	}
-	k.removeMeters(request)
+	call()
 	for _, r := range some {
 		for _, s := range append(r.replaced, r.session) {
 			if s.row != nil {

@@ -33,7 +33,7 @@ func (c *cluster) newConsumer(name string) *consumer {
 				var batch api.ReadingBatch
 				err := stream.RecvMsg(&batch)
 				if err == nil {
-					reader.Readings(c.wall(), c.review(&batch))
+					reader.Readings(c.wall(), c.review(&batch, stream.began))
 					k.cursors[shard] = batch.NextOffset
 				}
 				return err
@@ -70,10 +70,7 @@ func (c *cluster) readVerdicts() {
 			if err := stream.RecvMsg(&batch); err != nil {
 				return err
 			}
-			for _, v := range batch.Verdicts {
-				c.reviewVerdict(v)
-			}
-			reader.Verdicts(c.wall(), &batch)
+			reader.Verdicts(c.wall(), c.reviewVerdicts(&batch, stream.began))
 			*cursor = batch.NextOffset
 			return nil
 		}
@@ -159,7 +156,7 @@ func (c *cluster) readAfresh(node, shard uint32, from, to uint64) {
 		var batch api.ReadingBatch
 		err := stream.RecvMsg(&batch)
 		if err == nil {
-			reader.Readings(c.wall(), c.review(&batch))
+			reader.Readings(c.wall(), c.review(&batch, stream.began))
 		}
 		return batch.NextOffset, err
 	})
@@ -174,10 +171,7 @@ func (c *cluster) readVerdictsAfresh(node, shard uint32) {
 		var batch api.VerdictBatch
 		err := stream.RecvMsg(&batch)
 		if err == nil {
-			for _, v := range batch.Verdicts {
-				c.rename(&v.DevEui, &v.Session)
-			}
-			reader.Verdicts(c.wall(), &batch)
+			reader.Verdicts(c.wall(), c.reviewVerdicts(&batch, stream.began))
 		}
 		return batch.NextOffset, err
 	})

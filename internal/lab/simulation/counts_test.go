@@ -72,6 +72,8 @@ const (
 const (
 	stationMoved   = "station: is asked to move"
 	verdictAgedOut = "verdict: ages out unread"
+	verdictErased  = "verdict: is erased unread"
+	readingErased  = "reading: is erased unread"
 	spanInDoubt    = "subscription: has a span in doubt"
 )
 

@@ -78,6 +78,7 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	for i := c.IntN(5); i > 0 && !c.lodgers; i-- {
 		c.cohortFrames = append(c.cohortFrames, c.about(60, 2400))
 	}
+	sometimes(c, 0.4, &c.otherLen, pick(c, 4, 11, 31, 39, 49, 96, 160)) // at 31 and 49 bytes, a frame has the size of another profile's at 40
 	c.predictable, c.compareEvery = c.chance(0.1), 16
 	c.nextFault = drawFrom(c, faults, func(fault) float64 { return 1 })
 

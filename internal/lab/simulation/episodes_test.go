@@ -25,6 +25,7 @@ var episodes = []episode{
 	{"faults pile up", 2, (*cluster).pileUp},
 	{"the power fails again and again", 1.5, (*cluster).blackouts},
 	{"one node carries all from one majority to the next", 3, (*cluster).relay},
+	{"the operator vouches for the disks that are left", 1, (*cluster).vouch},
 }
 
 func (c *cluster) pileUp() {
@@ -104,6 +105,50 @@ func (c *cluster) relay() {
 	shared.start()
 	second.start()
 	c.wait(time.Second + c.upTo(4*time.Second))
+}
+
+// vouch cuts the power of all machines, perhaps while one is behind, and one stays down. The others
+// must then go on with nothing lost. The last may come back with an empty disk, as the group's one bad one.
+func (c *cluster) vouch() {
+	if c.chance(0.6) {
+		c.putAway(c.anyMachine())
+		c.wait(c.spell(10 * time.Second))
+	}
+	c.blackout()
+	clear(c.cut)
+	missing, request := c.anyMachine(), &api.VouchRequest{}
+	for _, m := range c.active() {
+		if m != missing {
+			m.start()
+			request.Nodes = append(request.Nodes, m.id)
+		}
+	}
+	c.await("service after the operator has vouched", patience, func() bool {
+		c.wait(time.Second + c.upTo(time.Second))
+		if c.allGroupsLead(request.Nodes) {
+			return true
+		}
+		c.do("vouch", func() {
+			ctx, cancel := c.clients.WithTimeout(c.ctx, 2*time.Second)
+			defer cancel()
+			if _, err := api.NewAdminClient(channel{c.clients, pick(c, request.Nodes...), operator}).Vouch(ctx, request); err == nil {
+				c.see("operator: vouches")
+			}
+		})
+		return false
+	})
+	c.wait(c.spell(4 * time.Second))
+	if c.chance(0.3) {
+		missing.restore(fake.Image{})
+	}
+}
+
+// allGroupsLead reports whether every replica on some nodes knows of a leader among them.
+func (c *cluster) allGroupsLead(nodes []uint32) bool {
+	return !slices.ContainsFunc(nodes, func(id uint32) bool {
+		s := c.statusOf(c.machine(id))
+		return s == nil || slices.ContainsFunc(s.Replicas, func(r *api.ReplicaStatus) bool { return !slices.Contains(nodes, r.Leader) })
+	})
 }
 
 func (c *cluster) putAway(m *machine) {

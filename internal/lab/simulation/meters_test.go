@@ -40,18 +40,17 @@ type transmission struct {
 	fcnt    uint32
 	frame   []byte
 	profile frame.Profile
+	// layout is the one by which a station marks its copies.
+	layout *frame.Layout
+	// Of its copies, so many have had a verdict. resent says that one was offered twice, and may be stored again at any time.
+	copies, judged int
+	resent         bool
+	// withheldFrom is when an erasure returned that covers all those copies, or 0.
+	withheldFrom time.Duration
 	// heardAt is when, on the calendar, a station first heard it, or 0.
 	heardAt time.Duration
 	// stored says that a clean copy has been acknowledged, and forgone that its reading is not owed.
 	stored, forgone, delivered bool
-}
-
-// layout is the one by which a station marks its copies.
-func (tx *transmission) layout() *frame.Layout {
-	if tx.profile == frame.Full {
-		return frame.LayoutOf(frame.Lean, len(tx.frame))
-	}
-	return frame.Default().Layout(tx.profile)
 }
 
 func (tx *transmission) owed() bool { return tx.stored && !tx.forgone && !tx.delivered }
@@ -117,6 +116,15 @@ func (c *cluster) register(meters ...*meter) {
 	})
 }
 
+// announceLength registers a silent meter, so that the nodes know the sizes of the other length's frames.
+func (c *cluster) announceLength() {
+	if c.otherLen != frame.DefaultReadingLen {
+		row := listing(1<<37, c.newSession())
+		row.ReadingBytes, row.Profile = uint32(c.otherLen), api.Profile_PROFILE_LEAN
+		c.putMeters(&api.PutMetersRequest{Meters: []*api.Meter{row}})
+	}
+}
+
 // retire removes meters for good. Their rows are the lowest, so once those are freed, other sessions move into them.
 func (c *cluster) retire(meters []*meter) {
 	request := &api.RemoveMetersRequest{}
@@ -180,7 +188,7 @@ func (c *cluster) play(ctx context.Context) {
 
 func (c *cluster) transmit(m *meter) {
 	tx, damaged := c.encode(m.eui, &m.session, m.fcnt, c.nextReading(m), m.unknown), c.damaged
-	m.fcnt++
+	m.fcnt, c.fleetFrames = m.fcnt+1, c.fleetFrames+1
 	if m.sent = append(m.sent, tx); m.unknown {
 		m.early, c.aroundRejoins, damaged = append(m.early, tx.origin), append(c.aroundRejoins, tx), 0
 	}
@@ -202,11 +210,16 @@ func (c *cluster) randomReading() []byte { return c.randomBytes(frame.DefaultRea
 // encode makes a frame, and tells the audit. One that may be kept has no deadline.
 func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, reading []byte, mayBeKept bool) *transmission {
 	uplink := frame.Uplink{FCnt: fcnt, Header: s.Usual, Payload: reading, SF: spreadingFactor}
-	sent, profile, err := frame.Default().Encode(nil, s, uplink)
+	format := frame.FormatOf(len(reading))
+	sent, profile, err := format.Encode(nil, s, uplink)
 	c.check(err)
+	layout := frame.LayoutOf(frame.Lean, len(sent))
+	if profile != frame.Full {
+		layout = format.Layout(profile)
+	}
 	phy, err := frame.AppendPHYPayload(nil, s, uplink)
 	c.check(err)
-	return &transmission{fcnt: fcnt, frame: sent, profile: profile, origin: c.history.Sent(audit.Transmission{
+	return &transmission{fcnt: fcnt, frame: sent, profile: profile, layout: layout, origin: c.history.Sent(audit.Transmission{
 		DevEUI: eui, Session: shard.SessionID(listing(eui, *s)), FCnt: fcnt, Payload: uplink.Payload, Frame: sent, PHYPayload: phy, Kept: mayBeKept,
 	})}
 }
@@ -224,12 +237,15 @@ func (c *cluster) broadcast(tx *transmission, damagedShare float64, within time.
 			report.Frame = slices.Clone(tx.frame)
 			report.Frame[c.IntN(len(tx.frame))] ^= byte(1 + c.IntN(255))
 		}
-		report.Marks = uint32(tx.layout().Marks(report.Frame))
+		report.Marks = uint32(tx.layout.Marks(report.Frame))
 		if tx.profile == frame.Plain {
 			report.Crc = map[bool]api.RadioCRC{false: api.RadioCRC_RADIO_CRC_GOOD, true: api.RadioCRC_RADIO_CRC_BAD}[damaged]
 		}
 		s := c.stations[(first+i)%len(c.stations)]
 		c.inTheAir++
+		if tx.copies++; !tx.delivered {
+			tx.withheldFrom = 0 // a report that comes after an erasure is new data
+		}
 		c.clients.After(c.spell(within), func() {
 			c.inTheAir--
 			s.hear(report, tx)

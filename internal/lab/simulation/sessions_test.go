@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
@@ -34,6 +37,8 @@ const (
 type session struct {
 	frame.Session
 	eui, id uint64
+	// readingLen is that of every reading.
+	readingLen int
 	// The meter began at counter first, is at next, and has never been as far as top.
 	first, next, top uint64
 	sent             map[uint32][]*transmission
@@ -51,12 +56,17 @@ type session struct {
 	replacedAt, removedAt time.Duration
 	// otherRowEndedAt is when it was first removed under an EUI that it then changed. That row leaves a tombstone too.
 	otherRowEndedAt time.Duration
-	// topAtRemoval is where a tombstone would have it.
-	topAtRemoval uint64
+	// topAtRemoval is where a tombstone would have it, after so many removals.
+	topAtRemoval, removals uint64
 	// removedEarly says that it was removed before the upgrade was final, for which the mends of that wait.
 	removedEarly bool
 	// suspended says that it may be, since it was last put with another AppSKey.
 	suspended bool
+	// wrongKey is an AppSKey with which it has been listed, if any. keyRightAt is when that last ended, or 0.
+	wrongKey   *frame.Key
+	keyRightAt time.Duration
+	// garbled are the readings of that key which the operator has yet to correct.
+	garbled []garbled
 	// disturbed says that its frames may have been kept even after its first import.
 	disturbed bool
 	// ended says that it will deliver nothing more for sure.
@@ -81,7 +91,7 @@ func (c *cluster) describeDebts(b *strings.Builder) {
 				heard = append(heard, fmt.Sprintf("%d (excused)", tx.fcnt))
 			}
 		}
-		fmt.Fprintf(b, "meter %016x, %v at %v, counters %d to %d, lacks %s\n\t%s\n", s.eui, s.Profile, s.Addr, s.first, s.top, strings.Join(heard[:min(len(heard), 40)], ", "), strings.Join(s.story, "\n\t"))
+		fmt.Fprintf(b, "meter %016x, %v of %d bytes at %v, counters %d to %d, lacks %s\n\t%s\n", s.eui, s.Profile, s.readingLen, s.Addr, s.first, s.top, strings.Join(heard[:min(len(heard), 40)], ", "), strings.Join(s.story, "\n\t"))
 	}
 }
 
@@ -92,15 +102,15 @@ type name struct {
 	goneAt time.Duration
 }
 
-func (c *cluster) beginSession(eui uint64, keys frame.Session, counter uint64) *session {
-	s := &session{Session: keys, eui: eui, id: shard.SessionID(listing(eui, keys)), first: counter, next: counter, top: counter, sent: map[uint32][]*transmission{}}
+func (c *cluster) beginSession(eui uint64, keys frame.Session, readingLen int, counter uint64) *session {
+	s := &session{Session: keys, eui: eui, readingLen: readingLen, id: shard.SessionID(listing(eui, keys)), first: counter, next: counter, top: counter, sent: map[uint32][]*transmission{}}
 	c.sessions = append(c.sessions, s)
 	return s
 }
 
 // listedRightly reports whether its frames are delivered under its own EUI.
 func (s *session) listedRightly() bool {
-	return s.row != nil && s.row.DevEui == s.eui && s.row.Fport == uint32(s.Usual.Port) && !s.suspended
+	return s.row != nil && s.row.DevEui == s.eui && s.row.Fport == uint32(s.Usual.Port) && s.row.ReadingBytes == uint32(s.readingLen) && frame.Key(s.row.AppSKey) == s.AppSKey && !s.suspended
 }
 
 // wide reports whether some frame of it may have to wait for a second.
@@ -136,7 +146,7 @@ func everyFrame(*transmission) bool { return true }
 // newFrame makes a session's next one.
 func (c *cluster) newFrame(s *session) *transmission {
 	fcnt := uint32(s.next)
-	tx := c.encode(s.eui, &s.Session, fcnt, c.randomReading(), true)
+	tx := c.encode(s.eui, &s.Session, fcnt, c.randomBytes(s.readingLen), true)
 	switch {
 	case s.ended:
 		c.forgo("its session has ended", tx)
@@ -159,7 +169,10 @@ func (c *cluster) beforePut(s *session, row *api.Meter) {
 		s.closedBelow = uint64(row.NextFcnt)
 		c.forgoWhere("its counter was imported as used", s, func(tx *transmission) bool { return tx.fcnt < row.NextFcnt && !tx.stored })
 	}
-	c.tell(s, "import begins: EUI %x, port %d, counter %d, unknown %t", row.DevEui, row.Fport, row.NextFcnt, row.CounterUnknown)
+	if key := frame.Key(row.AppSKey); key != s.AppSKey {
+		s.wrongKey, s.keyRightAt = &key, 0
+	}
+	c.tell(s, "import begins: EUI %x, port %d, %d bytes, counter %d, unknown %t", row.DevEui, row.Fport, row.ReadingBytes, row.NextFcnt, row.CounterUnknown)
 	s.row, c.names[shard.SessionID(row)] = row, &name{session: s}
 }
 
@@ -172,6 +185,9 @@ func (c *cluster) afterPut(s *session) {
 	}
 	if s.removedAt > 0 && (c.sweeping.After > 0 || c.calendar()-cmp.Or(s.otherRowEndedAt, s.removedAt) > rowLasts-clockSlack) {
 		c.forgoWhere("a tombstone has closed its counter", s, func(tx *transmission) bool { return uint64(tx.fcnt) < s.topAtRemoval })
+	}
+	if frame.Key(s.row.AppSKey) == s.AppSKey {
+		s.keyRightAt = cmp.Or(s.keyRightAt, c.calendar())
 	}
 	s.lastEUI, s.removedAt, s.suspended = s.row.DevEui, 0, false
 	s.disturbed = s.disturbed || !s.listedRightly()
@@ -201,7 +217,7 @@ func (c *cluster) postpone(s *session) {
 func (c *cluster) afterRemoval(s *session, wasFinal bool) {
 	s.removedEarly = s.removedEarly || !wasFinal
 	c.names[shard.SessionID(s.row)].goneAt = c.calendar()
-	s.row, s.topAtRemoval = nil, s.top
+	s.row, s.topAtRemoval, s.removals = nil, s.top, s.removals+1
 }
 
 // abandon is for a session that will never be listed again.
@@ -227,21 +243,37 @@ func (c *cluster) noteLeap() {
 	}
 }
 
-// review checks a batch for the readings that must not come, and gives each its meter's true name, which is all that the audit knows.
-func (c *cluster) review(batch *api.ReadingBatch) *api.ReadingBatch {
+// review checks a batch for the readings that must not come, and gives each its meter's true name and
+// payload, which are all that the audit knows. askedAt is when the call that gave the batch began.
+func (c *cluster) review(batch *api.ReadingBatch, askedAt time.Duration) *api.ReadingBatch {
 	for _, r := range batch.Readings {
+		first := c.reviewPlace(c.erasures.readings, place{batch.Shard, r.Offset}, r.DevEui, r.Erased)
+		if first && r.Erased {
+			c.see(readingErased)
+		}
 		n := c.names[r.Session]
 		if n == nil {
+			if first && !r.Erased && r.DevEui <= uint64(len(c.meters)) && c.meters[r.DevEui-1].session.Addr == frame.DevAddr(r.DevAddr) {
+				c.lastOfFleet = r
+			}
 			continue
 		}
 		heardBy := func(limit time.Duration) bool {
 			return slices.ContainsFunc(n.sent[r.Fcnt], func(tx *transmission) bool { return tx.heardAt > 0 && tx.heardAt <= limit })
 		}
-		if n.goneAt > 0 && !heardBy(n.goneAt) {
-			c.fail("meter %016x was removed before any station heard its counter %d, which is at shard %d offset %d", r.DevEui, r.Fcnt, batch.Shard, r.Offset)
+		var but string
+		switch {
+		case n.goneAt > 0 && !heardBy(n.goneAt):
+			but = "was removed before any station heard it"
+		case !n.disturbed && !n.wide() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt):
+			but = "was imported with a higher counter before any station heard it"
+		case n.withheld(r.Fcnt, askedAt):
+			but = "has been erased"
+		case n.wrongKey != nil && n.ungarble(batch.Shard, r, first) && n.keyRightAt > 0 && !heardBy(n.keyRightAt):
+			but = "had the right AppSKey before any station heard it"
 		}
-		if !n.disturbed && !n.wide() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt) {
-			c.fail("meter %016x was imported at counter %d before any station heard its counter %d, which is at shard %d offset %d", r.DevEui, n.closedBelow, r.Fcnt, batch.Shard, r.Offset)
+		if but != "" {
+			c.fail("shard %d offset %d has counter %d of meter %016x, which %s\n\t%s", batch.Shard, r.Offset, r.Fcnt, r.DevEui, but, strings.Join(n.story, "\n\t"))
 		}
 		for _, tx := range n.sent[r.Fcnt] {
 			tx.delivered = true
@@ -251,8 +283,52 @@ func (c *cluster) review(batch *api.ReadingBatch) *api.ReadingBatch {
 	return batch
 }
 
-// reviewVerdict checks that a reason is true, as far as the model knows, and gives the meter its true name.
-func (c *cluster) reviewVerdict(v *api.Verdict) {
+// garbled is a reading that a wrong AppSKey has decrypted, with its true payload.
+type garbled struct {
+	shard   uint32
+	reading *api.Reading
+	payload []byte
+}
+
+// ungarble reports whether the session's wrong AppSKey has decrypted a reading, which then must not name another. If so, it applies the right one.
+func (s *session) ungarble(shard uint32, r *api.Reading, first bool) bool {
+	wrong := (&frame.Session{Addr: s.Addr, AppSKey: *s.wrongKey}).KeyStream(uint8(r.GetFport()))
+	ciphertext, fingerprint := slices.Clone(r.Payload), wrong.Fingerprint()
+	if wrong.XOR(ciphertext, r.Fcnt); !bytes.Equal(ciphertext, r.Ciphertext()) || !bytes.HasPrefix(fingerprint[:], r.AppSKeyFingerprint) { // level 2 names no key
+		return false
+	}
+	given := proto.CloneOf(r)
+	r.Payload = ciphertext
+	s.KeyStream(uint8(r.GetFport())).XOR(r.Payload, r.Fcnt)
+	if first && r.DevEui == s.eui {
+		s.garbled = append(s.garbled, garbled{shard, given, r.Payload})
+	}
+	return true
+}
+
+// reviewVerdicts is review for verdicts.
+func (c *cluster) reviewVerdicts(batch *api.VerdictBatch, askedAt time.Duration) *api.VerdictBatch {
+	for _, v := range batch.Verdicts {
+		at := place{batch.Shard, v.Offset}
+		if from := c.erasures.withheldFrom[at]; from > 0 && from <= askedAt && !v.Erased {
+			c.fail("shard %d gives verdict %d of meter %016x, which has been erased", batch.Shard, v.Offset, v.DevEui)
+		}
+		switch first := c.reviewPlace(c.erasures.verdicts, at, v.DevEui, v.Erased); {
+		case first && v.Erased:
+			c.see(verdictErased)
+		case first:
+			if c.stations[v.Station-1].noteVerdict(v.Report.GetId()) {
+				c.history.Untimed(v.Station, v.Report.GetId())
+			}
+			c.reviewReason(v)
+		}
+		c.rename(&v.DevEui, &v.Session)
+	}
+	return batch
+}
+
+// reviewReason checks that it is true, as far as the model knows.
+func (c *cluster) reviewReason(v *api.Verdict) {
 	if v.Reason != api.Reason_REASON_UNSPECIFIED {
 		c.see(unrecoverable(v.Reason))
 	}
@@ -264,7 +340,6 @@ func (c *cluster) reviewVerdict(v *api.Verdict) {
 			c.history.Restarted(n.eui)
 		}
 	}
-	c.rename(&v.DevEui, &v.Session)
 }
 
 // rename leaves alone a name that no import has had, so that the audit finds it wrong.

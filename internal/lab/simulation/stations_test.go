@@ -28,18 +28,21 @@ type station struct {
 	node    uint32
 	stream  *call
 	waiting []*offer // oldest first
+	// unjudged has the reports of which no verdict has been read.
+	unjudged map[uint64]*offer
 }
 
 type offer struct {
 	*api.Report
 	heardAt, notBefore, sentAt time.Duration // sentAt is 0 unless an answer is owed
 	acked                      bool
-	clean                      *transmission // of which it is a clean copy, if any
+	sent, resent               bool
+	of, clean                  *transmission // of which it is a copy, and a clean one, if any
 }
 
 // hear takes a copy of a transmission, or noise if that is nil.
 func (s *station) hear(report *api.Report, of *transmission) {
-	o, origin := &offer{Report: report, heardAt: s.Now()}, audit.Noise
+	o, origin := &offer{Report: report, of: of, heardAt: s.Now()}, audit.Noise
 	if of != nil {
 		origin, of.heardAt = of.origin, cmp.Or(of.heardAt, s.c.calendar())
 		if bytes.Equal(report.Frame, of.frame) {
@@ -47,9 +50,22 @@ func (s *station) hear(report *api.Report, of *transmission) {
 		}
 	}
 	s.lastID++
-	report.Id = s.lastID
+	report.Id, s.unjudged[s.lastID] = s.lastID, o
 	s.c.history.Offered(s.c.wall(), s.eui, report, origin)
 	s.waiting = append(s.waiting, o)
+}
+
+// noteVerdict reports whether it may be the report's second, though no first has been read. A node that
+// was paused may store a report long after another has, and the first verdict may have been erased or aged out.
+func (s *station) noteVerdict(id uint64) (maybeSecond bool) {
+	o := s.unjudged[id]
+	if o == nil {
+		return false
+	}
+	if delete(s.unjudged, id); o.of != nil {
+		o.of.judged++
+	}
+	return o.resent && s.c.unreadVerdicts() > 0
 }
 
 func (s *station) run(ctx context.Context) {
@@ -114,7 +130,10 @@ func (s *station) sendDue(stream *call, room int) (sent int) {
 		}
 		if o.sentAt == 0 && o.notBefore <= now && sent < room && len(batch.Reports) < api.MaxBatchReports {
 			batch.Reports, batch.WaitedMs = append(batch.Reports, o.Report), max(batch.WaitedMs, waitedMs)
-			o.sentAt = now
+			if o.sent && o.of != nil {
+				o.of.resent = true
+			}
+			o.sentAt, o.sent, o.resent = now, true, o.sent
 			sent++
 		}
 	}

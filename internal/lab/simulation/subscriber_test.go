@@ -59,7 +59,7 @@ func (c *cluster) hold(s *subscriber, shard uint32) {
 			if err := stream.RecvMsg(&batch); err != nil {
 				return false, err
 			}
-			c.history.Subscription(s.name).Readings(c.wall(), c.review(&batch))
+			c.history.Subscription(s.name).Readings(c.wall(), c.review(&batch, stream.began))
 			begun, s.cursors[shard] = true, batch.NextOffset
 			for _, span := range batch.InDoubt {
 				c.see(spanInDoubt)
@@ -85,7 +85,7 @@ func (c *cluster) replay(span *api.Span, node uint32) {
 		batch := new(api.ReadingBatch)
 		err := stream.RecvMsg(batch)
 		if err == nil {
-			batches = append(batches, c.review(batch))
+			batches = append(batches, c.review(batch, stream.began))
 		}
 		return true, err
 	})

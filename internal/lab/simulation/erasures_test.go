@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
+
+// This file is the model of erasing a meter: that its records are withheld afterwards, and nobody else's.
+
+// place is an offset in one of a shard's feeds.
+type place struct {
+	shard  uint32
+	offset uint64
+}
+
+// erasures is what the operator has erased, and what the consumers have seen.
+type erasures struct {
+	// begun has the EUIs of every call so far.
+	begun map[uint64]bool
+	// readings and verdicts have the EUI that each record bears, or 0 if it names no meter or was first seen erased.
+	readings, verdicts map[place]uint64
+	// withheldFrom is when an erasure returned, for the verdicts that had been seen to name its meter before it began.
+	withheldFrom map[place]time.Duration
+}
+
+func newErasures() erasures {
+	return erasures{begun: map[uint64]bool{}, readings: map[place]uint64{}, verdicts: map[place]uint64{}, withheldFrom: map[place]time.Duration{}}
+}
+
+// erase covers each EUI that a meter may have been listed under. The meter may be imported again.
+func (k *cohort) erase(some []*resident) {
+	some = slices.DeleteFunc(slices.Clone(some[:min(len(some), k.about(1, 16))]), func(r *resident) bool { return r.row == nil && len(r.replaced) > 0 })
+	if !k.final || len(some) == 0 {
+		return
+	}
+	request, covered := &api.RemoveMetersRequest{}, map[*transmission]int{}
+	for _, r := range some {
+		request.DevEuis = append(request.DevEuis, r.eui, r.eui|mistyped)
+		k.erasures.begun[r.eui], k.erasures.begun[r.eui|mistyped] = true, true
+		k.tell(r.session, "erasure begins")
+		k.postpone(r.session)
+		for _, tx := range r.inOrder {
+			if tx.copies > 0 && tx.judged == tx.copies && !tx.resent { // so it has a reading, is kept, or is gone
+				covered[tx] = tx.copies
+			}
+		}
+	}
+	var verdicts []place
+	for at, eui := range k.erasures.verdicts {
+		if slices.Contains(request.DevEuis, eui) {
+			verdicts = append(verdicts, at)
+		}
+	}
+	k.removeBy(some, func() {
+		k.insistInOrder("EraseMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+			request.Ticket = ticket
+			_, err := admin.EraseMeters(ctx, request)
+			return err
+		})
+	})
+	for _, at := range verdicts {
+		k.erasures.withheldFrom[at] = k.Now()
+	}
+	for _, s := range k.sessions {
+		if !slices.Contains(request.DevEuis, s.eui) {
+			continue
+		}
+		for _, tx := range s.inOrder {
+			if tx.copies > 0 && covered[tx] == tx.copies {
+				tx.withheldFrom = k.Now()
+			}
+			if tx.heardAt > 0 {
+				k.forgo("its meter was erased", tx)
+				k.history.Erased(tx.origin)
+			}
+		}
+	}
+}
+
+// reviewPlace checks that only an erased meter's record is withheld. It reports whether nobody has seen the place before.
+func (c *cluster) reviewPlace(seen map[place]uint64, at place, eui uint64, erased bool) (first bool) {
+	before, known := seen[at]
+	if erased && (len(c.erasures.begun) == 0 || before != 0 && !c.erasures.begun[before]) {
+		c.fail("lost: shard %d withholds offset %d, of meter %016x, which was never erased", at.shard, at.offset, before)
+	}
+	if !known {
+		seen[at] = eui
+	}
+	return !known
+}
+
+// withheld reports whether no call that began at some time may give the reading of a counter.
+func (s *session) withheld(fcnt uint32, askedAt time.Duration) bool {
+	rivals := s.sent[fcnt]
+	return len(rivals) > 0 && !slices.ContainsFunc(rivals, func(tx *transmission) bool { return tx.withheldFrom == 0 || tx.withheldFrom > askedAt })
+}

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+)
+
+// What the operator asks is checked against what the consumers have received.
+
+// ask is insist for a call that the cluster may answer with NotFound. It then returns nil.
+func ask[Request, Response any](c *cluster, what string, call func(api.AdminClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request) (response *Response) {
+	c.see("operator: calls " + what)
+	c.insist(what, func(ctx context.Context, ch channel) (err error) {
+		if response, err = call(api.NewAdminClient(ch), ctx, request); status.Code(err) == codes.NotFound {
+			return nil
+		}
+		return err
+	})
+	return response
+}
+
+// lookUp requires the cluster to know what the operator last told it, and every counter that has been delivered.
+func (k *cohort) lookUp(some []*resident) {
+	for _, r := range some[:min(len(some), 3)] {
+		var next uint32
+		for _, tx := range r.inOrder {
+			if tx.delivered {
+				next = max(next, tx.fcnt+1)
+			}
+		}
+		sessions := ask(k.cluster, "GetMeter", api.AdminClient.GetMeter, &api.GetMeterRequest{DevEui: r.eui}).GetSessions()
+		at := slices.IndexFunc(sessions, func(s *api.SessionInfo) bool {
+			return s.Session == r.id && s.State != api.SessionState_SESSION_STATE_ENDED
+		})
+		switch {
+		case r.row == nil && at >= 0:
+			k.fail("meter %016x is not imported, and has the session %v", r.eui, sessions[at])
+		case r.listedRightly() && (at < 0 || sessions[at].NextFcnt < next || sessions[at].Fport != r.row.Fport):
+			k.fail("meter %016x is imported and has delivered the counters before %d, but its sessions are %v", r.eui, next, sessions)
+		}
+	}
+}
+
+// correct requires the true payload of each reading that a wrong AppSKey has garbled, once the key is right.
+func (k *cohort) correct(some []*resident) {
+	for _, r := range some {
+		if !r.listedRightly() {
+			continue
+		}
+		for _, g := range r.garbled[:min(len(r.garbled), 3)] {
+			found := ask(k.cluster, "CorrectReadings", api.AdminClient.CorrectReadings, &api.CorrectReadingsRequest{Shard: g.shard, Readings: []*api.Reading{g.reading}})
+			if right := found.GetReadings(); len(right) != 1 || !right[0].Correction || !bytes.Equal(right[0].Payload, g.payload) {
+				k.fail("counter %d of meter %016x is corrected to %v, and not %x", g.reading.Fcnt, r.eui, found, g.payload)
+			}
+		}
+		r.garbled = nil
+	}
+}
+
+// inquire is for the end of a run.
+func (c *cluster) inquire() {
+	if c.nextFault == nil || c.lodgers || c.replicas.forked {
+		return
+	}
+	c.checkAccounts()
+	if c.hasAllHistory() && c.lastOfFleet != nil {
+		c.explain(c.lastOfFleet)
+	}
+}
+
+func (c *cluster) checkAccounts() {
+	asked := c.Now()
+	before := c.history.Progress().Delivered
+	accounts := ask(c, "GetAccounts", api.AdminClient.GetAccounts, &api.AccountsRequest{})
+	var sum api.Tally
+	for _, day := range accounts.GetDays() {
+		sum.Delivered, sum.Lost = sum.Delivered+day.Tally.Delivered, sum.Lost+day.Tally.Lost
+	}
+	c.clients.Wait(c.ctx, nil, time.Second) // for a reading that came meanwhile to reach a consumer
+	if most := c.history.Progress().Delivered + int64(c.seen[readingErased]); int64(sum.Delivered) < before || int64(sum.Delivered) > most {
+		c.fail("at %v the accounts have %d readings, and from %d to %d were delivered", asked, sum.Delivered, before, most)
+	}
+	if missed := c.missedCounters(); sum.Lost > missed {
+		c.fail("the accounts call %d readings lost, and the meters have passed only %d counters that have none", sum.Lost, missed)
+	}
+}
+
+// missedCounters counts those that meters have sent or skipped, and of which no consumer has a reading.
+func (c *cluster) missedCounters() uint64 {
+	passed := c.fleetFrames
+	for _, s := range c.sessions {
+		passed += (s.top - s.first) * (1 + s.removals) // a new row may count a gap again
+	}
+	return passed - uint64(c.history.Progress().Delivered)
+}
+
+// explain requires the history of a fleet's meter to have a reading that a consumer has received.
+func (c *cluster) explain(r *api.Reading) {
+	has := func(all []*api.Reading) bool {
+		return slices.ContainsFunc(all, func(other *api.Reading) bool {
+			return other.Offset == r.Offset && bytes.Equal(other.Payload, r.Payload)
+		})
+	}
+	if e := ask(c, "Explain", api.AdminClient.Explain, &api.ExplainRequest{DevEui: r.DevEui, Fcnt: r.Fcnt, Session: r.Session}); e.GetComplete() && !has(e.Readings) {
+		c.fail("the explanation of counter %d of meter %016x lacks its reading: %v", r.Fcnt, r.DevEui, e)
+	}
+	if h := ask(c, "GetMeterHistory", api.AdminClient.GetMeterHistory, &api.MeterHistoryRequest{DevEui: r.DevEui}); h.GetComplete() && !has(h.Readings) {
+		c.fail("the history of meter %016x lacks the reading of counter %d", r.DevEui, r.Fcnt)
+	}
+}
