@@ -4,10 +4,11 @@ import "unsafe"
 
 // channelFields is how the runtime's channels begin. TestPeekingAgreesWithReceiving fails if that changes.
 type channelFields struct {
-	queued, room uint
-	buffer       unsafe.Pointer
-	elementSize  uint16
-	closed       uint32
+	queued uint
+	_      uint           // its room
+	_      unsafe.Pointer // its buffer
+	_      uint16         // the size of an element
+	closed uint32
 }
 
 // mayReceive reports whether a receive would succeed, for a channel that no thread is blocked on. A process asks
