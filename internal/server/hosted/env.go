@@ -69,6 +69,7 @@ type env struct {
 	disk       atomic.Pointer[space.Disk]
 	fleet      fleet
 	risk       riskTotals
+	pauses     pauses
 	// importingUntil is a time of the Process, shortly after a shard last took many new sessions.
 	importingUntil atomic.Int64
 	behindAt       atomic.Int64 // see Set.BehindAt

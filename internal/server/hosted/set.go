@@ -146,7 +146,7 @@ func (set *Set) Accept(r routing.Request, group int, atOnce bool) bool {
 
 // Current returns this node's replica of a shard, if it is fit to answer.
 func (set *Set) Current(number uint32) (*Shard, error) {
-	if h := set.Get(int(number)); h != nil && h.Shard != nil && h.Replica.Status().Current {
+	if h := set.Get(int(number)); h != nil && h.Shard != nil && h.Shard.mayAnswer() {
 		return h.Shard, nil
 	}
 	return nil, status.Errorf(codes.Unavailable, "node %d has no current replica of shard %d", set.env.ID, number)
@@ -169,7 +169,7 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 	return &feedserver.Replica{
 		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.mender.readings.lacking, Visit: s.Visit,
 		Erased: s.Erased, Format: set.env.Format,
-		InTouch: func() bool { return s.Replica.Status().Current },
+		InTouch: s.mayAnswer,
 		Replaced: func() bool {
 			return generation != s.generation.Load() || set.groups[number].Load() != s.Group || outpaced()
 		},

@@ -89,6 +89,7 @@ func (s *Shard) summarize() {
 		env.importingUntil.Store(int64(now.at + importLingers))
 	}
 	now.looks, now.totals.AppKeyChanges = s.state.PayloadLooks(), s.state.AppKeyChanges()
+	env.pauses.recent(env.Process) // so that a pause is noticed when it ends
 	s.summarizeKept(now)
 	s.summarizeOverdue(now)
 	s.expire(now)

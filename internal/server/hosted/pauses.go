@@ -1,0 +1,36 @@
+package hosted
+
+import (
+	"sync"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// pauses notices that the process has been stopped for a while. Its replicas time their leaders' silence
+// by the clock that leaves pauses out, so they wake up feeling current. But an erasure may have
+// given up waiting for them meanwhile, and they must not answer until they have heard what they missed.
+type pauses struct {
+	mu sync.Mutex
+	// lost is what the process had lost in all, at the last look. wary is until when, on its Awake clock.
+	lost, wary time.Duration
+}
+
+// recent reports whether a pause has only just ended. It must be called often, since it takes one for as new as it finds it.
+func (p *pauses) recent(process loop.Process) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	awake := process.Awake()
+	lost := process.Now() - awake
+	if lost-p.lost > timing.OutOfTouch {
+		p.wary = awake + timing.OutOfTouch
+	}
+	p.lost = lost
+	return awake < p.wary
+}
+
+// mayAnswer reports whether the replica knows enough to give records to a reader.
+func (s *Shard) mayAnswer() bool {
+	return !s.env.pauses.recent(s.env.Process) && s.Replica.Status().Current
+}
