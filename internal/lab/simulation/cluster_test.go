@@ -111,6 +111,8 @@ type cluster struct {
 	history  *audit.Auditor
 	replicas replicas
 	erasures erasures
+	// unreadAt is when a verdict was last found to have gone unread, on the clients' clock.
+	unreadAt time.Duration
 	counts
 	// slowestAnswer is the longest that a node has taken to answer a report since watchedFrom, on the clients' clock.
 	slowestAnswer, watchedFrom time.Duration

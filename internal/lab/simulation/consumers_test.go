@@ -75,7 +75,7 @@ func (c *cluster) readVerdicts() {
 			return nil
 		}
 		skip := func(node uint32) bool {
-			if !c.mayHaveAgedOut(int(shard), *cursor) {
+			if _, ok := c.agedOut(shard, *cursor); !ok {
 				return false
 			}
 			c.skipToOldestVerdict(node, shard, cursor)
@@ -94,8 +94,11 @@ func (c *cluster) skipToOldestVerdict(node, shard uint32, cursor *uint64) {
 	_ = c.stream(node, api.Feed_ReadVerdicts_FullMethodName, request, timing.ClientSilence, func(stream *call) (bool, error) {
 		var batch api.VerdictBatch
 		err := stream.RecvMsg(&batch)
-		for oldest := batch.NextOffset - uint64(len(batch.Verdicts)); *cursor < oldest && c.mayHaveAgedOut(int(shard), *cursor); *cursor++ {
-			c.see(verdictAgedOut)
+		oldest := batch.NextOffset - uint64(len(batch.Verdicts))
+		for w, ok := c.agedOut(shard, *cursor); ok && *cursor < oldest; w, ok = c.agedOut(shard, *cursor) {
+			next := min(w.end, oldest)
+			c.seen[verdictAgedOut] += int(min(next-*cursor, w.count))
+			*cursor, c.unreadAt = next, c.clients.Now()
 		}
 		return false, err
 	})

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -77,6 +78,32 @@ func (k *cohort) erase(some []*resident) {
 				k.history.Erased(tx.origin)
 			}
 		}
+	}
+	k.pry(request.DevEuis)
+}
+
+// pry asks every holder for the first reading of some erased meters. It waits even for one that is paused.
+func (c *cluster) pry(euis []uint64) {
+	var places []place
+	for at, eui := range c.erasures.readings {
+		if slices.Contains(euis, eui) {
+			places = append(places, at)
+		}
+	}
+	if len(places) == 0 {
+		return
+	}
+	at := slices.MinFunc(places, func(a, b place) int { return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.shard, b.shard)) })
+	request := &api.ReadRequest{Cursors: []*api.Cursor{{Shard: at.shard, Offset: at.offset}}}
+	for _, node := range c.topology().Shards[at.shard].Nodes {
+		c.clients.Go(func() {
+			_ = c.stream(node, api.Feed_ReadReadings_FullMethodName, request, patience, func(stream *call) (bool, error) {
+				var batch api.ReadingBatch
+				err := stream.RecvMsg(&batch)
+				c.history.Reader("pry").Readings(c.wall(), c.review(&batch, stream.began))
+				return len(batch.Readings) == 0, err
+			}) // a node may refuse
+		})
 	}
 }
 

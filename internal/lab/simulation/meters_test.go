@@ -42,7 +42,7 @@ type transmission struct {
 	profile frame.Profile
 	// layout is the one by which a station marks its copies.
 	layout *frame.Layout
-	// Of its copies, so many have had a verdict. resent says that one was offered twice, and may be stored again at any time.
+	// Of its copies, so many have had a verdict. resent says that one may have been sent twice, and so be stored again at any time.
 	copies, judged int
 	resent         bool
 	// withheldFrom is when an erasure returned that covers all those copies, or 0.

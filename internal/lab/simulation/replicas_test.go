@@ -79,34 +79,6 @@ func (l *life) inspect(in hosted.Inspection) {
 	}
 }
 
-// ages says when a shard's verdicts were written, on its own clock.
-type ages struct {
-	ends   []uint64
-	clocks []time.Duration // at which the feed reached each end
-	// ahead is the most that the clock has been ahead of the calendar.
-	ahead time.Duration
-}
-
-func (c *cluster) noteAges(in hosted.Inspection) {
-	end, clock := in.Replica.Verdicts.Numbered().End(), in.State.Clock()
-	a := c.replicas.ages[in.Shard]
-	if a == nil {
-		a = &ages{ahead: clock - c.calendar()}
-		c.replicas.ages[in.Shard] = a
-	}
-	a.ahead = max(a.ahead, clock-c.calendar())
-	if len(a.ends) == 0 || a.ends[len(a.ends)-1] < end {
-		a.ends, a.clocks = append(a.ends, end), append(a.clocks, clock)
-	}
-}
-
-// mayHaveAgedOut reports whether some replica could rightly find a verdict older than the history that it keeps.
-func (c *cluster) mayHaveAgedOut(shard int, offset uint64) bool {
-	a := c.replicas.ages[shard]
-	i, _ := slices.BinarySearch(a.ends, offset+1)
-	return i < len(a.ends) && c.calendar()+a.ahead-a.clocks[i] >= c.keepHistory
-}
-
 func (c *cluster) checkState(in hosted.Inspection) {
 	if err := in.State.Check(); err != nil {
 		c.fail("broken: at index %d of shard %d: %v", in.Index, in.Shard, err)

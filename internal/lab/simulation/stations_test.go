@@ -40,6 +40,12 @@ type offer struct {
 	of, clean                  *transmission // of which it is a copy, and a clean one, if any
 }
 
+func (o *offer) noteResent() {
+	if o.resent = true; o.of != nil {
+		o.of.resent = true
+	}
+}
+
 // hear takes a copy of a transmission, or noise if that is nil.
 func (s *station) hear(report *api.Report, of *transmission) {
 	o, origin := &offer{Report: report, of: of, heardAt: s.Now()}, audit.Noise
@@ -55,8 +61,8 @@ func (s *station) hear(report *api.Report, of *transmission) {
 	s.waiting = append(s.waiting, o)
 }
 
-// noteVerdict reports whether it may be the report's second, though no first has been read. A node that
-// was paused may store a report long after another has, and the first verdict may have been erased or aged out.
+// noteVerdict reports whether it may be the report's second, though no first has been read. A node that was
+// paused may pass a report on long after it was sent again, and the first verdict may have been erased or aged out.
 func (s *station) noteVerdict(id uint64) (maybeSecond bool) {
 	o := s.unjudged[id]
 	if o == nil {
@@ -65,7 +71,7 @@ func (s *station) noteVerdict(id uint64) (maybeSecond bool) {
 	if delete(s.unjudged, id); o.of != nil {
 		o.of.judged++
 	}
-	return o.resent && s.c.unreadVerdicts() > 0
+	return o.resent && s.c.unreadAt >= o.heardAt
 }
 
 func (s *station) run(ctx context.Context) {
@@ -130,10 +136,10 @@ func (s *station) sendDue(stream *call, room int) (sent int) {
 		}
 		if o.sentAt == 0 && o.notBefore <= now && sent < room && len(batch.Reports) < api.MaxBatchReports {
 			batch.Reports, batch.WaitedMs = append(batch.Reports, o.Report), max(batch.WaitedMs, waitedMs)
-			if o.sent && o.of != nil {
-				o.of.resent = true
+			if o.sent {
+				o.noteResent()
 			}
-			o.sentAt, o.sent, o.resent = now, true, o.sent
+			o.sentAt, o.sent = now, true
 			sent++
 		}
 	}
@@ -153,6 +159,9 @@ func (s *station) settle(receipt *api.Receipt) (answers int) {
 			s.c.fail("station %d got an answer that it was not owed, for report %d", s.eui, id)
 		}
 		o := s.waiting[i]
+		if s.Now()-o.sentAt > timing.Fresh { // its node may have given up on a silent leader
+			o.noteResent()
+		}
 		s.c.slowestAnswer, o.sentAt = max(s.c.slowestAnswer, s.Now()-max(o.sentAt, s.c.watchedFrom)), 0
 		answers++
 		return o
