@@ -20,7 +20,7 @@ Positions needed two additions. Copies that were held get their verdicts later, 
 At first an erasure only moved its own end along with a frame at one of its addresses. The simulation's first 1,300 seeds with erasures showed both faults of that: it dropped the frames which the meter had sent since, and it let go those of a meter that had no session, and so no known address.
 
 An erasure waits three seconds for a replica that does not answer, by which time it has lost touch and serves nobody. A process that was *stopped* for those seconds woke up still feeling in touch, and served the erased readings.
-So after a pause of over a second, a node now answers no reader for one more second.
+So after a pause of over a second, a node now answers no reader for one more second. The erasure also took its target from statuses that could be a tick old, and then returned just before a follower had applied it. It now waits two ticks first, which adds 0.05 s to the 0.12 s that it took with 27M meters.
 
 Every shard is told, since a meter's old sessions, and its copies with damaged addresses, may be in any. So the list cannot be kept for good: at a hundredth of 27 million meters a year it would grow by about 600 MB a year on each node.
 An erasure is forgotten when its records have aged out on the leader. Another replica may keep more history, so the same entry sets a floor, below which no replica serves.

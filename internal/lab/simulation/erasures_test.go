@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"testing"
 	"time"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // This file is the model of erasing a meter: that its records are withheld afterwards, and nobody else's.
@@ -123,4 +125,23 @@ func (c *cluster) reviewPlace(seen map[place]uint64, at place, eui uint64, erase
 func (s *session) withheld(fcnt uint32, askedAt time.Duration) bool {
 	rivals := s.sent[fcnt]
 	return len(rivals) > 0 && !slices.ContainsFunc(rivals, func(tx *transmission) bool { return tx.withheldFrom == 0 || tx.withheldFrom > askedAt })
+}
+
+// A follower learns of an erasure later than its leader, and much later if it is paused.
+func TestNoReplicaGivesAnErasedReading(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.usualSync, s.rate = 3, 2, ms, 15 }, func(c *cluster) {
+		c.latency = ms / 5
+		for round := range 20 {
+			k := c.newCohort(6)
+			c.do("a reading", func() {
+				k.importRightly(k.residents)
+				k.sendOne(k.residents[0].session, false, 0)
+				loop.Sleep(c.ctx, c.clients, 300*ms+c.upTo(c.pulse))
+			})
+			if round == 19 {
+				c.other(c.leader()).life.Pause(8 * time.Second)
+			}
+			c.do("an erasure", func() { k.erase(k.residents) })
+		}
+	})
 }

@@ -2,7 +2,7 @@ package admin
 
 import (
 	"context"
-	"time"
+	"slices"
 
 	"google.golang.org/grpc/status"
 
@@ -27,24 +27,31 @@ func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*
 // awaitReplicas returns once no replica serves readers without having applied what is committed now.
 // One that does not catch up, or cannot be asked, has ended its streams by the time that this stops waiting for it.
 func (s Service) awaitReplicas(ctx context.Context) error {
-	const patience, askEvery = 3 * timing.OutOfTouch, 50 * time.Millisecond
-	committed := map[uint32]uint64{}
-	for began, first := s.Process.Now(), true; ; first = false {
-		behind, cluster := false, s.clusterStatus(ctx, &api.StatusRequest{})
-		for _, node := range cluster.Nodes {
-			behind = behind || node.Error != ""
-			for _, r := range node.Replicas {
-				if first {
-					committed[r.Group] = max(committed[r.Group], r.LastIndex)
-				}
-				behind = behind || r.Applied < committed[r.Group]
-			}
+	const patience = 3 * timing.OutOfTouch
+	var committed map[uint32]uint64
+	// A replica's status may be a tick old, so the first that is sure to know of the erasure comes after that.
+	for began, rest := s.Process.Now(), 2*timing.Tick; loop.Sleep(ctx, s.Process, rest); rest = timing.Tick {
+		behind, nodes := false, s.clusterStatus(ctx, &api.StatusRequest{}).Nodes
+		if committed == nil {
+			committed = lastIndexes(nodes)
 		}
-		if !first && !behind || s.Process.Now()-began >= patience {
+		for _, node := range nodes {
+			behind = behind || node.Error != "" || slices.ContainsFunc(node.Replicas, func(r *api.ReplicaStatus) bool { return r.Applied < committed[r.Group] })
+		}
+		if !behind || s.Process.Now()-began >= patience {
 			return nil
 		}
-		if !loop.Sleep(ctx, s.Process, askEvery) {
-			return status.FromContextError(ctx.Err()).Err()
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+// lastIndexes returns the end of each group's longest log.
+func lastIndexes(nodes []*api.NodeStatus) map[uint32]uint64 {
+	last := map[uint32]uint64{}
+	for _, node := range nodes {
+		for _, r := range node.Replicas {
+			last[r.Group] = max(last[r.Group], r.LastIndex)
 		}
 	}
+	return last
 }
