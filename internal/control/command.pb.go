@@ -677,7 +677,9 @@ type Split struct {
 	// The shard's own.
 	Range *api.HashRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// Those that get its lower and its upper half.
-	Children      []uint32 `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
+	Children []uint32 `protobuf:"varint,2,rep,packed,name=children,proto3" json:"children,omitempty"`
+	// Those of them that began long ago, by a split that an accepted loss has since taken from this log. Their halves are dropped.
+	Begun         []uint32 `protobuf:"varint,3,rep,packed,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *Split) GetRange() *api.HashRange {
 func (x *Split) GetChildren() []uint32 {
 	if x != nil {
 		return x.Children
+	}
+	return nil
+}
+
+func (x *Split) GetBegun() []uint32 {
+	if x != nil {
+		return x.Begun
 	}
 	return nil
 }
@@ -1928,10 +1937,11 @@ const file_command_proto_rawDesc = "" +
 	"\x02op\"<\n" +
 	"\x06Sealed\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x1a\n" +
-	"\bchildren\x18\x02 \x03(\rR\bchildren\"P\n" +
+	"\bchildren\x18\x02 \x03(\rR\bchildren\"f\n" +
 	"\x05Split\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.reweave.v1.HashRangeR\x05range\x12\x1a\n" +
-	"\bchildren\x18\x02 \x03(\rR\bchildren\".\n" +
+	"\bchildren\x18\x02 \x03(\rR\bchildren\x12\x14\n" +
+	"\x05begun\x18\x03 \x03(\rR\x05begun\".\n" +
 	"\aLengths\x12#\n" +
 	"\rreading_bytes\x18\x01 \x03(\rR\freadingBytes\"\x83\x01\n" +
 	"\x06Ticket\x12>\n" +

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	sync "sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -52,6 +54,16 @@ func (c *Command) Sorted() bool {
 	}
 	return false
 }
+
+// IsSplit reports whether an encoded command is a Split, without reading the rest.
+func IsSplit(encoded []byte) bool {
+	number, _, _ := protowire.ConsumeTag(encoded)
+	return number == splitField()
+}
+
+var splitField = sync.OnceValue(func() protowire.Number {
+	return new(Command).ProtoReflect().Descriptor().Fields().ByName("split").Number()
+})
 
 // Moved is the error of a command that was sorted before a split. It asks for a repeat in the way that callers know.
 func Moved(command *Command) error {

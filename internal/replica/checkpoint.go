@@ -33,6 +33,8 @@ func (h *Host) findCheckpoints() error {
 		id, notID := strconv.ParseUint(name, 10, 32)
 		if strings.HasSuffix(name, vfs.PartialSuffix) || notID == nil && h.rest(GroupID(id)).Dropped {
 			err = errors.Join(err, h.cfg.FS.RemoveAll(h.path(checkpointDir, name)))
+		} else if notID == nil {
+			h.checkpointed[GroupID(id)] = true
 		}
 	}
 	return errors.Join(err, vfs.Sync(h.cfg.FS, h.path(checkpointDir)))
@@ -53,6 +55,7 @@ func (g *Group) erase() error {
 	if err := g.host.removeCheckpoint(g.id); err != nil {
 		return err
 	}
+	g.unsaved.Store(false)
 	g.checkpointBytes.Store(0)
 	g.sealedBy.Store(nil)
 	err := g.machine.Reset()
@@ -95,6 +98,10 @@ func (g *Group) checkpoint(putOff func() bool) error {
 	stopped := g.call(func() {
 		err = g.life.Err()
 		if err != nil {
+			return
+		}
+		if g.Fosters() {
+			err = errPutOff
 			return
 		}
 		if g.spoilt && g.core.Point().Applied.Index > 0 && !g.usable() {
@@ -152,6 +159,9 @@ func (w yieldingWriter) Write(p []byte) (int, error) {
 // so that no checkpoint is ever newer than the term and lineage recorded there.
 func (g *Group) save(p consensus.Point, image Image) error {
 	err := g.host.log.Wait(g.ctx)
+	if g.Fosters() {
+		err = errPutOff
+	}
 	var size int64
 	s := g.host.cfg.Keys.NewSeal() // before the machine asks, so its side files are never under an older key
 	if err == nil {
@@ -160,6 +170,7 @@ func (g *Group) save(p consensus.Point, image Image) error {
 	image.Release(err == nil)
 	if err == nil {
 		g.checkpointed = p.Applied
+		g.unsaved.Store(false)
 		g.checkpointBytes.Store(size)
 		g.sealedBy.Store(new(s.KeyID()))
 		g.host.checkpoints.Add(1)

@@ -60,6 +60,8 @@ type Group struct {
 	sealedBy        atomic.Pointer[seal.KeyID] // the checkpoint's, or nil if it has no usable one
 	checkpointed    consensus.EntryID          // guarded by busy
 
+	lineal
+
 	// The rest belongs to the group's goroutine.
 	core *consensus.Core
 	// grewAt is not in the core's ticks, which come late, in bursts, and not at all while it loads.
@@ -185,6 +187,10 @@ func (g *Group) run(stored consensus.Stored) {
 		g.mail.open()
 		g.load(checkpoint)
 	}
+	g.awaitEnd()
+}
+
+func (g *Group) awaitEnd() {
 	loop.Await(g.process, g.halted)
 	g.status.Store(&Status{Waiting: "stopped"})
 	_ = g.tasks.Wait()            // none of them fails
@@ -198,10 +204,12 @@ func (g *Group) begin(stored consensus.Stored, p consensus.Point) {
 	g.placed, g.checkpointed = nil, p.Applied
 	opts := consensus.Options{
 		ID: g.host.cfg.ID, Seed: g.process.Uint64(), Spread: uint32(g.id), TailBytes: tailBytes, Mark: g.mark(), KeepVote: g.host.cfg.KeepVote,
-		Loading: g.loading,
+		Loading: true, // so that nothing is applied before the machine can reach the core
 	}
 	g.core = consensus.New(opts, world{g}, stored, p)
+	g.replayTo = g.core.Recoverable()
 	if !g.loading {
+		g.core.Loaded()
 		g.serve(p)
 	}
 	g.mail.Wake()
@@ -236,7 +244,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 		g.core.Full(g.host.fullSince.Load() != 0)
 		if l := &letters[i]; l.gone {
 			g.core.PeerGone(l.from)
-		} else {
+		} else if l.message.Kind != consensus.Skip || !g.Fosters() {
 			g.core.Step(l.from, &l.message)
 		}
 	}
@@ -257,6 +265,7 @@ func (g *Group) turn(letters []letter, jobs []func()) {
 	if !g.loaded.Load() {
 		return
 	}
+	g.noteRecovery()
 	if g.life.Err() == nil && g.core.Superseded() {
 		g.rebuild()
 	}
@@ -273,7 +282,7 @@ func (g *Group) tick() {
 	if g.vouchDue.Swap(false) {
 		g.core.Vouch()
 	}
-	g.core.Final(g.host.cfg.Final != nil && g.host.cfg.Final())
+	g.core.Final(g.host.cfg.Final != nil && g.host.cfg.Final() && !g.withholds())
 	g.core.Slow(g.host.slow.Load())
 	g.core.Tick(g.beatDue.Swap(false))
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
@@ -307,6 +316,9 @@ func (g *Group) rebuild() {
 	g.endLife()
 	aside := g.core.Point().Applied.Index > 0 && !g.spoilt
 	g.tasks.Go(func() {
+		for g.Fosters() && g.ctx.Err() == nil {
+			loop.Sleep(g.ctx, g.process, retryInterval)
+		}
 		if !g.process.Wait(g.ctx, g.busy, loop.Forever) {
 			return
 		}

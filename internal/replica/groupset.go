@@ -46,14 +46,19 @@ func (h *Host) Start(id GroupID, machineFor func(*Group) Machine) *Group {
 		return g
 	}
 	stored := *h.rest(id)
-	delete(h.resting, id)
 	g := newGroup(h, id)
 	g.machine = machineFor(g)
-	groups := maps.Clone(h.running())
-	groups[id] = g
-	h.setGroups(groups)
-	h.cfg.Process.Go(func() { g.run(stored) })
+	h.launch(g, func() { g.run(stored) })
 	return g
+}
+
+// launch needs mu.
+func (h *Host) launch(g *Group, run func()) {
+	delete(h.resting, g.id)
+	groups := maps.Clone(h.running())
+	groups[g.id] = g
+	h.setGroups(groups)
+	h.cfg.Process.Go(run)
 }
 
 // Drop stops a group's replica and deletes its data, leaving a tombstone. If it

@@ -110,6 +110,9 @@ type Host struct {
 	mu sync.Mutex
 	// resting holds the replicas that are on disk and not running, tombstones among them.
 	resting map[GroupID]*consensus.Stored
+	// checkpointed has those of them that had a checkpoint at Open.
+	checkpointed map[GroupID]bool
+	orphans      atomic.Bool // see Orphans
 
 	sending, receiving             loop.Lock
 	checkpoints, snapshotsReceived atomic.Uint64
@@ -170,7 +173,7 @@ func open(cfg Config) (*Host, error) {
 	cfg.FS, cfg.Process, cfg.Logger = cmp.Or(cfg.FS, vfs.System), cmp.Or(cfg.Process, loop.System), cmp.Or(cfg.Logger, slog.Default())
 	cfg.KeepVote = cmp.Or(cfg.KeepVote, timing.MarksLast)
 	h := &Host{
-		cfg: cfg, tasks: loop.NewGroup(cfg.Process), failed: make(chan error, 1), resting: map[GroupID]*consensus.Stored{},
+		cfg: cfg, tasks: loop.NewGroup(cfg.Process), failed: make(chan error, 1), resting: map[GroupID]*consensus.Stored{}, checkpointed: map[GroupID]bool{},
 		replayDue: loop.NewBell(), sending: loop.NewLock(maxSending), receiving: loop.NewLock(maxReceiving),
 	}
 	h.setGroups(map[GroupID]*Group{})
@@ -206,6 +209,7 @@ func open(cfg Config) (*Host, error) {
 	if err := h.findCheckpoints(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
+	h.orphans.Store(slices.ContainsFunc(slices.Collect(maps.Keys(h.resting)), h.isOrphan))
 	return h, nil
 }
 
@@ -324,8 +328,12 @@ func (h *Host) Close() error {
 	h.stop()
 	defer h.gate.Hold(false)
 	_ = h.tasks.Wait() // none of them fails
-	for _, g := range h.inOrder() {
-		loop.Await(h.cfg.Process, g.done)
+	for stopped := 0; stopped != len(h.inOrder()); { // a group's last turn may begin others
+		groups := h.inOrder()
+		for _, g := range groups {
+			loop.Await(h.cfg.Process, g.done)
+		}
+		stopped = len(groups)
 	}
 	h.scheduler.close()
 	return errors.Join(h.log.Close(), h.lock.Close())

@@ -108,6 +108,10 @@ func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Mes
 	if err != nil {
 		return err
 	}
+	if g.withholds() { // after the capture, which may be what first saw the children
+		image.Release(false)
+		return errRefused
+	}
 	err = w.state(p, func(w io.Writer) error { return image.Send(w, have) })
 	image.Release(false)
 	if err != nil {
@@ -142,7 +146,7 @@ func (h *Host) ServeStream(from NodeID, conn net.Conn) {
 		have []byte
 	)
 	if g.call(func() {
-		if g.core.Offered(from, &offer) && g.usable() {
+		if !g.Fosters() && g.core.Offered(from, &offer) && g.usable() {
 			life, have = g.life, g.machine.Have()
 		}
 	}) != nil || life == nil {

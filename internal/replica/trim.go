@@ -114,12 +114,18 @@ func (g *Group) dueBefore(other *Group) bool {
 	return g.needs.Load() < other.needs.Load()
 }
 
+// spares says whether a group's checkpoint should wait for its children. While it sends no
+// snapshot, its log is the only way for a member to get them, so that is kept while there is room.
+func (t *trimmer) spares(g *Group, head uint64) bool {
+	return g.Fosters() || g.withholds() && g.needs.Load()+uint64(t.cfg.DiskBytes/4) > head && t.fullSince.Load() == 0
+}
+
 // checkpointOldest says whether it made a checkpoint.
 func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	groups := t.inOrder()
 	var oldest *Group
 	for _, g := range groups {
-		if g.loaded.Load() && len(g.busy) > 0 && (oldest == nil || g.dueBefore(oldest)) {
+		if g.loaded.Load() && len(g.busy) > 0 && !t.spares(g, head) && (oldest == nil || g.dueBefore(oldest)) {
 			oldest = g
 		}
 	}

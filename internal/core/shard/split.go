@@ -56,6 +56,9 @@ func (d *descent) TakeHalves() (halves []Half) {
 // Half is the state that a child begins with.
 type Half struct{ state *State }
 
+// Begins is false for a child that has begun already. It then has no State.
+func (h Half) Begins() bool { return h.state != nil }
+
 // State gives it two empty feeds. Its feed of kept frames, and its archive, must have what the parent's had.
 func (h Half) State(readings, verdicts record.Feed) *State {
 	h.state.delivery.readings, h.state.delivery.verdicts = readings, verdicts
@@ -81,6 +84,11 @@ func (p *parts) split(asked *control.Split) *control.Result {
 		lower, upper := p.newChild(whole.Half(codec.Lower)), p.newChild(whole.Half(codec.Upper))
 		p.divide(whole, &lower.parts, &upper.parts)
 		p.children, p.halves = slices.Clone(asked.Children), []Half{{lower}, {upper}}
+		for i, child := range p.children {
+			if slices.Contains(asked.Begun, child) {
+				p.halves[i] = Half{}
+			}
+		}
 	}
 	return &control.Result{}
 }

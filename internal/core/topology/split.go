@@ -104,3 +104,8 @@ func DueToSplit(t *api.Topology, number int) bool {
 	ours := func(node uint32) bool { return slices.Contains(t.Shards[number].Nodes, node) }
 	return !slices.ContainsFunc(t.Shards[:number], func(p *api.Placement) bool { return p.State == splitting && slices.ContainsFunc(p.Nodes, ours) })
 }
+
+// IsSealed reports whether the topology has recorded a shard's split as done.
+func IsSealed(t *api.Topology, number int) bool {
+	return number < len(t.Shards) && t.Shards[number].State == sealed
+}

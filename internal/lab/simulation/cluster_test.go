@@ -37,6 +37,8 @@ const (
 type shape struct {
 	nodes, shards int
 	diskBytes     int64
+	// splits is how many shards may yet be split.
+	splits int
 	// level, if set, is the format level at which it starts.
 	level uint32
 
@@ -107,6 +109,9 @@ type cluster struct {
 	lastEUI  uint64
 	// inTheAir counts the copies that stations have yet to hear.
 	inTheAir int
+
+	// steps counts what has happened in splits, by kind.
+	steps [splitSteps]int
 
 	history  *audit.Auditor
 	replicas replicas
@@ -235,7 +240,7 @@ func (c *cluster) anyChannel() channel { return channel{c.clients, c.anyMachine(
 // settled says whether every node is ready, and holds just the replicas that the topology gives it.
 func (c *cluster) settled() bool {
 	top := c.topology()
-	return !slices.ContainsFunc(c.active(), func(m *machine) bool {
+	return !c.splitting() && !slices.ContainsFunc(c.active(), func(m *machine) bool {
 		return !m.ready() || m.life.node.Topology().Version != top.Version || topology.Find(top, m.id).State != api.NodeState_NODE_STATE_ACTIVE
 	})
 }
@@ -371,8 +376,8 @@ func (c *cluster) drain() {
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
 	c.do("the operator's questions", c.inquire)
 	c.do("the feeds afresh", func() {
-		for shard, placement := range c.topology().Shards {
-			for _, id := range placement.Nodes {
+		for _, shard := range c.shardMap().All() {
+			for _, id := range c.topology().Shards[shard].Nodes {
 				from := c.archive.cursors[shard]
 				if c.hasAllHistory() {
 					c.see("history: is read again")
@@ -401,7 +406,7 @@ func (c *cluster) backlogTime() time.Duration {
 // That is known only of a random run, whose faults say what they spoil.
 func (c *cluster) hasAllHistory() bool {
 	const fits = 10_000 // verdicts, on each shard's part of a disk
-	return c.nextFault != nil && !c.replicas.forked && c.calendar()+clockSlack < c.keepHistory && c.history.Progress().Verdicts < fits*int64(c.shards) && c.diskBytes >= int64(c.shards)*16<<20 &&
+	return c.nextFault != nil && !c.replicas.forked && c.calendar()+clockSlack < c.keepHistory && c.history.Progress().Verdicts < fits*int64(c.shards) && c.diskBytes >= int64(len(c.shardMap().All()))*16<<20 &&
 		!slices.ContainsFunc(c.machines, func(m *machine) bool { return m.spoilt })
 }
 

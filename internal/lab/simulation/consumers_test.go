@@ -16,30 +16,31 @@ import (
 type consumer struct {
 	name    string
 	cursors []uint64
+	// reached lists the shards that it has come to.
+	reached []uint32
 	stalled bool
 }
 
 func (c *cluster) newConsumer(name string) *consumer {
-	k := &consumer{name: name, cursors: make([]uint64, c.shards)}
+	k := &consumer{name: name, cursors: make([]uint64, mostShards)}
 	c.insist("Register", func(ctx context.Context, ch channel) error {
 		_, err := api.NewFeedClient(ch).Register(ctx, &api.ConsumerRequest{Name: name})
 		return err
 	})
 	reader := c.history.Reader(name)
-	for shard := range uint32(c.shards) {
+	c.throughSplits(func(shard uint32) []uint32 {
 		reader.Resume(shard, 0)
-		c.clients.Go(func() {
-			c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, reader.ServedBy, func(stream *call) error {
-				var batch api.ReadingBatch
-				err := stream.RecvMsg(&batch)
-				if err == nil {
-					reader.Readings(c.wall(), c.review(&batch, stream.began))
-					k.cursors[shard] = batch.NextOffset
-				}
-				return err
-			}, func(uint32) bool { return false })
-		})
-	}
+		k.reached = append(k.reached, shard)
+		return c.follow(api.Feed_ReadReadings_FullMethodName, shard, &k.cursors[shard], &k.stalled, reader.ServedBy, func(stream *call) ([]uint32, error) {
+			var batch api.ReadingBatch
+			err := stream.RecvMsg(&batch)
+			if err == nil {
+				reader.Readings(c.wall(), c.review(&batch, stream.began))
+				k.cursors[shard] = batch.NextOffset
+			}
+			return batch.Children, err
+		}, func(uint32) bool { return false })
+	})
 	c.clients.Go(func() { loop.Every(c.ctx, c.clients, time.Second, func() { c.confirm(k) }) })
 	return k
 }
@@ -47,8 +48,8 @@ func (c *cluster) newConsumer(name string) *consumer {
 // confirm makes one attempt. The next says as much.
 func (c *cluster) confirm(k *consumer) {
 	request := &api.ConfirmRequest{Name: k.name}
-	for shard, offset := range k.cursors {
-		request.Cursors = append(request.Cursors, &api.Cursor{Shard: uint32(shard), Offset: offset})
+	for _, shard := range k.reached {
+		request.Cursors = append(request.Cursors, &api.Cursor{Shard: shard, Offset: k.cursors[shard]})
 	}
 	ctx, cancel := c.clients.WithTimeout(c.ctx, 2*time.Second)
 	defer cancel()
@@ -61,18 +62,18 @@ func (c *cluster) confirm(k *consumer) {
 // readVerdicts is no registered consumer, so its verdicts may age out while it cannot reach them.
 func (c *cluster) readVerdicts() {
 	reader := c.history.VerdictReader("verdicts")
-	c.verdictCursors = make([]uint64, c.shards)
-	for shard := range uint32(c.shards) {
+	c.verdictCursors = make([]uint64, mostShards)
+	c.throughSplits(func(shard uint32) []uint32 {
 		reader.Resume(shard, 0)
 		cursor := &c.verdictCursors[shard]
-		take := func(stream *call) error {
+		take := func(stream *call) ([]uint32, error) {
 			var batch api.VerdictBatch
 			if err := stream.RecvMsg(&batch); err != nil {
-				return err
+				return nil, err
 			}
 			reader.Verdicts(c.wall(), c.reviewVerdicts(&batch, stream.began))
 			*cursor = batch.NextOffset
-			return nil
+			return batch.Children, nil
 		}
 		skip := func(node uint32) bool {
 			if _, ok := c.agedOut(shard, *cursor); !ok {
@@ -82,15 +83,13 @@ func (c *cluster) readVerdicts() {
 			reader.Resume(shard, *cursor)
 			return true
 		}
-		c.clients.Go(func() {
-			c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), reader.ServedBy, take, skip)
-		})
-	}
+		return c.follow(api.Feed_ReadVerdicts_FullMethodName, shard, cursor, new(bool), reader.ServedBy, take, skip)
+	})
 }
 
 // skipToOldestVerdict passes only verdicts that are old enough to have gone. After a failure, the cursor expires again.
 func (c *cluster) skipToOldestVerdict(node, shard uint32, cursor *uint64) {
-	request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}}
+	request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}, FollowsSplits: true}
 	_ = c.stream(node, api.Feed_ReadVerdicts_FullMethodName, request, timing.ClientSilence, func(stream *call) (bool, error) {
 		var batch api.VerdictBatch
 		err := stream.RecvMsg(&batch)
@@ -104,18 +103,19 @@ func (c *cluster) skipToOldestVerdict(node, shard uint32, cursor *uint64) {
 	})
 }
 
-// follow reads one feed from whichever of its holders serves it. take must move the cursor. If a node
+// follow reads one feed from whichever of its holders serves it, until take gives its children. take must move the cursor. If a node
 // no longer has that, skip says whether it was right to delete it. If not, another must have it.
-func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, servedBy func(uint32, string), take func(*call) error, skip func(node uint32) bool) {
-	for turn, expired := c.IntN(3), 0; loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
+func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *bool, servedBy func(uint32, string), take func(*call) ([]uint32, error), skip func(node uint32) bool) (children []uint32) {
+	for turn, expired := c.IntN(3), 0; children == nil && loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
 		if *stalled {
 			continue
 		}
 		holders := c.topology().Shards[shard].Nodes
 		node := holders[turn%len(holders)]
 		servedBy(shard, nodeName(node))
-		err := c.readFrom(node, method, &api.Cursor{Shard: shard, Offset: *cursor}, func(stream *call) (bool, error) {
-			return !*stalled, take(stream)
+		err := c.readFrom(node, method, &api.Cursor{Shard: shard, Offset: *cursor}, func(stream *call) (_ bool, err error) {
+			children, err = take(stream)
+			return !*stalled && children == nil, err
 		})
 		switch code := status.Code(err); {
 		case code == codes.OK || code == codes.Unavailable || code == codes.OutOfRange && skip(node):
@@ -128,11 +128,12 @@ func (c *cluster) follow(method string, shard uint32, cursor *uint64, stalled *b
 			}
 		}
 	}
+	return children
 }
 
 // readFrom takes batches from one node until it has enough, or the node fails or falls silent.
 func (c *cluster) readFrom(node uint32, method string, from *api.Cursor, take func(*call) (more bool, err error)) error {
-	return c.stream(node, method, &api.ReadRequest{Cursors: []*api.Cursor{from}}, timing.ClientSilence, take)
+	return c.stream(node, method, &api.ReadRequest{Cursors: []*api.Cursor{from}, FollowsSplits: true}, timing.ClientSilence, take)
 }
 
 func (c *cluster) stream(node uint32, method string, request api.Message, silence time.Duration, take func(*call) (more bool, err error)) error {

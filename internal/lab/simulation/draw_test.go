@@ -74,7 +74,8 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	if c.nodes <= 4 && c.chance(0.1) { // so that the feeds turn over
 		c.rate = 250 * float64(c.shards)
 	}
-	c.fleetSize, c.diskBytes = int(c.rate)*c.about(3, 10), int64(c.shards)*16<<20
+	sometimes(c, *splitShare, &c.splits, pick(c, 1, 2, 3, 4))
+	c.fleetSize, c.diskBytes = int(c.rate)*c.about(3, 10), int64(c.shards+3*c.splits)*16<<20
 	for i := c.IntN(5); i > 0 && !c.lodgers; i-- {
 		c.cohortFrames = append(c.cohortFrames, c.about(60, 2400))
 	}

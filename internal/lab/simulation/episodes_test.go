@@ -36,6 +36,7 @@ func (c *cluster) pileUp() {
 		if f.spoils {
 			m = spoilable
 		}
+		c.maybeSplit()
 		c.strike(f, m)
 		c.wait(c.spell(8 * time.Second))
 		if c.chance(0.3) {
@@ -67,6 +68,7 @@ func (c *cluster) blackouts() {
 			acked := c.history.Acknowledged()
 			c.Run(5*time.Second, func() bool { return c.history.Acknowledged() > acked })
 		}
+		c.maybeSplit()
 		c.blackout()
 	}
 }
@@ -74,7 +76,7 @@ func (c *cluster) blackouts() {
 // relay tests what consensus rests on: that any two majorities share a node which remembers. One node
 // goes on with a second, and then with the third, which has fallen behind. It is upset before each.
 func (c *cluster) relay() {
-	group := slices.Clone(pick(c, c.topology().Shards...).Nodes)
+	group := slices.Clone(c.topology().Shards[pick(c, c.shardMap().Live()...)].Nodes)
 	c.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	shared, first, second := c.machine(group[0]), c.machine(group[1]), c.machine(group[2])
 	backups := []fake.Image{{}, shared.disk.Copy()}
@@ -85,6 +87,9 @@ func (c *cluster) relay() {
 	shared.start()
 	c.wait(time.Second + c.upTo(5*time.Second))
 
+	if c.maybeSplit() {
+		backups = append(backups, shared.disk.Copy())
+	}
 	c.putAway(second)
 	for range 2 {
 		c.wait(200*ms + c.upTo(1500*ms))

@@ -96,7 +96,7 @@ func (c *cluster) pry(euis []uint64) {
 		return
 	}
 	at := slices.MinFunc(places, func(a, b place) int { return cmp.Or(cmp.Compare(a.offset, b.offset), cmp.Compare(a.shard, b.shard)) })
-	request := &api.ReadRequest{Cursors: []*api.Cursor{{Shard: at.shard, Offset: at.offset}}}
+	request := &api.ReadRequest{Cursors: []*api.Cursor{{Shard: at.shard, Offset: at.offset}}, FollowsSplits: true}
 	for _, node := range c.topology().Shards[at.shard].Nodes {
 		c.clients.Go(func() {
 			_ = c.stream(node, api.Feed_ReadReadings_FullMethodName, request, patience, func(stream *call) (bool, error) {

@@ -50,6 +50,7 @@ var faults = []fault{
 	{name: "wiped", spoils: true, begin: func(c *cluster, m *machine) { c.takeDown(m); m.restore(fake.Image{}) }},
 	{name: "restored from a backup", spoils: true, begin: func(c *cluster, m *machine) {
 		backup := m.disk.Copy()
+		c.maybeSplit()
 		c.wait(c.spell(6 * time.Second))
 		c.takeDown(m)
 		m.restore(backup)
@@ -65,6 +66,7 @@ var faults = []fault{
 		m.move()
 		m.start()
 		c.wait(c.spell(8 * time.Second))
+		c.maybeSplit()
 		m.moveBack(true)
 	}},
 	{name: "wrong about the time of day", begin: func(c *cluster, m *machine) { m.stepClock(c.spell(5*year) * pick(c, -1, time.Duration(1))) }},
@@ -78,7 +80,7 @@ var faults = []fault{
 	// Any number of disks may lose the same old verdict, since no consumer needs it.
 	{name: "rotten in its history", begin: func(c *cluster, m *machine) {
 		m.spoilt = true
-		c.note("rot in %s", m.disk.Rot(fmt.Sprintf("%s/feeds/%d/verdicts", dataDir, c.IntN(c.shards))))
+		c.note("rot in %s", m.disk.Rot(fmt.Sprintf("%s/feeds/%d/verdicts", dataDir, pick(c, c.shardMap().All()...))))
 	}},
 }
 

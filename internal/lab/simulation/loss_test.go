@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -16,7 +17,7 @@ const groupForced = "operator: forces a group"
 // acceptLoss gives the command for every group. Those that have a leader ignore it.
 func (c *cluster) acceptLoss() {
 	request := &api.AcceptLossRequest{}
-	for group := range uint32(c.shards + 1) {
+	for group := range uint32(len(topology.Groups(c.topology()))) {
 		request.Groups = append(request.Groups, group)
 	}
 	c.note("accept loss")
@@ -40,6 +41,7 @@ func acceptedLoss(c *cluster) error {
 	return c.run(func() {
 		c.archive.stalled = c.chance(0.6)
 		c.wait(warmUp)
+		c.maybeSplit()
 		first := c.anyMachine()
 		second := c.other(first)
 		survivor := c.machine(6 - first.id - second.id)

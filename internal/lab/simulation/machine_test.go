@@ -277,6 +277,7 @@ func (l lifeLog) WithGroup(string) slog.Handler { return l }
 
 func (l lifeLog) Handle(_ context.Context, r slog.Record) error {
 	l.c.see("log: " + r.Message)
+	l.c.noteSplitStep(r.Message)
 	if !*trace {
 		return nil
 	}

@@ -60,7 +60,7 @@ func (l *life) inspect(in hosted.Inspection) {
 	if c.replicas.at[at] == nil || c.replicas.forked {
 		c.noteAges(in)
 	}
-	if in.Index%c.compareEvery == 0 {
+	if in.Index%c.compareEvery == 0 || in.State.Children() != nil {
 		now.totals, now.digest = in.State.Totals(), in.State.Digest()
 		if c.replicas.at[at] == nil { // the others must have the same digest
 			c.checkState(in)

@@ -25,7 +25,7 @@ type subscriber struct {
 
 // subscribe begins a new holder, which finds in doubt what the last had not confirmed.
 func (c *cluster) subscribe() {
-	s := &subscriber{consumer: consumer{name: subscriptionName, cursors: make([]uint64, c.shards)}}
+	s := &subscriber{consumer: consumer{name: subscriptionName, cursors: make([]uint64, mostShards)}}
 	c.see("subscription: has a new holder")
 	c.chores.Go(func() {
 		c.insist("Register", func(ctx context.Context, ch channel) error {
@@ -34,9 +34,7 @@ func (c *cluster) subscribe() {
 			return err
 		})
 		c.subscribers = append(c.subscribers, s)
-		for shard := range uint32(c.shards) {
-			c.clients.Go(func() { c.hold(s, shard) })
-		}
+		c.throughSplits(func(shard uint32) []uint32 { return c.hold(s, shard) })
 		c.clients.Go(func() {
 			for loop.Sleep(c.ctx, c.clients, time.Second) && !s.stalled {
 				c.confirm(&s.consumer)
@@ -45,10 +43,11 @@ func (c *cluster) subscribe() {
 	})
 }
 
-// hold takes one shard, and resumes it on any node after each break.
-func (c *cluster) hold(s *subscriber, shard uint32) {
+// hold takes one shard, and resumes it on any node after each break. It returns the children of one that has ended.
+func (c *cluster) hold(s *subscriber, shard uint32) (children []uint32) {
+	s.reached = append(s.reached, shard)
 	for turn, begun := c.IntN(3), false; loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
-		request := &api.SubscribeRequest{Name: s.name, Holder: s.holder, Take: []uint32{shard}}
+		request := &api.SubscribeRequest{Name: s.name, Holder: s.holder, Take: []uint32{shard}, FollowsSplits: true}
 		if begun {
 			request.Take, request.Resume = nil, []*api.Cursor{{Shard: shard, Offset: s.cursors[shard]}}
 		}
@@ -65,17 +64,21 @@ func (c *cluster) hold(s *subscriber, shard uint32) {
 				c.see(spanInDoubt)
 				c.replay(span, holders[turn%len(holders)])
 			}
-			return true, nil
+			children = batch.Children
+			return children == nil, nil
 		})
 		switch status.Code(err) {
+		case codes.OK:
+			return children
 		case codes.Unavailable:
 		case codes.Aborted:
 			s.stalled = true
-			return
+			return nil
 		default:
 			c.fail("Subscribe: %v", err)
 		}
 	}
+	return nil
 }
 
 // replay fetches a span that is in doubt, and then settles it. What fails is listed again later.

@@ -137,6 +137,8 @@ type Core struct {
 	boot     uint64
 	trust    Trust
 	fencedAt uint64 // the term that made this replica Fenced
+	// startedBlank says that its disk was empty.
+	startedBlank bool
 
 	role         raft.StateType
 	leader       NodeID
@@ -185,6 +187,7 @@ func New(opts Options, env Env, stored Stored, p Point) *Core {
 	c.startedAt, c.campaignAt = c.now, c.now+1
 	c.durable = c.Newest + 1
 	c.resume(p)
+	c.startedBlank = c.blank()
 	c.recall(opts.Mark)
 	c.restartRaft()
 	c.promisedAt = c.write(c.log.last(), nil)

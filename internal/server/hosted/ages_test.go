@@ -58,7 +58,7 @@ func newAging(t *testing.T, records uint64) (*lone, *steppedClock) {
 func (l *lone) requireOldest(when string, served, stored uint64) {
 	l.t.Helper()
 	l.inTurn(l.shard.summarize)
-	l.check(l.shard.trim())
+	l.check(l.trim())
 	for _, f := range []*feed.Feed{l.shard.Readings, l.shard.Verdicts} {
 		if serves, stores := must(f.Numbered().Oldest()), must(f.Oldest()); serves != served || stores != stored {
 			l.t.Errorf("%s, a feed serves from %d and stores from %d, want %d and %d", when, serves, stores, served, stored)

@@ -65,7 +65,10 @@ type env struct {
 	// ticketBase keeps one start of a node from taking another's clock for its own.
 	ticketBase uint64
 
-	shardsHere atomic.Int32
+	// begin starts the child of a shard that has just been sealed.
+	begin func(parent *Shard, child int, half shard.Half)
+
+	shardsHere atomic.Int32 // that are live
 	disk       atomic.Pointer[space.Disk]
 	fleet      fleet
 	risk       riskTotals

@@ -85,12 +85,12 @@ func TestOnlyConfirmedReadingsAreTrimmed(t *testing.T) {
 	image := l.shard.Readings.Capture()
 	l.check(image.Save(io.Discard))
 	l.check(image.Saved())
-	l.check(l.shard.trim())
+	l.check(l.trim())
 	if oldest := must(l.shard.Readings.Oldest()); oldest != 0 {
 		t.Errorf("%d readings that nobody had confirmed were deleted", oldest)
 	}
 	l.shard.summary.Store(&summary{needed: confirmed})
-	l.check(l.shard.trim())
+	l.check(l.trim())
 	if oldest := must(l.shard.Readings.Oldest()); oldest == 0 || oldest > confirmed {
 		t.Errorf("with %d confirmed, the oldest is %d", confirmed, oldest)
 	}

@@ -87,6 +87,7 @@ func (im *shardImage) Save(w io.Writer) error {
 // it is rebuilt, so it must not be left with tables that are partly read or unchecked.
 func (s *Shard) Load(r io.Reader) error {
 	s.appliedAt = s.env.Process.Now()
+	defer s.showChildren()
 	defer s.renumber()
 	defer s.noteAges()
 	defer func() { s.purges = s.state.Erased().Purges }()
@@ -194,6 +195,8 @@ func (s *Shard) receive(r io.Reader) (install func(), err error) {
 		return nil, errors.Join(err, s.removeLeftovers())
 	}
 	return func() {
+		s.missSplit(state.Children())
+		defer s.showChildren()
 		s.state, s.appliedAt, s.ages = state, s.env.Process.Now(), ages
 		s.renumber()
 		installReadings()
@@ -221,6 +224,7 @@ func (s *Shard) Reset() error {
 	s.mender.reset()
 	s.state, s.appliedAt, s.ages = s.newState(), s.env.Process.Now(), nil
 	s.summary.Store(&summary{})
+	s.showChildren()
 	defer s.renumber()
 	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.tables.Reset(), s.tombstones.Reset())
 }

@@ -140,3 +140,8 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+func (l *lone) trim() error {
+	room, _ := historyParts(l.env, l.Shards())
+	return l.shard.trim(room)
+}

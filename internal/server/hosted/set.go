@@ -5,6 +5,7 @@ package hosted
 
 import (
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,16 +21,20 @@ import (
 
 // Set is the replicas that a node has.
 type Set struct {
-	env       *env
-	groups    [topology.MaxGroups]atomic.Pointer[Group] // nil where there is no replica here
-	end       atomic.Int32                              // no later group has been started
-	wanted    [topology.MaxGroups]atomic.Bool           // by group: it has asked for this node's vote, and does not run here
-	measuring sync.Mutex                                // the disk
+	env        *env
+	groups     [topology.MaxGroups]atomic.Pointer[Group] // nil where there is no replica here
+	end        atomic.Int32                              // no later group has been started
+	wanted     [topology.MaxGroups]atomic.Bool           // by group: it has asked for this node's vote, and does not run here
+	starting   [topology.MaxGroups]atomic.Bool           // by group: the placer or its parent is starting it
+	allStarted bool                                      // of those that the log has. It is the placer's
+	closing    atomic.Bool
+	measuring  sync.Mutex // the disk
 }
 
 // Open reads the node's log. Of log it needs only what cfg does not say.
 func Open(cfg Config, log replica.Config) (set *Set, err error) {
 	set = &Set{env: newEnv(cfg)}
+	set.env.begin = set.begin
 	log.ID, log.Dir, log.FS, log.Process, log.Logger = replica.NodeID(cfg.ID), LogDir(cfg.Dir), cfg.FS, cfg.Process, cfg.Logger
 	log.Wanted, log.SideBytes = set.want, func() int64 { return tableBytes(set) }
 	log.Keys, log.Locked = cfg.Keys, set.env.spare.RemoveLeftover
@@ -41,18 +46,45 @@ func Open(cfg Config, log replica.Config) (set *Set, err error) {
 // Host returns the log that the replicas share.
 func (set *Set) Host() *replica.Host { return set.env.Host }
 
-// StartStored starts the groups that the log has.
+// StartStored starts the groups that the log has. Some may have to wait for their parents, so the placer goes on with StartOrphans.
 func (set *Set) StartStored() {
+	removeLeftoverFeeds(set)
+	set.StartOrphans()
+}
+
+// StartOrphans starts the stored groups that no longer wait.
+func (set *Set) StartOrphans() {
+	if set.allStarted {
+		return
+	}
+	waiting := set.env.Host.Orphans()
 	for _, group := range set.env.Host.Stored() {
-		if group < topology.MaxGroups {
+		if group < topology.MaxGroups && !slices.Contains(waiting, group) {
 			set.Start(int(group))
 		}
 	}
-	removeOrphanFeeds(set)
+	set.allStarted = waiting == nil
 }
 
-// Start adds a replica.
+// Start adds a replica, unless there is one. It returns nil while the group's parent is starting it.
 func (set *Set) Start(number int) *Group {
+	if set.starting[number].Swap(true) {
+		return nil
+	}
+	defer set.starting[number].Store(false)
+	if h := set.Get(number); h != nil {
+		return h
+	}
+	h := set.newGroup(number)
+	set.env.Host.Start(replica.GroupID(number), func(g *replica.Group) replica.Machine {
+		h.Replica = g
+		return h.service
+	})
+	set.add(h)
+	return h
+}
+
+func (set *Set) newGroup(number int) *Group {
 	h := &Group{env: set.env, number: number}
 	if number == topology.MetadataGroup(set.env.Layout.Get()) {
 		h.service = &metadataService{Group: h}
@@ -61,25 +93,30 @@ func (set *Set) Start(number int) *Group {
 		h.service = h.Shard
 	}
 	h.members.Store(&[]replica.NodeID{})
-	set.env.Host.Start(replica.GroupID(number), func(g *replica.Group) replica.Machine {
-		h.Replica = g
-		return h.service
-	})
-	if h.Shard != nil {
-		set.env.Historian.Attach(h.Shard.lessons)
-		set.env.shardsHere.Add(1)
-	}
-	set.groups[number].Store(h)
-	set.end.Store(max(set.end.Load(), int32(number)+1))
 	return h
 }
 
-// Drop deletes one.
-func (set *Set) Drop(h *Group) {
-	set.groups[h.number].Store(nil)
+func (set *Set) add(h *Group) {
 	if h.Shard != nil {
-		set.env.shardsHere.Add(-1)
+		set.env.Historian.Attach(h.Shard.lessons)
 	}
+	set.groups[h.number].Store(h)
+	for end := set.end.Load(); int(end) <= h.number && !set.end.CompareAndSwap(end, int32(h.number)+1); {
+		end = set.end.Load()
+	}
+	set.countLive()
+}
+
+// Drop deletes one, unless a child of its split still depends on it.
+func (set *Set) Drop(h *Group) {
+	if h.Replica.Fosters() {
+		return
+	}
+	if h.Shard != nil {
+		h.Shard.abandonSplit()
+	}
+	set.groups[h.number].Store(nil)
+	set.countLive()
 	h.close()
 	err := set.env.Host.Drop(replica.GroupID(h.number))
 	set.env.Logger.Info("dropped a replica that has moved", "group", h.number, "error", err)
@@ -87,6 +124,7 @@ func (set *Set) Drop(h *Group) {
 
 // CloseFeeds ends what reads or writes them. The caller then closes the Host.
 func (set *Set) CloseFeeds() {
+	set.closing.Store(true)
 	for h := range set.All() {
 		h.close()
 	}
@@ -168,7 +206,7 @@ func (set *Set) Feeds(number uint32) (*feedserver.Replica, error) {
 	}
 	return &feedserver.Replica{
 		Readings: s.Readings.Numbered(), Verdicts: s.Verdicts.Numbered(), Incomplete: s.mender.readings.lacking, Visit: s.Visit,
-		Erased: s.Erased, Format: set.env.Format,
+		Erased: s.Erased, Children: s.Children, Format: set.env.Format,
 		InTouch: s.mayAnswer,
 		Replaced: func() bool {
 			return generation != s.generation.Load() || set.groups[number].Load() != s.Group || outpaced()

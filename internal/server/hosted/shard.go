@@ -40,6 +40,8 @@ type Shard struct {
 	summary    atomic.Pointer[summary]
 	erased     atomic.Pointer[erased.List]
 	mender     *mender
+	children   atomic.Pointer[[]uint32] // see Children
+	retired    atomic.Bool              // from the historian, once it is sealed
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
 	tables     *ledger.Ledger
@@ -99,6 +101,9 @@ func (s *Shard) Apply(entry []byte) {
 	var err error
 	before := s.state.Clock()
 	if s.term != nil {
+		if s.term.splitting {
+			s.Replica.Announce()
+		}
 		events, err = s.state.Apply(entry)
 	} else {
 		err = s.state.Follow(entry)
@@ -114,6 +119,7 @@ func (s *Shard) Apply(entry []byte) {
 	s.noteAges()
 	s.endSegments(before)
 	s.inspect(entry)
+	s.beget()
 	s.env.Applied(s.number)
 	if s.term != nil {
 		s.term.applied(events)
@@ -142,6 +148,7 @@ func (s *Shard) Lead() {
 	})
 	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leader, inquire: s.newInquirer().inquire}
 	s.term.gather = func(retry *shard.Retry) { env.Process.Go(func() { s.gatherKept(index, retry) }) }
+	s.term.sealed = func() bool { return s.state.Children() != nil }
 	s.term.begin()
 	s.summarize()
 	s.lead()

@@ -30,6 +30,7 @@ type term struct {
 	leader *shard.Leader
 	order  *registry.Order
 	gather func(*shard.Retry)
+	sealed func() bool
 	// inquire brings a request back later, with what the archive has for it.
 	inquire func(routing.Request, *shard.Inquiry)
 
@@ -38,6 +39,7 @@ type term struct {
 	unsent     [][]byte        // entries that the group has yet to take
 	sentAt     []time.Duration // of each entry that is not applied
 	diskFull   bool
+	splitting  bool // a split is among the commands that are not applied
 
 	heard, told control.Resolution // scratch
 }
@@ -74,6 +76,8 @@ func (t *term) serve(r routing.Request) {
 	// A report that is taken while commits are late might be resolved too late.
 	behind := len(t.sentAt) > 0 && now-t.sentAt[0] > timing.CommitWait
 	switch {
+	case r.Kind != routing.Execute && (t.sealed() || t.env.Router.Map().Sealed(t.number)):
+		r.Decline() // its sender then takes it to the children
 	case r.Kind == routing.Store && t.diskFull:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{All: api.RefusalReason_REFUSAL_REASON_DISK_FULL}))
 	case r.Kind == routing.Store && behind:
@@ -102,6 +106,7 @@ func (t *term) execute(r routing.Request) {
 	} else if refusal := t.order.Admit(t.env.ticketClock(), r.Body); refusal != nil {
 		r.Reply(control.Encode(refusal))
 	} else {
+		t.splitting = t.splitting || control.IsSplit(r.Body)
 		t.leader.Execute(t.await(r), r.Body)
 	}
 }
@@ -116,7 +121,10 @@ func (t *term) await(r routing.Request) shard.RequestID {
 func (t *term) answer(a shard.Answer) {
 	r := t.unanswered[a.To]
 	delete(t.unanswered, a.To)
+	t.splitting = t.splitting && (r.Kind != routing.Execute || !control.IsSplit(r.Body))
 	switch {
+	case a.Moved || a.Result == shard.Moved:
+		r.Decline()
 	case r.Kind == routing.Store:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{Some: a.Refused}))
 	case a.Result == shard.Stale:

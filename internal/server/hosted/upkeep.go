@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -94,6 +95,7 @@ func survey(ctx context.Context, set *Set) {
 		if err := measureDisk(set); err != nil {
 			set.env.Logger.Warn("cannot measure the disk", "error", err)
 		}
+		set.countLive()
 		var prefixes repair.Prefixes
 		for _, s := range set.Shards() {
 			s.Replica.Do(s.summarize) // if it is busy, next time
@@ -117,9 +119,14 @@ func followConfirmations(ctx context.Context, set *Set) {
 // trimFeeds deletes what need not be kept.
 func trimFeeds(ctx context.Context, set *Set) {
 	loop.Every(ctx, set.env.Process, time.Second, func() {
-		for _, s := range set.Shards() {
-			generation := s.generation.Load()
-			if err := s.trim(); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
+		shards := set.Shards()
+		live, sealed := historyParts(set.env, shards)
+		for _, s := range shards {
+			generation, room := s.generation.Load(), live
+			if s.Children() != nil {
+				room = sealed
+			}
+			if err := s.trim(room); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
 				set.env.Logger.Warn("cannot trim a feed", "shard", s.number, "error", err)
 			}
 		}
@@ -135,11 +142,11 @@ func tableBytes(set *Set) (total int64) {
 	return total
 }
 
-// removeOrphanFeeds finishes the dropping of replicas that a crash cut short.
-// It runs once the stored groups have started, and before the placer.
-func removeOrphanFeeds(set *Set) {
+// removeLeftoverFeeds finishes the dropping of replicas that a crash cut short. It runs before any group starts.
+func removeLeftoverFeeds(set *Set) {
+	stored := set.env.Host.Stored()
 	for number, placement := range set.env.Layout.Get().Shards {
-		if set.Get(number) != nil || slices.Contains(placement.Nodes, set.env.ID) {
+		if slices.Contains(stored, replica.GroupID(number)) || slices.Contains(placement.Nodes, set.env.ID) {
 			continue
 		}
 		if err := errors.Join(set.env.FS.RemoveAll(set.env.feedDir(number)), set.env.FS.RemoveAll(set.env.tablesDir(number)), set.env.FS.RemoveAll(set.env.tombstonesDir(number))); err != nil {
@@ -148,14 +155,31 @@ func removeOrphanFeeds(set *Set) {
 	}
 }
 
-// trim gives this shard an equal part of the node's history. Readings that a
-// consumer has not confirmed are never history.
-func (s *Shard) trim() error {
-	env := s.env
+// historyRoom is the bytes of history that a shard may keep.
+type historyRoom struct{ readings, verdicts uint64 }
+
+// historyParts gives each live shard an equal part of the node's history. Sealed shards
+// have the oldest, so they share only what the live ones have yet to fill.
+func historyParts(env *env, shards []*Shard) (live, sealed historyRoom) {
 	readings, verdicts := env.disk.Load().HistoryRoom(env.HistoryBytes)
-	aged, exhausted := s.summary.Load().deletable, env.disk.Load().Exhausted
+	live = historyRoom{env.shardsPart(readings), env.shardsPart(verdicts)}
+	var count uint64
+	for _, s := range shards {
+		if s.Children() != nil {
+			count++
+		} else {
+			readings -= min(readings, s.Readings.Bytes(), live.readings)
+			verdicts -= min(verdicts, s.Verdicts.Bytes(), live.verdicts)
+		}
+	}
+	return live, historyRoom{readings / max(count, 1), verdicts / max(count, 1)}
+}
+
+// trim deletes history. Readings that a consumer has not confirmed are never that.
+func (s *Shard) trim(room historyRoom) error {
+	aged, exhausted := s.summary.Load().deletable, s.env.disk.Load().Exhausted
 	return errors.Join(
-		s.Readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Aged: aged.Readings, MaxBytes: env.shardsPart(readings), PastCheckpoint: exhausted}),
+		s.Readings.Trim(feed.Retention{Needed: s.summary.Load().needed, Aged: aged.Readings, MaxBytes: room.readings, PastCheckpoint: exhausted}),
 		s.kept.Trim(feed.Retention{Needed: s.summary.Load().kept.First, PastCheckpoint: exhausted}),
-		s.Verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Aged: aged.Verdicts, MaxBytes: env.shardsPart(verdicts), PastCheckpoint: exhausted}))
+		s.Verdicts.Trim(feed.Retention{Needed: math.MaxUint64, Aged: aged.Verdicts, MaxBytes: room.verdicts, PastCheckpoint: exhausted}))
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"fernmoor.example/reweave/api"
@@ -114,16 +115,17 @@ func (n *Node) Open() (err error) {
 	steered.UseLengths(n.layout.Get())
 	n.watcher = steering.NewWatcher(steered)
 	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
+	splitter := &steering.Splitter{Node: steered, Peers: others}
 	n.admin = &admin.Node{
 		ID: n.ID, Shards: topology.MetadataGroup(n.layout.Get()), Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
 		Days:       daybook.In(n.FS, n.Dir),
-		Assessment: n.watcher.Assessment, PlacementAlerts: placer.Alerts, Describe: n.Network.Describe,
+		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts()) }, Describe: n.Network.Describe,
 		ReadersMissingSplits: n.feeds.ReadersMissingSplits, SpareMemory: n.spareMemory,
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
-	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, steered.FollowLengths,
+	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, steered.FollowLengths,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	n.tasks = append(n.tasks, followKeys, n.layout.Run)
 	for range n.searchWorkers() {
@@ -194,7 +196,7 @@ func (n *Node) mostReplicas() uint32 {
 	if n.MemoryUsed == nil {
 		return 0
 	}
-	return space.MostReplicas(n.Memory, n.MemoryUsed(), len(n.replicas.Shards()))
+	return space.MostReplicas(n.Memory, n.MemoryUsed(), len(n.replicas.Live()))
 }
 
 func (n *Node) phases() pulse.Config {

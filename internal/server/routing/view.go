@@ -30,6 +30,7 @@ type View struct {
 	known    atomic.Pointer[known]
 
 	mu      sync.Mutex
+	sealed  map[int]bool                   // shards that are known to be, whatever the topology says
 	beacons map[uint32]*control.Beacon     // of peers
 	leads   map[uint32]*control.Lead       // this node's, by group
 	leaders atomic.Pointer[[]route.Leader] // by group, up to the last that has one
@@ -42,7 +43,7 @@ type View struct {
 func newView(p loop.Process, self uint32, top func() *api.Topology, m *mesh.Mesh) *View {
 	v := &View{
 		process: p, self: self, mesh: m, changed: make(chan struct{}, 1), topology: top,
-		beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
+		sealed: map[int]bool{}, beacons: map[uint32]*control.Beacon{}, leads: map[uint32]*control.Lead{},
 	}
 	v.living.Store(&[]uint32{self})
 	v.known.Store(&known{shards: shardmap.Even(0)})
@@ -75,6 +76,14 @@ func (v *View) Map() *shardmap.Map {
 	return v.remap()
 }
 
+// NoteSealed says that this node's replica of a shard is sealed.
+func (v *View) NoteSealed(number int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.sealed[number] = true
+	v.remap()
+}
+
 // remap never takes a seal back. v.mu must be held.
 func (v *View) remap() *shardmap.Map {
 	was, top := v.known.Load(), v.topology()
@@ -82,13 +91,21 @@ func (v *View) remap() *shardmap.Map {
 	if top != was.top {
 		shards = shardmap.Of(top)
 	}
-	for _, number := range shards.Live() {
-		if was.shards.Sealed(number) || slices.ContainsFunc(shards.Children(number), func(child int) bool { return v.Leader(child).Node != 0 }) {
-			shards = shards.Sealing(number)
+	for number := range shards.Len() {
+		if shards.Sealed(number) {
+			continue
+		}
+		if v.sealed[number] || slices.ContainsFunc(shards.Children(number), func(child int) bool { return v.Leader(child).Node != 0 }) {
+			shards, v.sealed[number] = shards.Sealing(number), true
 		}
 	}
 	v.known.Store(&known{top, shards})
 	return shards
+}
+
+// AllLed reports whether each of some groups has a leader.
+func (v *View) AllLed(groups []uint32) bool {
+	return !slices.ContainsFunc(groups, func(group uint32) bool { return v.Leader(int(group)).Node == 0 })
 }
 
 // Reachable reports whether a group has a leader that answers.

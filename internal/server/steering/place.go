@@ -46,6 +46,7 @@ func (p *Placer) Run(ctx context.Context) {
 
 // Step is one round of Run.
 func (p *Placer) Step(ctx context.Context) {
+	p.Replicas.StartOrphans()
 	top, alive := p.Layout.Get(), p.Router.Alive()
 	changed := top != p.top
 	p.top = top
@@ -148,10 +149,12 @@ func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint3
 	h, belongs := p.Replicas.Get(group), slices.Contains(placement.Nodes, p.ID)
 	wanted := p.Replicas.TakeWanted(group)
 	switch leader := p.Router.Leader(group); {
-	case h == nil && !wanted && !(belongs && begun(p.Router.Map(), group)):
+	case h == nil && (!belongs && !wanted || !p.Replicas.MayStart(group, wanted || leader.Node != 0)):
 		return
 	case h == nil:
-		h = p.Replicas.Start(group)
+		if h = p.Replicas.Start(group); h == nil {
+			return
+		}
 	case !belongs && leader.Settled && alive[leader.Node].GetTopologyVersion() == p.top.Version && h.OutSince(p.top, p.Process.Now()):
 		p.Replicas.Drop(h)
 		return

@@ -1,0 +1,78 @@
+package consensus
+
+import "go.etcd.io/raft/v3"
+
+// An entry may begin another group, whose machine starts with a part of this one's state.
+// Each replica that applies the entry starts its own replica of that child, so the child has
+// the same first point on all of them, and its parent's members and lineage.
+
+// Birth is how a replica of a child begins.
+type Birth struct {
+	Point Point
+	// first says that no earlier life of this replica can have been in the child.
+	first bool
+	// vouched says that an operator has vouched for its disk.
+	vouched bool
+}
+
+// Beget returns the birth of a group that the entry being applied begins. It is for Env.Apply.
+// It writes down that the entry is committed, so that a replica which finds the child's records
+// after a restart also applies the entry again, with no leader to tell it so.
+func (c *Core) Beget() Birth {
+	c.write(c.log.last(), nil)
+	id := EntryID{Lineage(c.applied.Term)<<lineageShift + 1, 1}
+	return Birth{Point{id, newMembership(id, c.Point().members.conf)}, c.witnessed(), c.vouchEnds != 0}
+}
+
+// witnessed says whether the last applied entry was made after this replica started.
+func (c *Core) witnessed() bool { return c.fencedAt != 0 && c.Point().Applied.Term >= c.fencedAt }
+
+// MayBeget says whether this replica may stand for itself in a child. One that started on an empty disk, and
+// is only replaying an old log, may have been in the child before. It must be blank there, for invariant 5.
+func (c *Core) MayBeget() bool {
+	return c.Point().Applied.Index > 0 && (!c.startedBlank || c.witnessed())
+}
+
+// Suits says whether a replica of a child may begin from b: it has promised nothing, or it did begin so.
+func (s *Stored) Suits(b Birth) bool {
+	return s.Term == 0 || !s.Dropped && s.log.holds(b.Point.Applied)
+}
+
+// LacksBirth says whether the log goes on from a child's first point. Without a checkpoint, only the parent can supply that.
+func (s *Stored) LacksBirth() bool { return !s.Dropped && s.log.base.Index == 1 }
+
+// Born follows New, for a replica that begins from b. If it is the first, it has nothing to have
+// forgotten. Were it Suspect, the loss of one node just then would stop the child.
+func (c *Core) Born(b Birth) {
+	if b.first {
+		c.trust, c.fencedAt = Trusted, b.Point.Applied.Term
+		c.markIntact()
+	} else if b.vouched {
+		c.Vouch()
+	}
+}
+
+// MissedBirth is the tombstone for a replica of a child whose parent will never apply the entry. It is a
+// member that has fallen behind, and must not count as blank beside one that has lost its disk.
+func MissedBirth() Stored { return Stored{Promises: Promises{Floor: EntryID{1, 1}}} }
+
+// Announce tells the followers what is committed, ahead of an entry that takes long to apply. It is for Env.Apply.
+func (c *Core) Announce() {
+	for _, id := range c.members.all {
+		if c.role == raft.StateLeader && id != c.opts.ID {
+			commit := min(c.commit, c.progress(id).Match)
+			c.send(id, Message{Kind: Heartbeat, Term: c.Term, Commit: commit, Hint: c.commit, Config: c.members.id, Log: EntryID{Index: c.mark.backed}, Echo: c.peer(id).fence})
+		}
+	}
+}
+
+// Recoverable returns the last entry that the machine will reach by replaying this replica's own log. It is for just after New.
+func (c *Core) Recoverable() uint64 {
+	if c.gap != nil {
+		return 0
+	}
+	return c.commit
+}
+
+// Logless says whether the replica has no entry.
+func (c *Core) Logless() bool { return c.log.lastIndex() == 0 }
