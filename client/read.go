@@ -2,11 +2,16 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -107,68 +112,115 @@ func (p *position) advance(e extent) (bool, error) {
 
 type readCall[Batch any] func(api.FeedClient, context.Context, *api.ReadRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error)
 
+// errUndone ends a walk whose child has gone, or has lost records. A restored backup may have undone the split that
+// made it, and then its parent has new records, even if a later split has given the same numbers again.
+var errUndone = errors.New("a split may have been undone")
+
+// reader is one call of ReadReadings or ReadVerdicts.
+type reader[Batch any] struct {
+	*Client
+	ReadOptions // with cursors of its own, under mu
+	open        readCall[Batch]
+	locate      func(*Batch) extent
+	handle      func(*Batch) error
+	mu          sync.Mutex
+	failed      atomic.Pointer[error] // the handler's first, which no other shard's may hide
+}
+
 func read[Batch any](ctx context.Context, c *Client, options ReadOptions, open readCall[Batch], locate func(*Batch) extent, handle func(*Batch) error) error {
-	cursors := maps.Clone(options.Cursors) // the handler may be updating the original
 	if !options.Concurrent {
 		handle = oneAtATime(handle)
 	}
-	shards, err := c.shardMap(ctx, slices.Collect(maps.Keys(cursors))...)
-	if err != nil {
-		return err
-	}
-	first := options.Shards
-	if len(first) == 0 {
-		if first, err = options.Share.firstShards(shards); err != nil {
+	r := &reader[Batch]{Client: c, ReadOptions: options, open: open, locate: locate, handle: handle}
+	r.Cursors = Cursors{}
+	maps.Copy(r.Cursors, options.Cursors) // the handler may be updating the original
+	for {
+		if err := r.walk(ctx); !errors.Is(err, errUndone) {
+			return err
+		} else if failed := r.failed.Load(); failed != nil {
+			return *failed
+		}
+		if _, err := c.Topology(ctx); err != nil {
 			return err
 		}
 	}
-	w := new(walk)
-	ctx, result := w.untilCaughtUp(ctx, options.ToEnd)
-	w.read = func(ctx context.Context, l *leg) error {
-		shard := l.shard
-		at := position{shard: shard, sparse: options.ConfirmedRepeatsOnly || len(options.Stations) > 0}
-		at.next, at.known = cursors[shard]
-		if !at.known && cursors.anyBelow(shards, int(shard)) { // the reader began after this shard had ended
-			l.placed = false
-			return l.handOver(shardmap.Numbers(shards.Children(int(shard))))
-		}
-		l.placed = l.placed || at.known
-		at.known = l.placed
-		return stream[Batch]{
-			shard: shard,
-			roams: true,
-			open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[Batch], error) {
-				request := &api.ReadRequest{ConfirmedRepeatsOnly: options.ConfirmedRepeatsOnly, Stations: options.Stations, WithTypes: options.WithTypes, FollowsSplits: true}
-				switch {
-				case at.known:
-					request.Cursors = []*api.Cursor{{Shard: shard, Offset: at.next}}
-				case options.Start == Newest:
-					request.ShardsFromNewest = []uint32{shard}
-				default:
-					request.ShardsFromOldest = []uint32{shard}
-				}
-				if options.OnStream != nil {
-					options.OnStream(shard, ch.server)
-				}
-				return open(api.NewFeedClient(ch), ctx, request)
-			},
-			take: func(b *Batch) error {
-				e := locate(b)
-				if !at.known && options.Start == Newest && len(e.children) > 0 {
-					return l.handOver(e.children) // unseen, since a cursor here would stand for all of the children
-				}
-				l.placed = l.placed || options.Start == Newest
-				if news, err := at.advance(e); !news {
-					return err
-				}
-				if err := handle(b); err != nil {
-					return err
-				}
-				return l.passed(e)
-			},
-		}.follow(ctx, c)
+}
+
+func (r *reader[Batch]) walk(ctx context.Context) error {
+	cursors := maps.Clone(r.Cursors)
+	shards, err := r.shardMap(ctx, slices.Collect(maps.Keys(cursors))...)
+	if err != nil {
+		return err
 	}
+	first := r.Shards
+	if len(first) == 0 {
+		if first, err = r.Share.firstShards(shards); err != nil {
+			return err
+		}
+	}
+	w := &walk{read: func(ctx context.Context, l *leg) error {
+		next, known := cursors[l.shard]
+		if !known && cursors.anyBelow(shards, int(l.shard)) { // the reader began after this shard had ended
+			l.placed = false
+			return l.handOver(shardmap.Numbers(shards.Children(int(l.shard))))
+		}
+		l.placed = l.placed || known
+		at := &position{shard: l.shard, next: next, known: l.placed, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0}
+		return r.follow(ctx, l, at, int(l.shard) >= shards.First())
+	}}
+	ctx, result := w.untilCaughtUp(ctx, r.ToEnd)
 	return result(w.run(ctx, first))
+}
+
+func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChild bool) error {
+	err := stream[Batch]{
+		shard: l.shard,
+		roams: true,
+		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[Batch], error) {
+			if r.OnStream != nil {
+				r.OnStream(l.shard, ch.server)
+			}
+			return r.open(api.NewFeedClient(ch), ctx, r.request(at))
+		},
+		take: func(b *Batch) error {
+			e := r.locate(b)
+			switch {
+			case !at.known && r.Start == Newest && len(e.children) > 0:
+				return l.handOver(e.children) // unseen, since a cursor here would stand for all of the children
+			case isChild && at.begun && api.Jumps(at.next, e.next):
+				return errUndone
+			}
+			l.placed = l.placed || r.Start == Newest
+			if news, err := at.advance(e); !news {
+				return err
+			}
+			if err := r.handle(b); err != nil {
+				r.failed.CompareAndSwap(nil, &err)
+				return err
+			}
+			r.mu.Lock()
+			r.Cursors[l.shard] = e.next
+			r.mu.Unlock()
+			return l.passed(e)
+		},
+	}.follow(ctx, r.Client)
+	if isChild && at.begun && status.Code(err) == codes.InvalidArgument {
+		return errUndone
+	}
+	return err
+}
+
+func (o *ReadOptions) request(at *position) *api.ReadRequest {
+	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, WithTypes: o.WithTypes, FollowsSplits: true}
+	switch {
+	case at.known:
+		request.Cursors = []*api.Cursor{{Shard: at.shard, Offset: at.next}}
+	case o.Start == Newest:
+		request.ShardsFromNewest = []uint32{at.shard}
+	default:
+		request.ShardsFromOldest = []uint32{at.shard}
+	}
+	return request
 }
 
 // anyBelow reports whether one of a shard's descendants has a cursor.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -31,6 +32,8 @@ type splitFeed struct {
 	// sealsLate hides that a shard is sealed until its last batch, as if it were split while it is read.
 	sealsLate bool
 	batches   atomic.Int32
+	// restored, once set, serves in its place.
+	restored atomic.Pointer[func(*api.Cursor, api.Feed_ReadReadingsServer) error]
 
 	mu              sync.Mutex
 	sent, confirmed Cursors
@@ -69,6 +72,9 @@ func (*splitFeed) Register(context.Context, *api.ConsumerRequest) (*api.Consumer
 
 func (f *splitFeed) serve(stream api.Feed_ReadReadingsServer, shard uint32, at uint64, claims bool) error {
 	for size := uint64(0); sleep(stream.Context(), time.Millisecond); size = 3 {
+		if f.restored.Load() != nil {
+			return status.Error(codes.Unavailable, "the site is lost")
+		}
 		b := batchOf(shard, at, min(at+size, splitEnd))
 		at, b.EndOffset = b.NextOffset, splitEnd
 		if at == splitEnd && (size > 0 || !claims) {
@@ -92,6 +98,8 @@ func (f *splitFeed) ReadReadings(r *api.ReadRequest, stream api.Feed_ReadReading
 	switch {
 	case !r.FollowsSplits:
 		return status.Error(codes.FailedPrecondition, "it would miss the children")
+	case f.restored.Load() != nil:
+		return (*f.restored.Load())(r.Cursors[0], stream)
 	case len(r.Cursors) > 0:
 		return f.serve(stream, r.Cursors[0].Shard, r.Cursors[0].Offset, false)
 	case len(r.ShardsFromNewest) > 0 && f.sealsLate:
@@ -199,6 +207,41 @@ func TestASubscriptionTakesTheChildrenAndConfirmsTheirParents(t *testing.T) {
 	defer f.mu.Unlock()
 	if !maps.Equal(f.confirmed, d.next) {
 		t.Errorf("it confirmed %v", f.confirmed)
+	}
+}
+
+func TestAReaderGoesBackToAParentThatARestoreHasOpenedAgain(t *testing.T) {
+	const era = 1 << api.EraShift
+	for name, child := range map[string]func(*api.Cursor, api.Feed_ReadReadingsServer) error{
+		"its children are gone": func(*api.Cursor, api.Feed_ReadReadingsServer) error {
+			return status.Error(codes.InvalidArgument, "there is no such shard")
+		},
+		"it has been split again": func(at *api.Cursor, stream api.Feed_ReadReadingsServer) error {
+			return stream.Send(batchOf(at.Shard, era, era+1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, c := newSplitFeed(t, false)
+			restored := func(at *api.Cursor, stream api.Feed_ReadReadingsServer) error {
+				if at.Shard != 4 {
+					return child(at, stream)
+				}
+				return stream.Send(batchOf(4, era, era+1))
+			}
+			begun := map[uint32]bool{}
+			err := c.ReadReadings(deadline(t), ReadOptions{Shards: []uint32{4}}, func(b *api.ReadingBatch) error {
+				if begun[b.Shard] = true; len(begun) == 3 {
+					f.restored.Store(&restored)
+				}
+				if b.NextOffset > era {
+					return fmt.Errorf("shard %d came first", b.Shard)
+				}
+				return nil
+			})
+			if err.Error() != "shard 4 came first" {
+				t.Error(err)
+			}
+		})
 	}
 }
 

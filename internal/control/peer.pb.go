@@ -1275,6 +1275,164 @@ func (x *Stray) GetSender() uint32 {
 	return 0
 }
 
+type TypesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Origins       []*Origin              `protobuf:"bytes,2,rep,name=origins,proto3" json:"origins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TypesRequest) Reset() {
+	*x = TypesRequest{}
+	mi := &file_peer_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TypesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TypesRequest) ProtoMessage() {}
+
+func (x *TypesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TypesRequest.ProtoReflect.Descriptor instead.
+func (*TypesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TypesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TypesRequest) GetOrigins() []*Origin {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+// Origin names a session as a reading does.
+type Origin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DevEui        uint64                 `protobuf:"fixed64,1,opt,name=dev_eui,json=devEui,proto3" json:"dev_eui,omitempty"`
+	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	DevAddr       uint32                 `protobuf:"fixed32,3,opt,name=dev_addr,json=devAddr,proto3" json:"dev_addr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_peer_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Origin) GetDevEui() uint64 {
+	if x != nil {
+		return x.DevEui
+	}
+	return 0
+}
+
+func (x *Origin) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Origin) GetDevAddr() uint32 {
+	if x != nil {
+		return x.DevAddr
+	}
+	return 0
+}
+
+type Types struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each origin.
+	Types         []string `protobuf:"bytes,1,rep,name=types,proto3" json:"types,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Types) Reset() {
+	*x = Types{}
+	mi := &file_peer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Types) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Types) ProtoMessage() {}
+
+func (x *Types) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Types.ProtoReflect.Descriptor instead.
+func (*Types) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Types) GetTypes() []string {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -1373,13 +1531,23 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12\x16\n" +
-	"\x06sender\x18\x04 \x01(\rR\x06sender2\x96\t\n" +
+	"\x06sender\x18\x04 \x01(\rR\x06sender\"Z\n" +
+	"\fTypesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
+	"\aorigins\x18\x02 \x03(\v2\x1a.reweave.control.v1.OriginR\aorigins\"V\n" +
+	"\x06Origin\x12\x17\n" +
+	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12\x19\n" +
+	"\bdev_addr\x18\x03 \x01(\aR\adevAddr\"\x1d\n" +
+	"\x05Types\x12\x14\n" +
+	"\x05types\x18\x01 \x03(\tR\x05types2\xdf\t\n" +
 	"\x04Peer\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12>\n" +
 	"\tGetStatus\x12\x19.reweave.v1.StatusRequest\x1a\x16.reweave.v1.NodeStatus\x12B\n" +
 	"\x05Trace\x12 .reweave.control.v1.TraceRequest\x1a\x17.reweave.v1.Explanation\x12M\n" +
 	"\rSearchHistory\x12\".reweave.control.v1.HistoryRequest\x1a\x18.reweave.v1.MeterHistory\x12K\n" +
-	"\fDecryptAgain\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12D\n" +
+	"\fDecryptAgain\x12\".reweave.v1.CorrectReadingsRequest\x1a\x17.reweave.v1.Corrections\x12G\n" +
+	"\bGetTypes\x12 .reweave.control.v1.TypesRequest\x1a\x19.reweave.control.v1.Types\x12D\n" +
 	"\fListSessions\x12\x1d.reweave.v1.ListMetersRequest\x1a\x15.reweave.v1.MeterPage\x12R\n" +
 	"\x10GetShardAccounts\x12(.reweave.control.v1.ShardAccountsRequest\x1a\x14.reweave.v1.Accounts\x12L\n" +
 	"\bListDays\x12#.reweave.control.v1.ListDaysRequest\x1a\x1b.reweave.control.v1.DayList\x12A\n" +
@@ -1404,7 +1572,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_peer_proto_goTypes = []any{
 	(*Replica)(nil),                    // 0: reweave.control.v1.Replica
 	(*BlocksRequest)(nil),              // 1: reweave.control.v1.BlocksRequest
@@ -1427,72 +1595,78 @@ var file_peer_proto_goTypes = []any{
 	(*Candidate)(nil),                  // 18: reweave.control.v1.Candidate
 	(*Resolution)(nil),                 // 19: reweave.control.v1.Resolution
 	(*Stray)(nil),                      // 20: reweave.control.v1.Stray
-	nil,                                // 21: reweave.control.v1.DayList.AsOfUnixMsEntry
-	(*api.SessionInfo)(nil),            // 22: reweave.v1.SessionInfo
-	(*api.MeterHistoryRequest)(nil),    // 23: reweave.v1.MeterHistoryRequest
-	(*api.Accounts)(nil),               // 24: reweave.v1.Accounts
-	(*api.GetTopologyRequest)(nil),     // 25: reweave.v1.GetTopologyRequest
-	(*api.StatusRequest)(nil),          // 26: reweave.v1.StatusRequest
-	(*api.CorrectReadingsRequest)(nil), // 27: reweave.v1.CorrectReadingsRequest
-	(*api.ListMetersRequest)(nil),      // 28: reweave.v1.ListMetersRequest
-	(*api.AcceptLossRequest)(nil),      // 29: reweave.v1.AcceptLossRequest
-	(*api.VouchRequest)(nil),           // 30: reweave.v1.VouchRequest
-	(*api.GetTicketRequest)(nil),       // 31: reweave.v1.GetTicketRequest
-	(*api.Topology)(nil),               // 32: reweave.v1.Topology
-	(*api.NodeStatus)(nil),             // 33: reweave.v1.NodeStatus
-	(*api.Explanation)(nil),            // 34: reweave.v1.Explanation
-	(*api.MeterHistory)(nil),           // 35: reweave.v1.MeterHistory
-	(*api.Corrections)(nil),            // 36: reweave.v1.Corrections
-	(*api.MeterPage)(nil),              // 37: reweave.v1.MeterPage
-	(*api.AcceptLossResponse)(nil),     // 38: reweave.v1.AcceptLossResponse
-	(*api.VouchResponse)(nil),          // 39: reweave.v1.VouchResponse
+	(*TypesRequest)(nil),               // 21: reweave.control.v1.TypesRequest
+	(*Origin)(nil),                     // 22: reweave.control.v1.Origin
+	(*Types)(nil),                      // 23: reweave.control.v1.Types
+	nil,                                // 24: reweave.control.v1.DayList.AsOfUnixMsEntry
+	(*api.SessionInfo)(nil),            // 25: reweave.v1.SessionInfo
+	(*api.MeterHistoryRequest)(nil),    // 26: reweave.v1.MeterHistoryRequest
+	(*api.Accounts)(nil),               // 27: reweave.v1.Accounts
+	(*api.GetTopologyRequest)(nil),     // 28: reweave.v1.GetTopologyRequest
+	(*api.StatusRequest)(nil),          // 29: reweave.v1.StatusRequest
+	(*api.CorrectReadingsRequest)(nil), // 30: reweave.v1.CorrectReadingsRequest
+	(*api.ListMetersRequest)(nil),      // 31: reweave.v1.ListMetersRequest
+	(*api.AcceptLossRequest)(nil),      // 32: reweave.v1.AcceptLossRequest
+	(*api.VouchRequest)(nil),           // 33: reweave.v1.VouchRequest
+	(*api.GetTicketRequest)(nil),       // 34: reweave.v1.GetTicketRequest
+	(*api.Topology)(nil),               // 35: reweave.v1.Topology
+	(*api.NodeStatus)(nil),             // 36: reweave.v1.NodeStatus
+	(*api.Explanation)(nil),            // 37: reweave.v1.Explanation
+	(*api.MeterHistory)(nil),           // 38: reweave.v1.MeterHistory
+	(*api.Corrections)(nil),            // 39: reweave.v1.Corrections
+	(*api.MeterPage)(nil),              // 40: reweave.v1.MeterPage
+	(*api.AcceptLossResponse)(nil),     // 41: reweave.v1.AcceptLossResponse
+	(*api.VouchResponse)(nil),          // 42: reweave.v1.VouchResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: reweave.control.v1.BlocksRequest.replica:type_name -> reweave.control.v1.Replica
 	0,  // 1: reweave.control.v1.TombstonesRequest.replica:type_name -> reweave.control.v1.Replica
-	22, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
-	23, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
-	21, // 4: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
-	24, // 5: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
+	25, // 2: reweave.control.v1.TraceRequest.session:type_name -> reweave.v1.SessionInfo
+	26, // 3: reweave.control.v1.HistoryRequest.of:type_name -> reweave.v1.MeterHistoryRequest
+	24, // 4: reweave.control.v1.DayList.as_of_unix_ms:type_name -> reweave.control.v1.DayList.AsOfUnixMsEntry
+	27, // 5: reweave.control.v1.Day.accounts:type_name -> reweave.v1.Accounts
 	16, // 6: reweave.control.v1.Beacon.leads:type_name -> reweave.control.v1.Lead
 	18, // 7: reweave.control.v1.Candidates.candidates:type_name -> reweave.control.v1.Candidate
-	25, // 8: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
-	26, // 9: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
-	8,  // 10: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
-	9,  // 11: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
-	27, // 12: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
-	28, // 13: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
-	10, // 14: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
-	11, // 15: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
-	13, // 16: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
-	29, // 17: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
-	30, // 18: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
-	31, // 19: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
-	5,  // 20: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
-	1,  // 21: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
-	0,  // 22: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
-	2,  // 23: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
-	32, // 24: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
-	33, // 25: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
-	34, // 26: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
-	35, // 27: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
-	36, // 28: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
-	37, // 29: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
-	24, // 30: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
-	12, // 31: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
-	14, // 32: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
-	38, // 33: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
-	39, // 34: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
-	7,  // 35: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
-	6,  // 36: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
-	3,  // 37: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
-	4,  // 38: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
-	3,  // 39: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
-	24, // [24:40] is the sub-list for method output_type
-	8,  // [8:24] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	22, // 8: reweave.control.v1.TypesRequest.origins:type_name -> reweave.control.v1.Origin
+	28, // 9: reweave.control.v1.Peer.GetTopology:input_type -> reweave.v1.GetTopologyRequest
+	29, // 10: reweave.control.v1.Peer.GetStatus:input_type -> reweave.v1.StatusRequest
+	8,  // 11: reweave.control.v1.Peer.Trace:input_type -> reweave.control.v1.TraceRequest
+	9,  // 12: reweave.control.v1.Peer.SearchHistory:input_type -> reweave.control.v1.HistoryRequest
+	30, // 13: reweave.control.v1.Peer.DecryptAgain:input_type -> reweave.v1.CorrectReadingsRequest
+	21, // 14: reweave.control.v1.Peer.GetTypes:input_type -> reweave.control.v1.TypesRequest
+	31, // 15: reweave.control.v1.Peer.ListSessions:input_type -> reweave.v1.ListMetersRequest
+	10, // 16: reweave.control.v1.Peer.GetShardAccounts:input_type -> reweave.control.v1.ShardAccountsRequest
+	11, // 17: reweave.control.v1.Peer.ListDays:input_type -> reweave.control.v1.ListDaysRequest
+	13, // 18: reweave.control.v1.Peer.GetDay:input_type -> reweave.control.v1.DayRequest
+	32, // 19: reweave.control.v1.Peer.Force:input_type -> reweave.v1.AcceptLossRequest
+	33, // 20: reweave.control.v1.Peer.Vouch:input_type -> reweave.v1.VouchRequest
+	34, // 21: reweave.control.v1.Peer.GetClock:input_type -> reweave.v1.GetTicketRequest
+	5,  // 22: reweave.control.v1.Peer.GetModels:input_type -> reweave.control.v1.GetModelsRequest
+	1,  // 23: reweave.control.v1.Peer.GetBlocks:input_type -> reweave.control.v1.BlocksRequest
+	0,  // 24: reweave.control.v1.Peer.GetNeeded:input_type -> reweave.control.v1.Replica
+	2,  // 25: reweave.control.v1.Peer.GetTombstones:input_type -> reweave.control.v1.TombstonesRequest
+	35, // 26: reweave.control.v1.Peer.GetTopology:output_type -> reweave.v1.Topology
+	36, // 27: reweave.control.v1.Peer.GetStatus:output_type -> reweave.v1.NodeStatus
+	37, // 28: reweave.control.v1.Peer.Trace:output_type -> reweave.v1.Explanation
+	38, // 29: reweave.control.v1.Peer.SearchHistory:output_type -> reweave.v1.MeterHistory
+	39, // 30: reweave.control.v1.Peer.DecryptAgain:output_type -> reweave.v1.Corrections
+	23, // 31: reweave.control.v1.Peer.GetTypes:output_type -> reweave.control.v1.Types
+	40, // 32: reweave.control.v1.Peer.ListSessions:output_type -> reweave.v1.MeterPage
+	27, // 33: reweave.control.v1.Peer.GetShardAccounts:output_type -> reweave.v1.Accounts
+	12, // 34: reweave.control.v1.Peer.ListDays:output_type -> reweave.control.v1.DayList
+	14, // 35: reweave.control.v1.Peer.GetDay:output_type -> reweave.control.v1.Day
+	41, // 36: reweave.control.v1.Peer.Force:output_type -> reweave.v1.AcceptLossResponse
+	42, // 37: reweave.control.v1.Peer.Vouch:output_type -> reweave.v1.VouchResponse
+	7,  // 38: reweave.control.v1.Peer.GetClock:output_type -> reweave.control.v1.Clock
+	6,  // 39: reweave.control.v1.Peer.GetModels:output_type -> reweave.control.v1.Models
+	3,  // 40: reweave.control.v1.Peer.GetBlocks:output_type -> reweave.control.v1.Blocks
+	4,  // 41: reweave.control.v1.Peer.GetNeeded:output_type -> reweave.control.v1.Needed
+	3,  // 42: reweave.control.v1.Peer.GetTombstones:output_type -> reweave.control.v1.Blocks
+	26, // [26:43] is the sub-list for method output_type
+	9,  // [9:26] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1506,7 +1680,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Peer_Trace_FullMethodName            = "/reweave.control.v1.Peer/Trace"
 	Peer_SearchHistory_FullMethodName    = "/reweave.control.v1.Peer/SearchHistory"
 	Peer_DecryptAgain_FullMethodName     = "/reweave.control.v1.Peer/DecryptAgain"
+	Peer_GetTypes_FullMethodName         = "/reweave.control.v1.Peer/GetTypes"
 	Peer_ListSessions_FullMethodName     = "/reweave.control.v1.Peer/ListSessions"
 	Peer_GetShardAccounts_FullMethodName = "/reweave.control.v1.Peer/GetShardAccounts"
 	Peer_ListDays_FullMethodName         = "/reweave.control.v1.Peer/ListDays"
@@ -49,6 +50,8 @@ type PeerClient interface {
 	Trace(ctx context.Context, in *TraceRequest, opts ...grpc.CallOption) (*api.Explanation, error)
 	SearchHistory(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (*api.MeterHistory, error)
 	DecryptAgain(ctx context.Context, in *api.CorrectReadingsRequest, opts ...grpc.CallOption) (*api.Corrections, error)
+	// GetTypes fails with UNAVAILABLE in a sealed shard.
+	GetTypes(ctx context.Context, in *TypesRequest, opts ...grpc.CallOption) (*Types, error)
 	ListSessions(ctx context.Context, in *api.ListMetersRequest, opts ...grpc.CallOption) (*api.MeterPage, error)
 	GetShardAccounts(ctx context.Context, in *ShardAccountsRequest, opts ...grpc.CallOption) (*api.Accounts, error)
 	// These read the node's day book.
@@ -118,6 +121,16 @@ func (c *peerClient) DecryptAgain(ctx context.Context, in *api.CorrectReadingsRe
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(api.Corrections)
 	err := c.cc.Invoke(ctx, Peer_DecryptAgain_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) GetTypes(ctx context.Context, in *TypesRequest, opts ...grpc.CallOption) (*Types, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Types)
+	err := c.cc.Invoke(ctx, Peer_GetTypes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -245,6 +258,8 @@ type PeerServer interface {
 	Trace(context.Context, *TraceRequest) (*api.Explanation, error)
 	SearchHistory(context.Context, *HistoryRequest) (*api.MeterHistory, error)
 	DecryptAgain(context.Context, *api.CorrectReadingsRequest) (*api.Corrections, error)
+	// GetTypes fails with UNAVAILABLE in a sealed shard.
+	GetTypes(context.Context, *TypesRequest) (*Types, error)
 	ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error)
 	GetShardAccounts(context.Context, *ShardAccountsRequest) (*api.Accounts, error)
 	// These read the node's day book.
@@ -284,6 +299,9 @@ func (UnimplementedPeerServer) SearchHistory(context.Context, *HistoryRequest) (
 }
 func (UnimplementedPeerServer) DecryptAgain(context.Context, *api.CorrectReadingsRequest) (*api.Corrections, error) {
 	return nil, status.Error(codes.Unimplemented, "method DecryptAgain not implemented")
+}
+func (UnimplementedPeerServer) GetTypes(context.Context, *TypesRequest) (*Types, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTypes not implemented")
 }
 func (UnimplementedPeerServer) ListSessions(context.Context, *api.ListMetersRequest) (*api.MeterPage, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSessions not implemented")
@@ -425,6 +443,24 @@ func _Peer_DecryptAgain_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).DecryptAgain(ctx, req.(*api.CorrectReadingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_GetTypes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TypesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).GetTypes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_GetTypes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).GetTypes(ctx, req.(*TypesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -653,6 +689,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DecryptAgain",
 			Handler:    _Peer_DecryptAgain_Handler,
+		},
+		{
+			MethodName: "GetTypes",
+			Handler:    _Peer_GetTypes_Handler,
 		},
 		{
 			MethodName: "ListSessions",

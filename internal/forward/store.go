@@ -206,6 +206,7 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 	if err := f.skipLost(ctx, conn, cursors); err != nil {
 		return err
 	}
+	clear(f.unconfirmed) // the first batches bring them again
 	f.Log.Info("forwarding", "consumer", f.Name, "to", f.store.String())
 	received := make(chan *api.ReadingBatch, uncommittedBatches)
 	all, ctx := errgroup.WithContext(ctx)
@@ -215,7 +216,9 @@ func (f *storer) session(ctx context.Context, initial Initial) error {
 		for ticks := time.Tick(confirmStoredEvery); ; {
 			select {
 			case <-ticks:
-				if err := f.confirm(ctx); err != nil && status.Code(err) != codes.Unavailable {
+				if err := f.confirm(ctx); status.Code(err) == codes.InvalidArgument {
+					return storeError{err} // a restored backup lacks a shard, or its last readings
+				} else if err != nil && status.Code(err) != codes.Unavailable {
 					return err
 				}
 			case <-ctx.Done():

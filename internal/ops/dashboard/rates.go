@@ -68,6 +68,9 @@ func (r *rates) update(cluster *api.ClusterStatus, assessed health.Report, now t
 		before, after := was.totals.Tally(), is.Tally()
 		p.Clean += rate(was.totals.ReadingsClean, is.ReadingsClean, seconds)
 		p.Recovered += rate(was.totals.ReadingsRecovered, is.ReadingsRecovered, seconds)
+		if g.Children != nil { // what a split hands to the children has not been taken back
+			before.Rescued, before.Lost = min(before.Rescued, after.Rescued), min(before.Lost, after.Lost)
+		}
 		p.Rescued += rate(before.Rescued, after.Rescued, seconds) - rate(after.Rescued, before.Rescued, seconds)
 		p.Lost += rate(before.Lost, after.Lost, seconds) - rate(after.Lost, before.Lost, seconds)
 		p.Failed += rate(failed(was.totals), failed(is), seconds)

@@ -106,19 +106,21 @@ func (p PeerService) GetShardAccounts(ctx context.Context, r *control.ShardAccou
 	// What silent meters owe is worked out a stretch at a time, so as not to hold up the shard.
 	overdue := stats.NewOverdue(request, p.Process.Wall().UnixMilli())
 	var all *api.Accounts
+	sealed := false
 	for all == nil {
 		var err error
 		all, err = readState(ctx, p, r.Shard, func(s *shard.State) *api.Accounts {
 			if !s.SurveyOverdue(overdue) {
 				return nil
 			}
+			sealed = s.Children() != nil
 			return s.Accounts(request)
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	if !r.Sealed && p.childrenOf(r.Shard) != nil {
+	if sealed && !r.Sealed {
 		return nil, errJustSplit(codes.Unavailable, r.Shard)
 	}
 	owed := overdue.Accounts()

@@ -56,12 +56,9 @@ func (s Service) CorrectReadings(ctx context.Context, r *api.CorrectReadingsRequ
 
 // DecryptAgain implements control.PeerServer. The shard is held up only while the keys are looked up.
 func (p PeerService) DecryptAgain(ctx context.Context, r *api.CorrectReadingsRequest) (*api.Corrections, error) {
-	keys, err := readState(ctx, p, r.Shard, func(s *shard.State) *shard.AppKeys { return new(s.AppKeysFor(r.Readings)) })
+	keys, err := readLive(ctx, p, r.Shard, func(s *shard.State) *shard.AppKeys { return new(s.AppKeysFor(r.Readings)) })
 	if err != nil {
 		return nil, err
-	}
-	if p.childrenOf(r.Shard) != nil {
-		return nil, errJustSplit(codes.Unavailable, r.Shard)
 	}
 	return keys.Correct(r.Readings), nil
 }

@@ -86,9 +86,10 @@ func (s Service) ListMeters(ctx context.Context, r *api.ListMetersRequest) (*api
 
 // ListSessions implements control.PeerServer.
 func (p PeerService) ListSessions(ctx context.Context, r *api.ListMetersRequest) (*api.MeterPage, error) {
-	page, err := readState(ctx, p, r.Shard, func(s *shard.State) *api.MeterPage { return s.ListSessions(r) })
-	if children := p.childrenOf(r.Shard); children != nil {
-		return &api.MeterPage{Children: children}, nil // its sessions keep their rows there
-	}
-	return page, err
+	return readState(ctx, p, r.Shard, func(s *shard.State) *api.MeterPage {
+		if s.Children() != nil {
+			return &api.MeterPage{Children: s.Children()}
+		}
+		return s.ListSessions(r)
+	})
 }

@@ -25,15 +25,6 @@ func (s Service) checkSplit(ctx context.Context, change *api.TopologyChange) err
 	return nil
 }
 
-// childrenOf returns those of a shard of which this node has a replica, once it is sealed.
-// Whoever has read the shard's state before, and gets nil, has read it with all its meters.
-func (n *Node) childrenOf(number uint32) []uint32 {
-	if shards := n.Router.Shards().Map; shards.Sealed(int(number)) {
-		return shardmap.Numbers(shards.Children(int(number)))
-	}
-	return nil
-}
-
 func errJustSplit(code codes.Code, number uint32) error {
 	return status.Errorf(code, "shard %d has just been split: try again", number)
 }

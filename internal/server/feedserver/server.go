@@ -36,6 +36,8 @@ type Config struct {
 	// Replica returns this node's replica of a shard if it is fit to answer,
 	// and otherwise a gRPC status.
 	Replica func(shard uint32) (*Replica, error)
+	// TypesOf looks sessions up in whichever shards have them now.
+	TypesOf func(context.Context, []shard.Origin) ([]string, error)
 	// CheckShard returns a gRPC status unless this node knows of a shard. By default it checks nothing.
 	CheckShard func(ctx context.Context, shard uint32) error
 }
