@@ -57,6 +57,9 @@ on average, but within the noise. So the figure below is from `perf` on three no
 That is under 2%. It is an attribution, and not a comparison of two runs. The survey first took 2.2% by itself: it read a fixed 8,192 rows five times a second whatever the fleet's size,
 and divided for each. It now goes round in 15 s, and compares raw ticks.
 
+Later, `BenchmarkSaturated` was built with and without an interval on every meter, and the two shared one core, so that both met the same disturbances. Its shards have the size that 27M meters give.
+In five pairs, intervals added 126, 163, 60, 152 and 77 ns to the work of all three replicas on a report. That is about 1% of a saturated cluster's CPU and half as much of a normal day's, and leaves out the survey and the checkpoints.
+
 For the commands, 27M meters were imported into three nodes on one machine, a hundredth of them with an interval of a minute and the rest of a day, and none sent. The load average was over 100 on 16 cores.
 
 | three runs | counting the silent by listing every session, one shard at a time (21M meters) | now (27M) |
