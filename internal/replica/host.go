@@ -202,7 +202,7 @@ func open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, h.lock.Close())
 	}
-	h.scheduler = newScheduler(cfg.Process, h.flush)
+	h.scheduler = newScheduler(cfg.Process, cmp.Or(cfg.Cores, replayCores), h.flush)
 	h.gate = vfs.NewGate(cfg.Process, h.log.Slow)
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	h.noticeOldDisk()

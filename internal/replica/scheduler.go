@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -12,15 +13,21 @@ const (
 	helpAfter = time.Millisecond
 	// flushAfter is how long a round may keep its output back.
 	flushAfter = 2 * time.Millisecond
+	// stuckAfter is how long no turn may begin, once every core has a worker, before those count as blocked.
+	stuckAfter = timing.Tick
 )
 
 // scheduler gives groups their turns. Work comes for many groups at once, and waking a
 // thread costs more than a turn. So one worker takes them in a round, and only
 // then flushes: the round shares one sync, and one write to each peer. More
 // workers join a round that lasts, as under heavy load or when a machine blocks.
+//
+// Go shares the cores evenly among goroutines. With a worker for each group, a saturated node's pulse, its
+// links and its search would each get next to nothing. So there is one for each core, while they make progress.
 type scheduler struct {
 	process loop.Process
 	flush   func()
+	cores   int
 
 	mu      sync.Mutex
 	waiting []*slot // from next on; a slot is there at most once
@@ -29,12 +36,15 @@ type scheduler struct {
 	coming  bool            // a worker has been woken, and has not begun
 	// helpAt is when waiting groups get another worker. It is zero if the last one has left.
 	helpAt  time.Duration
+	working int
+	// While every core has a worker, the next is due at stuckAt.
+	stuckAt time.Duration
 	closed  bool
 	workers *loop.Group
 }
 
-func newScheduler(p loop.Process, flush func()) *scheduler {
-	return &scheduler{process: p, flush: flush, workers: loop.NewGroup(p)}
+func newScheduler(p loop.Process, cores int, flush func()) *scheduler {
+	return &scheduler{process: p, cores: cores, flush: flush, workers: loop.NewGroup(p)}
 }
 
 // slot is one group's place with a scheduler. Its turns never overlap.
@@ -80,7 +90,10 @@ func (s *slot) Wake() {
 // summon gets a worker if one is called for. It needs mu. No timer watches a
 // worker that blocks: the next Wake of any slot finds it late, a tick at the latest.
 func (c *scheduler) summon() {
-	if c.next == len(c.waiting) || c.coming || c.closed || c.helpAt > c.process.Now() {
+	if c.next == len(c.waiting) || c.coming || c.closed {
+		return
+	}
+	if now := c.process.Now(); now < c.helpAt || c.working >= c.cores && now < c.stuckAt {
 		return
 	}
 	c.coming = true
@@ -102,8 +115,9 @@ func (c *scheduler) work() {
 func (c *scheduler) round(bell chan struct{}) (listed bool) {
 	flushed := c.process.Now()
 	c.mu.Lock()
-	c.coming, c.helpAt = false, flushed+helpAfter
+	c.coming, c.helpAt, c.working = false, flushed+helpAfter, c.working+1
 	for s := c.take(); s != nil; s = c.take() {
+		c.stuckAt = c.process.Now() + stuckAfter
 		c.summon()
 		c.mu.Unlock()
 		more := s.turn()
@@ -116,7 +130,7 @@ func (c *scheduler) round(bell chan struct{}) (listed bool) {
 			s.back()
 		}
 	}
-	c.helpAt, listed = 0, !c.closed
+	c.helpAt, c.working, listed = 0, c.working-1, !c.closed
 	if listed {
 		c.idle = append(c.idle, bell)
 	}

@@ -12,7 +12,7 @@ import (
 func TestARoundSharesOneFlush(t *testing.T) {
 	var turns, flushes int
 	w := virtual.NewWorld(1)
-	c := newScheduler(w.NewProcess(), func() { flushes++ })
+	c := newScheduler(w.NewProcess(), 2, func() { flushes++ })
 	for range 10 {
 		s := c.slot(func() bool { turns++; return true })
 		s.Wake()
@@ -29,7 +29,7 @@ func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
 	var turns, flushes int
 	w := virtual.NewWorld(1)
 	p := w.NewProcess()
-	c := newScheduler(p, func() { flushes++ })
+	c := newScheduler(p, 2, func() { flushes++ })
 	stuck := c.slot(func() bool { loop.Await(p, nil); return true })
 	other := c.slot(func() bool { turns++; return true })
 	for _, s := range []*slot{stuck, other} {
@@ -47,9 +47,40 @@ func TestABlockedTurnHoldsUpNoOtherGroup(t *testing.T) {
 	}
 }
 
+func TestThereIsAWorkerForEachCoreUnlessTheyAreStuck(t *testing.T) {
+	const cores, groups = 2, 20
+	for turnTakes, want := range map[time.Duration]int{stuckAfter / 2: cores, time.Minute: groups} {
+		var running, most int
+		w := virtual.NewWorld(1)
+		p := w.NewProcess()
+		c := newScheduler(p, cores, func() {})
+		var slots []*slot
+		for range groups {
+			s := c.slot(func() bool {
+				running++
+				most = max(most, running)
+				loop.Sleep(t.Context(), p, turnTakes)
+				running--
+				return true
+			})
+			s.open()
+			slots = append(slots, s)
+		}
+		for range 2000 {
+			for _, s := range slots {
+				p.After(0, s.Wake)
+			}
+			w.Run(helpAfter, nil)
+		}
+		if most != want {
+			t.Errorf("with turns of %v, %d ran at once, want %d", turnTakes, most, want)
+		}
+	}
+}
+
 // The race detector finds turns that overlap, and a lost Wake hangs.
 func TestEveryWakeIsFollowedByATurn(*testing.T) {
-	c := newScheduler(loop.System, func() {})
+	c := newScheduler(loop.System, 2, func() {})
 	defer c.close()
 	var callers sync.WaitGroup
 	for range 8 {
