@@ -77,7 +77,8 @@ const (
 	RefusalReason_REFUSAL_REASON_MALFORMED   RefusalReason = 1
 	// This station is over its rate. Hold back all its reports.
 	RefusalReason_REFUSAL_REASON_STATION_LIMIT RefusalReason = 2
-	// The node is overloaded. Hold back all reports of this kind, live or backlog.
+	// The node is overloaded. Hold back all reports of this kind, live or backlog,
+	// unless the receipt closes the lots of those that were refused.
 	RefusalReason_REFUSAL_REASON_OVERLOADED RefusalReason = 3
 	// The reports' shard has no leader or is behind. They may have been stored;
 	// a resend is harmless. Other reports need not wait.
@@ -147,7 +148,11 @@ type ReportBatch struct {
 	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// The station sends its reports to another node, and keeps this stream for when
 	// that one fails. The stream does not count as a station until its next batch.
-	Standby       bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby bool `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
+	// In a batch of live reports: how many the station has heard since its last such
+	// batch, less the number in this one. It is 0 while each report is sent once and
+	// at once. An overloaded cluster learns from it how many lots to close.
+	HeardMore     int32 `protobuf:"zigzag32,5,opt,name=heard_more,json=heardMore,proto3" json:"heard_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +213,13 @@ func (x *ReportBatch) GetStandby() bool {
 		return x.Standby
 	}
 	return false
+}
+
+func (x *ReportBatch) GetHeardMore() int32 {
+	if x != nil {
+		return x.HeardMore
+	}
+	return 0
 }
 
 type Position struct {
@@ -539,7 +551,12 @@ type Receipt struct {
 	// first receipt and whenever the list grows.
 	ReadingBytes []uint32 `protobuf:"varint,7,rep,packed,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
 	// The node's view of the other nodes, whenever that changes.
-	Peers         *Peers `protobuf:"bytes,8,opt,name=peers,proto3" json:"peers,omitempty"`
+	Peers *Peers `protobuf:"bytes,8,opt,name=peers,proto3" json:"peers,omitempty"`
+	// A report's lot is the byte of its frame at half its length, rounded down. The
+	// cluster is overloaded, and refuses so many of the highest lots. Hold back their
+	// reports, and any that have waited over a second, until a receipt says
+	// otherwise. If the node owes no answer, wait a second at most.
+	ClosedLots    uint32 `protobuf:"varint,9,opt,name=closed_lots,json=closedLots,proto3" json:"closed_lots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +645,13 @@ func (x *Receipt) GetPeers() *Peers {
 		return x.Peers
 	}
 	return nil
+}
+
+func (x *Receipt) GetClosedLots() uint32 {
+	if x != nil {
+		return x.ClosedLots
+	}
+	return 0
 }
 
 type Peers struct {
@@ -750,12 +774,14 @@ var File_station_proto protoreflect.FileDescriptor
 const file_station_proto_rawDesc = "" +
 	"\n" +
 	"\rstation.proto\x12\n" +
-	"reweave.v1\x1a\x0etopology.proto\"\xa4\x01\n" +
+	"reweave.v1\x1a\x0etopology.proto\"\xc3\x01\n" +
 	"\vReportBatch\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.reweave.v1.ReportR\areports\x12\x1b\n" +
 	"\twaited_ms\x18\x02 \x01(\rR\bwaitedMs\x120\n" +
 	"\bposition\x18\x03 \x01(\v2\x14.reweave.v1.PositionR\bposition\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\bR\astandby\"D\n" +
+	"\astandby\x18\x04 \x01(\bR\astandby\x12\x1d\n" +
+	"\n" +
+	"heard_more\x18\x05 \x01(\x11R\theardMore\"D\n" +
 	"\bPosition\x12\x1a\n" +
 	"\blatitude\x18\x01 \x01(\x01R\blatitude\x12\x1c\n" +
 	"\tlongitude\x18\x02 \x01(\x01R\tlongitude\"\x97\x02\n" +
@@ -789,7 +815,7 @@ const file_station_proto_rawDesc = "" +
 	"\x05_foffB\a\n" +
 	"\x05_tmmsB\b\n" +
 	"\x06_ftimeB\a\n" +
-	"\x05_jver\"\x90\x02\n" +
+	"\x05_jver\"\xb1\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05acked\x18\x01 \x03(\x04R\x05acked\x12-\n" +
 	"\arefused\x18\x02 \x03(\v2\x13.reweave.v1.RefusalR\arefused\x12\x12\n" +
@@ -798,7 +824,9 @@ const file_station_proto_rawDesc = "" +
 	"\aservers\x18\x05 \x03(\tR\aservers\x12.\n" +
 	"\x06barred\x18\x06 \x03(\v2\x16.reweave.v1.RevocationR\x06barred\x12#\n" +
 	"\rreading_bytes\x18\a \x03(\rR\freadingBytes\x12'\n" +
-	"\x05peers\x18\b \x01(\v2\x11.reweave.v1.PeersR\x05peers\"\x1b\n" +
+	"\x05peers\x18\b \x01(\v2\x11.reweave.v1.PeersR\x05peers\x12\x1f\n" +
+	"\vclosed_lots\x18\t \x01(\rR\n" +
+	"closedLots\"\x1b\n" +
 	"\x05Peers\x12\x12\n" +
 	"\x04lost\x18\x01 \x03(\rR\x04lost\"\x8c\x01\n" +
 	"\aRefusal\x12\x10\n" +

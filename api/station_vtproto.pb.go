@@ -50,6 +50,11 @@ func (m *ReportBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardMore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(m.HeardMore)<<1)^uint32((m.HeardMore>>31))))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Standby {
 		i--
 		if m.Standby {
@@ -345,6 +350,11 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClosedLots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClosedLots))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Peers != nil {
 		size, err := m.Peers.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -593,6 +603,9 @@ func (m *ReportBatch) SizeVT() (n int) {
 	if m.Standby {
 		n += 2
 	}
+	if m.HeardMore != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.HeardMore))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -747,6 +760,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if m.Peers != nil {
 		l = m.Peers.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClosedLots != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClosedLots))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -934,6 +950,27 @@ func (m *ReportBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Standby = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardMore", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.HeardMore = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1929,6 +1966,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedLots", wireType)
+			}
+			m.ClosedLots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClosedLots |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,14 +79,17 @@ type Station struct {
 
 	mu      sync.Mutex
 	reports map[uint64]*pending
-	// Each report is in one of these, or in flight on a link. Fresh and late ones
-	// are both live. A queue may hold reports that have since aged; they are
+	// Each report is in one of these, or in flight on a link. Fresh, withheld and late ones
+	// are all live. A queue may hold reports that have since aged; they are
 	// sorted out when sent.
 	fresh, late, backlog queue
+	withheld             queue // fresh, but their lots are closed
 	refused              retries
 	spare                queue // for reuse
 
 	liveThrottle, backlogThrottle throttle
+	closed                        closing
+	heardLive                     int // reports, since the last batch of live ones
 
 	alarm   *time.Timer // wakes the sender
 	alarmAt time.Time   // zero if it is not set
@@ -153,8 +156,8 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 	}
 	// From here on the age follows the monotonic clock.
 	heard = now.Add(-max(now.Sub(heard), 0))
-	into, room := s.queueFor(heard, now), s.options.MaxPending
-	if into == &s.backlog {
+	backlog, room := isBacklog(heard, now), s.options.MaxPending
+	if backlog {
 		room -= room / 4
 	}
 
@@ -173,10 +176,13 @@ func (s *Station) Offer(report *api.Report, heard time.Time) error {
 		p = new(pending)
 	}
 	p.id, p.heard, p.refusedSince, p.wire = report.Id, heard, time.Time{}, p.wire[:0].withElement(report)
-	p.lot = lotOf(report.Frame)
+	p.lot = api.LotOf(report.Frame)
 	s.reports[p.id] = p
-	into.push(p)
-	if s.link != nil {
+	s.requeue(p, now)
+	if !backlog {
+		s.heardLive++
+	}
+	if s.link != nil && p.in != &s.withheld {
 		s.wakeBy(later(now.Add(s.options.Linger), s.liveThrottle.hold))
 	}
 	return nil
@@ -286,21 +292,30 @@ func (s *Station) wakeBy(at time.Time) {
 	}
 }
 
-// queueFor sorts a report by age. In a lasting overload, one queue in order of
-// arrival would make every report too late for repair. So those that have waited
-// longer than a failover takes give way to newer ones.
-func (s *Station) queueFor(heard, now time.Time) *queue {
-	const freshFor = time.Second
-	switch {
-	case now.Sub(heard) <= freshFor:
+// In a lasting overload, one queue in order of arrival would make every report too late for
+// repair. So those that have waited for freshFor, which is longer than a failover takes, give way to newer ones.
+const freshFor = time.Second
+
+// queueFor sorts a report by its age and its lot.
+func (s *Station) queueFor(p *pending, now time.Time) *queue {
+	switch fresh := now.Sub(p.heard) <= freshFor; {
+	case fresh && p.lot.IsClosed(s.closed.lots):
+		return &s.withheld
+	case fresh:
 		return &s.fresh
-	case isBacklog(heard, now):
+	case isBacklog(p.heard, now):
 		return &s.backlog
 	}
 	return &s.late
 }
 
-func (s *Station) liveWaiting() int { return s.fresh.size + s.late.size }
+// liveWaiting counts the live reports that wait only for room in the window.
+func (s *Station) liveWaiting() int {
+	if s.closed.lots > 0 {
+		return s.fresh.size
+	}
+	return s.fresh.size + s.late.size
+}
 
 func isBacklog(heard, now time.Time) bool {
 	return now.Sub(heard).Milliseconds() > api.BacklogAfterMs

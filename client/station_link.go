@@ -276,6 +276,12 @@ func (s *Station) settle(l *link, r *api.Receipt) {
 
 	s.mu.Lock()
 	now := time.Now()
+	if l == s.link {
+		s.closeLots(r.ClosedLots, now)
+	}
+	if r.ClosedLots > 0 {
+		l.strainedUntil = now.Add(strainLasts)
+	}
 	acked := r.Acked[:0]
 	// Live reports that are merely lingering have their alarm set already.
 	throttled, waiting := s.liveRoom(l) < s.liveWaiting(), s.liveWaiting()

@@ -1,29 +1,56 @@
 package client
 
-import "math"
+import (
+	"time"
 
-// A lot decides which fresh reports go, when there is no room for all. Every station
-// that heard a transmission draws the same one, so its copies reach the cluster together
-// or wait together. Were each station to choose for itself, an overloaded cluster would
-// get lone damaged copies, and search for frames whose clean copies sit in a queue.
-type lot uint8
+	"fernmoor.example/reweave/api"
+)
 
-const anyLot lot = math.MaxUint8
+// A station that cannot send all its fresh reports chooses them by their lots: those that the
+// cluster has left open, and of those the lowest that fit in its window.
 
-// lotOf takes a frame's middle byte. That is encrypted, so no meter is favoured,
-// and a single byte is seldom damaged.
-func lotOf(frame []byte) lot { return lot(frame[len(frame)/2]) }
+const anyLot api.Lot = api.Lots - 1
+
+// closing is the cluster's last word on the lots.
+type closing struct {
+	lots  uint32
+	until time.Time // with nothing in flight a station gets no receipt, and must then ask again
+}
+
+// closeLots sorts the fresh reports anew, if the number of closed lots has changed. The caller holds mu.
+func (s *Station) closeLots(lots uint32, now time.Time) {
+	was := s.closed.lots
+	s.closed = closing{lots, now.Add(freshFor)}
+	if lots > 0 {
+		s.wakeBy(s.closed.until)
+	}
+	if lots == was {
+		return
+	}
+	from := &s.fresh
+	if lots < was {
+		from = &s.withheld
+	}
+	for p := from.head; p != nil; {
+		next := p.next
+		if to := s.queueFor(p, now); to != from {
+			to.push(p)
+		}
+		p = next
+	}
+	s.wakeBy(later(now.Add(s.options.Linger), s.liveThrottle.hold))
+}
 
 // lastLot returns the highest lot that gets one of so many places.
-func (q *queue) lastLot(places int) lot {
+func (q *queue) lastLot(places int) api.Lot {
 	if q.size <= places {
 		return anyLot
 	}
-	var counts [int(anyLot) + 1]int32
+	var counts [api.Lots]int32
 	for p := q.head; p != nil; p = p.next {
 		counts[p.lot]++
 	}
-	var last lot
+	var last api.Lot
 	for places -= int(counts[0]); places > 0; places -= int(counts[last]) {
 		last++
 	}
@@ -31,7 +58,7 @@ func (q *queue) lastLot(places int) lot {
 }
 
 // drawn returns the first report, from p on, whose lot is at most last.
-func (p *pending) drawn(last lot) *pending {
+func (p *pending) drawn(last api.Lot) *pending {
 	for p != nil && p.lot > last {
 		p = p.next
 	}

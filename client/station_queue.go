@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"fernmoor.example/reweave/api"
+)
 
 // pending is a report that has not been acknowledged. It is in exactly one
 // queue, so that an answer or a withdrawal takes it out in constant time.
@@ -8,7 +12,7 @@ type pending struct {
 	id    uint64
 	wire  encoded // as an element of ReportBatch.reports
 	heard time.Time
-	lot   lot
+	lot   api.Lot
 
 	refusedSince, retryAt time.Time
 

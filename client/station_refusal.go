@@ -118,7 +118,7 @@ func (r *retries) next() (first *pending) {
 
 // requeue makes a report ready to go. The caller holds mu, here and below.
 func (s *Station) requeue(p *pending, now time.Time) {
-	s.queueFor(p.heard, now).push(p)
+	s.queueFor(p, now).push(p)
 }
 
 // relent notes an acknowledgement. That of a report which had been refused
@@ -155,10 +155,14 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 	wait := time.Duration(max(r.RetryAfterMs, 1)) * time.Millisecond
 	limited := r.Reason == api.RefusalReason_REFUSAL_REASON_STATION_LIMIT
 	overloaded := r.Reason == api.RefusalReason_REFUSAL_REASON_OVERLOADED && l == s.link
-	live, liveInFlight, backlogInFlight := false, l.live.size, l.backlog.size
+	some, live, liveInFlight, backlogInFlight := false, false, l.live.size, l.backlog.size
 	for _, id := range r.Ids {
-		if p := s.reports[id]; p != nil && (p.in == &l.live || p.in == &l.backlog) {
-			live = live || p.in == &l.live
+		switch p := s.reports[id]; {
+		case p == nil || p.in != &l.live && p.in != &l.backlog:
+		case overloaded && p.lot.IsClosed(s.closed.lots): // it waits for its lot, and the others need not
+			s.requeue(p, now)
+		default:
+			some, live = true, live || p.in == &l.live
 			s.throttleOf(l, p).failed()
 			s.refused.add(p, wait, !limited && !overloaded, now)
 		}
@@ -166,7 +170,7 @@ func (s *Station) refuse(l *link, r *api.Refusal, now time.Time) {
 	if overloaded && live {
 		l.strainedUntil = now.Add(strainLasts)
 	}
-	if limited || overloaded {
+	if limited || overloaded && some {
 		s.backlogThrottle.close(now.Add(wait), backlogInFlight, now)
 	}
 	if limited || overloaded && live {

@@ -65,11 +65,14 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	if l == nil {
 		return
 	}
+	if s.closed.lots > 0 && l.inFlight() == 0 && !now.Before(s.closed.until) {
+		s.closeLots(0, now)
+	}
 	for p := s.refused.next(); p != nil && !p.retryAt.After(now); p = s.refused.next() {
 		s.requeue(p, now)
 	}
-	for _, q := range []*queue{&s.fresh, &s.late} {
-		for q.head != nil && s.queueFor(q.head.heard, now) != q {
+	for _, q := range []*queue{&s.fresh, &s.withheld, &s.late} {
+		for q.head != nil && s.queueFor(q.head, now) != q {
 			s.requeue(q.head, now)
 		}
 	}
@@ -86,7 +89,10 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 		b.fill(&s.backlog, &l.backlog, min(s.backlogRoom(l), maxBatch), anyLot, backlogSpread, now)
 	}
 	if len(b.ids) > 0 {
-		b.trailer.Position = nil
+		b.trailer.Position, b.trailer.HeardMore = nil, 0
+		if live > 0 {
+			b.trailer.HeardMore, s.heardLive = int32(min(s.heardLive, math.MaxInt32)-len(b.ids)), 0
+		}
 		if l.position != s.position {
 			l.position, b.trailer.Position = s.position, s.position
 		}
@@ -112,19 +118,22 @@ func (s *Station) nextBatch(b *batch, now time.Time) {
 	if p := s.refused.next(); p != nil {
 		due(p.retryAt)
 	}
+	if s.closed.lots > 0 && l.inFlight() == 0 {
+		due(s.closed.until)
+	}
 }
 
 func (s *Station) liveRoom(l *link) int { return s.liveThrottle.room(s.liveWaiting(), l.live.size) }
 
 func (s *Station) backlogRoom(l *link) int {
-	if s.liveRoom(l) < s.liveWaiting() {
-		return 0 // live reports wait for their window, and go first
+	if s.closed.lots > 0 || s.liveRoom(l) < s.liveWaiting() {
+		return 0 // live reports wait for their lots or their window, and go first
 	}
 	return min(s.backlogThrottle.room(s.backlog.size, l.backlog.size), backlogWindow-l.backlog.size)
 }
 
 // fill takes reports whose lot is at most last, of which from must have one.
-func (b *batch) fill(from, to *queue, limit int, last lot, spread time.Duration, now time.Time) {
+func (b *batch) fill(from, to *queue, limit int, last api.Lot, spread time.Duration, now time.Time) {
 	p := from.head.drawn(last)
 	first := p.heard
 	b.trailer.WaitedMs = uint32(min(now.Sub(first).Milliseconds(), math.MaxUint32))

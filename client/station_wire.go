@@ -25,7 +25,7 @@ type wire interface {
 // nextReceipt overwrites r, and turns a node's last word into an error.
 func nextReceipt(w wire, r *api.Receipt) error {
 	r.Acked, r.Refused, r.Move, r.Error, r.Servers, r.Barred = r.Acked[:0], r.Refused[:0], false, "", nil, nil
-	r.ReadingBytes, r.Peers = nil, nil
+	r.ReadingBytes, r.Peers, r.ClosedLots = nil, nil, 0
 	if err := w.receive(r); err != nil {
 		return err
 	}

@@ -758,6 +758,13 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CloseLots != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CloseLots))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MostReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MostReplicas))
 		i--
@@ -1638,6 +1645,9 @@ func (m *Beacon) SizeVT() (n int) {
 	}
 	if m.MostReplicas != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MostReplicas))
+	}
+	if m.CloseLots != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CloseLots))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3673,6 +3683,25 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MostReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CloseLots", wireType)
+			}
+			m.CloseLots = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CloseLots |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,8 +22,6 @@ const (
 // becomes ready, Go wakes a spare thread to look for work. On a calm node that is a large part of all its CPU.
 type governor struct {
 	crowdedUntil [3]time.Duration // by the number of threads
-	share        float64          // of all cores, lately
-	full         atomic.Bool
 }
 
 // threads takes the cores that the process has used since the last call, and the fewest threads that it should have.
@@ -42,16 +39,6 @@ func (g *governor) threads(now time.Duration, used float64, least, all int) int 
 	return all
 }
 
-// A node is full once it has used fullAbove of its cores, and until it uses under roomBelow.
-// Packing the feeds, which then waits, is a little less than the difference.
-const fullAbove, roomBelow = 0.88, 0.72
-
-// weigh takes the share of all cores that the process has used since the last call.
-func (g *governor) weigh(share float64) {
-	g.share += (share - g.share) / 4
-	g.full.Store(g.share > fullAbove || g.share >= roomBelow && g.full.Load())
-}
-
 // mostThreads is more than the cores. A thread that waits for the disk keeps its place for up to 20 ms, which left an eighth of
 // a saturated node's cores idle. Under a quota of CPU time, more threads would only get the whole process stopped sooner.
 func mostThreads() int {
@@ -63,6 +50,7 @@ func mostThreads() int {
 
 func (s *server) governThreads(ctx context.Context) {
 	defer runtime.GOMAXPROCS(cores)
+	var g governor
 	var at, spent time.Duration
 	n, most := s.node.Load(), mostThreads()
 	for ticker, rising := loop.NewTicker(loop.System, governEvery), false; ctx.Err() == nil; rising = !ticker.Wait(ctx, n.Quickened()) {
@@ -75,8 +63,7 @@ func (s *server) governThreads(ctx context.Context) {
 		}
 		total := cpuTime()
 		used := float64(total-spent) / float64(now-at)
-		s.governor.weigh(used / float64(cores))
-		runtime.GOMAXPROCS(s.governor.threads(now, used, least, most)) // the same number again costs nothing
+		runtime.GOMAXPROCS(g.threads(now, used, least, most)) // the same number again costs nothing
 		at, spent = now, total
 	}
 }

@@ -31,18 +31,3 @@ func TestThreadsAreAddedAtOnceAndTakenAwaySlowly(t *testing.T) {
 		t.Errorf("one core has %d threads", got)
 	}
 }
-
-func TestPuttingOffThePackingDoesNotEndFullnessByItself(t *testing.T) {
-	var g governor
-	for _, step := range []struct {
-		share float64
-		full  bool
-	}{{0.85, false}, {0.9, true}, {0.9 * 0.87, true}, {0.7, false}, {0.7 / 0.87, false}} {
-		for range 30 {
-			g.weigh(step.share)
-		}
-		if g.full.Load() != step.full {
-			t.Fatalf("at a share of %.2f, full is not %v", step.share, step.full)
-		}
-	}
-}

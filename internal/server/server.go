@@ -35,7 +35,6 @@ type Config struct {
 // server is a node's node.Network.
 type server struct {
 	Config
-	governor governor
 	*peers
 	gate   *gate
 	roster *roster.Roster
@@ -80,7 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.gate, s.peers = newGate(n.Topology, s.roster), newPeers(cfg.Credential, n.Topology, listener.Addr())
-	n.HangUp, n.Full = s.hangUp, s.governor.full.Load
+	n.HangUp = s.hangUp
 	if kept, err := marks.Open(marks.Path(marks.Dir, n.Cluster, id)); err != nil {
 		s.Logger.Warn("cannot keep marks in memory: after a restart this node will count as on an old disk", "error", err)
 	} else {

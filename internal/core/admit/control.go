@@ -14,9 +14,9 @@ const (
 	Calm Level = iota
 	// Batch lengthens the pulse, and lets damaged copies wait for their siblings.
 	Batch
-	// Defer puts off whatever can wait: receipts, packing the feeds, history's upkeep, and unlikely searches.
+	// Defer puts off whatever can wait: receipts, history's upkeep, and unlikely searches.
 	Defer
-	// Refuse means that reports are near their limit or have lately been refused, so the search has only its share.
+	// Refuse means that reports are near their limit or have lately been refused.
 	Refuse
 )
 
@@ -28,8 +28,10 @@ type Signals struct {
 	// InFlight counts the reports that are admitted and not answered, and Waiting those of them that
 	// an earlier pulse sent. Both are as if every shard were like the median one, so a few stuck shards do not count.
 	InFlight, Waiting int
-	// Acked is all that was ever acknowledged.
-	Acked uint64
+	// Acked is all that was ever acknowledged, and Heard all that its stations have heard, but for a few greedy ones.
+	Acked, Heard uint64
+	// LotsClosed says that the cluster has closed some lots.
+	LotsClosed bool
 	// Refused says that a live report has been refused for the node's limit since the last pulse.
 	Refused bool
 	// RoundTrip is the time to the other nodes and back, when nothing is queued.
@@ -40,6 +42,8 @@ type Signals struct {
 	Searched time.Duration
 	// CPU is all the processor time that the node has ever had.
 	CPU time.Duration
+	// Cores is how many it may use, or 0 if CPU is only a guess.
+	Cores int
 }
 
 // Decision is what the whole node acts on until the next pulse.
@@ -47,9 +51,15 @@ type Decision struct {
 	Level Level
 	// Limit is the reports in flight at which live ones begin to be refused, and BacklogLimit that at which backlog is.
 	Limit, BacklogLimit int
+	// ShortOfCPU is true from Defer on, and before that if the cores are full. Putting off the packing of feeds can then spare reports a queue.
+	ShortOfCPU bool
+	// CloseLots is how many lots the node would have the cluster close.
+	CloseLots uint32
 	// SearchShare is the CPU, in cores, that the search gets even if reports want it.
-	// SearchSpare is the part of the cores on which it may use the time that reports leave.
-	SearchShare, SearchSpare float64
+	SearchShare float64
+	// SearchSpare says that no reports queue, so that it may use any time that they leave. It does so on half of
+	// the cores, because Go polls the network only on a core with nothing to run, but on all while SearchLate.
+	SearchSpare, SearchLate bool
 }
 
 // Reports in flight measure overload, whatever its cause: they pile up when the CPU, a disk or a
@@ -103,70 +113,81 @@ const (
 	batchAbove, calmBelow = 0.85, 0.55
 )
 
-// Reports go first: a search that is on time gets only what they leave. But a cheap search yields more
-// readings for its CPU than further reports do, and it is worthless once past its deadline. So its share grows
-// with its wait, from nothing at shareFrom to mostShare at shareBy. In lasting overload that settles where the
-// search just keeps up, with no swing. At Refuse it has no spare time, and so gets mostShare at once.
+// Reports go first: while they queue, the search has only its share. A cheap search yields more readings
+// for its CPU than further reports do, and it is worthless once past its deadline. So that share grows with
+// its wait, up to mostShare at shareBy. In lasting overload that settles where the search just keeps up, with no swing.
+// With leastShare it still sees how late it is.
 // The share is of the CPU that the node really gets, which on a shared or throttled machine is far less than its cores.
 const (
-	shareFrom, shareBy = searchStep, 750 * time.Millisecond
-	mostShare          = 0.2
-	// Go polls the network only on a core with nothing to run. So the search leaves half of them alone, unless it is late.
-	usualSpare = 0.5
+	leastShare, mostShare = 0.02, 0.2
+	shareBy               = 750 * time.Millisecond
+	// A storm's cheap searches take a quarter of a node. Once reports must be refused anyway, those that are taken should get them.
+	mostShareRefusing = 0.4
 )
+
+// A node is full once it has used fullAbove of its cores, and until it uses under roomBelow.
+// Packing the feeds, which then waits, is a little less than the difference.
+const fullAbove, roomBelow = 0.88, 0.72
 
 // Controller is a node's one judge of overload, and has all the timers for it.
 // The zero value is that of a node which has been calm.
 type Controller struct {
 	at, sampledAt time.Duration
-	acked         uint64
+	acked, heard  uint64
 	searched, cpu time.Duration
 
-	rate, best float64       // acknowledgements a second
-	searchUse  float64       // the share of its time for which a worker has lately wanted a core
-	cores      float64       // that the node has lately used
-	late       time.Duration // how late the last few pulses have been
-	spent      time.Duration // of burstFor
-	pressure   float64
+	rate, mean, best float64       // acknowledgements a second
+	offered          float64       // reports that its stations hear in a second
+	queue            float64       // the reports in flight of late
+	searchUse        float64       // the share of its time for which a worker has lately wanted a core
+	cores            float64       // that the node has lately used
+	late             time.Duration // how late the last few pulses have been
+	spent            time.Duration // of burstFor
+	pressure         float64
+	full             bool
 }
 
 // Next is a pure function from a pulse's signals to its decision, and to the controller for the next pulse.
 func (c Controller) Next(s Signals) (Controller, Decision) {
-	elapsed := min(s.Now-c.at, timing.Paused)
+	elapsed := min(s.Now-c.at, timing.Paused) // a pause of this node is no standing queue
 	if c.at > 0 {
 		c.late += (max(0, elapsed-longestPulse) - c.late) / 4
 	}
-	c.at, elapsed = s.Now, min(elapsed, rateEvery) // a pause of this node is no standing queue
+	c.at = s.Now
 	c.sample(s)
 
 	allowed := min(queueFor+tripsAllowed*max(0, s.RoundTrip-nearTrip-2*c.late), timing.Store)
 	usual := max(c.best*allowed.Seconds(), lowestLimit)
-	if load := float64(s.InFlight); load >= usual*3/4 {
+	queued := allowed.Seconds()*float64(s.Waiting)/usual - (allowed - queueFor).Seconds()
+	ofReports := min(4*queued/queueFor.Seconds(), mostPressureOfQueue)
+	if s.Refused || s.LotsClosed {
+		ofReports = pressureOfRefusal
+	}
+	c.pressure = max(c.pressure-elapsed.Seconds()/levelLasts.Seconds(), ofReports, c.pressureOfSearch(s), 0)
+	refusing := c.pressure > mostPressureOfQueue
+
+	if load := float64(s.InFlight); load >= usual*3/4 || refusing && c.offered > c.best { // then the queue stands at the stations
 		c.spent = min(c.spent+elapsed, burstFor)
 	} else if load < usual/2 {
 		c.spent = max(c.spent-elapsed/burstsApart, 0)
 	}
 	burst := max(c.best*burstQueue.Seconds(), burstLimit*(1-c.spent.Seconds()/rateLasts.Seconds()), usual)
 	limit := burst - (burst-usual)*c.spent.Seconds()/burstFor.Seconds()
-
-	queued := allowed.Seconds()*float64(s.Waiting)/usual - (allowed - queueFor).Seconds()
-	ofReports := min(4*queued/queueFor.Seconds(), mostPressureOfQueue)
-	if s.Refused {
-		ofReports = pressureOfRefusal
+	if s.LotsClosed {
+		limit = max(limit, headroom*usual)
 	}
-	c.pressure = max(c.pressure-elapsed.Seconds()/levelLasts.Seconds(), ofReports, c.pressureOfSearch(s), 0)
 
 	d := Decision{Level: min(Level(c.pressure), Refuse), Limit: int(min(limit, highestLimit)), BacklogLimit: int(min(usual, highestLimit) / 2)}
-	d.SearchShare = mostShare * min(max(0, float64(s.SearchWait-shareFrom)/float64(shareBy-shareFrom)), 1)
-	switch {
-	case d.Level == Refuse:
-		d.SearchShare = mostShare
-	case s.SearchWait >= searchStep:
-		d.SearchSpare = 1
-	default:
-		d.SearchSpare = usualSpare
+	d.ShortOfCPU = d.Level >= Defer || c.full
+	if s.LotsClosed || refusing && c.spent > burstFor*3/4 { // a passing peak closes no lot
+		d.CloseLots = c.lotsToClose(usual)
 	}
-	d.SearchShare *= c.cores
+	most := mostShare
+	if refusing {
+		most = mostShareRefusing
+	}
+	d.SearchShare = c.cores * min(max(leastShare, mostShare*float64(s.SearchWait)/float64(shareBy)), most)
+	d.SearchSpare, d.SearchLate = ofReports < float64(Batch) && !refusing, s.SearchWait >= searchStep
 	return c, d
 }
 
@@ -175,11 +196,16 @@ func (c *Controller) sample(s Signals) {
 	if span < rateEvery.Seconds() {
 		return
 	}
-	c.rate += (float64(s.Acked-c.acked)/span - c.rate) * min(span/rateLasts.Seconds(), 1)
-	c.best = max(c.rate, c.best*(1-rateEvery.Seconds()/bestLasts.Seconds()))
+	weight := min(span/rateLasts.Seconds(), 1)
+	c.rate += (float64(s.Acked-c.acked)/span - c.rate) * weight
+	c.offered += (float64(s.Heard-c.heard)/span - c.offered) * weight
+	c.queue += (float64(s.InFlight) - c.queue) * weight
+	c.mean += (c.rate - c.mean) * min(span/meanLasts.Seconds(), 1)
+	c.best = max(c.rate, c.best*(1-min(span, timing.Paused.Seconds())/bestLasts.Seconds()))
 	c.searchUse = (c.searchUse + (s.Searched-c.searched).Seconds()/span) / 2
-	c.cores = (c.cores + (s.CPU-c.cpu).Seconds()/span) / 2
-	c.sampledAt, c.acked, c.searched, c.cpu = s.Now, s.Acked, s.Searched, s.CPU
+	c.cores += ((s.CPU-c.cpu).Seconds()/span - c.cores) * weight
+	c.full = s.Cores > 0 && (c.cores > fullAbove*float64(s.Cores) || c.full && c.cores >= roomBelow*float64(s.Cores))
+	c.sampledAt, c.acked, c.heard, c.searched, c.cpu = s.Now, s.Acked, s.Heard, s.Searched, s.CPU
 }
 
 func (c *Controller) pressureOfSearch(s Signals) float64 {

@@ -9,12 +9,13 @@ type Gauge struct {
 	decision   atomic.Pointer[Decision]
 	load       atomic.Int64 // the last Signals.InFlight, and the reports admitted since
 	refused    atomic.Bool  // a live report, since the last Update
+	heard      atomic.Uint64
 }
 
-// Update decides afresh. It fills in s.Refused.
+// Update decides afresh. It fills in s.Refused and s.Heard.
 func (g *Gauge) Update(s Signals) {
 	var d Decision
-	s.Refused = g.refused.Swap(false)
+	s.Refused, s.Heard = g.refused.Swap(false), g.heard.Load()
 	g.controller, d = g.controller.Next(s)
 	g.decision.Store(&d)
 	g.load.Store(int64(s.InFlight))
@@ -25,6 +26,15 @@ func (g *Gauge) Decision() Decision { return *g.decision.Load() }
 
 // Add counts reports that have just been taken.
 func (g *Gauge) Add(reports int64) { g.load.Add(reports) }
+
+// Hear counts reports that one of some streams has heard, unless it has many times its part of the load in flight.
+// Closing lots holds up every station, and Allows is the remedy for a greedy few.
+func (g *Gauge) Hear(reports, own, streams int) {
+	const greedy = 8
+	if own*streams <= greedy*max(int(g.load.Load()), lowestLimit) {
+		g.heard.Add(uint64(reports))
+	}
+}
 
 // Allows reports whether one of some streams, which has own reports in flight, may have more.
 // As load rises it refuses backlog, then the streams that have more than an equal part

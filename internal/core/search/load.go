@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // A search that starts at once is prompt, but two in five prove needless, since
@@ -21,10 +20,6 @@ var paces = [...]shard.Pace{
 	admit.Defer:  {Wait: patience, Choosy: true},
 	admit.Refuse: {Wait: patience, Choosy: true},
 }
-
-// A pool that has had its greatest share of CPU and is still this late will miss deadlines. So it
-// leaves out the copies that show no meter, which are mostly noise, before it has spent anything on them.
-const shedAfter = timing.SearchOverdue + time.Second
 
 // Pace returns what the pool asks of leaders.
 func (p *Pool) Pace() shard.Pace { return paces[p.cfg.Level()] }

@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // patience is how long expensive work waits for a sibling to make it needless.
@@ -214,7 +215,9 @@ func (p *Pool) Add(c *Copy) {
 	// A new leader brings all its held copies at once. If they outrun the
 	// workers, foreign ones are left out first.
 	crowded := len(p.arrivals) > p.room()/inboxShare/2
-	shedding := p.Wait() > shedAfter
+	// A pool that is overdue in spite of its share of CPU will miss deadlines. So it leaves
+	// out the copies that show no meter, which are mostly noise, before it has spent anything on them.
+	shedding := p.Wait() > timing.SearchOverdue
 	if (crowded || shedding) && c.foreign() {
 		return
 	}

@@ -13,8 +13,8 @@ const (
 	// SiblingsCome is when nine in ten of its siblings have come, if they will, and UplinkLag when all have.
 	SiblingsCome = 400 * time.Millisecond
 	UplinkLag    = 3 * time.Second
-	// A search that has waited SearchOverdue gets more cores, and one that has waited SearchLate is shed.
-	SearchOverdue = 2 * time.Second
+	// Once searches wait for SearchOverdue, likely noise gets none. One that has waited SearchLate is shed.
+	SearchOverdue = 3 * time.Second
 	SearchLate    = 7 * time.Second
 )
 

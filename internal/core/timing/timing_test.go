@@ -63,7 +63,7 @@ func TestOrder(t *testing.T) {
 
 		{UplinkLag + SiblingsCome, Hold, "the last sibling is searched before the first is given up"},
 		{SiblingsCome, Resume, "a new leader's searches are due before it gives up on any"},
-		{SiblingsCome + SearchOverdue, Hold, "a search gets more cores while its copy is held"},
+		{SiblingsCome + SearchOverdue, Hold, "noise is left out while the other copies are still held"},
 		{SiblingsCome + SearchLate + CommitWait + failover, Deadline, "a search that is not shed can deliver in time"},
 		{Hold + failover, HoldAtMost, "an election does not cut a search short"},
 		{HoldAtMost + ShardTick + CommitWait + failover, Deadline, "a verdict is in time across a failover"},

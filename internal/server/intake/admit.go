@@ -22,6 +22,7 @@ type station struct {
 
 	mu            sync.Mutex
 	live, backlog admit.Bucket
+	heard         admit.Bucket
 	lastFrame     uint64 // its hash
 	repeats       int    // of that frame, in a row
 	position      *api.Position
@@ -70,6 +71,8 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 	allowance := &st.live
 	if backlog {
 		allowance = &st.backlog
+	} else {
+		in.countHeard(st, now, ahead, batch)
 	}
 	allowance.Refill(now, rate)
 	defer func(before uint64) { in.gauge.Add(int64(st.reports - before)) }(st.reports)
@@ -79,6 +82,11 @@ func (in *Intake) admit(s *stream, batch *api.ReportBatch) {
 		var kind record.Kind
 		if err := record.CheckReport(r); err != nil {
 			s.malformed(now, r.Id, err)
+			st.refused++
+			continue
+		}
+		if reason == taken && allowance.Has(1) && s.refuseForLot(now, r) {
+			allowance.Spend(1) // so that a station which does not listen comes to rest
 			st.refused++
 			continue
 		}

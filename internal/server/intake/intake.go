@@ -70,6 +70,7 @@ type Intake struct {
 	roundTrip       atomic.Int64 // a time.Duration
 	acked, refused  atomic.Uint64
 	door            atomic.Uint32 // a fitness.Door
+	closedLots      atomic.Uint32
 	lengths         atomic.Pointer[lengths]
 	active          atomic.Int32 // streams
 	lost            []uint32     // SetLost's own

@@ -35,7 +35,7 @@ func (in *Intake) Level() admit.Level { return in.gauge.Decision().Level }
 func (in *Intake) control(now time.Duration) {
 	s := admit.Signals{
 		Now: now, InFlight: likeTheMedian(in.depths), Waiting: likeTheMedian(in.waiting),
-		Acked: in.acked.Load(), RoundTrip: time.Duration(in.roundTrip.Load()),
+		Acked: in.acked.Load(), LotsClosed: in.closedLots.Load() > 0, RoundTrip: time.Duration(in.roundTrip.Load()),
 	}
 	if in.cfg.AddSignals != nil {
 		in.cfg.AddSignals(&s)

@@ -139,6 +139,7 @@ func (s *stream) flush(now time.Duration, out *api.Receipt, send func(*api.Recei
 	out.Barred, r.Barred = r.Barred, nil
 	out.ReadingBytes, r.ReadingBytes = r.ReadingBytes, nil
 	out.Peers, r.Peers = r.Peers, nil
+	out.ClosedLots, r.ClosedLots = max(r.ClosedLots, s.intake.closedLots.Load()), 0
 	waiting, finished, answers := s.inFlight > 0, s.finished, s.unsent
 	s.unsent = 0
 	if answers > 0 {

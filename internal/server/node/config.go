@@ -41,8 +41,6 @@ type Config struct {
 	Memory uint64
 	// MemoryUsed, if set, returns the bytes of that which are in use, without garbage.
 	MemoryUsed func() uint64
-	// Full, if set, reports whether the process is using nearly all of its cores.
-	Full func() bool
 	// HangUp, if set, closes the connection that a call came on.
 	HangUp func(call context.Context)
 	// StorageKeys returns those that encrypt meters' keys on disk, the current one first. They may change while it runs.

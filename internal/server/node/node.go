@@ -100,7 +100,7 @@ func (n *Node) Open() (err error) {
 		History: n.History, HistoryBytes: n.HistoryBytes, KeptBytes: n.KeptBytes, WaitingBytes: waitingBytes, FeedSegmentBlocks: n.FeedSegmentBlocks, RecentBytes: n.RecentBytes,
 		Sweeping: n.Sweeping, Limits: n.Limits, Inspect: n.Inspect,
 		Layout: n.layout, Router: n.router, Peers: others, Pool: n.searcher.Pool(), Arrivals: n.searcher.Arrivals(), Historian: models, Metrics: n.metrics,
-		Applied: n.feeds.Applied, Strained: n.shortOfCPU, Keys: keys,
+		Applied: n.feeds.Applied, Strained: func() bool { return n.intake.Decision().ShortOfCPU }, Keys: keys,
 	}, replica.Config{
 		Transport: transport{n.mesh, n.Network, n.feeds}, Marks: n.Marks, KeepVote: n.KeepVote, Cores: n.Cores, DiskBytes: n.LogSizedFor,
 		Lost: func(peer replica.NodeID) bool { return !n.mesh.Alive(uint32(peer)) }, Final: n.layout.Final,
@@ -169,9 +169,6 @@ func (n *Node) Idle() bool { return n.pulse.Idle() }
 // Quickened signals that reports have begun to come faster.
 func (n *Node) Quickened() <-chan struct{} { return n.pulse.Quickened() }
 
-// shortOfCPU is true before reports queue too, so that putting off the packing of feeds can spare them that.
-func (n *Node) shortOfCPU() bool { return n.intake.Level() >= admit.Defer || n.Full != nil && n.Full() }
-
 // Pressed reports whether the node has work waiting for all its cores.
 func (n *Node) Pressed() bool {
 	return !n.watcher.Assessment().Started || n.Importing() || n.intake.Level() >= admit.Batch
@@ -181,7 +178,7 @@ func (n *Node) Pressed() bool {
 func (n *Node) addSignals(s *admit.Signals) {
 	s.SearchWait, s.Searched = n.searcher.Load()
 	if s.CPU = s.Now * time.Duration(n.Cores); n.CPUTime != nil {
-		s.CPU = n.CPUTime()
+		s.CPU, s.Cores = n.CPUTime(), n.Cores
 	}
 }
 

@@ -51,7 +51,7 @@ func (s *Searcher) Help(ctx context.Context) {
 	}
 }
 
-func (s *Searcher) mayUseAllCores() bool { return s.node.Intake.Decision().SearchSpare == 1 }
+func (s *Searcher) mayUseAllCores() bool { return s.node.Intake.Decision().SearchLate }
 
 // search goes on while any search is due and it is wanted. Within the search's share it keeps its core.
 func (s *Searcher) search(ctx context.Context, worker *search.Worker, wanted func(now time.Duration) bool) {
@@ -75,7 +75,7 @@ func (s *Searcher) giveWay(ctx context.Context, worked time.Duration) {
 		if s.share.pay(p.Now(), worked, d.SearchShare) {
 			return
 		}
-		if d.SearchSpare > 0 {
+		if d.SearchSpare {
 			loop.Sleep(ctx, p, 0)
 			return
 		}

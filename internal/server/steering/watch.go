@@ -96,6 +96,12 @@ func (w *Watcher) tick(ctx context.Context) {
 	b.Open, b.Unfit = a.Door == fitness.Open && !a.Far, a.Unfit != ""
 	b.Prefixes, b.MostReplicas = w.Replicas.Prefixes(), w.MostReplicas()
 
+	b.CloseLots = w.Intake.Decision().CloseLots
+	wishes := []uint32{b.CloseLots}
+	for _, peer := range o.Alive {
+		wishes = append(wishes, peer.CloseLots)
+	}
+	w.Intake.CloseLots(admit.AgreeOnLots(wishes))
 	w.Intake.SetDoor(a.Door)
 	w.Intake.SetLost(a.Lost)
 	if was.Mustering && !a.Mustering {
