@@ -30,7 +30,7 @@ func newTraffic(f *family, seed uint64) *medley {
 
 // request makes one, or a few of one transmission.
 func (w *medley) request() {
-	w.now = w.family.members[0].now
+	w.now = w.family.members[0].now + 20_000*24*time.Hour // which only stamps them
 	switch m, n := w.meter(false), w.random.IntN(100); {
 	case n < 70:
 		w.transmit()

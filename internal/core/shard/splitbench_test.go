@@ -16,11 +16,13 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// newLargeShard has meters with an interval, each of which has been heard. One in eight has lost some readings.
-func newLargeShard(t testing.TB, meters int) *rig {
+// newLargeShard has meters with an interval, each of which has been heard. One in so many has then been
+// silent for three days, and so has a gap in its counters, and readings that are booked as unheard.
+func newLargeShard(t testing.TB, meters, silentOneIn int) *rig {
 	r, random := newRig(t), rand.New(rand.NewPCG(1, 2))
 	s, none := r.state, sessions.NewTombstones()
 	s.delivery.readings, s.delivery.verdicts = new(countingFeed), new(countingFeed)
@@ -30,10 +32,13 @@ func newLargeShard(t testing.TB, meters int) *rig {
 		le.PutUint64(m.NwkSKey, m.DevEui)
 		s.lifecycle.put(&control.Put{Meters: []*api.Meter{m.Meter}}, none)
 		s.directory.Enrol(m.refs().Refs)
-		row, heard := table.Row(i), AppendReport(nil, &api.Report{}, random.Uint64N(1800), api.DayMs)
-		for _, fcnt := range []uint32{0, 200}[:1+(i+1)%8/7] {
-			s.accounts.BeforeTake(row, fcnt, heard)
-			s.counters.Take(row, &counters.Frame{FCnt: fcnt, PHY: make([]byte, 53)}, 0)
+		row, station := table.Row(i), random.Uint64N(1800)
+		for visit, fcnt := range []uint32{0, 200} {
+			if heard := AppendReport(nil, &api.Report{}, station, int64(20_000+3*visit)*api.DayMs); visit == 0 || i%silentOneIn == 0 {
+				s.accounts.BeforeTake(row, fcnt, heard)
+				s.counters.Take(row, &counters.Frame{FCnt: fcnt, PHY: make([]byte, 53)}, 0)
+				s.accounts.CountReading(row, fcnt, heard, stats.Airtime{}, false, 0)
+			}
 		}
 		s.traces.Edit(row, frame.DefaultReadingLen, frame.DefaultReadingLen).Push(0, payload(0, 0))
 	}
@@ -62,10 +67,10 @@ func resident(name string) float64 {
 // BenchmarkSplit times the pause of one of 12 shards of 27M meters, up to its children's leaders. Give it -benchtime 1x.
 func BenchmarkSplit(b *testing.B) {
 	const meters, mb = 27_000_000 / 12, 1e6
-	for _, during := range []string{"nothing", "checkpoint"} {
+	for _, during := range []string{"nothing", "checkpoint", "outage"} {
 		b.Run("during="+during, func(b *testing.B) {
 			for range b.N {
-				r := newLargeShard(b, meters)
+				r := newLargeShard(b, meters, map[string]int{"nothing": 8, "checkpoint": 8, "outage": 1}[during])
 				var image *Image
 				if during == "checkpoint" {
 					image = r.state.Capture()

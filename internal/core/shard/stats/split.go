@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
@@ -16,7 +17,6 @@ import (
 func (as *Accounts) Split(sessions table.Division, present func(table.Row) table.Row, lower, upper *Accounts) {
 	halves := [2]*Accounts{lower, upper}
 	for _, half := range halves {
-		half.typeNames = slices.Clone(as.typeNames)
 		half.types.copyEmpty(&as.types)
 		half.stations.copyEmpty(&as.stations)
 		half.rescues.copyAll(&as.rescues)
@@ -28,6 +28,7 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 	as.splitRescues(sessions, present, halves)
 	as.splitLosses(sessions, halves)
 	as.splitUnheard(sessions, halves)
+	lower.typeNames, upper.typeNames = slices.Clone(as.typeNames), slices.Clone(as.typeNames)
 	sessions.Split(as.Schedule.beats, lower.Schedule.beats, upper.Schedule.beats)
 	for _, ns := range []*notes{&as.rescues, &as.losses, &as.unheard} {
 		ns.Truncate(0)
@@ -62,7 +63,7 @@ func give(from account, f figure, n uint64, to *book) {
 func (as *Accounts) giveNear(o origin, f figure, n uint64, to *Accounts) {
 	move := func(from, to *book, owner uint64) {
 		for left := n; left > 0; {
-			a := from.find(f, owner, o.day)
+			a := from.nearest(f, owner, o.day)
 			part := min(left, a.get(f))
 			give(a, f, part, to)
 			left -= part
@@ -70,6 +71,17 @@ func (as *Accounts) giveNear(o origin, f figure, n uint64, to *Accounts) {
 	}
 	move(&as.types, &to.types, uint64(o.deviceType))
 	move(&as.stations, &to.stations, o.station)
+}
+
+// nearest is find, but also looks at the owner's earlier days, on which the readings before a gap may have been due.
+func (b *book) nearest(f figure, owner uint64, d day) account {
+	const daysBack = 8
+	for back := range min(d, daysBack) {
+		if r, ok := b.lookUp(owner, d-back); ok && account(b.At(r)).get(f) > 0 {
+			return b.Edit(r)
+		}
+	}
+	return b.find(f, owner, d)
 }
 
 // splitRescues leaves each note open in one child. That of a session whose row has gone stays open in the lower one, to be counted.
@@ -151,23 +163,23 @@ func (b *book) halve(f figure, lower, upper *book) {
 // splitUnheard gives a child the unheard readings that its meters may still send.
 func (as *Accounts) splitUnheard(sessions table.Division, halves [2]*Accounts) {
 	s := &as.Schedule
+	if s.unheard == 0 {
+		return
+	}
+	// After an outage that is every meter, so they are first added up by a word: side, station's number, type and day.
+	owed, latelyMs := map[uint64]uint64{}, int64(slices.Max(append([]day{as.types.merged}, as.types.days...)))*api.DayMs
 	for r, side := range sessions.All() {
-		b := s.of(r)
-		if b == nil || s.unheard == 0 {
-			break
-		}
-		if owed := min(uint64(b.owed()), s.unheard); owed > 0 {
+		if b := s.of(r); b != nil && b.owed() > 0 {
 			m := record.Session(as.sessions.Rows.At(r))
-			firstMs := b.unixMs(0) - int64(owed)*as.sessions.IntervalMs(m)
-			as.giveNear(origin{station: s.stationOf(b.station()), deviceType: as.knownType(m), day: dayOf(firstMs)}, unheardAt, owed, halves[side])
-			s.unheard, halves[side].Schedule.unheard = s.unheard-owed, halves[side].Schedule.unheard+owed
+			first := dayOf(b.unixMs(latelyMs) - int64(b.owed())*as.sessions.IntervalMs(m))
+			owed[uint64(side)<<48|uint64(b.station())<<32|uint64(as.typeOf(m))<<16|uint64(first)] += uint64(b.owed())
 		}
 	}
-}
-
-// knownType is typeOf without numbering a new type.
-func (as *Accounts) knownType(m record.Session) uint16 {
-	return uint16(1 + slices.Index(as.typeNames, as.sessions.TypeOf(m)))
+	for _, key := range slices.Sorted(maps.Keys(owed)) {
+		heir, n := halves[key>>48], min(owed[key], s.unheard)
+		as.giveNear(origin{station: s.stationOf(uint16(key >> 32)), deviceType: uint16(key >> 16), day: day(key)}, unheardAt, n, heir)
+		s.unheard, heir.Schedule.unheard = s.unheard-n, heir.Schedule.unheard+n
+	}
 }
 
 // Split moves the traces into two that are empty.
@@ -188,6 +200,5 @@ func (ts *Traces) Split(sessions table.Division, lower, upper *Traces) {
 			}
 		}
 	}
-	upper.count = ts.count - lower.count
-	*ts = Traces{}
+	upper.count, ts.count = ts.count-lower.count, 0 // its tables stay, since a ledger's parts must all have the same
 }
