@@ -53,3 +53,19 @@ func TestNoSessionIsSuspendedBeforeTheUpgradeIsFinal(t *testing.T) {
 		t.Error("a replica of the last release would have delivered it")
 	}
 }
+
+func TestTheReasonAtACrowdedAddressDoesNotDependOnTheOrderOfItsSessions(t *testing.T) {
+	suspended, other, stranger := newMeter(1, frame.Plain, 0), newMeter(2, frame.Plain, 0), newMeter(3, frame.Plain, 0)
+	other.DevAddr, stranger.session.Addr = suspended.DevAddr, suspended.session.Addr
+	for _, order := range [][]meter{{suspended, other}, {other, suspended}} {
+		r := newRig(t)
+		r.put(order[0])
+		r.put(order[1])
+		r.execute(suspended.suspension())
+		report := r.heard(stranger, 0, 0)
+		r.offer(report)
+		if r.run(15 * time.Second); r.verdictOf(report).GetReason() != api.Reason_REASON_KEY_IN_DOUBT {
+			t.Errorf("with meter %d first, the verdict is %v", order[0].DevEui, r.verdictOf(report))
+		}
+	}
+}

@@ -14,22 +14,17 @@ import (
 func (c *checks) isSparse() bool { return c.shard.Sessions.Live() < c.SparseBelow }
 
 // whyUnverified returns the reason for an intact frame that no session verified.
-// Its tag trials only choose that word, so they carry no risk.
+// Its tag trials only choose that word, so they carry no risk. The order of the sessions, which differs between replicas, does not.
 func (c *checks) whyUnverified(u *unknown) api.Reason {
-	var live, ofLength, ofProfile bool
+	var live, ofLength, ofProfile, shared, suspended bool
 	for r := range c.shard.Sessions.Find(u.addr) {
 		m := c.shard.Sessions.At(r)
 		if m.Is(record.Ended) {
 			continue
 		}
-		if m.Is(record.KeyConflict) {
-			return api.Reason_REASON_SHARED_KEYS
-		}
-		if m.Suspended() {
-			return api.Reason_REASON_KEY_IN_DOUBT
-		}
-		if u.layout.Profile() == frame.Plain {
-			return api.Reason_REASON_BAD_TAG
+		live, shared, suspended = true, shared || m.Is(record.KeyConflict), suspended || m.Suspended()
+		if !m.Usable() || u.layout.Profile() == frame.Plain {
+			continue
 		}
 		header, hasLength := c.shard.Sessions.Ways().HeaderFor(m, u.layout.ReadingLen())
 		switch {
@@ -39,11 +34,16 @@ func (c *checks) whyUnverified(u *unknown) api.Reason {
 			return api.Reason_REASON_WRONG_PROFILE
 		}
 		sends := c.shard.Sessions.Ways().Sends(m, u.layout)
-		live, ofLength, ofProfile = true, ofLength || hasLength || sends, ofProfile || sends
+		ofLength, ofProfile = ofLength || hasLength || sends, ofProfile || sends
 	}
 	switch {
 	case !live:
 		return api.Reason_REASON_UNKNOWN_METER
+	case shared:
+		return api.Reason_REASON_SHARED_KEYS
+	case suspended:
+		return api.Reason_REASON_KEY_IN_DOUBT
+	case u.layout.Profile() == frame.Plain:
 	case !ofLength:
 		return api.Reason_REASON_WRONG_LENGTH
 	case !ofProfile:
