@@ -48,7 +48,7 @@ type rig struct {
 	limits             Limits
 	archiveAt          uint32
 	spare              int
-	ample              bool          // it keeps any frame and can pay for any trial, so that no address depends on another
+	ample              bool          // it keeps any frame, can pay for any trial and sweeps all rows at once, so that no address depends on another
 	firstLevel         bool          // its leaders' entries are turned into those of the first level
 	secondLevel        bool          // its leaders are not told that the upgrade is final
 	written            *entry.Reader // of the leader's entries, at the first level
@@ -89,12 +89,12 @@ func (r *rig) elect() {
 
 func (r *rig) lead() {
 	r.state.ArchiveInto(r.archive)
-	budget := verify.NewBudget(r.now, 1000)
+	budget, sweep := verify.NewBudget(r.now, 1000), time.Duration(0)
 	if r.ample {
-		budget = verify.NewBudget(r.now-time.Hour, 1e12)
+		budget, sweep = verify.NewBudget(r.now-time.Hour, 1e12), time.Millisecond
 	}
 	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
-		KeepSettings: r.keepSettings(), Sweeping: Sweeping{ArchiveAt: r.archiveAt, Spare: r.spare},
+		KeepSettings: r.keepSettings(), Sweeping: Sweeping{Sweep: sweep, ArchiveAt: r.archiveAt, Spare: r.spare},
 		Budget: budget, MaxHeld: 1000,
 		Noise: func(Report, *frame.Layout) bool { return false },
 	})

@@ -15,6 +15,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -78,20 +80,29 @@ func TestSplitShardsGiveWhatAnUnsplitOneGives(t *testing.T) {
 		split, whole := newFamily(t, seed, Limits{}), newFamily(t, seed, Limits{})
 		split.twin = whole
 		w := newTraffic(split, seed)
+		for eui := range uint64(256) { // a shard with no live session would not look for ended ones under their prefix
+			w.propose(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{newMeter(100+eui, frame.Lean, 0).Meter}}}})
+		}
 		for i := range 500 {
 			w.request()
 			together(split, whole, oneOf(w, 0, 0, 0, 0, 100*time.Millisecond, time.Second))
 			switch n := w.random.IntN(100); {
+			case n < 1:
+				together(split, whole, HoldFor)
 			case n < 3:
-				together(split, whole, oneOf(w, HoldFor, time.Hour, Grace, KeepEnded))
+				// No leap is part of a leader's round, which goes by rows, or ends within a stretch of kept frames, which all addresses share.
+				together(split, whole, oneOf(w, record.HeardUnit, Grace, KeepEnded)+2*kept.StretchTime)
+				w.propose(&control.Command{Op: &control.Command_Ends{Ends: true}}) // which tells each shard the time
+				together(split, whole, 0)
 			case n < 6:
 				oneOf(w, split.members...).checkpoint()
 			case n < 7 || i == 250:
 				for m := oneOf(w, split.live()...); m.children == nil; together(split, whole, 0) {
 					m.askToSplit()
-				}
-				for _, m := range slices.Concat(split.members, whole.members) { // a child's leader is a new one
-					m.elect()
+					split.advance(0, everyEntry)
+					for _, m := range slices.Concat(split.members, whole.members) { // as a child's leader is a new one
+						m.elect()
+					}
 				}
 			}
 			if whole.members[0].state.Erased().Unsettled() { // it would cover a meter's new verdicts while another's copies are held
@@ -121,7 +132,9 @@ func wantSame(t *testing.T, split, whole *family) {
 	verdicts := split.verdicts()
 	for id, verdict := range whole.verdicts() {
 		if !bytes.Equal(verdicts[id], verdict) {
-			t.Fatalf("report %d has the verdict\n%x, and without a split\n%x", id, verdicts[id], verdict)
+			_, got, _ := record.ParseVerdict(verdicts[id])
+			_, want, _ := record.ParseVerdict(verdict)
+			t.Fatalf("report %d has the verdict %+v, and without a split %+v", id, got, want)
 		}
 	}
 	if !slices.EqualFunc(split.results, whole.results, func(a, b *control.Result) bool { return proto.Equal(a, b) }) {
