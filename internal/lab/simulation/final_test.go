@@ -12,11 +12,9 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
-func beforeFinal(s *shape) { s.nodes, s.shards, s.level = 3, 1, topology.LastLevel }
-
 // A client gives up on a refusal, and tries another node after an answer that this one cannot tell.
 func TestNodeWithAnOldTopologyDoesNotCallAnUpgradeUnfinished(t *testing.T) {
-	scenario(t, 33, beforeFinal, func(c *cluster) {
+	scenario(t, 33, func(s *shape) { s.nodes, s.shards, s.level = 3, 1, topology.LastLevel }, func(c *cluster) {
 		m := c.anyMachine()
 		backup := m.disk.Copy()
 		c.do("the end of the upgrade", c.finalize)
@@ -33,26 +31,6 @@ func TestNodeWithAnOldTopologyDoesNotCallAnUpgradeUnfinished(t *testing.T) {
 				c.fail("node %d answered %v", m.id, err)
 			}
 		})
-		c.heal()
-		c.settle()
-	})
-}
-
-func TestTopologyIsStoredOnceTheDiskTakesIt(t *testing.T) {
-	scenario(t, 33, beforeFinal, func(c *cluster) {
-		m := c.anyMachine()
-		m.readOnly = dataDir + "/topology"
-		c.do("the end of the upgrade", c.finalize)
-		c.wait(2 * time.Second)
-		c.heal()
-		c.wait(3 * time.Second)
-		m.kill()
-		c.isolate(m, true, true)
-		m.start()
-		c.wait(time.Second)
-		if level := m.life.node.Topology().Level; level != topology.Level {
-			c.fail("node %d starts at level %d", m.id, level)
-		}
 		c.heal()
 		c.settle()
 	})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -97,6 +98,32 @@ func FuzzLoad(f *testing.F) {
 			t.Fatalf("another's topology was taken from %q", rest)
 		}
 	})
+}
+
+func TestATopologyIsStoredOnceTheDiskHasRoom(t *testing.T) {
+	world, disk := virtual.NewWorld(1), fake.New(1)
+	disk.Capacity = 1 << 20
+	process := world.NewProcess()
+	cfg := Config{Dir: "/", Node: 1, FS: disk.Mount(process), Process: process, Logger: slog.New(slog.DiscardHandler)}
+	var stored []uint64
+	process.Go(func() {
+		l, err := Create(cfg, &api.Topology{Version: 1})
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		process.Go(func() { l.Run(t.Context()) })
+		disk.Taken = disk.Capacity - disk.Used()
+		l.Adopt(&api.Topology{Version: 2})
+		for range 2 {
+			loop.Sleep(t.Context(), process, 3*time.Second)
+			top, _ := l.load() // an error leaves no version
+			stored, disk.Taken = append(stored, top.GetVersion()), 0
+		}
+	})
+	if world.Run(time.Minute, func() bool { return len(stored) == 2 }); !slices.Equal(stored, []uint64{1, 2}) {
+		t.Errorf("the versions on a disk that was full, and then was not, were %v", stored)
+	}
 }
 
 func TestANodeThatFindsNoStateSaysHowToRecover(t *testing.T) {
