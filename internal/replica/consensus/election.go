@@ -165,11 +165,14 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 			c.early = earlyRequest{from, c.now, *m}
 			return
 		}
-		if !m.Log.Before(c.log.last()) {
-			c.rival, c.rivalTerm, c.rivalAhead = from, m.Term, c.log.last().Before(m.Log)
-		} else {
+		if c.role == raft.StateCandidate && c.now < c.campaignAt { // its votes may be on their way, and this would end its term
+			return
+		}
+		if m.Log.Before(c.log.last()) {
 			c.outranks, c.heirBehind = true, c.heirBehind || from == c.heir
 			defer c.maybeCampaign()
+		} else if c.rivalTerm != m.Term || !c.rivalAhead || c.peer(c.rival).trust != Suspect { // such a rival needs this vote more than any other
+			c.rival, c.rivalTerm, c.rivalAhead = from, m.Term, c.log.last().Before(m.Log)
 		}
 		if m.Term > c.Term+1 { // invariant 2
 			c.Term, c.Vote = m.Term-1, 0
@@ -179,7 +182,12 @@ func (c *Core) onVoteRequest(from NodeID, m *Message) {
 	} else if m.Term > c.Term && !m.Log.Before(c.log.last()) {
 		c.campaignAt = c.now + electionAfter
 	}
+	led := c.role == raft.StateLeader
 	c.step(from, m)
+	if c.drain(); led && c.role != raft.StateLeader && c.Vote == 0 {
+		// The rival had its pre-votes before this term's first entry, and is unlikely to win against that.
+		c.campaignAt = c.now
+	}
 }
 
 func (c *Core) onVoteReply(from NodeID, m *Message) {
