@@ -132,16 +132,16 @@ func (f *feeds) snapshot(cursors client.Cursors) client.Cursors {
 func (f *feeds) readingCursors() client.Cursors { return f.snapshot(f.readings) }
 
 // dial opens a bare connection to one node.
-func (n *node) dial(id pki.Identity) *grpc.ClientConn {
+func (n *node) dial(id pki.Identity, more ...grpc.DialOption) *grpc.ClientConn {
 	r := n.rig
-	conn, err := grpc.NewClient(n.address,
+	conn, err := grpc.NewClient(n.address, append(more,
 		grpc.WithTransportCredentials(credentials.NewTLS(r.credential(id).ClientTLS())),
 		grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(api.Codec{})),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: 50 * time.Millisecond},
 			MinConnectTimeout: 2 * time.Second,
-		}))
+		}))...)
 	r.must(err)
 	r.Cleanup(func() { conn.Close() })
 	return conn

@@ -3,9 +3,13 @@
 package faults
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"sync"
+	"testing"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,7 +18,46 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/audit"
 )
+
+// TestNodeHangsUpOnConsumersThatStopReading has so many streams stop that their batches overdraw the node's budget.
+func TestNodeHangsUpOnConsumersThatStopReading(t *testing.T) {
+	const connections, streams, enough = 12, 200, 10_000
+	run(t, setup{shards: 1}, func(r *rig) {
+		n := r.nodes[0]
+		r.await("there are verdicts to fall behind on", patience, func() bool { return r.snapshot(r.verdicts)[0] > enough })
+		request := &api.ReadRequest{Cursors: []*api.Cursor{{}}}
+		var first grpc.ServerStreamingClient[api.VerdictBatch]
+		for range connections {
+			feed := api.NewFeedClient(n.dial(consumerIdentity, grpc.WithStaticStreamWindowSize(64<<10)))
+			for range streams {
+				stream, err := feed.ReadVerdicts(r.ctx, request, grpc.WaitForReady(true))
+				r.must(err)
+				first = cmp.Or(first, stream)
+			}
+			time.Sleep(300 * time.Millisecond) // so that the first connection has waited longest
+		}
+		r.await("the node says that it has hung up", patience, func() bool {
+			log, err := os.ReadFile(n.process.Log)
+			return err == nil && bytes.Contains(log, []byte("a consumer that had stopped reading"))
+		})
+
+		// The first consumer gets what was on its way, and then an error. From its cursor, it misses nothing.
+		reader, next := r.history.VerdictReader("cut off"), uint64(0)
+		b, err := first.Recv()
+		for ; err == nil && next < enough; b, err = first.Recv() {
+			reader.Verdicts(time.Now(), b)
+			next = b.NextOffset
+		}
+		if status.Code(err) != codes.Unavailable {
+			r.Fatalf("at offset %d, the first consumer's connection is still open: %v", next, err)
+		}
+		feed := api.NewFeedClient(n.dial(consumerIdentity))
+		r.must(readFromNode(r.ctx, feed.ReadVerdicts, 0, &next, reader.Verdicts, func(next uint64) bool { return next >= enough }))
+		r.awaitService(audit.Deadline)
+	})
+}
 
 // startIdlers connects a consumer a second to one node, from 30 s on. Each asks for every shard, reads a little, and then
 // stops reading but stays connected. The function that it returns has the first few go on, and they must miss nothing.

@@ -30,13 +30,15 @@ func (r *rig) watchSilences() (check func(excused []period)) {
 	type silence struct {
 		period
 		shard uint32
+		// unwatched is how long this watch was itself held up at the end. The shard may have delivered meanwhile.
+		unwatched time.Duration
 	}
 	var silences []silence
 	stop, stopped := make(chan struct{}), make(chan struct{})
 	r.tasks.Go(func() {
 		defer close(stopped)
 		before, since := r.readingCursors(), slices.Repeat([]time.Time{time.Now()}, r.shards)
-		for last := false; !last; {
+		for looked, last := time.Now(), false; !last; {
 			select {
 			case <-stop:
 				last = true
@@ -48,12 +50,12 @@ func (r *rig) watchSilences() (check func(excused []period)) {
 			for shard, offset := range cursors {
 				if offset != before[shard] || last {
 					if now.Sub(since[shard]) > time.Second {
-						silences = append(silences, silence{period{since[shard], now}, shard})
+						silences = append(silences, silence{period{since[shard], now}, shard, now.Sub(looked)})
 					}
 					since[shard] = now
 				}
 			}
-			before = cursors
+			before, looked = cursors, now
 		}
 	})
 	return func(excused []period) {
@@ -68,7 +70,8 @@ func (r *rig) watchSilences() (check func(excused []period)) {
 		if worst.outside(excused) > audit.Deadline {
 			say = r.Errorf
 		}
-		say("the longest silence: shard %d delivered nothing from %s to %s, of which %v in a row is not excused", worst.shard,
-			worst.from.UTC().Format("15:04:05.0"), worst.to.UTC().Format("15:04:05.0"), worst.outside(excused).Round(100*time.Millisecond))
+		say("the longest silence: shard %d delivered nothing from %s to %s, of which %v in a row is not excused; nobody looked for the last %v", worst.shard,
+			worst.from.UTC().Format("15:04:05.0"), worst.to.UTC().Format("15:04:05.0"), worst.outside(excused).Round(100*time.Millisecond),
+			worst.unwatched.Round(100*time.Millisecond))
 	}
 }
