@@ -327,7 +327,7 @@ func (h *Host) fail(err error) {
 func (h *Host) Close() error {
 	h.stop()
 	defer h.gate.Hold(false)
-	_ = h.tasks.Wait() // none of them fails
+	_ = h.tasks.Wait()                               // none of them fails
 	for stopped := 0; stopped != len(h.inOrder()); { // a group's last turn may begin others
 		groups := h.inOrder()
 		for _, g := range groups {
