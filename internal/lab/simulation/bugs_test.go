@@ -60,8 +60,22 @@ var bugs = []bug{
 
 	{"a replica answers too soon, and no assertion stops it", longerRun, []edit{answersEarly, withoutAssertions}},
 
+	// These are of splits.
+	{"a report that comes after the seal is acknowledged", randomRun + " -splits 1", []edit{{"server/routing/requests.go", "intake.Outcome{Moved: true}", "intake.Outcome{}"}}},
+	{"a child that is begun again forgets its log and its vote", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/offspring.go", "child.runFrom(birth, stored)", "child.runFrom(birth, consensus.Stored{})"}}},
+	{"a parent's checkpoint does not wait for its children's", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/offspring.go", "return child.unsaved.Load()", "return false"}}},
+	{"a child with no checkpoint starts before its parent", "TestPowerFailsBeforeTheChildrenHaveCheckpoints", []edit{{"replica/consensus/offspring.go", "s.log.base.Index == 1", "false"}}},
+	{"a child on a restored disk is trusted", "TestRestoredDiskAppliesASplitAgain", []edit{{"replica/consensus/offspring.go", "if b.first {", "if true {"}}},
+	{"no new child is trusted", "TestLeaderIsLostAsItsShardIsSealed", []edit{{"replica/consensus/offspring.go", "if b.first {", "if false {"}}},
+	{"a child does not inherit a vouch", "TestVouchDuringASplit", []edit{{"replica/consensus/offspring.go", "c.vouchEnds != 0", "false"}}},
+	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped", []edit{{"server/hosted/image.go", "s.missSplit(state.Children())", ""}}},
+	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits", []edit{{"server/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
+	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas", []edit{{"replica/offspring.go", "ok && w.Withholds()", "ok && w.Withholds() && false"}}},
+	{"a split that an accepted loss took back is not made again", "TestAcceptedLossTakesASplitBack", []edit{{"server/steering/split.go", "again := shards.Sealed(number)", "again := false"}}},
+	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren", []edit{{"server/steering/split.go", "GetLastIndex() > 0", "GetLastIndex() > 1<<60"}}},
+
 	// These need a staged scenario, or check more than the promises.
-	{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "h == nil && !wanted &&", "h == nil && (wanted || true) &&"}}},
+	{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted ||", "!belongs ||"}}},
 	{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
 	{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
 	{"a new leader forgets the frames that wait for keys", "TestLeaderDiesAsLateKeysArrive", []edit{{"core/shard/leader/keep.go", "taken: first, ownFrom: end, retried: first", "taken: end, ownFrom: end, retried: end"}}},
@@ -75,7 +89,7 @@ var bugs = []bug{
 	{"a replaced connection still delivers", "TestLateCopyOfACommandUndoesNothing", []edit{{"server/mesh/inbound.go", "in.newest++", ""}}},
 	{"the archive is not searched", "TestArchivedCountersStayClosed", []edit{{"core/shard/put.go", "p.archived, _ = archived.Of(m)", ""}}},
 	{"a put that a spill has overtaken is applied", "TestArchivedCountersStayClosed", []edit{{"core/shard/commands.go", "GetSpills() != l.tombstones", "GetSpills() > l.tombstones"}}},
-	{"a snapshot lacks its tombstones", "TestArchiveMovesWithItsShard", []edit{{"store/archive/image.go", "im.archive.merged(lacked,", "im.archive.merged(nil,"}}},
+	{"a snapshot lacks its tombstones", "TestArchiveMovesWithItsShard", []edit{{"store/archive/image.go", "im.wanted(lacked)", "im.wanted(nil)"}}},
 	{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
 	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -246,6 +247,63 @@ func TestAcceptedLossTakesASplitBack(t *testing.T) {
 			c.heal()
 			c.wait(3 * time.Second)
 			c.acceptLoss()
+		})
+	})
+}
+
+// Only the sealed parent is lost. Sealing it again must leave its children, and all that they have stored, alone.
+func TestAcceptedLossOfASealedShardSparesItsChildren(t *testing.T) {
+	scenario(t, 25, shortLog, func(c *cluster) {
+		c.splitAll()
+		for range 3 {
+			c.addNode()
+		}
+		c.settle()
+		// It has the parent, and once it is wiped, no trace of one child.
+		top := c.topology()
+		wiped := top.Shards[0].Nodes[slices.IndexFunc(top.Shards[0].Nodes, func(id uint32) bool {
+			return !slices.Contains(top.Shards[2].Nodes, id) || !slices.Contains(top.Shards[3].Nodes, id)
+		})]
+		c.wait(20 * time.Second)
+		for _, k := range []*consumer{c.billing, c.archive} { // the shard will have forgotten them
+			k.reached, k.cursors[0] = k.reached[1:], 0
+		}
+		c.withoutMajority(func() {
+			c.blackout()
+			c.machine(wiped).restore(fake.Image{})
+			for _, m := range c.active() {
+				m.spoilt = true
+				if checkpoint := dataDir + "/replicas/checkpoints/0"; slices.Contains(m.disk.Files(dataDir), checkpoint) {
+					m.disk.Delete(checkpoint)
+				}
+				m.start()
+			}
+			c.wait(3 * time.Second)
+			c.acceptLoss()
+			c.mustRunTo(begotten, 3)
+		})
+		c.wait(3 * time.Second)
+	})
+}
+
+// Only the leader has built the children. If snapshots took the others past the entry, its disk would have the only copy.
+func TestNoSnapshotPassesASplitThatOneDiskHas(t *testing.T) {
+	scenario(t, 10, func(s *shape) { splittable(s); s.keepVote = 0 }, func(c *cluster) {
+		leader, second, third := c.trio()
+		c.splitUntil(ordered, 1)
+		third.kill()
+		c.mustRunTo(begotten, 1)
+		c.withoutMajority(func() {
+			second.kill()
+			for _, m := range []*machine{third, second} {
+				c.rotations++ // which has the nodes replace their checkpoints and logs
+				c.wait(4 * time.Second)
+				snapshots := c.times(snapshotInstalled) + c.IntN(2) // the first may be of the topology
+				m.start()
+				c.Run(3*time.Second, func() bool { return m == second && c.times(snapshotInstalled) > snapshots })
+			}
+			leader.unplug()
+			leader.restore(fake.Image{})
 		})
 	})
 }

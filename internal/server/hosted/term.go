@@ -224,6 +224,9 @@ func (t *term) flush() bool {
 // not forked since, they do so before anything else is stored. Every leader
 // checks, because the first one's entry may not have been committed.
 func (t *term) proposeFork() {
+	if t.sealed() { // its feeds have lost nothing, and readers have been told that their ends are for good
+		return
+	}
 	if entry := t.leader.Fork(numbering.Base(consensus.Era(t.group.Status().Lineage))); entry != nil {
 		t.unsent, t.sentAt = append(t.unsent, entry), append(t.sentAt, t.env.Process.Now())
 	}
