@@ -122,10 +122,14 @@ func (d *delivery) prefetch(ops []entry.Op) {
 	for i := range ops {
 		switch op := &ops[i]; op.Code {
 		case entry.Clean:
-			d.prefetchSession(op.Proof.Session)
-			stations = append(stations, stats.StationKey(op.Reports))
+			d.prefetchCounters(op.Proof.Session)
+			if !op.Again {
+				d.prefetchStats(op.Proof.Session)
+				stations = append(stations, stats.StationKey(op.Reports))
+			}
 		case entry.Recovered:
-			d.prefetchSession(op.Proof.Session)
+			d.prefetchCounters(op.Proof.Session)
+			d.prefetchStats(op.Proof.Session)
 		case entry.Judged:
 			_, session, fcnt, _ := record.Peek(op.Data[len(op.Reports):])
 			d.accounts.Prefetch(&d.ahead, session, fcnt)
@@ -143,9 +147,12 @@ func (d *delivery) prefetch(ops []entry.Op) {
 	d.accounts.WarmStations(stations)
 }
 
-func (d *delivery) prefetchSession(r table.Row) {
+func (d *delivery) prefetchCounters(r table.Row) {
 	d.ahead.AddRow(d.sessions.Table(), r)
 	d.counters.Prefetch(&d.ahead, r)
+}
+
+func (d *delivery) prefetchStats(r table.Row) {
 	d.traces.Prefetch(&d.ahead, r)
 	d.accounts.Schedule.PrefetchBeat(&d.ahead, r)
 }

@@ -103,9 +103,10 @@ func (r *Reader) read(op *Op, flags byte) {
 	dst, start := r.memory, len(r.memory)
 	switch op.Code = Code(flags & codeBits); op.Code {
 	case Clean:
+		spelled := r.phrases.at
 		op.Proof = r.proof()
 		dst = r.appendReport(dst, r.phrases.next(), false)
-		op.Reports = dst[start:]
+		op.Reports, op.Again = dst[start:], r.phrases.at == spelled
 	case Recovered, inferred:
 		op.Expected = nil
 		if op.Code == inferred {
