@@ -87,8 +87,8 @@ const (
 // A failover, a pause or a rush after a calm leaves a queue that drains by itself, and a refusal would only
 // delay those reports more. So a node has credit, with which its limit is burstQueue at that rate.
 // A queue that stands near the usual limit uses up the credit in burstFor. A short one earns it
-// back, burstsApart times as slowly. A calm node has not shown what it can do, so it begins a burst at burstLimit,
-// which may be seconds of work for a slow one, and so falls away as soon as the rate is known.
+// back, burstsApart times as slowly. A calm node has not shown what it can do, so it begins a burst at burstLimit
+// for each core, which may be seconds of work for a slow one, and so falls away as soon as the rate is known.
 const (
 	burstQueue  = 1500 * time.Millisecond
 	burstLimit  = 32_768
@@ -171,7 +171,8 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	} else if load < usual/2 {
 		c.spent = max(c.spent-elapsed/burstsApart, 0)
 	}
-	burst := max(c.best*burstQueue.Seconds(), burstLimit*(1-c.spent.Seconds()/rateLasts.Seconds()), usual)
+	known := c.spent.Seconds() / rateLasts.Seconds() // the rate is, slowly at first, since answers come a pulse or two late
+	burst := max(c.best*burstQueue.Seconds(), burstLimit*float64(max(s.Cores, 1))*(1-known*known), usual)
 	limit := burst - (burst-usual)*c.spent.Seconds()/burstFor.Seconds()
 	if s.LotsClosed {
 		limit = max(limit, headroom*usual)

@@ -107,6 +107,16 @@ func TestASearchThatCannotKeepUpRefusesNoReport(t *testing.T) {
 	}
 }
 
+func TestACalmNodeOfManyCoresRefusesNoneOfASuddenLoadThatItCanCarry(t *testing.T) {
+	n := &node{Signals: Signals{Cores: 4}}
+	n.play(0, 10*time.Second)
+	n.play(300_000, 200*ms) // before the first answers
+	n.capacity = 400_000
+	if n.play(300_000, 5*time.Second); n.refused > 0 {
+		t.Errorf("%.0f reports were refused", n.refused)
+	}
+}
+
 func TestARushAfterACalmIsTakenOnceButAStandingQueueIsNot(t *testing.T) {
 	n := &node{}
 	var limits []int
