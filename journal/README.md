@@ -65,6 +65,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [starting-after-a-power-cut](starting-after-a-power-cut.md) | Stations wait until a starting node's shards have leaders. |
 | [full-and-blocked-replicas](full-and-blocked-replicas.md) | A full replica asks the others what it may trim, and has a spare file for rewrites. |
 | [offsets-after-loss](offsets-after-loss.md) | After an accepted loss, offsets jump past the lost ones. |
+| [splitting-a-group](splitting-a-group.md) | A split is one entry of the parent's log. The children run from memory at once, and the parent keeps what could build them again. |
 | [placement](placement.md) | Replicas are placed by a pure function that spans zones and moves little. |
 
 ## Storage and formats

@@ -38,23 +38,22 @@ type lineal struct {
 
 // Beget starts this node's replica of a group that the entry being applied begins, and must be called from Apply.
 // It does nothing, and returns false, if the replica has begun already, or must be filled by the others.
-// Otherwise machineFor returns the machine with its first state, having replaced any side files. An error is retried.
-func (g *Group) Beget(id GroupID, machineFor func(*Group) (Machine, error)) bool {
+// Otherwise machineFor returns the machine with its first state, having replaced any side files.
+func (g *Group) Beget(id GroupID, machineFor func(*Group) Machine) bool {
 	h := g.host
 	if !g.core.MayBeget() {
 		return false
 	}
-	birth, child := g.core.Beget(), newGroup(h, id)
+	birth := g.core.Beget()
 	h.mu.Lock()
 	stored := *cmp.Or(h.resting[id], new(consensus.Stored))
 	suits := h.running()[id] == nil && !h.checkpointed[id] && stored.Suits(birth)
 	h.mu.Unlock()
-	if !suits || !g.insist(g.ctx, "begin a child", func() (err error) {
-		child.machine, err = machineFor(child)
-		return err
-	}) {
+	if !suits {
 		return false
 	}
+	child := newGroup(h, id)
+	child.machine = machineFor(child)
 	loop.Try(child.busy) // until runFrom has said that it has no checkpoint
 	child.unsaved.Store(true)
 	child.grewAt = g.grewAt

@@ -33,8 +33,13 @@ func (c *cluster) mustRunTo(step splitStep, times int) {
 
 func (c *cluster) splitAll() {
 	live := c.shardMap().Live()
-	c.askForSplit(live...)
-	c.await("the splits", patience, func() bool { return len(c.shardMap().Live()) == 2*len(live) })
+	c.await("the splits", patience, func() bool {
+		if !c.splitting() && len(c.shardMap().Live()) == len(live) { // it is refused while a replica is still moving
+			c.askForSplit(live...)
+			c.wait(500 * ms)
+		}
+		return len(c.shardMap().Live()) == 2*len(live)
+	})
 }
 
 // trio returns the leader of shard 0, and its followers.
