@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -42,7 +43,7 @@ func New(node Node, cfg search.Config) *Searcher {
 	s := &Searcher{node: node, due: loop.NewBell(), late: loop.NewBell()}
 	cfg.Now, cfg.Wake, cfg.Level = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Level
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
-	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, shard.NewArrivals()
+	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, arrivals.Within(cfg.MaxBytes/8)
 	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
 	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)

@@ -3,6 +3,7 @@ package arrivals
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"sync/atomic"
 
 	"fernmoor.example/reweave/frame"
@@ -29,7 +30,14 @@ const (
 )
 
 // New returns an empty table, which takes 8 MB.
-func New() *Table { return &Table{hugepage.Make[uint64](cells)} }
+func New() *Table { return Within(8 * cells) }
+
+// Within returns one of at most so many bytes.
+func Within(bytes int) *Table {
+	return &Table{hugepage.Make[uint64](min(cells, 1<<bits.Len(uint(bytes/16))))}
+}
+
+func (a *Table) cell(hash uint64) *uint64 { return &a.cells[hash>>42&uint64(len(a.cells)-1)] }
 
 // AppendHashes appends those of two places that are far from the address, the frame's end and each other.
 func AppendHashes(hashes []uint64, data []byte) []uint64 {
@@ -49,7 +57,7 @@ func (a *Table) Warm(hashes []uint64) (sum byte) {
 		return 0
 	}
 	for _, hash := range hashes {
-		sum += byte(atomic.LoadUint64(&a.cells[hash>>42]))
+		sum += byte(atomic.LoadUint64(a.cell(hash)))
 	}
 	return sum
 }
@@ -77,7 +85,7 @@ func (a *Table) Take(b *Batch) {
 	if a != nil {
 		a.Warm(b.hashes) // atomic loads are never dropped
 		for i, hash := range b.hashes {
-			atomic.StoreUint64(&a.cells[hash>>42], hash<<nwkAddrBits|uint64(b.addrs[i]))
+			atomic.StoreUint64(a.cell(hash), hash<<nwkAddrBits|uint64(b.addrs[i]))
 		}
 	}
 	b.hashes, b.addrs = b.hashes[:0], b.addrs[:0]
@@ -89,7 +97,7 @@ func (a *Table) Sender(layout *frame.Layout, data []byte) (frame.NwkAddr, bool) 
 		return 0, false
 	}
 	for _, hash := range AppendHashes(make([]uint64, 0, 2), data) {
-		if addr := atomic.LoadUint64(&a.cells[hash>>42]) ^ hash<<nwkAddrBits; addr>>nwkAddrBits == 0 {
+		if addr := atomic.LoadUint64(a.cell(hash)) ^ hash<<nwkAddrBits; addr>>nwkAddrBits == 0 {
 			return frame.NwkAddr(addr), frame.NwkAddr(addr) != layout.NwkAddr(data)
 		}
 	}
