@@ -25,7 +25,10 @@ import (
 	"fernmoor.example/reweave/internal/server/hosted"
 )
 
-var trace = flag.Bool("logs", false, "print every fault, and the nodes' logs")
+var (
+	trace     = flag.Bool("logs", false, "print every fault, and the nodes' logs")
+	debugLogs = flag.Bool("debug", false, "with -logs: print their debugging messages too")
+)
 
 const (
 	ms = time.Millisecond
@@ -56,8 +59,8 @@ type shape struct {
 	retiring int
 	// lodgers says that some meters come and go throughout.
 	lodgers bool
-	// leaps is the chance that hours or days pass before a fault.
-	leaps float64
+	// leaps is the chance that hours or days pass before a fault, and echoes that a call on meters arrives a second time.
+	leaps, echoes float64
 
 	usualSync, pulse, deadAfter time.Duration
 	keepHistory, keepVote       time.Duration
@@ -96,6 +99,8 @@ type cluster struct {
 	billing, archive       *consumer
 	verdictCursors         []uint64
 	subscribers            []*subscriber
+	// subscribedBy has, for each shard, an offset that the subscription must not begin after.
+	subscribedBy []uint64
 
 	meters []*meter // the fleet
 	// fleetFrames counts its transmissions, and lastOfFleet is its latest reading.
@@ -407,7 +412,7 @@ func (c *cluster) backlogTime() time.Duration {
 func (c *cluster) hasAllHistory() bool {
 	const fits = 10_000 // verdicts, on each shard's part of a disk
 	return c.nextFault != nil && !c.replicas.forked && c.calendar()+clockSlack < c.keepHistory && c.history.Progress().Verdicts < fits*int64(c.shards) && c.diskBytes >= int64(len(c.shardMap().All()))*16<<20 &&
-		!slices.ContainsFunc(c.machines, func(m *machine) bool { return m.spoilt })
+		!c.anySpoilt()
 }
 
 // describe lets time pass, so it is for a run that has failed.

@@ -116,6 +116,7 @@ func (k *cohort) live(ctx context.Context) {
 		}
 	}
 	k.emptySpool(len(k.spool))
+	k.lookUp(k.residents)
 }
 
 // send has each meter send some frames, of which a share go into the spool.

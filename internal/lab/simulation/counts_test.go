@@ -70,6 +70,7 @@ const (
 )
 
 const (
+	powerCut       = "node: loses power"
 	stationMoved   = "station: is asked to move"
 	verdictAgedOut = "verdict: ages out unread"
 	verdictErased  = "verdict: is erased unread"

@@ -54,7 +54,7 @@ func sometimes[T any](c *cluster, share float64, limit *T, small T) {
 func (c *cluster) shrinkShards() {
 	l := &c.limits
 	sometimes(c, 0.95, &l.Digests, c.about(64, 16<<10))
-	sometimes(c, 0.97, &l.FarWraps, 128) // which covers mostCounters, at a thirtieth of the cost
+	sometimes(c, 0.99, &l.FarWraps, 128) // which covers mostCounters, at a thirtieth of the cost
 	sometimes(c, 0.7, &l.LatestDigests, c.about(1, 256))
 	if c.chance(0.15) {
 		l.UsualGaps = c.about(1, 32)
@@ -80,6 +80,7 @@ func (c *cluster) vary() (warmUp time.Duration) {
 		c.cohortFrames = append(c.cohortFrames, c.about(60, 2400))
 	}
 	sometimes(c, 0.4, &c.otherLen, pick(c, 4, 11, 31, 39, 49, 96, 160)) // at 31 and 49 bytes, a frame has the size of another profile's at 40
+	c.echoes = pick(c, 0, 0.1, 0.4)
 	c.predictable, c.compareEvery = c.chance(0.1), 16
 	c.nextFault = drawFrom(c, faults, func(fault) float64 { return 1 })
 

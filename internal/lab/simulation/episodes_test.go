@@ -24,7 +24,7 @@ type episode struct {
 var episodes = []episode{
 	{"faults pile up", 2, (*cluster).pileUp},
 	{"the power fails again and again", 1.5, (*cluster).blackouts},
-	{"one node carries all from one majority to the next", 3, (*cluster).relay},
+	{"one node carries all from one majority to the next", 4, (*cluster).relay},
 	{"the operator vouches for the disks that are left", 1, (*cluster).vouch},
 }
 
@@ -80,10 +80,10 @@ func (c *cluster) relay() {
 	c.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	shared, first, second := c.machine(group[0]), c.machine(group[1]), c.machine(group[2])
 	backups := []fake.Image{{}, shared.disk.Copy()}
-	if c.chance(0.7) {
+	if c.chance(0.85) {
 		c.sever(shared, second)
 	}
-	pick(c, func() {}, shared.kill, shared.unplug, shared.move, shared.move, shared.move)()
+	pick(c, func() {}, shared.kill, shared.unplug, shared.move, shared.move, shared.move, shared.move)()
 	shared.start()
 	c.wait(time.Second + c.upTo(5*time.Second))
 
@@ -112,23 +112,28 @@ func (c *cluster) relay() {
 	c.wait(time.Second + c.upTo(4*time.Second))
 }
 
-// vouch cuts the power of all machines, perhaps while one is behind, and one stays down. The others
-// must then go on with nothing lost. The last may come back with an empty disk, as the group's one bad one.
+// vouch cuts the power of all machines, perhaps while one is behind, and one stays down. The others must then
+// go on with nothing lost. One disk may be wiped: the missing node's, or that of a node which must refuse the operator's word.
 func (c *cluster) vouch() {
-	if c.chance(0.6) {
-		c.putAway(c.anyMachine())
-		c.wait(c.spell(10 * time.Second))
+	behind := c.anyMachine()
+	if c.chance(0.7) {
+		c.putAway(behind)
+		c.wait(time.Second + c.spell(10*time.Second))
 	}
 	c.blackout()
 	clear(c.cut)
-	missing, request := c.anyMachine(), &api.VouchRequest{}
+	missing, request := pick(c, c.anyMachine(), c.other(behind)), &api.VouchRequest{}
+	wiped := pick(c, nil, missing, c.other(behind))
+	if wiped != nil {
+		wiped.restore(fake.Image{})
+	}
 	for _, m := range c.active() {
 		if m != missing {
 			m.start()
 			request.Nodes = append(request.Nodes, m.id)
 		}
 	}
-	c.await("service after the operator has vouched", patience, func() bool {
+	vouch := func() bool {
 		c.wait(time.Second + c.upTo(time.Second))
 		if c.allGroupsLead(request.Nodes) {
 			return true
@@ -141,11 +146,13 @@ func (c *cluster) vouch() {
 			}
 		})
 		return false
-	})
-	c.wait(c.spell(4 * time.Second))
-	if c.chance(0.3) {
-		missing.restore(fake.Image{})
 	}
+	if wiped == nil || wiped == missing {
+		c.await("service after the operator has vouched", patience, vouch)
+	} else {
+		vouch()
+	}
+	c.wait(time.Second + c.spell(4*time.Second))
 }
 
 // allGroupsLead reports whether every replica on some nodes knows of a leader among them.

@@ -47,6 +47,12 @@ var faults = []fault{
 		m.disk.Taken = max(0, m.disk.Capacity-m.disk.Used()-c.Int64N(m.disk.Capacity/8)*c.Int64N(2))
 	}},
 	{name: "unable to write its feeds", begin: func(_ *cluster, m *machine) { m.readOnly = dataDir + "/feeds" }},
+	{name: "unable to finish a checkpoint, and then restarted", begin: func(c *cluster, m *machine) {
+		m.readOnly = dataDir + pick(c, "/tables", "/replicas/checkpoints")
+		c.wait(2*time.Second + c.upTo(6*time.Second))
+		c.takeDown(m)
+		m.readOnly = ""
+	}},
 	{name: "wiped", spoils: true, begin: func(c *cluster, m *machine) { c.takeDown(m); m.restore(fake.Image{}) }},
 	{name: "restored from a backup", spoils: true, begin: func(c *cluster, m *machine) {
 		backup := m.disk.Copy()

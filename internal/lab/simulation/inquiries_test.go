@@ -46,6 +46,14 @@ func (k *cohort) lookUp(some []*resident) {
 		case r.listedRightly() && (at < 0 || sessions[at].NextFcnt < next || sessions[at].Fport != r.row.Fport):
 			k.fail("meter %016x is imported and has delivered the counters before %d, but its sessions are %v", r.eui, next, sessions)
 		}
+		for _, old := range r.replaced {
+			if slices.ContainsFunc(sessions, func(s *api.SessionInfo) bool {
+				return s.Session == old.id && (old.row == nil && s.State != api.SessionState_SESSION_STATE_ENDED ||
+					r.listedRightly() && !r.row.Pending && s.State == api.SessionState_SESSION_STATE_CURRENT)
+			}) {
+				k.fail("session %016x of meter %016x has been replaced or removed, but its sessions are %v", old.id, r.eui, sessions)
+			}
+		}
 	}
 }
 

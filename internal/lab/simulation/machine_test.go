@@ -69,7 +69,8 @@ type life struct {
 	node      *node.Node // nil until it is opened
 	handlers  map[string]func(*call) error
 	// shards are the replicas that have applied an entry in it.
-	shards []*hosted.Shard
+	shards      []*hosted.Shard
+	hadSnapshot bool
 }
 
 func nodeName(id uint32) string { return fmt.Sprint("node ", id) }
@@ -181,6 +182,7 @@ func (m *machine) kill() {
 // unplug is a loss of power, of which the others hear nothing.
 func (m *machine) unplug() {
 	m.c.note("cut the power of node %d", m.id)
+	m.c.see(powerCut)
 	if m.life != nil {
 		m.life.unplugged = true
 	}
@@ -268,7 +270,7 @@ type lifeLog struct {
 }
 
 func (l lifeLog) Enabled(_ context.Context, level slog.Level) bool {
-	return !l.gone && level >= slog.LevelInfo
+	return !l.gone && (level >= slog.LevelInfo || *debugLogs)
 }
 func (l lifeLog) WithAttrs(attrs []slog.Attr) slog.Handler {
 	return lifeLog{l.life, slices.Concat(l.attrs, attrs)}
@@ -278,6 +280,7 @@ func (l lifeLog) WithGroup(string) slog.Handler { return l }
 func (l lifeLog) Handle(_ context.Context, r slog.Record) error {
 	l.c.see("log: " + r.Message)
 	l.c.noteSplitStep(r.Message)
+	defer l.checkComplaint(r.Message) // once it is printed
 	if !*trace {
 		return nil
 	}

@@ -136,7 +136,7 @@ func (c *cluster) retire(meters []*meter) {
 }
 
 func (c *cluster) putMeters(request *api.PutMetersRequest) {
-	c.insistInOrder("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+	c.changeMeters("PutMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
 		request.Ticket = ticket
 		_, err := admin.PutMeters(ctx, request)
 		return err
@@ -144,11 +144,27 @@ func (c *cluster) putMeters(request *api.PutMetersRequest) {
 }
 
 func (c *cluster) removeMeters(request *api.RemoveMetersRequest) {
-	c.insistInOrder("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+	c.changeMeters("RemoveMeters", func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
 		request.Ticket = ticket
 		_, err := admin.RemoveMeters(ctx, request)
 		return err
 	})
+}
+
+// changeMeters may let a copy of its call arrive seconds later, as if an attempt had been held up on the way. That must undo nothing.
+func (c *cluster) changeMeters(what string, call func(context.Context, api.AdminClient, []byte) error) {
+	var used []byte
+	c.insistInOrder(what, func(ctx context.Context, admin api.AdminClient, ticket []byte) error {
+		used = ticket
+		return call(ctx, admin, ticket)
+	})
+	if c.chance(c.echoes) {
+		c.clients.Go(func() {
+			loop.Sleep(c.ctx, c.clients, c.spell(8*time.Second))
+			c.see("operator: has a call arrive late")
+			_ = call(c.ctx, api.NewAdminClient(c.anyChannel()), used) // it may be refused
+		})
+	}
 }
 
 // rejoin gives a meter new keys, which it uses at once, and which reach the cluster late.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -97,6 +98,27 @@ func (l *life) readKept(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// checkComplaint requires damage to have a cause. A node mends itself so well that a bug which
+// spoils its files would otherwise show only when all three replicas meet it at once.
+func (l *life) checkComplaint(logged string) {
+	c, says := l.c, func(parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(logged, part) })
+	}
+	switch {
+	case c.nextFault == nil || c.replicas.forked: // only a random run's faults say what they spoil
+	case says("checkpoint is unusable", "log is older", "topology is corrupt") && !c.machine(l.id).spoilt,
+		// A snapshot passes on what its sender lacks. After a power cut, a replica misses the frames that it had delivered until it has caught up.
+		says(damageMended, "cannot be mended") && l.hadSnapshot && !c.anySpoilt() && c.seen[powerCut] == 0:
+		c.fail("node %d has a sound disk, and says: %s", l.id, logged)
+	case says(snapshotInstalled):
+		l.hadSnapshot = true
+	}
+}
+
+func (c *cluster) anySpoilt() bool {
+	return slices.ContainsFunc(c.machines, func(m *machine) bool { return m.spoilt })
 }
 
 // givenUp returns the kept frames that found no room, and the open counters that did.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const subscriptionName = "alarms"
 type subscriber struct {
 	consumer
 	holder uint64
+	// begun lists the shards that have sent it anything.
+	begun    []uint32
+	released bool
 }
 
 // subscribe begins a new holder, which finds in doubt what the last had not confirmed.
@@ -28,12 +32,17 @@ func (c *cluster) subscribe() {
 	s := &subscriber{consumer: consumer{name: subscriptionName, cursors: make([]uint64, mostShards)}}
 	c.see("subscription: has a new holder")
 	c.chores.Go(func() {
+		if last := len(c.subscribers) - 1; last >= 0 && c.chance(0.5) {
+			c.release(c.subscribers[last])
+		}
 		c.insist("Register", func(ctx context.Context, ch channel) error {
 			registered, err := api.NewFeedClient(ch).Register(ctx, &api.ConsumerRequest{Name: s.name})
 			s.holder = registered.GetHolder()
 			return err
 		})
-		c.subscribers = append(c.subscribers, s)
+		if c.subscribers = append(c.subscribers, s); c.subscribedBy == nil { // it gets all that another has yet to confirm
+			c.subscribedBy = slices.Clone(c.archive.cursors)
+		}
 		c.throughSplits(func(shard uint32) []uint32 { return c.hold(s, shard) })
 		c.clients.Go(func() {
 			for loop.Sleep(c.ctx, c.clients, time.Second) && !s.stalled {
@@ -43,10 +52,39 @@ func (c *cluster) subscribe() {
 	})
 }
 
+// release stops a holder in good order. What was on its way to it goes to the next.
+func (c *cluster) release(s *subscriber) {
+	if s.stalled {
+		return
+	}
+	s.stalled, s.released = true, true
+	request := &api.ReleaseRequest{Name: s.name, Holder: s.holder}
+	for _, shard := range s.begun {
+		request.Cursors = append(request.Cursors, &api.Cursor{Shard: shard, Offset: s.cursors[shard]})
+	}
+	ctx, cancel := c.clients.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	if _, err := api.NewFeedClient(c.anyChannel()).Release(ctx, request); err == nil { // or else the next finds it in doubt
+		c.see("subscription: is released")
+	}
+}
+
+// checkStart is for a holder's first batch of a shard, of which only the subscription's very first can fail.
+func (c *cluster) checkStart(batch *api.ReadingBatch) {
+	start := batch.NextOffset - uint64(len(batch.Readings))
+	for _, span := range batch.InDoubt {
+		start = min(start, span.From)
+	}
+	if start > c.subscribedBy[batch.Shard] && !c.replicas.forked {
+		c.fail("the subscription begins shard %d at offset %d, though another consumer had yet to confirm %d", batch.Shard, start, c.subscribedBy[batch.Shard])
+	}
+	c.subscribedBy[batch.Shard] = math.MaxUint64
+}
+
 // hold takes one shard, and resumes it on any node after each break. It returns the children of one that has ended.
 func (c *cluster) hold(s *subscriber, shard uint32) (children []uint32) {
 	s.reached = append(s.reached, shard)
-	for turn, begun := c.IntN(3), false; loop.Sleep(c.ctx, c.clients, 50*ms); turn++ {
+	for turn, begun := c.IntN(3), false; loop.Sleep(c.ctx, c.clients, 50*ms) && !s.released; turn++ {
 		request := &api.SubscribeRequest{Name: s.name, Holder: s.holder, Take: []uint32{shard}, FollowsSplits: true}
 		if begun {
 			request.Take, request.Resume = nil, []*api.Cursor{{Shard: shard, Offset: s.cursors[shard]}}
@@ -55,8 +93,12 @@ func (c *cluster) hold(s *subscriber, shard uint32) (children []uint32) {
 		c.history.Subscription(s.name).ServedBy(shard, nodeName(holders[turn%len(holders)]))
 		err := c.stream(holders[turn%len(holders)], api.Feed_Subscribe_FullMethodName, request, timing.Execute, func(stream *call) (bool, error) {
 			var batch api.ReadingBatch
-			if err := stream.RecvMsg(&batch); err != nil {
+			if err := stream.RecvMsg(&batch); err != nil || s.released {
 				return false, err
+			}
+			if !begun {
+				s.begun = append(s.begun, shard)
+				c.checkStart(&batch)
 			}
 			c.history.Subscription(s.name).Readings(c.wall(), c.review(&batch, stream.began))
 			begun, s.cursors[shard] = true, batch.NextOffset
