@@ -16,7 +16,7 @@ import (
 type clusterInitCmd struct {
 	Dir          string   `arg:"" help:"A new directory for the cluster's files."`
 	Nodes        []string `arg:"" name:"node" help:"Three or more of HOST:PORT or HOST:PORT@ZONE, as stations and other nodes will reach them."`
-	Shards       int      `placeholder:"N" help:"Number of shards (default: six a node, and at least 48). 'cluster split' adds more later."`
+	Shards       int      `placeholder:"N" help:"Number of shards (default: four a node). 'cluster split' adds more later."`
 	ReadingBytes int      `default:"40" help:"Length of a reading, for meters that are given none. It cannot change later."`
 }
 

@@ -168,7 +168,7 @@ func (c *simRunCmd) join(config *play.Config) (err error) {
 type localFlags struct {
 	Nodes        int    `placeholder:"3" help:"Number of nodes."`
 	CoresPerNode int    `placeholder:"N" help:"Confine each node to this many cores of its own. A player keeps off them, if as many are left."`
-	Shards       int    `placeholder:"N" help:"Number of shards (default: six a node, and at least 48)."`
+	Shards       int    `placeholder:"N" help:"Number of shards (default: four a node)."`
 	ServeFlags   string `placeholder:"FLAGS" help:"More flags for each node, such as --serve-flags='--pulse 5ms'."`
 	Program      string `type:"existingfile" placeholder:"FILE" help:"Run the nodes with this reweave program, to measure another release under the same load."`
 	Pprof        bool   `help:"Have each node serve profiles, and say where."`

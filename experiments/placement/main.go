@@ -13,7 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
-type layout [topology.DefaultShards][]uint32
+type layout [48][]uint32
 
 func roundRobin(nodes int) (l layout) {
 	for s := range l {

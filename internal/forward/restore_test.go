@@ -84,7 +84,9 @@ func loseTheSite(t *testing.T, target []string, stored func() (distinct, all int
 
 	// The table gets readings that the backup lacks, some of meters that it does not know.
 	c.register(meters)
-	hear(meters, 4, 5)
+	hear(meters, 4)
+	c.reweave("cluster", "split") // so some are of shards that it does not know either
+	hear(meters, 5)
 	expect(2*early + 2*meters)
 
 	// The spool takes new readings, a late one, and further copies of ones that were delivered.
@@ -98,6 +100,7 @@ func loseTheSite(t *testing.T, target []string, stored func() (distinct, all int
 		t.Errorf("restore said:\n%s", said)
 	}
 	expect(2*early + 2*meters + 2*early)
+	c.reweave("cluster", "split", "5", "2") // which gives the lost children's numbers to others
 	c.register(meters)
 	expect(2*early + 4*meters)
 
@@ -105,7 +108,7 @@ func loseTheSite(t *testing.T, target []string, stored func() (distinct, all int
 	for _, n := range nodes {
 		n.Kill()
 	}
-	hear(meters, 6, 7)
+	hear(meters, 5, 6, 7)
 	c.restore(backup, witness...)
 	c.register(meters)
 	expect(2*early + 5*meters)

@@ -23,16 +23,20 @@ import (
 
 // readShard and readFrom are the example in docs/api.md.
 
-func readShard(ctx context.Context, feed func(address string) api.FeedClient, topology *api.Topology, cursor *api.Cursor, handle func(*api.ReadingBatch)) error {
+func readShard(ctx context.Context, feed func(address string) api.FeedClient, topology *api.Topology, cursor *api.Cursor, handle func(*api.ReadingBatch)) (children []uint32, _ error) {
 	for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
 		addresses := map[uint32]string{}
 		for _, node := range topology.Nodes {
 			addresses[node.Id] = node.Address
 		}
-		for _, id := range topology.Shards[cursor.Shard].Nodes {
-			err := readFrom(ctx, feed(addresses[id]), cursor, handle)
+		var holders []uint32
+		if int(cursor.Shard) < len(topology.Shards) { // a child may be newer than this topology
+			holders = topology.Shards[cursor.Shard].Nodes
+		}
+		for _, id := range holders {
+			children, err := readFrom(ctx, feed(addresses[id]), cursor, handle)
 			if code := status.Code(err); code != codes.Unavailable && code != codes.Canceled {
-				return err
+				return children, err
 			}
 		}
 		// None of the three serves the shard now, so it may have moved.
@@ -45,25 +49,25 @@ func readShard(ctx context.Context, feed func(address string) api.FeedClient, to
 			}
 		}
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }
 
-func readFrom(ctx context.Context, node api.FeedClient, cursor *api.Cursor, handle func(*api.ReadingBatch)) error {
+func readFrom(ctx context.Context, node api.FeedClient, cursor *api.Cursor, handle func(*api.ReadingBatch)) (children []uint32, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(2*time.Second, cancel)
-	stream, err := node.ReadReadings(ctx, &api.ReadRequest{Cursors: []*api.Cursor{cursor}})
-	for err == nil {
+	stream, err := node.ReadReadings(ctx, &api.ReadRequest{Cursors: []*api.Cursor{cursor}, FollowsSplits: true})
+	for err == nil && len(children) == 0 {
 		var batch *api.ReadingBatch
 		batch, err = stream.Recv()
 		if err == nil {
 			silence.Stop()
 			handle(batch)
-			cursor.Offset = batch.NextOffset
+			cursor.Offset, children = batch.NextOffset, batch.Children
 			silence.Reset(2 * time.Second)
 		}
 	}
-	return err
+	return children, err
 }
 
 func TestTheAPIPageShowsTheReaderThatIsTested(t *testing.T) {
@@ -74,7 +78,7 @@ func TestTheAPIPageShowsTheReaderThatIsTested(t *testing.T) {
 	}
 }
 
-func TestTheAPIPagesReaderFollowsShardsThatMove(t *testing.T) {
+func TestTheAPIPagesReaderFollowsShardsThatMoveAndSplit(t *testing.T) {
 	const meters = 60
 	s := newSiteOf(t, 6)
 	fleet, station := s.register(meters), s.station(s.credential("station:"+gateway), client.StationOptions{})
@@ -94,9 +98,10 @@ func TestTheAPIPagesReaderFollowsShardsThatMove(t *testing.T) {
 	ctx, stop := context.WithCancel(s.ctx)
 	defer readers.Wait()
 	defer stop()
-	for shard := range uint32(len(first.Shards)) {
+	var follow func(shard uint32)
+	follow = func(shard uint32) {
 		readers.Go(func() {
-			err := readShard(ctx, func(address string) api.FeedClient { return feeds[address] }, first, &api.Cursor{Shard: shard}, func(b *api.ReadingBatch) {
+			children, err := readShard(ctx, func(address string) api.FeedClient { return feeds[address] }, first, &api.Cursor{Shard: shard}, func(b *api.ReadingBatch) {
 				for _, r := range b.Readings {
 					if _, twice := seen.LoadOrStore(fmt.Sprint(r.DevEui, r.Fcnt), true); twice {
 						t.Errorf("twice: %v", r)
@@ -104,10 +109,16 @@ func TestTheAPIPagesReaderFollowsShardsThatMove(t *testing.T) {
 					count.Add(1)
 				}
 			})
-			if ctx.Err() == nil {
+			if err != nil && ctx.Err() == nil {
 				t.Errorf("shard %d: %v", shard, err)
 			}
+			for _, child := range children {
+				follow(child)
+			}
 		})
+	}
+	for shard := range uint32(len(first.Shards)) {
+		follow(shard)
 	}
 	var fcnt uint32
 	everyMeterIsRead := func(when string) {
@@ -129,6 +140,8 @@ func TestTheAPIPagesReaderFollowsShardsThatMove(t *testing.T) {
 		})
 	})
 	everyMeterIsRead("after the moves")
+	s.run("cluster split 1")
+	everyMeterIsRead("after a split")
 	frozen := s.Node(must(s.admin.Topology(s.ctx)).Shards[0].Nodes[0])
 	s.check(frozen.Pause())
 	everyMeterIsRead("beside a frozen node")

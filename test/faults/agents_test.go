@@ -13,7 +13,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/pki"
 	"fernmoor.example/reweave/internal/station/semtech/semtechtest"
@@ -92,10 +91,9 @@ func (r *rig) startAgents(dir string) (stop func()) {
 func (r *rig) inDoubt(forwarder *api.Consumer, h *household, phy string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	home := uint32(shard.OfAddr(h.session.Addr.NwkAddr(), r.shards))
 	return h.session.Profile != frame.Plain && slices.ContainsFunc(r.readingsOf[h.eui], func(reading *api.Reading) bool {
 		return string(reading.PhyPayload) == phy && slices.ContainsFunc(forwarder.GetInDoubt(), func(s *api.Span) bool {
-			return s.Shard == home && s.From <= reading.Offset && reading.Offset < s.To
+			return s.Shard == reading.GetShard() && s.From <= reading.Offset && reading.Offset < s.To
 		})
 	})
 }

@@ -7,12 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
 // onDevices has the shards and the load of the checks on separate machines.
-var onDevices = setup{devices: true, shards: topology.DefaultShards, rate: 5000, stations: 300, meters: 500_000}
+var onDevices = setup{devices: true, shards: manyShards, rate: 5000, stations: 300, meters: 500_000}
 
 // TestSlowDiskBesideCrash leaves a very slow disk as half of the only majority.
 // Two nodes can always talk, so nothing is excused, and the disk stays slow for
@@ -100,7 +99,7 @@ func TestPowerLoss(t *testing.T) {
 // 10% loss. It never falls silent, but the two good nodes must take its work.
 func TestLossyNode(t *testing.T) {
 	const toNotice = 3 * time.Second
-	run(t, setup{shards: topology.DefaultShards, stations: 300}, func(r *rig) {
+	run(t, setup{shards: manyShards, stations: 300}, func(r *rig) {
 		n := r.shuffled()[0]
 		links := slices.Concat(n.toPeers(), []link{{n.ip(), clientsIP}})
 		from := time.Now()

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -39,6 +41,7 @@ type feeds struct {
 
 	mu                             sync.Mutex
 	readings, verdicts, subscribed client.Cursors
+	sealed                         sync.Map // the shards whose last readings the reader has had
 	// What came of the hand-made reports and meters.
 	verdictOf  map[reportID]*api.Verdict
 	readingsOf map[uint64][]*api.Reading
@@ -76,6 +79,9 @@ func (r *rig) startFeeds() {
 		return r.consumer.ReadReadings(ctx, client.ReadOptions{Concurrent: true, OnStream: reader.ServedBy}, func(b *api.ReadingBatch) error {
 			reader.Readings(time.Now(), b)
 			r.keepHandMadeReadings(b)
+			if b.Children != nil {
+				r.sealed.Store(b.Shard, true)
+			}
 			return r.advance(r.readings, b.Shard, b.NextOffset)
 		})
 	})
@@ -131,6 +137,11 @@ func (f *feeds) snapshot(cursors client.Cursors) client.Cursors {
 
 func (f *feeds) readingCursors() client.Cursors { return f.snapshot(f.readings) }
 
+func (f *feeds) isSealed(shard uint32) bool {
+	_, sealed := f.sealed.Load(shard)
+	return sealed
+}
+
 // dial opens a bare connection to one node.
 func (n *node) dial(id pki.Identity, more ...grpc.DialOption) *grpc.ClientConn {
 	r := n.rig
@@ -150,6 +161,7 @@ func (n *node) dial(id pki.Identity, more ...grpc.DialOption) *grpc.ClientConn {
 type batch[B any] interface {
 	*B
 	GetNextOffset() uint64
+	GetChildren() []uint32
 }
 
 type openFeed[B any] func(context.Context, *api.ReadRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[B], error)
@@ -157,14 +169,20 @@ type openFeed[B any] func(context.Context, *api.ReadRequest, ...grpc.CallOption)
 // oldest stands for the first offset that a node keeps.
 var oldest *uint64
 
+// children ends the reading of a sealed shard.
+type children []uint32
+
+func (c children) Error() string { return fmt.Sprint("the shard goes on in ", []uint32(c)) }
+
 // readFromNode follows one shard's feed on one node, until done accepts the
-// cursor. It tries again after UNAVAILABLE.
+// cursor, or the error is its children. It tries again after UNAVAILABLE.
 func readFromNode[B any, P batch[B]](ctx context.Context, open openFeed[B], shard uint32, from *uint64, record func(time.Time, *B), done func(next uint64) bool) error {
 	for {
 		request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}}
 		if from != oldest {
 			request = &api.ReadRequest{Cursors: []*api.Cursor{{Shard: shard, Offset: *from}}}
 		}
+		request.FollowsSplits = true
 		streaming, cancel := context.WithCancel(ctx)
 		stream, err := open(streaming, request)
 		for err == nil {
@@ -179,6 +197,9 @@ func readFromNode[B any, P batch[B]](ctx context.Context, open openFeed[B], shar
 			if done(next) {
 				cancel()
 				return nil
+			} else if P(b).GetChildren() != nil {
+				cancel()
+				return children(P(b).GetChildren())
 			}
 		}
 		cancel()
@@ -210,12 +231,26 @@ func (r *rig) witness(n *node) {
 	feed, name := api.NewFeedClient(n.dial(consumerIdentity)), fmt.Sprintf("on node %d", n.id)
 	never := func(uint64) bool { return false }
 	for shard := range uint32(r.shards) {
-		r.follow("the witness of readings "+name, func(ctx context.Context) error {
+		r.follow("the witness of readings "+name, withDescendants(shard, func(ctx context.Context, shard uint32) error {
 			return readFromNode(ctx, feed.ReadReadings, shard, oldest, r.history.Reader(name).Readings, never)
-		})
-		r.follow("the witness of verdicts "+name, func(ctx context.Context) error {
+		}))
+		r.follow("the witness of verdicts "+name, withDescendants(shard, func(ctx context.Context, shard uint32) error {
 			return r.readVerdictsFromNode(ctx, feed, name, shard, never)
-		})
+		}))
+	}
+}
+
+func withDescendants(shard uint32, read func(context.Context, uint32) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		var next children
+		if err := read(ctx, shard); !errors.As(err, &next) {
+			return err
+		}
+		reads, ctx := errgroup.WithContext(ctx)
+		for _, child := range next {
+			reads.Go(func() error { return withDescendants(child, read)(ctx) })
+		}
+		return reads.Wait()
 	}
 }
 
@@ -260,7 +295,7 @@ func (r *rig) checkFeedsOn(n *node) {
 			return r.readVerdictsFromNode(ctx, feed, name, shard, func(next uint64) bool { return next >= verdicts[shard] })
 		})
 	}
-	if err := reads.Wait(); err != nil || len(state.Unconfirmed) != r.shards {
+	if err := reads.Wait(); err != nil || len(state.Unconfirmed) != len(shardmap.Of(topology).All()) {
 		r.Errorf("read %d shards' feeds afresh on node %d: %v", len(state.Unconfirmed), n.id, err)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
@@ -59,7 +58,7 @@ func (r *rig) watchWaits(length time.Duration) {
 
 // TestLongRoundTrips puts 200 to 400 ms between all nodes, and then pauses one.
 func TestLongRoundTrips(t *testing.T) {
-	run(t, setup{shards: topology.DefaultShards, rate: 2500, stations: 300, meters: 300_000}, func(r *rig) {
+	run(t, setup{shards: manyShards, rate: 2500, stations: 300, meters: 300_000}, func(r *rig) {
 		var links []link
 		for _, n := range r.nodes {
 			links = slices.Concat(links, n.toPeers())

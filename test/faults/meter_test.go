@@ -168,6 +168,7 @@ func (r *rig) keepHandMadeReadings(b *api.ReadingBatch) {
 	defer r.mu.Unlock()
 	for _, reading := range b.Readings {
 		if _, ofFleet := r.fleet.Meter(frame.EUI64(reading.DevEui)); !ofFleet {
+			reading.Shard = &b.Shard
 			r.readingsOf[reading.DevEui] = append(r.readingsOf[reading.DevEui], reading)
 		}
 	}

@@ -200,7 +200,7 @@ func (r *rig) awaitReady(nodes ...*node) {
 // leads counts the shards that a node leads.
 func (n *node) leads() (shards int) {
 	for _, replica := range n.in(n.rig.status()).GetReplicas() {
-		if replica.Leader == n.id && int(replica.Group) < n.rig.shards {
+		if replica.Leader == n.id && int(replica.Group) != n.rig.shards && !n.rig.isSealed(replica.Group) {
 			shards++
 		}
 	}

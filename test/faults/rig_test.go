@@ -58,6 +58,9 @@ type setup struct {
 	portable bool
 }
 
+// manyShards is what a cluster of three has after two splits, or if the last release made it.
+const manyShards = 48
+
 const smallDisk = 256 << 20
 
 // checkpointing has disks so small, and a load so heavy, that nodes write
@@ -222,7 +225,7 @@ func (r *rig) serving() func() bool {
 	before := r.readingCursors()
 	return func() bool {
 		for shard, offset := range r.readingCursors() {
-			if offset < before[shard]+20 {
+			if !r.isSealed(shard) && offset < before[shard]+20 {
 				return false
 			}
 		}

@@ -23,8 +23,8 @@ import (
 const (
 	// Replicas is the size of every group.
 	Replicas = 3
-	// DefaultShards divides evenly over 3, 4, 6, 8, 12, 16 and 24 nodes.
-	DefaultShards = 48
+	// DefaultShards is for three nodes. Fewer shards make larger batches, and so cost less: see journal/following-splits.md.
+	DefaultShards = 12
 	// MaxShards bounds the live shards, and so the work of one change.
 	MaxShards = 1024
 	// MaxGroups bounds the groups' numbers. A split uses two, and adds one live shard.
@@ -38,9 +38,9 @@ const (
 	removed  = api.NodeState_NODE_STATE_REMOVED
 )
 
-// ShardsFor returns the default number of shards for a new cluster. With fewer
-// than six a node, one leadership more or less unbalances the nodes.
-func ShardsFor(nodes int) int { return min(max(DefaultShards, 6*nodes), MaxShards) }
+// ShardsFor returns the default number of shards for a new cluster. With four
+// a node, a failed node's shards still go to several others.
+func ShardsFor(nodes int) int { return min(max(DefaultShards, 4*nodes), MaxShards) }
 
 // Genesis returns version 1 of a cluster of three or more nodes, all active.
 // With shards 0 it has ShardsFor its nodes.

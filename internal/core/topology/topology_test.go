@@ -13,6 +13,9 @@ import (
 	"fernmoor.example/reweave/api"
 )
 
+// manyShards divides evenly over 3, 4, 6, 8, 12, 16 and 24 nodes.
+const manyShards = 48
+
 func node(id uint32, zones int) *api.Node {
 	return &api.Node{Id: id, Address: fmt.Sprintf("n%d:7400", id), Zone: fmt.Sprint("z", int(id)%zones)}
 }
@@ -22,7 +25,7 @@ func cluster(t rapid.TB, size, zones int) *api.Topology {
 	for id := range uint32(size) {
 		nodes = append(nodes, node(id+1, zones))
 	}
-	top, err := Genesis(nodes, DefaultShards, 40)
+	top, err := Genesis(nodes, manyShards, 40)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -180,7 +183,7 @@ func TestPartnersAreMixed(t *testing.T) {
 					shared[[2]uint32{n[1], n[2]}]++
 				}
 				pairs := map[int]int{1: size * (size - 1) / 2, 3: size * size / 3}[zones]
-				even := (3*DefaultShards + pairs - 1) / pairs
+				even := (3*manyShards + pairs - 1) / pairs
 				if most := slices.Max(slices.Collect(maps.Values(shared))); most > even+2 {
 					t.Errorf("%s with %d nodes, %d zones: two nodes share %d groups, where %d is even", how, size, zones, most, even)
 				}
@@ -201,7 +204,7 @@ func TestLeadersAreLevelAndStable(t *testing.T) {
 					if leader == down || !slices.Contains(Groups(top)[g].Nodes, leader) {
 						t.Fatalf("group %d is led by %d, with %d down", g, leader, down)
 					}
-					if g < DefaultShards {
+					if g < manyShards {
 						led[leader]++
 					}
 					if usual[g] != down && usual[g] != leader {
@@ -213,7 +216,7 @@ func TestLeadersAreLevelAndStable(t *testing.T) {
 					t.Errorf("%d nodes, %d zones, %d down: leaderships %v", size, zones, down, led)
 				}
 				// Only a handover can give work to nodes that shared no group with the dead one.
-				if others > DefaultShards/size+2 {
+				if others > manyShards/size+2 {
 					t.Errorf("%d nodes, %d zones, %d down: %d live leaders were replaced", size, zones, down, others)
 				}
 			}
@@ -264,8 +267,8 @@ func TestRevocationsOfOneIdentityMerge(t *testing.T) {
 	}
 }
 
-func TestALargeNewClusterGivesEachNodeSixShardsToLead(t *testing.T) {
-	for size, each := range map[int]int{3: 16, 6: 8, 12: 6, 24: 6} {
+func TestALargeNewClusterGivesEachNodeFourShardsToLead(t *testing.T) {
+	for size, each := range map[int]int{3: 4, 6: 4, 12: 4, 24: 4} {
 		top, err := Genesis(cluster(t, size, 1).Nodes, 0, 40)
 		if err != nil {
 			t.Fatal(err)

@@ -9,13 +9,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kgo"
 
-	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -34,7 +36,7 @@ type Stored struct {
 type shardFile struct {
 	*os.File
 	buffered *bufio.Writer
-	lastAddr frame.DevAddr
+	samples  map[uint64]*api.Reading // by era
 }
 
 type storedReading struct {
@@ -128,9 +130,11 @@ func (s *Stored) add(record *kgo.Record) error {
 		if err != nil {
 			return err
 		}
-		s.shards[r.Shard] = &shardFile{File: file, buffered: bufio.NewWriter(file)}
+		s.shards[r.Shard] = &shardFile{file, bufio.NewWriter(file), map[uint64]*api.Reading{}}
 	}
-	s.shards[r.Shard].lastAddr = r.DevAddr
+	if samples, era := s.shards[r.Shard].samples, r.Offset>>api.EraShift; samples[era] == nil {
+		samples[era] = &api.Reading{Shard: new(r.Shard), Offset: r.Offset, DevAddr: uint32(r.DevAddr)}
+	}
 	delivery := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}
 	return binary.Write(s.shards[r.Shard].buffered, binary.LittleEndian, storedReading{r.Offset, delivery})
 }
@@ -156,16 +160,16 @@ func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit 
 	return cursor, cmp.Or(err, forward.CheckComplete("topic", from, cursor, found))
 }
 
-// Addresses gives, for each shard of which the topic has had readings, the address of the last, or 0.
-func (s *Stored) Addresses(context.Context) (map[uint32]frame.DevAddr, error) {
-	addresses := map[uint32]frame.DevAddr{}
-	for number := range s.position.Cursors {
-		addresses[number] = 0
+// Samples gives one reading's place and address in each era of each shard, or the shard's cursor if the topic has none left.
+func (s *Stored) Samples(context.Context) (samples []*api.Reading, _ error) {
+	for number, cursor := range s.position.Cursors {
+		if file := s.shards[number]; file != nil {
+			samples = slices.AppendSeq(samples, maps.Values(file.samples))
+		} else {
+			samples = append(samples, &api.Reading{Shard: &number, Offset: cursor})
+		}
 	}
-	for number, file := range s.shards {
-		addresses[number] = file.lastAddr
-	}
-	return addresses, nil
+	return samples, nil
 }
 
 func (f *shardFile) each(visit func(storedReading)) error {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/forward"
 )
@@ -72,17 +72,23 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 	return cursor, cmp.Or(err, forward.CheckComplete("table", from, cursor, uint64(found.RowsAffected())))
 }
 
-// Addresses gives, for each shard of which the table has had readings, the address of the last, or 0.
-func (s *Stored) Addresses(ctx context.Context) (map[uint32]frame.DevAddr, error) {
-	rows, _ := s.conn.Query(ctx, "SELECT c.shard, coalesce((SELECT dev_addr FROM "+s.table.readings.Sanitize()+
-		" r WHERE r.shard = c.shard ORDER BY feed_offset DESC LIMIT 1), '0') FROM "+s.table.cursors.Sanitize()+" c WHERE next_offset > 0") // ForEachRow has the error
-	addresses := map[uint32]frame.DevAddr{}
-	var number uint32
-	var hex string
-	_, err := pgx.ForEachRow(rows, []any{&number, &hex}, func() error {
-		addr, err := strconv.ParseUint(hex, 16, 32)
-		addresses[number] = frame.DevAddr(addr)
-		return err
-	})
-	return addresses, err
+// Samples gives one reading's place and address in each era of each shard, or the shard's cursor if the table has none left.
+func (s *Stored) Samples(ctx context.Context) (samples []*api.Reading, _ error) {
+	for number, cursor := range s.cursors {
+		for from := uint64(0); from < cursor; {
+			sample, hex := &api.Reading{Shard: &number, Offset: cursor}, "0"
+			err := s.conn.QueryRow(ctx, "SELECT feed_offset, dev_addr FROM "+s.table.readings.Sanitize()+
+				" WHERE shard = $1 AND feed_offset >= $2 ORDER BY feed_offset LIMIT 1", number, from).Scan(&sample.Offset, &hex)
+			if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+				return nil, err
+			}
+			addr, err := strconv.ParseUint(hex, 16, 32)
+			if err != nil {
+				return nil, err
+			}
+			sample.DevAddr = uint32(addr)
+			samples, from = append(samples, sample), (sample.Offset>>api.EraShift+1)<<api.EraShift
+		}
+	}
+	return samples, nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -60,8 +59,9 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 type Witness interface {
 	// Delivered visits its readings of a shard from an offset on, each meter's in order, and returns its cursor.
 	Delivered(ctx context.Context, shard uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error)
-	// Addresses gives, for each shard of which it has had readings, the address of the last. That is 0 if it has kept none.
-	Addresses(ctx context.Context) (map[uint32]frame.DevAddr, error)
+	// Samples gives the shard, offset and address of one reading in each era of each shard. For
+	// a shard whose readings it has had but not kept, that is the cursor, with no address.
+	Samples(ctx context.Context) ([]*api.Reading, error)
 }
 
 // Restored describes a new cluster.
@@ -117,32 +117,44 @@ type restorer struct {
 	Restored
 	witnesses []Witness
 	nodes     map[uint32]hosted.Restorer
+	shards    *shardmap.Map
 	// later has, for each live shard, those that were split from it after the backup.
 	later map[uint32][]laterShard
+	// laterEra is the newest of theirs. A split may give their numbers again, in any shard, and must then begin in a newer one.
+	laterEra uint64
 }
 
 // laterShard is one that a witness knows of, and the backup does not.
 type laterShard struct {
-	witness Witness
+	witness int
 	number  uint32
 }
 
-// findLater needs no topology of the lost cluster: all of such a shard's addresses are in one shard of the backup.
-func (r *restorer) findLater(ctx context.Context, shards *shardmap.Map) error {
+// findLater needs no topology of the lost cluster, since all of such a shard's addresses are in one shard of the backup.
+// That holds for each era by itself: the number may have been given again after an earlier restore.
+func (r *restorer) findLater(ctx context.Context) error {
 	r.later = map[uint32][]laterShard{}
-	for _, w := range r.witnesses {
-		addresses, err := w.Addresses(ctx)
+	for i, w := range r.witnesses {
+		samples, err := w.Samples(ctx)
 		if err != nil {
 			return err
 		}
-		for _, number := range slices.Sorted(maps.Keys(addresses)) { // parents first
-			if !slices.Contains(shards.All(), int(number)) {
-				ancestor := uint32(shards.OfAddr(addresses[number].NwkAddr()))
-				r.later[ancestor] = append(r.later[ancestor], laterShard{w, number})
+		slices.SortFunc(samples, func(a, b *api.Reading) int { return cmp.Compare(a.GetShard(), b.GetShard()) }) // parents first
+		for _, sample := range samples {
+			later, ancestor := laterShard{i, sample.GetShard()}, r.shardOf(sample.DevAddr)
+			if slices.Contains(r.shards.All(), int(later.number)) {
+				continue
+			}
+			if r.laterEra = max(r.laterEra, sample.Offset>>api.EraShift); !slices.Contains(r.later[ancestor], later) {
+				r.later[ancestor] = append(r.later[ancestor], later)
 			}
 		}
 	}
 	return nil
+}
+
+func (r *restorer) shardOf(addr uint32) uint32 {
+	return uint32(r.shards.OfAddr(frame.DevAddr(addr).NwkAddr()))
 }
 
 func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) error {
@@ -159,11 +171,11 @@ func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) er
 		}
 		r.nodes[n.Id] = restorer
 	}
-	shards := shardmap.Of(r.Topology)
-	if err := r.findLater(ctx, shards); err != nil {
+	r.shards = shardmap.Of(r.Topology)
+	if err := r.findLater(ctx); err != nil {
 		return err
 	}
-	for _, number := range shards.All() {
+	for _, number := range r.shards.All() {
 		if err := r.restoreShard(ctx, number, &snapshot{reader: from.rest}); err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
 		}
@@ -238,8 +250,10 @@ func (r *restorer) catchUp(ctx context.Context, state *shard.State, number uint3
 	end := state.Reopen()
 	cursors := []uint64{end}
 	closeCounter := func(d shard.Delivery) {
-		state.Close(d)
-		r.Witnessed++
+		if r.shardOf(d.Addr) == number {
+			state.Close(d)
+			r.Witnessed++
+		}
 	}
 	for _, w := range r.witnesses {
 		cursor, err := w.Delivered(ctx, number, end, closeCounter)
@@ -251,13 +265,10 @@ func (r *restorer) catchUp(ctx context.Context, state *shard.State, number uint3
 	for _, cursor := range slices.Sorted(slices.Values(cursors)) {
 		era = state.Rejoin(cursor)
 	}
-	// A split may give the same numbers again, so their old cursors too must be of an earlier era.
 	for _, later := range r.later[number] {
-		cursor, err := later.witness.Delivered(ctx, later.number, 0, closeCounter)
-		if err != nil {
+		if _, err := r.witnesses[later.witness].Delivered(ctx, later.number, 0, closeCounter); err != nil {
 			return 0, fmt.Errorf("its descendant, shard %d: %w", later.number, err)
 		}
-		era = max(era, cursor>>api.EraShift)
 	}
-	return era + 1, nil
+	return max(era, r.laterEra) + 1, nil
 }

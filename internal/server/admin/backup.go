@@ -40,7 +40,7 @@ func (b BackupService) Export(r *control.ExportRequest, stream control.Backup_Ex
 		}
 		sent = out.sent.Load()
 	}
-	if !r.Sealed && b.Router.Shards().Map.Sealed(int(r.Shard)) {
+	if !r.Sealed && s.Children() != nil {
 		return errJustSplit(codes.Aborted, r.Shard)
 	}
 	return failed

@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
-	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
@@ -53,7 +52,7 @@ const (
 
 // newNode has room for a number of reports, and earns its risk budget at pace readings a second.
 func newNode(ms *meters, pace float64, reports int, o observer) *node {
-	const shards, poolEach, recentEach = topology.DefaultShards, 1000, 100 // bytes for each report
+	const shards, poolEach, recentEach = 48, 1000, 100 // bytes for each report
 	n, arrivals := &node{observer: o, meters: ms, history: newHistory(ms)}, shard.NewArrivals()
 	n.pool = search.New(search.Config{
 		Format: ms.fleet.Format, Lengths: func() frame.Lengths { return ms.lengths }, Shards: shardmap.Even(shards).Fixed, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
