@@ -322,6 +322,7 @@ func (l link) reach(to replica.NodeID) *node {
 
 func (link) Flush() {}
 
+func (l link) Enclose(to replica.NodeID, msg []byte)      { l.Queue(to, msg) }
 func (l link) QueueBacklog(to replica.NodeID, msg []byte) { l.Queue(to, msg) }
 
 func (l link) Queue(to replica.NodeID, msg []byte) {

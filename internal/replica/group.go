@@ -367,11 +367,14 @@ func (w world) Grew() { w.grewAt = w.process.Now() }
 
 func (w world) Send(to NodeID, m consensus.Message) {
 	w.scratch = m.AppendTo(appendGroup(w.scratch[:0], w.id))
-	if m.Kind == consensus.Append && len(m.Entries) > 0 && m.Log.Index < m.Commit {
-		w.host.cfg.Transport.QueueBacklog(to, w.scratch)
-		return
+	switch transport := w.host.cfg.Transport; {
+	case m.Kind == consensus.Append && len(m.Entries) > 0 && m.Log.Index < m.Commit:
+		transport.QueueBacklog(to, w.scratch)
+	case m.Kind == consensus.Heartbeat || m.Kind == consensus.HeartbeatReply:
+		transport.Enclose(to, w.scratch)
+	default:
+		transport.Queue(to, w.scratch)
 	}
-	w.host.cfg.Transport.Queue(to, w.scratch)
 }
 
 func (w world) Write(r *consensus.Record) consensus.Position {

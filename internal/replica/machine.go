@@ -73,6 +73,8 @@ type Transport interface {
 	// Queue copies msg and never blocks. It may drop messages, but keeps their
 	// order within a connection. The peer passes msg to Host.Deliver.
 	Queue(to NodeID, msg []byte)
+	// Enclose is Queue for heartbeats and their replies. They may wait up to timing.Ping for a write that is made anyway.
+	Enclose(to NodeID, msg []byte)
 	// QueueBacklog is Queue for entries that are committed already. It drops them while the link has no room to spare.
 	QueueBacklog(to NodeID, msg []byte)
 	// Flush sends what is queued, and never blocks. It follows each round of the

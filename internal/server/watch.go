@@ -12,7 +12,9 @@ import (
 
 const (
 	// judgeEvery leaves nearly all of the five minutes within which a problem must raise an alert to Prometheus.
-	judgeEvery = 10 * time.Second
+	// Each judgement asks every node for all its stations, so a large cluster takes judgeEach for each of its nodes.
+	judgeEvery, judgeEveryAtMost = 10 * time.Second, time.Minute
+	judgeEach                    = 2500 * time.Millisecond
 	// remindEvery is how often a problem that lasts is logged again.
 	remindEvery = time.Hour
 )
@@ -21,11 +23,12 @@ const (
 // log. So there is one list of what can be wrong, in package health, and whatever it finds raises an alert.
 func (s *server) watchCluster(ctx context.Context) {
 	n, logAt := s.node.Load(), map[string]time.Time{}
-	for loop.Sleep(ctx, loop.System, judgeEvery) {
+	for wait := judgeEvery; loop.Sleep(ctx, loop.System, wait); {
 		cluster, now := n.ClusterStatus(ctx), time.Now()
 		if ctx.Err() != nil {
 			return
 		}
+		wait = min(max(judgeEvery, time.Duration(len(cluster.Nodes))*judgeEach), judgeEveryAtMost)
 		s.roster.Learn(n.ID, cluster, now)
 		report := health.Assess(cluster, now)
 		n.Metrics().SetHealth(report)

@@ -82,7 +82,7 @@ func BenchmarkIndex(b *testing.B) {
 			for i := 0; i < len(cipher); i += 8 {
 				le.PutUint64(cipher[i:], r.Uint64())
 			}
-			hits = n.index.Lookup(hits[:0], cipher)
+			hits = n.lookUp(hits[:0], cipher)
 		}
 		found, others := hitRates(n, next, *indexMeters)
 		b.ReportMetric(100*found, "%found")

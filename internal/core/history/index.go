@@ -89,25 +89,39 @@ func (ix *Index) Reserve(meters int) (refill bool) {
 // Bytes returns the size of the index in memory.
 func (ix *Index) Bytes() int { return 4 * len(ix.table.Load().words) }
 
-// Lookup appends the addresses that may have sent a cipher text, each once.
-func (ix *Index) Lookup(dst []frame.NwkAddr, cipher []byte) []frame.NwkAddr {
-	t := ix.table.Load()
-	prints := make([]uint64, 0, 2*maxMasks)
-	for _, m := range *t.masks.Load() {
+// A Query asks for the meters that were expected to send a fingerprint, other than those at one address.
+type Query struct {
+	fingerprint uint64
+	known       frame.NwkAddr
+}
+
+// Queries appends one for each mask that fits a cipher text. They leave out a known address.
+func (ix *Index) Queries(dst []Query, cipher []byte, known frame.NwkAddr) []Query {
+	for _, m := range *ix.table.Load().masks.Load() {
 		if m.n == len(cipher) {
-			prints = append(prints, m.fingerprint(cipher))
+			dst = append(dst, Query{m.fingerprint(cipher), known})
 		}
 	}
-	for _, fingerprint := range prints {
-		t.bucket(fingerprint).touch()
+	return dst
+}
+
+// Warm starts to fetch what some queries will read. Nearly all of a look-up is its cache misses, which then overlap.
+func (ix *Index) Warm(queries []Query) {
+	t := ix.table.Load()
+	for _, q := range queries {
+		t.bucket(q.fingerprint).touch()
 	}
-	start := len(dst)
-	for _, fingerprint := range prints {
-		b, want := t.bucket(fingerprint), entry(fingerprint, 0)
+}
+
+// Senders appends the addresses that answer some queries, each once.
+func (ix *Index) Senders(dst []frame.NwkAddr, queries []Query) []frame.NwkAddr {
+	t, start := ix.table.Load(), len(dst)
+	for _, q := range queries {
+		b, want := t.bucket(q.fingerprint), entry(q.fingerprint, 0)
 		nibbles := b.nibbles()
 		for k := range bucketEntries {
 			e := b.entry(k, nibbles)
-			if addr := frame.NwkAddr(e ^ want); e>>addrBits == want>>addrBits && !slices.Contains(dst[start:], addr) {
+			if addr := frame.NwkAddr(e ^ want); e>>addrBits == want>>addrBits && addr != q.known && !slices.Contains(dst[start:], addr) {
 				dst = append(dst, addr)
 			}
 		}

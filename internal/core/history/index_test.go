@@ -57,7 +57,7 @@ func TestABurstFromTheAddressOnLeavesAFingerprint(t *testing.T) {
 	for _, s := range readings {
 		cipher := s.cipher()
 		clear(cipher[:16])
-		if addr, _ := s.session(); slices.Contains(n.index.Lookup(nil, cipher), addr.NwkAddr()) {
+		if addr, _ := s.session(); slices.Contains(n.lookUp(nil, cipher), addr.NwkAddr()) {
 			found++
 		}
 	}
@@ -105,7 +105,7 @@ func hitRates(n *testNode, next []sent, meters int) (found, others float64) {
 		meter := r.IntN(meters)
 		s := next[meter%len(next)]
 		s.meter = meter
-		hits := n.index.Lookup(nil, s.cipher())
+		hits := n.lookUp(nil, s.cipher())
 		others += float64(len(hits))
 		if addr, _ := s.session(); slices.Contains(hits, addr.NwkAddr()) {
 			found++

@@ -104,7 +104,7 @@ func (n *testNode) ask(total *score, s sent) {
 	if fcnt == s.fcnt && likeness >= Certain {
 		total.matched++
 	}
-	if slices.Contains(n.index.Lookup(nil, cipher), addr.NwkAddr()) {
+	if slices.Contains(n.lookUp(nil, cipher), addr.NwkAddr()) {
 		total.found++
 	}
 }
@@ -115,4 +115,12 @@ func (n *testNode) play(all []sent) (total score) {
 		n.deliver(s)
 	}
 	return total
+}
+
+// lookUp appends the addresses that may have sent a cipher text.
+func (n *testNode) lookUp(dst []frame.NwkAddr, cipher []byte) []frame.NwkAddr {
+	const none = ^frame.NwkAddr(0)
+	queries := n.index.Queries(make([]Query, 0, 48), cipher, none)
+	n.index.Warm(queries)
+	return n.index.Senders(dst, queries)
 }

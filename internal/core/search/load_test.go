@@ -3,6 +3,7 @@ package search_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fernmoor.example/reweave/frame"
@@ -83,6 +84,26 @@ func TestAPressedPoolSearchesLastWhereHistoryKnowsNoSender(t *testing.T) {
 			r.recovered(t, sent, heard)
 			if took := r.delivered[string(sent)].Sub(began); took >= shard.SiblingsCome != predicts {
 				t.Errorf("with history %t, a copy at no meter's address took %v", predicts, took)
+			}
+		})
+	}
+}
+
+func TestALargeClusterAsksForASenderAtOnceAndSearchesIfNobodyKnows(t *testing.T) {
+	for _, predicts := range []bool{false, true} {
+		run(t, func(t *testing.T, r *rig) {
+			r.large.Store(true)
+			r.predicts.Store(predicts)
+			r.wait(100 * time.Millisecond)
+			sent := r.send(frame.Lean)
+			heard, began := r.hear(1, r.misaddressed(sent, 1)), time.Now()
+			if synctest.Wait(); r.advertised.Load() != 1 {
+				t.Errorf("before any pulse, it was advertised %d times", r.advertised.Load())
+			}
+			r.wait(time.Second)
+			r.recovered(t, sent, heard)
+			if took := r.delivered[string(sent)].Sub(began); took >= shard.SiblingsCome != predicts || r.advertised.Load() != 1 {
+				t.Errorf("with history %t, it took %v, and was advertised %d times", predicts, took, r.advertised.Load())
 			}
 		})
 	}

@@ -87,6 +87,10 @@ type Config struct {
 	// shards, if it finds any. SeekElsewhere has other nodes do so, if they may know more.
 	Seek          func(stray *control.Stray) (referred bool)
 	SeekElsewhere func(stray *control.Stray)
+	// Partial, if set, reports whether the node holds only some of the shards. Advertise is then the cheap
+	// SeekElsewhere that comes first: each other node looks only among the shards that it leads.
+	Partial   func() bool
+	Advertise func(stray *control.Stray)
 	// Predicts reports whether any readings have proved predictable.
 	Predicts func() bool
 	// Arrivals, if set, knows the frames delivered lately. Refer passes a copy to the shard of its Sender.
@@ -109,6 +113,7 @@ type Pool struct {
 	copies, each atomic.Int64
 	fixedBytes   int
 	wait         atomic.Int64 // a time.Duration
+	searching    atomic.Bool
 	earshot      earshot.Map
 	unusual      unusualTables
 
@@ -204,8 +209,9 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 	return one
 }
 
-// Add takes a copy of a frame that is not plain. Work on it starts at the next
-// Pulse, or at once if it is a stray, which has waited for one already.
+// Add takes a copy of a frame that is not plain. Work on it starts at the next Pulse, which follows the node's
+// receipts. If CPU allows, it starts at once on a stray, which has waited for one already, and in a large
+// cluster, whose receipts wait for the slowest of many leaders.
 func (p *Pool) Add(c *Copy) {
 	if c.Request != nil && p.claim(c) {
 		return
@@ -227,11 +233,17 @@ func (p *Pool) Add(c *Copy) {
 	}
 	p.copies.Add(1)
 	p.arrivals = append(p.arrivals, c)
-	if c.Request == nil && !p.roused && p.calm() || len(p.arrivals)%256 == 0 {
+	p.searching.Store(true)
+	if (c.Request == nil || p.partial()) && !p.roused && p.calm() || len(p.arrivals)%256 == 0 {
 		p.roused = true
 		p.cfg.Wake()
 	}
 }
+
+func (p *Pool) partial() bool { return p.cfg.Partial != nil && p.cfg.Partial() }
+
+// Searching reports whether copies wait for their first search. It is a hint.
+func (p *Pool) Searching() bool { return p.searching.Load() }
 
 // Pulse wakes the workers. It never waits for them.
 func (p *Pool) Pulse() { p.cfg.Wake() }

@@ -13,6 +13,9 @@ import (
 // its copies show. If none of them sent it, each copy is looked up in the index
 // of senders, and referred to the shard of any meter that may have. That shard's
 // leader adds it to its own pool, where it also meets any sibling with a sound address.
+//
+// A node knows the senders and the deliveries of its own replicas only. So in a large cluster
+// it advertises the copy at once, and the other nodes look it up as it has.
 
 // senders returns the meters that came with a copy.
 func (c *Copy) senders() []infer.Sender {
@@ -57,11 +60,16 @@ func (w *Worker) identify() (putOff bool) {
 	if w.pick(w.picker.PickNear) {
 		return false
 	}
-	referred := false
+	referred, advertised := false, false
 	for _, c := range w.unsought {
-		referred = w.cfg.Seek(c.stray()) || referred
+		if w.cfg.Seek(c.stray()) {
+			referred = true
+		} else if w.partial() && !c.foreign() {
+			w.cfg.Advertise(c.stray())
+			advertised = true
+		}
 	}
-	if w.lane == quickLane && !w.match.Found() && (referred || !w.calm() && w.historyKnowsBetter()) {
+	if w.lane == quickLane && !w.match.Found() && (referred || (advertised || !w.calm()) && w.historyKnowsBetter()) {
 		return true
 	}
 	w.pick(w.picker.Pick)
@@ -109,11 +117,17 @@ func (g *group) referred() bool {
 
 // Addresses returns the addresses, other than the one that it shows, of the meters
 // that were expected to send what a frame carries.
-func Addresses(index *history.Index, lengths frame.Lengths, data []byte) (addrs []frame.NwkAddr) {
+func Addresses(index *history.Index, lengths frame.Lengths, data []byte) []frame.NwkAddr {
+	queries := Queries(make([]history.Query, 0, 32), index, lengths, data)
+	index.Warm(queries)
+	return index.Senders(nil, queries)
+}
+
+// Queries appends those that find a frame's Addresses, in every layout that it may have.
+func Queries(dst []history.Query, index *history.Index, lengths frame.Lengths, data []byte) []history.Query {
 	var space [frame.MaxReadingLen]byte
 	lookUp := func(l *frame.Layout) {
-		addrs = index.Lookup(addrs, l.AppendCipher(space[:0], data))
-		addrs = slices.DeleteFunc(addrs, func(addr frame.NwkAddr) bool { return addr == l.NwkAddr(data) })
+		dst = index.Queries(dst, l.AppendCipher(space[:0], data), l.NwkAddr(data))
 	}
 	lean, strong := lengths.Layouts(len(data))
 	if lean != nil && slices.Contains(lengths, lean.ReadingLen()) {
@@ -128,5 +142,5 @@ func Addresses(index *history.Index, lengths frame.Lengths, data []byte) (addrs 
 	if strong != nil {
 		lookUp(strong)
 	}
-	return addrs
+	return dst
 }

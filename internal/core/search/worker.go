@@ -90,6 +90,7 @@ func (w *Worker) exchange() {
 	w.learn(w.solver, now)
 	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(quickLane, now) > takeMoreAfter {
 		j, ok := w.schedule.next(now)
+		w.searching.Store(ok && j.lane == quickLane)
 		if !ok {
 			return
 		}

@@ -42,8 +42,9 @@ func (s stream) follow(ctx context.Context) error {
 	})
 }
 
-// lookEvery is how often a stream that is put off notes where its feed ends.
-const lookEvery = 500 * time.Millisecond
+// lookEvery is how often a stream that is put off notes where its feed ends. Each look is a call of
+// its own, and at two a second those of 8 load machines took a twelfth of the CPU of 24 nodes.
+const lookEvery = 2 * time.Second
 
 // putOff reads nothing until release, and only notes how the feed grows. Each
 // record then counts as having come when the feed was first seen to hold it,

@@ -92,10 +92,15 @@ func (h *Historian) attached() []*Queue {
 // Predicts reports whether any readings have proved predictable.
 func (h *Historian) Predicts() bool { return h.predicts.Load() }
 
-// Indexed returns how many replicas have nearly all their senders in the index.
-func (h *Historian) Indexed() (replicas int) {
+// Replicas returns how many the node has of shards that are not sealed.
+func (h *Historian) Replicas() int { return h.countLive(func(*Queue) bool { return true }) }
+
+// Indexed returns how many of those have nearly all their senders in the index.
+func (h *Historian) Indexed() int { return h.countLive((*Queue).covered) }
+
+func (h *Historian) countLive(counts func(*Queue) bool) (replicas int) {
 	for _, q := range h.attached() {
-		if q.covered() {
+		if !q.sealed.Load() && counts(q) {
 			replicas++
 		}
 	}

@@ -25,6 +25,7 @@ type Queue struct {
 	waiting lessons
 
 	sessions, traces atomic.Int64
+	sealed           atomic.Bool // its meters have gone to its children
 	// stale is set while a refill has yet to begin, and refilling until it has ended.
 	stale, refilling, recalling atomic.Bool
 	// missed is how many traces the index may lack until then.
@@ -128,6 +129,7 @@ func (q *Queue) count() {
 			q.refill()
 		}
 		q.seen = state
+		q.sealed.Store(len(state.Children()) > 0)
 		q.sessions.Store(int64(state.Totals().Sessions))
 		q.traces.Store(int64(state.Traces()))
 	})

@@ -11,4 +11,5 @@ const (
 	Stray    // control.Stray
 	Gathered // the sender has sent all of this pulse's reports; its time in Unix nanoseconds (8), and its pulse.gear (1)
 	Seek     // control.Stray, to be looked up in the index of senders
+	Wanted   // a pulse's copies whose senders are unknown; see searcher/wanted.go
 )

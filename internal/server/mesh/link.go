@@ -40,7 +40,8 @@ type link struct {
 	mu        sync.Mutex
 	up        bool
 	queue     []byte
-	unflushed bool // the writer does not know of all that is queued
+	unflushed bool // something is queued for the next flush, and the writer does not know of it
+	pingedAt  time.Duration
 	window    window
 	pace      liveness.Pace
 }
@@ -78,8 +79,15 @@ func (l *link) answered(now time.Duration) {
 func (l *link) hurry() { loop.Signal(l.retry) }
 
 func (l *link) send(kind Kind, parts ...[]byte) {
-	l.enqueue(kind, parts...)
+	l.enqueue(true, kind, parts...)
 	l.flush()
+}
+
+// hasten makes all that is queued due at the next flush.
+func (l *link) hasten() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unflushed = len(l.queue) > 0
 }
 
 func (l *link) flush() {
@@ -91,7 +99,8 @@ func (l *link) flush() {
 	}
 }
 
-func (l *link) enqueue(kind Kind, parts ...[]byte) {
+// enqueue leaves a message that is not due for the write that some other causes.
+func (l *link) enqueue(due bool, kind Kind, parts ...[]byte) {
 	size := 1
 	for _, part := range parts {
 		size += len(part)
@@ -108,7 +117,7 @@ func (l *link) enqueue(kind Kind, parts ...[]byte) {
 		loop.Signal(l.overflowed)
 		return
 	}
-	l.unflushed = true
+	l.unflushed = l.unflushed || due
 	l.window.queued += int64(size)
 	l.queue = append(binary.LittleEndian.AppendUint32(l.queue, uint32(size)), byte(kind))
 	for _, part := range parts {
@@ -184,11 +193,10 @@ func (l *link) use(ctx context.Context, conn net.Conn) {
 // A pause of this process is not blamed on the peer.
 func (l *link) ping(ctx context.Context) {
 	p := l.mesh.cfg.Process
-	ticker := loop.NewTicker(p, timing.Ping)
 	for heardAt := p.Awake(); p.Awake()-heardAt < timing.Redial; {
-		l.sendPing()
-		l.sendProbe()
-		if !ticker.Wait(ctx, l.overflowed) {
+		next := l.pingIfDue(0)
+		l.flush()
+		if p.Wait(ctx, l.overflowed, next) || ctx.Err() != nil {
 			return
 		}
 		if l.since(&l.hearsUs) < 2*timing.Ping {
@@ -197,20 +205,28 @@ func (l *link) ping(ctx context.Context) {
 	}
 }
 
-func (l *link) sendProbe() {
+// pingIfDue queues a ping and a probe, if they would be due within some time. It returns the time until the next are.
+func (l *link) pingIfDue(within time.Duration) (next time.Duration) {
 	now := l.mesh.now()
 	l.mu.Lock()
+	if next = l.pingedAt + timing.Ping - now; next > within {
+		l.mu.Unlock()
+		return next
+	}
+	l.pingedAt = now
 	l.window.probed(now)
 	l.mu.Unlock()
-	l.send(0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(now)))
+	l.queuePing()
+	l.enqueue(true, 0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(now)))
+	return timing.Ping
 }
 
-func (l *link) sendPing() {
+func (l *link) queuePing() {
 	hearing := []byte{pingUnheard}
 	if !l.lost(&l.heard) {
 		hearing[0] = pingHeard
 	}
-	l.send(0, hearing)
+	l.enqueue(true, 0, hearing)
 }
 
 // arrivals takes any bytes from the peer as a repeat of its last ping. The next may be
@@ -226,7 +242,8 @@ func (a arrivals) Read(b []byte) (int, error) {
 		now := l.mesh.now()
 		silence := now - time.Duration(l.heard.Swap(int64(now)))
 		if silence >= timing.Alive {
-			l.sendPing() // ahead of the backlog that these bytes may ask for
+			l.queuePing() // ahead of the backlog that these bytes may ask for
+			l.flush()
 		}
 		if l.hearing.Load() {
 			l.answered(now)
@@ -261,6 +278,6 @@ func (l *link) hear(body []byte) {
 func (l *link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.up, l.queue, l.window = up, nil, window{}
+	l.up, l.queue, l.window, l.pingedAt = up, nil, window{}, 0
 	l.epoch.Add(1)
 }

@@ -10,6 +10,10 @@
 //	ping   | 1 if the sender hears the receiver, or 0 (1) |
 //	probe  | 2 (1) | the sender's clock (8) |
 //	echo   | 3 (1) | the clock in the probe (8) |
+//
+// A write costs both ends far more than the messages in it, and a node has a peer for every other node.
+// So a message says how long it can wait: not at all (Send), until the groups' round ends (Queue and
+// Flush), or until the next pulse (Enclose and Seal). Each write takes along all that waits for its peer.
 package mesh
 
 import (
@@ -59,6 +63,7 @@ type Mesh struct {
 	mu      sync.Mutex                       // for writers of links
 	links   atomic.Pointer[map[uint32]*link] // never changed in place
 	inbound sync.Map                         // of *inbound, by peer
+	patient atomic.Bool                      // as of the last Seal
 }
 
 // New returns a mesh with no peers.
@@ -100,14 +105,29 @@ func (m *Mesh) Send(to uint32, kind Kind, parts ...[]byte) {
 // Queue is Send, but the message may wait for the next Flush or Send, and share its write.
 func (m *Mesh) Queue(to uint32, kind Kind, parts ...[]byte) {
 	if l := m.link(to); l != nil {
-		l.enqueue(kind, parts...)
+		l.enqueue(true, kind, parts...)
+	}
+}
+
+// Enclose is Queue, but a Flush need not send the message, if the last Seal was patient.
+// It goes with the next write to that peer, which is a ping's at the latest.
+func (m *Mesh) Enclose(to uint32, kind Kind, parts ...[]byte) {
+	if l := m.link(to); l != nil {
+		l.enqueue(!m.patient.Load(), kind, parts...)
+	}
+}
+
+// Hasten has the next Flush send what is enclosed for a peer.
+func (m *Mesh) Hasten(to uint32) {
+	if l := m.link(to); l != nil {
+		l.hasten()
 	}
 }
 
 // QueueBacklog is Queue, but drops the message if it would hold up others on a slow link.
 func (m *Mesh) QueueBacklog(to uint32, kind Kind, body []byte) {
 	if l := m.link(to); l != nil && l.admitsBacklog(len(body)) {
-		l.enqueue(kind, body)
+		l.enqueue(true, kind, body)
 	}
 }
 
@@ -118,10 +138,21 @@ func (m *Mesh) Flush() {
 	}
 }
 
-// Broadcast sends a message to every peer.
-func (m *Mesh) Broadcast(kind Kind, body []byte) {
+// Seal sends all that is queued or enclosed, with any ping that would be due before the next
+// Seal, a period from now. If it is not patient, Enclose is the same as Queue until then.
+func (m *Mesh) Seal(period time.Duration, patient bool) {
+	m.patient.Store(patient)
 	for _, l := range *m.links.Load() {
-		l.send(kind, body)
+		l.pingIfDue(period)
+		l.hasten()
+		l.flush()
+	}
+}
+
+// Broadcast encloses a message for every peer. If it is urgent, the next Flush sends it.
+func (m *Mesh) Broadcast(kind Kind, body []byte, urgent bool) {
+	for _, l := range *m.links.Load() {
+		l.enqueue(urgent || !m.patient.Load(), kind, body)
 	}
 }
 

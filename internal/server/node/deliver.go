@@ -33,6 +33,8 @@ func (n *Node) deliver(from uint32, kind mesh.Kind, body []byte) {
 		if stray := new(control.Stray); stray.UnmarshalVT(body) == nil {
 			n.searcher.Seek(stray)
 		}
+	case mesh.Wanted:
+		n.searcher.HearWanted(body)
 	case mesh.Stray:
 		if stray := new(control.Stray); stray.UnmarshalVT(body) == nil && n.router.Map().Has(int(stray.Shard)) {
 			n.searcher.Gather(from, stray)

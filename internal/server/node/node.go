@@ -203,17 +203,18 @@ func (n *Node) mostReplicas() uint32 {
 func (n *Node) phases() pulse.Config {
 	return pulse.Config{
 		Process: n.Process, Period: n.Pulse, Strained: n.atLeast(admit.Batch), Self: n.ID, Living: n.router.Living,
-		Answered: n.intake.Answered(), RoundTrip: n.mesh.RoundTrip, Rouse: n.intake.Rouse,
+		Answered: n.intake.Answered(), RoundTrip: n.mesh.RoundTrip, Rouse: n.intake.Rouse, Searching: n.searcher.Pool().Searching,
 		Unsettled: func() time.Duration { return max(n.router.ReroutedAt(), n.replicas.BehindAt()) },
 		Gather: func() int {
 			defer n.router.SendNotes()
+			defer n.searcher.SendWanted()
 			return n.intake.Gather()
 		},
-		Tell: func(stamp []byte) {
+		Tell: func(stamp []byte, period time.Duration, steady bool) {
 			if stamp != nil {
-				n.mesh.Broadcast(mesh.Gathered, stamp)
+				n.mesh.Broadcast(mesh.Gathered, stamp, false)
 			}
-			n.mesh.Flush()
+			n.mesh.Seal(period, steady)
 		},
 		Propose: func() {
 			n.router.Pulse()

@@ -85,6 +85,10 @@ func (t transport) Queue(to replica.NodeID, msg []byte) {
 	t.mesh.Queue(uint32(to), mesh.Replica, msg)
 }
 
+func (t transport) Enclose(to replica.NodeID, msg []byte) {
+	t.mesh.Enclose(uint32(to), mesh.Replica, msg)
+}
+
 func (t transport) QueueBacklog(to replica.NodeID, msg []byte) {
 	t.mesh.QueueBacklog(uint32(to), mesh.Replica, msg)
 }

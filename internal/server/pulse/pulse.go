@@ -2,12 +2,13 @@
 //
 //  1. Every node reads its stations and passes their reports to the leaders.
 //  2. When all have done so, leaders propose what has come. So every shard's
-//     entry shares one sync and one write to each peer.
+//     entry shares one sync and one write to each peer. After a quarter of the
+//     period, nine tenths of the nodes are enough: in a large cluster one is always late.
 //  3. When all the leaders have answered, a node sends its receipts.
 //
 // A report therefore waits for the clock only once, before the first phase. Half way
 // through the period the leaders propose again. That takes in a straggler's reports, and
-// the frames that the search has rebuilt from this pulse's damaged copies.
+// the frames that the search has rebuilt from this pulse's damaged copies, for which it waits a little.
 //
 // Pulses begin on multiples of the period by one node's clock, which the others follow.
 package pulse
@@ -37,10 +38,13 @@ type Config struct {
 	// RoundTrip returns how long a message to a node and its answer take, if that is known.
 	RoundTrip func(node uint32) (time.Duration, bool)
 	// Gather makes the first phase, and returns its number of reports. Tell sends what is queued for the
-	// other nodes, and what their Gathered needs, if that is not nil. Answered signals when the leaders have answered all of it.
+	// other nodes, and what their Gathered needs, if that is not nil. It is steady if no hurry is called
+	// for until the next, a period later. Answered signals when the leaders have answered all of it.
 	Gather   func() int
-	Tell     func(stamp []byte)
+	Tell     func(stamp []byte, period time.Duration, steady bool)
 	Answered chan struct{}
+	// Searching reports whether damaged copies wait for their first search.
+	Searching func() bool
 	// Rouse has wake called once, when a report has come.
 	Rouse func(wake func())
 	// Propose makes the second phase, on any goroutine, but one call at a time. Answer makes the third.
@@ -56,6 +60,7 @@ type Pulse struct {
 	proposing sync.Mutex
 	quickened chan struct{}
 	roused    atomic.Bool
+	answered  bool // receipts have fallen due in this pulse; Run's own
 }
 
 // New returns a pulse that begins with Run.
@@ -78,10 +83,14 @@ func (p *Pulse) period(g gear, strained bool) time.Duration {
 // For unsettledFor, leaders get their turns often: requests are being sent again, or work is waiting.
 const unsettledFor = 500 * time.Millisecond
 
+func (p *Pulse) steady(g gear) bool { return g > idle && !p.unsettled() }
+
+func (p *Pulse) unsettled() bool { return p.cfg.Process.Now()-p.cfg.Unsettled() < unsettledFor }
+
 // proposeEvery returns the time between the leaders' turns, after the first.
 func (p *Pulse) proposeEvery(g gear, period time.Duration) time.Duration {
 	switch {
-	case p.cfg.Process.Now()-p.cfg.Unsettled() < unsettledFor:
+	case p.unsettled():
 		return min(period/2, gears[low].period/2)
 	case g == idle:
 		return period
@@ -109,7 +118,7 @@ func (p *Pulse) Run(ctx context.Context) {
 		if g > idle || reports > 0 {
 			stamp = append(p.step.stamp(clock.Wall()), byte(wish))
 		}
-		p.cfg.Tell(stamp)
+		p.cfg.Tell(stamp, period, p.steady(g))
 		p.Gathered(p.cfg.Self, nil)
 		p.rest(ctx, g, period, next)
 	}
@@ -122,27 +131,50 @@ func (p *Pulse) rouse() {
 
 // rest makes the third phase and the leaders' later turns, and returns when the next pulse is due.
 func (p *Pulse) rest(ctx context.Context, g gear, period time.Duration, next time.Time) {
-	clock, answered := p.cfg.Process, false
-	for at := next.Add(-period); ctx.Err() == nil; {
+	p.answered = false
+	began, steady := next.Add(-period), p.steady(g)
+	if steady && mayBeMissing(p.cfg.Living()) > 0 {
+		if p.await(ctx, began.Add(period/4)); p.roll.settleFor(p.cfg.Living()) {
+			p.propose()
+		}
+	}
+	for at := began; ctx.Err() == nil; {
 		at = at.Add(p.proposeEvery(g, period))
 		last := next.Sub(at) < period/16
 		if last {
 			at = next
 		}
-		for clock.Wait(ctx, p.cfg.Answered, at.Sub(clock.Wall())) {
-			answered = true
-			if p.cfg.Answer(); p.roused.Swap(false) {
-				return
-			}
+		if roused := p.await(ctx, at); roused {
+			return
 		}
-		if !answered { // a shard lags, and the others' receipts should not
+		if !p.answered { // a shard lags, and the others' receipts should not
 			p.cfg.Answer()
 		}
 		if last {
 			return
 		}
-		p.roll.close(next.Add(-period / 8))
+		if waiting := p.roll.close(next.Add(-period / 8)); !waiting && steady && !p.unsettled() {
+			p.awaitSearch(ctx, at, period)
+		}
 		p.propose()
+	}
+}
+
+// await sends receipts as they fall due, until some time, or until a report comes to an idle node.
+func (p *Pulse) await(ctx context.Context, until time.Time) (roused bool) {
+	for clock := p.cfg.Process; !roused && clock.Wait(ctx, p.cfg.Answered, until.Sub(clock.Wall())); {
+		p.answered = true
+		p.cfg.Answer()
+		roused = p.roused.Swap(false)
+	}
+	return roused
+}
+
+// awaitSearch puts the second turn off, by up to a quarter of the period, until this pulse's damaged copies have been
+// searched. A rebuilt frame that missed it would wait for the next pulse, and those frames set the 99th percentile.
+func (p *Pulse) awaitSearch(ctx context.Context, half time.Time, period time.Duration) {
+	for late := period / 16; late <= period/4 && (!p.answered || p.cfg.Searching()); late += period / 16 {
+		p.await(ctx, half.Add(late))
 	}
 }
 
@@ -185,33 +217,4 @@ func (p *Pulse) setsTheTime(node uint32, living []uint32) bool {
 func nextPhase(t time.Time, period, offset time.Duration) time.Time {
 	t = t.Add(period / 16) // t may be the last phase, as a drifting clock sees it
 	return t.Add(period - (time.Duration(t.UnixNano())-offset)%period)
-}
-
-// rollCall tells when every living node has made this pulse's first phase.
-type rollCall struct {
-	mu    sync.Mutex
-	opens time.Time
-	heard []uint32
-}
-
-// hear reports whether the leaders should propose now: when the last node is heard, or one that is too late for its call.
-// Counted in the next call, that one would stay a whole pulse behind for good.
-func (r *rollCall) hear(now time.Time, node uint32, living []uint32) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if now.Before(r.opens) {
-		return true
-	}
-	if slices.Contains(r.heard, node) {
-		return false
-	}
-	r.heard = append(r.heard, node)
-	return len(r.heard) >= len(living) && !slices.ContainsFunc(living, func(id uint32) bool { return !slices.Contains(r.heard, id) })
-}
-
-// close ends this call, and gives the time at which the next one opens.
-func (r *rollCall) close(opens time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.opens, r.heard = opens, r.heard[:0]
 }

@@ -63,6 +63,7 @@ type testNode struct {
 	rate, waiting     float64
 	wake              func()
 	gathers, proposes int
+	searchEnds        time.Duration
 }
 
 func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
@@ -80,14 +81,14 @@ func startNodes(world *virtual.World, count uint32) (nodes []*testNode) {
 				loop.Signal(answered)
 				return reports
 			},
-			Tell: func(stamp []byte) {
+			Tell: func(stamp []byte, _ time.Duration, _ bool) {
 				for _, peer := range nodes {
 					if peer != n && stamp != nil {
 						peer.Gathered(id+1, stamp)
 					}
 				}
 			},
-			Propose: func() { n.proposes++ }, Answer: func() {},
+			Propose: func() { n.proposes++ }, Answer: func() {}, Searching: func() bool { return world.Now() < n.searchEnds },
 		})
 		nodes = append(nodes, n)
 		process.Go(func() { n.Run(context.Background()) })
@@ -133,6 +134,52 @@ func TestAnIdleClusterServesAReportAtOnce(t *testing.T) {
 		nodes[0].waiting, nodes[2].proposes = 1, 0
 		if !world.Run(2*ms, func() bool { return nodes[0].waiting == 0 && nodes[2].proposes > 0 }) {
 			t.Fatal("a report has waited for 2 ms")
+		}
+	}
+}
+
+func TestLeadersWaitAQuarterOfAPulseForTheSlowestTenth(t *testing.T) {
+	for _, c := range []struct {
+		nodes, silent int
+		want          time.Duration
+	}{{24, 0, 0}, {24, 2, 20 * ms}, {24, 3, 40 * ms}, {9, 1, 40 * ms}} {
+		world := virtual.NewWorld(1)
+		nodes := startNodes(world, uint32(c.nodes))
+		for _, n := range nodes[c.nodes-c.silent:] {
+			n.cfg.Tell = func([]byte, time.Duration, bool) {}
+		}
+		n := nodes[0]
+		n.rate = 30_000
+		world.Run(time.Second, func() bool { return false })
+		gathers := n.gathers
+		world.Run(time.Second, func() bool { return n.gathers > gathers })
+		began, proposes := world.Now(), n.proposes
+		world.Run(time.Second, func() bool { return n.proposes > proposes })
+		if waited := world.Now() - began; c.silent > 0 && (waited-c.want).Abs() > ms {
+			t.Errorf("with %d of %d nodes late, the leaders waited %v, want %v", c.silent, c.nodes, waited, c.want)
+		}
+		proposes = n.proposes
+		if world.Run(800*ms, func() bool { return false }); n.proposes-proposes > 21 {
+			t.Errorf("with %d of %d nodes late, the leaders had %d turns in ten pulses", c.silent, c.nodes, n.proposes-proposes)
+		}
+	}
+}
+
+func TestTheSecondTurnWaitsALittleForTheSearch(t *testing.T) {
+	for searches, want := range map[time.Duration]time.Duration{10 * ms: 40 * ms, 48 * ms: 50 * ms, time.Hour: 60 * ms} {
+		world := virtual.NewWorld(1)
+		n := startNodes(world, 3)[0]
+		n.rate = 30_000
+		world.Run(time.Second, func() bool { return false })
+		gathers := n.gathers
+		world.Run(time.Second, func() bool { return n.gathers > gathers })
+		began := world.Now()
+		n.searchEnds = began + searches
+		world.Run(5*ms, func() bool { return false })
+		proposes := n.proposes
+		world.Run(time.Second, func() bool { return n.proposes > proposes })
+		if at := world.Now() - began; (at - want).Abs() > ms {
+			t.Errorf("after a search of %v, the second turn came at %v, want %v", searches, at, want)
 		}
 	}
 }

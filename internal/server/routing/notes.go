@@ -58,6 +58,15 @@ func (r *Router) SendNotes() {
 	}
 }
 
+// sendOwnNotes gives this node's leaders theirs, which need not wait for a write.
+func (r *Router) sendOwnNotes() {
+	for _, number := range r.Map().Live() {
+		if r.Leads(number) {
+			r.sendNotes(number)
+		}
+	}
+}
+
 func (r *Router) sendNotes(number int) {
 	n := &r.notes[number]
 	n.mu.Lock()

@@ -52,6 +52,7 @@ type Router struct {
 	cfg   Config
 	ways  []route.Ways // by group; scratch for pulse
 	notes [topology.MaxGroups]notes
+	owed  owed
 
 	mu   sync.Mutex
 	core *route.Router[call]
@@ -90,7 +91,7 @@ func (r *Router) post(group int, c call, policy route.Policy, timeout time.Durat
 	first, due := r.core.Add(now, &route.Request[call]{Policy: policy, Group: group, Deadline: now + timeout, Payload: c}, ways)
 	r.mu.Unlock()
 	if due {
-		r.dispatch(first)
+		r.dispatch(first, policy.Direct)
 	}
 	return first.ID
 }
@@ -102,7 +103,8 @@ func (r *Router) withdraw(id uint64) *route.Request[call] {
 	return r.core.Remove(id)
 }
 
-func (r *Router) dispatch(s route.Send[call]) {
+// dispatch lets a request go with the message that ends the first phase, before which no leader serves it, unless it is late already.
+func (r *Router) dispatch(s route.Send[call], late bool) {
 	c := s.Payload
 	if s.To.Node == r.self {
 		r.receive(Request{router: r, From: r.self, id: s.ID, Term: s.To.Term, Kind: c.kind, Body: c.body}, s.Group)
@@ -113,9 +115,13 @@ func (r *Router) dispatch(s route.Send[call]) {
 	binary.LittleEndian.PutUint64(head[8:], s.To.Term)
 	binary.LittleEndian.PutUint32(head[16:], uint32(s.Group))
 	head[20] = byte(c.kind)
-	r.mesh.Queue(s.To.Node, mesh.Request, head[:], c.body)
-	if c.kind == Execute { // the rest go with the message that ends the first phase, before which no leader serves them
-		r.mesh.Flush()
+	switch {
+	case c.kind == Execute:
+		r.mesh.Send(s.To.Node, mesh.Request, head[:], c.body)
+	case late:
+		r.mesh.Queue(s.To.Node, mesh.Request, head[:], c.body)
+	default:
+		r.mesh.Enclose(s.To.Node, mesh.Request, head[:], c.body)
 	}
 }
 
@@ -124,6 +130,9 @@ func (r *Router) HearRequest(from uint32, body []byte) {
 	if len(body) >= requestHeader {
 		le := binary.LittleEndian
 		q := Request{router: r, From: from, id: le.Uint64(body), Term: le.Uint64(body[8:]), Kind: Kind(body[20]), Body: body[requestHeader:]}
+		if q.Kind == Store {
+			q.turn = r.owed.add(from)
+		}
 		r.receive(q, int(le.Uint32(body[16:])))
 	}
 }
@@ -158,6 +167,8 @@ func (r *Router) answered(from uint32, id uint64, served bool, reply []byte) {
 
 // Pulse resends what needs it, and fails what is out of time.
 func (r *Router) Pulse() {
+	r.sendOwnNotes()
+	r.owed.nextTurn(r.mesh.Hasten)
 	now := r.cfg.Process.Now()
 	if !r.core.Due(now) { // only Step changes that, and only this calls it
 		return
@@ -170,7 +181,7 @@ func (r *Router) Pulse() {
 	sends, expired := r.core.Step(now, r.ways)
 	r.mu.Unlock()
 	for _, s := range sends {
-		r.dispatch(s)
+		r.dispatch(s, true)
 	}
 	for _, s := range expired {
 		if s.Moved {
@@ -198,6 +209,7 @@ type Request struct {
 
 	router *Router
 	id     uint64
+	turn   uint64 // of the leaders, in which a peer's Store is due to be served
 }
 
 // Reply ends a request that has been served.
@@ -215,8 +227,12 @@ func (q Request) answer(served byte, body []byte) {
 	var head [replyHeader]byte
 	binary.LittleEndian.PutUint64(head[:], q.id)
 	head[8] = served
-	r.mesh.Queue(q.From, mesh.Reply, head[:], body)
-	if served == 0 { // a reply comes from a group's turn, whose round ends in a flush
-		r.mesh.Flush()
+	switch more := q.Kind == Store && r.owed.pay(q.From, q.turn); {
+	case served == 0:
+		r.mesh.Send(q.From, mesh.Reply, head[:], body)
+	case more || q.Kind != Store && q.Kind != Execute:
+		r.mesh.Enclose(q.From, mesh.Reply, head[:], body)
+	default: // it comes from a group's turn, whose round ends in a flush
+		r.mesh.Queue(q.From, mesh.Reply, head[:], body)
 	}
 }

@@ -108,6 +108,9 @@ func (v *View) AllLed(groups []uint32) bool {
 	return !slices.ContainsFunc(groups, func(group uint32) bool { return v.Leader(int(group)).Node == 0 })
 }
 
+// Leads reports whether this node is thought to lead a group.
+func (v *View) Leads(group int) bool { return v.Leader(group).Node == v.self }
+
 // Reachable reports whether a group has a leader that answers.
 func (v *View) Reachable(group int) bool {
 	to := v.Leader(group).Node

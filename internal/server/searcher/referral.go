@@ -26,12 +26,16 @@ func (s *Searcher) refer(stray *control.Stray) {
 	s.node.Router.Refer(s.cfg.Shards().OfAddr(frame.NwkAddr(stray.Sender)), stray)
 }
 
-// seekElsewhere asks the peers to seek, unless this node's index covers every shard.
+// seekElsewhere asks the peers to seek, unless this node's index covers every shard. It is for the few copies
+// that an advertisement has left unexplained, perhaps because their leader's index is still being filled.
 func (s *Searcher) seekElsewhere(stray *control.Stray) {
 	if s.node.Historian.Predicts() && s.node.Historian.Indexed() < len(s.cfg.Shards().Live()) {
-		body := control.Encode(stray)
-		for _, peer := range s.node.Router.Living() {
-			s.node.Mesh.Queue(peer, mesh.Seek, body) // it goes with the next pulse
-		}
+		s.askPeers(mesh.Seek, control.Encode(stray))
+	}
+}
+
+func (s *Searcher) askPeers(kind mesh.Kind, body []byte) {
+	for _, peer := range s.node.Router.Living() {
+		s.node.Mesh.Enclose(peer, kind, body)
 	}
 }

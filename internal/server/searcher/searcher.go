@@ -36,6 +36,7 @@ type Searcher struct {
 	share        share
 	searched     atomic.Int64 // a time.Duration, summed over the usual workers
 	straysQueued atomic.Bool
+	wanted       wanted
 }
 
 // New fills in the functions that cfg lacks.
@@ -44,6 +45,7 @@ func New(node Node, cfg search.Config) *Searcher {
 	cfg.Now, cfg.Wake, cfg.Level = s.node.Process.Now, func() { loop.Signal(s.due) }, s.node.Intake.Level
 	cfg.Try, cfg.Resolve, cfg.Gatherer, cfg.SendStray = s.try, s.node.Router.Resolve, s.node.Router.Gatherer, s.sendStray
 	cfg.Seek, cfg.SeekElsewhere, cfg.Refer, cfg.Arrivals = s.Seek, s.seekElsewhere, s.refer, arrivals.Within(cfg.MaxBytes/8)
+	cfg.Partial, cfg.Advertise = s.wanted.partial.Load, s.advertise
 	cfg.Predicts, cfg.Lengths = s.node.Historian.Predicts, s.node.Intake.Lengths
 	cfg.Searched, cfg.Dropped = s.node.Metrics.Searched, s.node.Metrics.SearchDropped
 	s.cfg, s.pool = cfg, search.New(cfg)
@@ -67,7 +69,7 @@ func (s *Searcher) try(number int, candidates *control.Candidates, found func(fi
 }
 
 func (s *Searcher) sendStray(to uint32, stray *control.Stray) {
-	s.node.Mesh.Queue(to, mesh.Stray, control.Encode(stray))
+	s.node.Mesh.Enclose(to, mesh.Stray, control.Encode(stray))
 	s.straysQueued.Store(true)
 }
 

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
@@ -52,6 +54,7 @@ type Watcher struct {
 
 	judge    fitness.Judge
 	beacon   control.Beacon
+	told     *control.Beacon // the last one, without its measurements
 	lastTick time.Duration
 }
 
@@ -73,14 +76,23 @@ func (w *Watcher) Run(ctx context.Context) {
 	w.lastTick = w.Process.Now()
 	ticker := loop.NewTicker(w.Process, timing.Watch)
 	for w.tick(ctx); ctx.Err() == nil; {
-		w.beacon.Leads = w.Router.Claims()
-		w.Mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon))
+		w.sendBeacon()
 		if ticker.Wait(ctx, w.Router.Changed()) {
 			w.tick(ctx)
 		} else {
 			loop.Sleep(ctx, w.Process, time.Millisecond) // groups change hands in flocks
 		}
 	}
+}
+
+// sendBeacon lets one that has only new measurements wait for the pulse.
+func (w *Watcher) sendBeacon() {
+	w.beacon.Leads = w.Router.Claims()
+	news := proto.CloneOf(&w.beacon)
+	news.Stations, news.FsyncUs, news.RoundTripUs, news.MostReplicas = 0, 0, 0, 0
+	w.Mesh.Broadcast(mesh.Beacon, control.Encode(&w.beacon), !proto.Equal(news, w.told))
+	w.Mesh.Flush()
+	w.told = news
 }
 
 func (w *Watcher) tick(ctx context.Context) {

@@ -1,0 +1,95 @@
+package mesh
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/lab/simulation/virtual"
+	"fernmoor.example/reweave/internal/loop"
+)
+
+// tap is a connection that keeps the kinds of the messages in each write.
+type tap struct {
+	net.Conn
+	process loop.Process
+	writes  [][]Kind
+}
+
+func (c *tap) Read([]byte) (int, error) {
+	loop.Await(c.process, loop.NewBell())
+	return 0, io.EOF
+}
+
+func (c *tap) Write(b []byte) (int, error) {
+	var kinds []Kind
+	for rest := b; len(rest) > 0; rest = rest[4+binary.LittleEndian.Uint32(rest):] {
+		kinds = append(kinds, Kind(rest[4]))
+	}
+	c.writes = append(c.writes, kinds)
+	return len(b), nil
+}
+
+// tapped returns a mesh with peer 2, and a function that lets time pass and returns the writes in it.
+func tapped() (*Mesh, func(time.Duration) [][]Kind) {
+	world := virtual.NewWorld(1)
+	conn := &tap{process: world.NewProcess()}
+	m := New(Config{Process: conn.process, Dial: func(context.Context, uint32) (net.Conn, error) { return conn, nil }})
+	m.SetPeers([]uint32{2})
+	return m, func(d time.Duration) [][]Kind {
+		conn.writes = nil
+		conn.process.Go(func() {}) // a process sees what was signalled from outside it only when it runs
+		world.Run(d, func() bool { return false })
+		return conn.writes
+	}
+}
+
+const period = 80 * time.Millisecond
+
+func TestPingsAndEnclosedMessagesShareThePulsesWrite(t *testing.T) {
+	m, pass := tapped()
+	pass(period)
+	m.Seal(period, true)
+	pass(period / 2)
+	for range 10 {
+		m.Enclose(2, Stray)
+		m.Broadcast(Beacon, nil, false)
+		m.Flush()
+		if writes := pass(period / 2); len(writes) > 0 {
+			t.Fatalf("between two pulses, it wrote %v", writes)
+		}
+		m.Seal(period, true)
+		if writes := pass(period / 2); len(writes) != 1 || !slices.Equal(writes[0], []Kind{Stray, Beacon, 0, 0}) {
+			t.Fatalf("a pulse wrote %v", writes)
+		}
+	}
+}
+
+func TestAnEnclosedMessageNeverWaitsLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		patient bool
+		then    func(*Mesh)
+		within  time.Duration
+	}{
+		"the pulse is in a hurry": {false, func(*Mesh) {}, time.Millisecond},
+		"another is queued":       {true, func(m *Mesh) { m.Queue(2, Reply) }, time.Millisecond},
+		"it is hastened":          {true, func(m *Mesh) { m.Hasten(2) }, time.Millisecond},
+		"the pulse has stopped":   {true, func(*Mesh) {}, timing.Ping},
+	} {
+		m, pass := tapped()
+		pass(period)
+		m.Seal(period, c.patient)
+		pass(time.Millisecond)
+		m.Enclose(2, Stray)
+		c.then(m)
+		m.Flush()
+		if writes := pass(c.within); len(writes) != 1 || writes[0][0] != Stray {
+			t.Errorf("%s: it wrote %v in %v", name, writes, c.within)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package searcher
+
+import (
+	"bytes"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/history"
+	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+)
+
+func listOf(sizes ...int) (list []byte, reports [][]byte) {
+	for i, size := range sizes {
+		report := shard.AppendReport(nil, &api.Report{Frame: bytes.Repeat([]byte{byte(i)}, size), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 7, 0)
+		list, reports = appendWanted(list, &control.Stray{Shard: uint32(i), Held: 1<<40 + uint64(i), Report: report}), append(reports, report)
+	}
+	return list, reports
+}
+
+func TestAListThatIsCutShortGivesItsWholeCopies(t *testing.T) {
+	list, reports := listOf(55, 64, 255)
+	whole, end := 0, 0
+	for size := range len(list) + 1 {
+		if size == end+wantedHeader+len(reports[whole]) {
+			whole, end = whole+1, size
+		}
+		copies := parseWanted(list[:size])
+		if len(copies) != whole {
+			t.Fatalf("%d bytes give %d copies, want %d", size, len(copies), whole)
+		}
+		for i, c := range copies {
+			if c.shard != uint32(i) || c.held != 1<<40+uint64(i) || !bytes.Equal(c.report, reports[i]) {
+				t.Fatalf("copy %d is %+v", i, c)
+			}
+		}
+	}
+}
+
+// FuzzWanted reads of each copy what a look-up does.
+func FuzzWanted(f *testing.F) {
+	list, _ := listOf(55, 1, 64)
+	f.Add(list)
+	index, delivered, format := history.NewIndex(), arrivals.New(), frame.Default()
+	f.Fuzz(func(t *testing.T, list []byte) {
+		for _, c := range parseWanted(list) {
+			if found := search.Addresses(index, frame.Lengths{format.ReadingLen()}, c.report.Frame()); len(found) > 0 {
+				t.Errorf("an empty index knows %v", found)
+			}
+			if layout := c.report.Layout(format); layout != nil {
+				delivered.Sender(layout, c.report.Frame())
+			}
+		}
+	})
+}
