@@ -18,7 +18,9 @@ import (
 //     entry: it makes no other, takes no snapshot, skips nothing, and is not erased.
 //  2. A stored child with no checkpoint rests until the groups have replayed what they knew to be committed.
 //     That includes the entry, whose commit is written before the child's first record.
-//  3. A snapshot or a skip would let a member pass over the entry, so a Withholder gives neither until a majority has each child.
+//  3. Until a majority has each child, a member that has stored the entry must not be taken past it, since
+//     it may be the second that could build them. So a Withholder orders no skip, and keeps its log
+//     from before the entry: only a member that lacks the entry then needs a snapshot. See keepsSnapshot for the rest.
 
 // Withholder is a Machine that has children. It is safe for concurrent use.
 type Withholder interface {
@@ -29,6 +31,7 @@ type Withholder interface {
 // lineal is a group's part in that.
 type lineal struct {
 	children atomic.Pointer[[]*Group] // that it has begun in this process
+	bornAt   atomic.Uint64            // the index of the entry, if this process has applied it
 	unsaved  atomic.Bool              // it was begun so, and has no checkpoint yet
 	// recovered says that it has applied replayTo, which was committed when it started.
 	recovered atomic.Bool
@@ -41,7 +44,7 @@ type lineal struct {
 // Otherwise machineFor returns the machine with its first state, having replaced any side files.
 func (g *Group) Beget(id GroupID, machineFor func(*Group) Machine) bool {
 	h := g.host
-	if !g.core.MayBeget() {
+	if g.bornAt.Store(g.core.Point().Applied.Index); !g.core.MayBeget() {
 		return false
 	}
 	birth := g.core.Beget()
@@ -109,6 +112,19 @@ func (g *Group) Fosters() bool {
 func (g *Group) withholds() bool {
 	w, ok := g.machine.(Withholder)
 	return ok && w.Withholds()
+}
+
+// keepsSnapshot is for a member of a Withholder's group that may have the entry, and yet needs a snapshot: it has a gap,
+// or the log has had to be cut. That waits while another member is away. Once all are here, the
+// children can elect only if those that are behind are let past. It needs busy.
+func (g *Group) keepsSnapshot(from NodeID) bool {
+	placed, lost := g.placement.Load(), g.host.cfg.Lost
+	away := func(id NodeID) bool { return id != g.host.cfg.ID && lost != nil && lost(id) }
+	if !g.withholds() || placed != nil && !slices.ContainsFunc(placed.members, away) {
+		return false
+	}
+	var gapped bool
+	return g.checkpointed.Index >= g.bornAt.Load() || g.call(func() { gapped = g.core.Gapped(from) }) != nil || gapped
 }
 
 // saveBirth makes a child's first checkpoint.

@@ -108,7 +108,7 @@ func (g *Group) sendSnapshot(ctx context.Context, to NodeID, offer consensus.Mes
 	if err != nil {
 		return err
 	}
-	if g.withholds() { // after the capture, which may be what first saw the children
+	if g.keepsSnapshot(to) { // after the capture, which may be what first saw the children
 		image.Release(false)
 		return errRefused
 	}

@@ -114,8 +114,8 @@ func (g *Group) dueBefore(other *Group) bool {
 	return g.needs.Load() < other.needs.Load()
 }
 
-// spares says whether a group's checkpoint should wait for its children. While it sends no
-// snapshot, its log is the only way for a member to get them, so that is kept while there is room.
+// spares says whether a group's checkpoint should wait for its children. Until they have
+// leaders, its log is the way for a member to get them, so that is kept while there is room.
 func (t *trimmer) spares(g *Group, head uint64) bool {
 	return g.Fosters() || g.withholds() && g.needs.Load()+uint64(t.cfg.DiskBytes/4) > head && t.fullSince.Load() == 0
 }

@@ -71,6 +71,7 @@ var bugs = []bug{
 	{"a replica that missed a split counts as wiped", "TestReplicaMissesASplitAndAnotherIsWiped", []edit{{"server/hosted/image.go", "s.missSplit(state.Children())", ""}}},
 	{"a child starts empty beside a parent that will split", "TestDiskIsLostJustAfterASplitCommits", []edit{{"server/hosted/split.go", "urgent && parent.Replica.Empty()", "urgent"}}},
 	{"snapshots pass a split that one disk has", "TestNoSnapshotPassesASplitThatOneDiskHas", []edit{{"replica/offspring.go", "ok && w.Withholds()", "ok && w.Withholds() && false"}}},
+	{"a parent sends no snapshot until its children have leaders", "TestPowerFailsAsASplitFindsAReplicaBehind", []edit{{"replica/snapshot.go", "g.keepsSnapshot(to)", "g.withholds()"}}},
 	{"a split that an accepted loss took back is not made again", "TestAcceptedLossTakesASplitBack", []edit{{"server/steering/split.go", "again := shards.Sealed(number)", "again := false"}}},
 	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren", []edit{{"server/steering/split.go", "GetLastIndex() > 0", "GetLastIndex() > 1<<60"}}},
 

@@ -312,3 +312,19 @@ func TestNoSnapshotPassesASplitThatOneDiskHas(t *testing.T) {
 		})
 	})
 }
+
+// The children need the vote of a node that can get its parent only by a snapshot, which would take it past the entry.
+func TestPowerFailsAsASplitFindsAReplicaBehind(t *testing.T) {
+	scenario(t, 10, splittable, func(c *cluster) {
+		_, _, behind := c.trio()
+		backup := behind.disk.Copy()
+		c.wait(time.Second)
+		c.rotations++ // which has the nodes replace their checkpoints and logs
+		c.wait(4 * time.Second)
+		c.splitUntil(begotten, 1+c.IntN(2))
+		c.withoutMajority(func() {
+			c.blackout()
+			behind.restore(backup)
+		})
+	})
+}

@@ -76,3 +76,6 @@ func (c *Core) Recoverable() uint64 {
 
 // Logless says whether the replica has no entry.
 func (c *Core) Logless() bool { return c.log.lastIndex() == 0 }
+
+// Gapped says whether a follower of this leader has a gap.
+func (c *Core) Gapped(id NodeID) bool { return c.peer(id).gapped }
