@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -139,8 +140,17 @@ func splitOf(hashes codec.Range, children ...uint32) *control.Command {
 	return &control.Command{Op: &control.Command_Split{Split: &control.Split{Range: &api.HashRange{Part: uint32(hashes.Part), Of: uint32(hashes.Of)}, Children: children}}}
 }
 
+func sideBySide(jobs ...func()) {
+	var running sync.WaitGroup
+	for _, job := range jobs {
+		running.Go(job)
+	}
+	running.Wait()
+}
+
 func (m *member) askToSplit() {
 	m.splitting = true
+	m.state.SetWorkers(sideBySide) // and its followers have none
 	m.serve(Nobody, request{command: splitOf(m.hashes, uint32(2*m.hashes.Of+2*m.hashes.Part), uint32(2*m.hashes.Of+2*m.hashes.Part+1))})
 }
 

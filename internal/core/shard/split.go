@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -35,8 +36,14 @@ var Unready = control.Failure(codes.Unavailable, "the shard is sorting its kept 
 type descent struct {
 	hashes   codec.Range // the zero one in a shard that the cluster began with, which is never told
 	children []uint32    // nil until it is sealed
-	halves   []Half      // not replicated
+
+	// These are not replicated.
+	halves  []Half
+	workers table.Workers
 }
+
+// SetWorkers lets a split use several cores. What it gives does not depend on them.
+func (d *descent) SetWorkers(w table.Workers) { d.workers = w }
 
 // Range returns the hashes of a shard that came from a split, and the zero Range for any other.
 func (d *descent) Range() codec.Range { return d.hashes }
@@ -108,14 +115,21 @@ func (p *parts) newChild(hashes codec.Range) *State {
 }
 
 func (p *parts) divide(whole codec.Range, lower, upper *parts) {
-	rows := p.sessions.Sort(whole)
-	p.accounts.Split(rows, p.sessions.Present, lower.accounts, upper.accounts)
-	p.counters.Split(rows, lower.counters, upper.counters)
-	p.traces.Split(rows, &lower.traces, &upper.traces)
-	p.kept.Split(rows, p.clock, verify.HalfOfPlain, lower.kept, upper.kept)
-	p.sessions.Split(rows, lower.sessions, upper.sessions)
-	p.directory.Split(whole, lower.directory, upper.directory)
-	p.tombstones.Split(whole, lower.tombstones, upper.tombstones)
+	p.workers.Do(func() {
+		rows := p.sessions.Sort(whole, p.workers)
+		p.workers.Do(func() {
+			p.accounts.Split(rows, p.sessions.Present, lower.accounts, upper.accounts) // which reads the sessions and their counters
+			p.workers.Do(
+				func() { p.sessions.Split(rows, lower.sessions, upper.sessions) },
+				func() { p.counters.Split(rows, lower.counters, upper.counters) })
+		}, func() {
+			p.traces.Split(rows, &lower.traces, &upper.traces)
+			p.kept.Split(rows, p.clock, verify.HalfOfPlain, lower.kept, upper.kept)
+		})
+	}, func() {
+		p.directory.Split(whole, lower.directory, upper.directory)
+		p.tombstones.Split(whole, lower.tombstones, upper.tombstones)
+	})
 	p.held.Split(func(h *held.Copy) codec.Side {
 		return whole.SideOf(uint64(h.Report.Layout(p.format).NwkAddr(h.Report.Frame())))
 	}, &lower.held, &upper.held)

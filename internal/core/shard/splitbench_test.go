@@ -37,6 +37,7 @@ func newLargeShard(t testing.TB, meters, silentOneIn int) *rig {
 			if heard := AppendReport(nil, &api.Report{}, station, int64(20_000+3*visit)*api.DayMs); visit == 0 || i%silentOneIn == 0 {
 				s.accounts.BeforeTake(row, fcnt, heard)
 				s.counters.Take(row, &counters.Frame{FCnt: fcnt, PHY: make([]byte, 53)}, 0)
+				s.totals.CountReading(stats.Airtime{}, false)
 				s.accounts.CountReading(row, fcnt, heard, stats.Airtime{}, false, 0)
 			}
 		}
@@ -71,6 +72,7 @@ func BenchmarkSplit(b *testing.B) {
 		b.Run("during="+during, func(b *testing.B) {
 			for range b.N {
 				r := newLargeShard(b, meters, map[string]int{"nothing": 8, "checkpoint": 8, "outage": 1}[during])
+				r.state.SetWorkers(sideBySide)
 				var image *Image
 				if during == "checkpoint" {
 					image = r.state.Capture()
@@ -90,6 +92,9 @@ func BenchmarkSplit(b *testing.B) {
 				b.ReportMetric((resident("VmHWM")-before)/mb, "MB-more-at-peak")
 				if image != nil {
 					image.Release()
+				}
+				for _, child := range children {
+					child.state.Settle()
 				}
 				b.ReportMetric(heap/mb, "MB-before")
 				b.ReportMetric(liveHeap()/mb, "MB-after")

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/loop"
 )
 
 // handDown fills a new replica of a child, which does not run yet, within the entry that has sealed this shard.
@@ -15,4 +16,14 @@ func (s *Shard) handDown(half shard.Half, child *Shard) error {
 	child.state, child.appliedAt, child.budget = child.attach(half.State(child.Readings, child.Verdicts)), now, s.budget.Half(now)
 	child.renumber()
 	return errors.Join(err, child.kept.Inherit(s.kept), child.tombstones.Inherit(s.env.FS, s.tombstones))
+}
+
+// sideBySide is a state's table.Workers.
+func (env *env) sideBySide(jobs ...func()) {
+	others := loop.NewGroup(env.Process)
+	for _, job := range jobs[1:] {
+		others.Go(job)
+	}
+	jobs[0]()
+	_ = others.Wait() // they cannot fail
 }

@@ -88,6 +88,7 @@ func (s *Shard) newState() *shard.State {
 }
 
 func (s *Shard) attach(state *shard.State) *shard.State {
+	state.SetWorkers(s.env.sideBySide)
 	state.KeepIn(s.kept)
 	state.ArchiveInto(s.tombstones)
 	state.SetLearner(s.lessons)

@@ -16,8 +16,8 @@ func addrKey(row []byte) uint64 { return uint64(frame.DevAddr(le.Uint32(row)).Nw
 
 // Sort says where a split of a range takes each session. A row that only points to another
 // goes nowhere: it is for proofs in the parent's log, and the children begin logs of their own.
-func (s *Store) Sort(whole codec.Range) table.Division {
-	return s.rows.Sort(func(row []byte) (codec.Side, bool) {
+func (s *Store) Sort(whole codec.Range, workers table.Workers) table.Division {
+	return s.rows.Sort(workers, func(row []byte) (codec.Side, bool) {
 		return whole.SideOf(addrKey(row)), !record.Session(row).Is(record.Moved)
 	})
 }
@@ -32,14 +32,14 @@ func (s *Store) Split(d table.Division, lower, upper *Store) {
 	}
 	for _, half := range halves {
 		half.kinds = kinds{slices.Clone(s.kinds.byNumber), maps.Clone(s.kinds.numbers)}
-		half.Loaded()
 	}
+	d.Do(lower.Loaded, upper.Loaded)
 	s.expiries, s.kinds = nil, newKinds()
 	s.Loaded()
 }
 
 func splitByKey(t *table.Table, whole codec.Range, key func([]byte) uint64, lower, upper *table.Table) {
-	t.Sort(func(row []byte) (codec.Side, bool) { return whole.SideOf(key(row)), true }).Split(t, lower, upper)
+	t.Sort(nil, func(row []byte) (codec.Side, bool) { return whole.SideOf(key(row)), true }).Split(t, lower, upper)
 }
 
 // Split moves the listings into two new directories, by their meters' EUIs. Each meter's keep their order.

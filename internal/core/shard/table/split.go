@@ -8,16 +8,31 @@ import (
 	"fernmoor.example/reweave/internal/hugepage"
 )
 
+// Workers runs some jobs side by side, and returns when all have ended. The nil one runs them in turn.
+type Workers func(jobs ...func())
+
+// Do runs jobs, none of which may change what another uses.
+func (w Workers) Do(jobs ...func()) {
+	if w != nil {
+		w(jobs...)
+		return
+	}
+	for _, job := range jobs {
+		job()
+	}
+}
+
 // Division says where a split takes each row of a table. Rows keep their order, and
 // each side's are numbered from 0 with no gaps, so a child is as small as if it had been filled afresh.
 type Division struct {
 	// A place is 0 for a row that goes nowhere, and else twice its new number plus its side, plus 2.
 	places []uint32
+	Workers
 }
 
 // Sort makes the division of a table that has a key. Free rows go nowhere, nor do those for which sideOf reports false.
-func (t *Table) Sort(sideOf func(row []byte) (codec.Side, bool)) Division {
-	d, next := Division{hugepage.Make[uint32](t.rows)}, [2]uint32{2, 3}
+func (t *Table) Sort(workers Workers, sideOf func(row []byte) (codec.Side, bool)) Division {
+	d, next := Division{hugepage.Make[uint32](t.rows), workers}, [2]uint32{2, 3}
 	for r := range Row(t.rows) {
 		if t.free.has(r) {
 			continue
@@ -55,7 +70,7 @@ func (d Division) Split(t, lower, upper *Table) { d.split(t, [2]*Table{lower, up
 
 // SplitOwned is Split for a table whose key is a row of the one that was sorted, plus some number.
 func (d Division) SplitOwned(t *Table, plus uint32, lower, upper *Table) {
-	own := t.Sort(func(row []byte) (codec.Side, bool) {
+	own := t.Sort(d.Workers, func(row []byte) (codec.Side, bool) {
 		side, _, goes := d.Of(Row(le.Uint32(row) - plus))
 		return side, goes
 	})
@@ -65,26 +80,27 @@ func (d Division) SplitOwned(t *Table, plus uint32, lower, upper *Table) {
 	})
 }
 
-// split fills the halves with the chunks that it has emptied. So it needs little more memory than the table
-// had, and waits for few page faults, which would take longer than the copying. See the journal's dividing-a-shard.md.
+// split fills the halves with the table's own chunks, each from the moment that it begins to read it, since
+// it never writes ahead of what it reads. So it needs little more memory than the table had, and
+// waits for few page faults, which can take longer than the copying. See the journal's dividing-a-shard.md.
 func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
 	places := d.places[:min(t.rows, len(d.places))]
 	var rows [2]int
 	for _, place := range places {
 		rows[place&1] = max(rows[place&1], int(place/2))
 	}
-	var emptied [][]byte
+	var spare [][]byte
 	var room [2][]byte // in each half's last chunk
 	for r, place := range places {
-		if r > 0 && r%chunkRows == 0 && t.image.Load() == nil { // an image would still read it
-			emptied = append(emptied, t.chunks[r/chunkRows-1])
+		if r%chunkRows == 0 && t.rows-r >= chunkRows && t.image.Load() == nil { // an image would still read it
+			spare = append(spare, t.chunks[r/chunkRows])
 		}
 		if place == 0 {
 			continue
 		}
 		side := place & 1
 		if len(room[side]) == 0 {
-			room[side] = addChunk(halves[side], min(rows[side]-halves[side].rows, chunkRows), &emptied)
+			room[side] = addChunk(halves[side], min(rows[side]-halves[side].rows, chunkRows), &spare)
 		}
 		if copy(room[side], t.At(Row(r))); rekey != nil {
 			rekey(room[side][:t.width])
@@ -93,20 +109,26 @@ func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
 	}
 	t.Truncate(0)
 	t.changes = nil
-	Tables(halves[:]).reindex()
+	finish := func(side codec.Side) func() {
+		return func() {
+			clear(room[side]) // the next Settle gives it back
+			Tables{halves[side]}.reindex()
+		}
+	}
+	d.Do(finish(codec.Lower), finish(codec.Upper))
 }
 
-// addChunk adds so many rows, which the caller must fill.
-func addChunk(t *Table, rows int, emptied *[][]byte) []byte {
+// addChunk adds so many rows, and returns their chunk. The caller must fill all of it.
+func addChunk(t *Table, rows int, spare *[][]byte) []byte {
 	t.rows += rows
 	t.seenRows, t.calmRows = t.rows, t.rows
-	if n := len(*emptied); n > 0 && rows == chunkRows {
-		t.chunks, *emptied = append(t.chunks, (*emptied)[n-1]), (*emptied)[:n-1]
+	if len(*spare) > 0 {
+		t.chunks, *spare = append(t.chunks, (*spare)[0]), (*spare)[1:]
 	} else {
 		t.chunks = append(t.chunks, nil)
 		t.resizeLast(rows + t.slack()/2)
 	}
-	return t.chunks[len(t.chunks)-1][:rows*t.width]
+	return t.chunks[len(t.chunks)-1]
 }
 
 // SplitMap moves what a map has for each row into two empty maps.

@@ -41,7 +41,7 @@ func TestASplitKeepsTheOrderOfRowsAndSparesAnImage(t *testing.T) {
 		}
 
 		got := [2]*Table{New(width, First4Bytes), New(width, First4Bytes)}
-		whole.Sort(sideOf).Split(whole, got[0], got[1])
+		whole.Sort(nil, sideOf).Split(whole, got[0], got[1])
 		for side, half := range got {
 			for _, one := range []*Table{half, want[side]} {
 				one.Extend(one.Rows() + 3) // which must be zeros
