@@ -57,8 +57,8 @@ type ReadOptions struct {
 // any failure of nodes. Each shard's first batch may be empty, and tells where
 // it begins. The handler may keep a batch.
 //
-// When a shard has been split, its last batch names its children, and theirs come
-// after it. So each meter's readings stay in order. Keep the parent's cursor too.
+// When a shard has been split, its last batch names its children, and their readings
+// come after its own. So each meter's readings stay in order. Keep the parent's cursor too.
 //
 // It returns when ctx ends, handle fails, or a node refuses for good, as with
 // OUT_OF_RANGE for a cursor that is no longer kept. It confirms nothing.
@@ -185,8 +185,8 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 		take: func(b *Batch) error {
 			e := r.locate(b)
 			switch {
-			case !at.known && r.Start == Newest && len(e.children) > 0:
-				return l.handOver(e.children) // unseen, since a cursor here would stand for all of the children
+			case !at.known && r.Start == Newest && len(e.children) > 0 && e.records == 0:
+				return l.handOverFirst(e.children, func() error { return r.show(b, e) })
 			case isChild && at.begun && api.Jumps(at.next, e.next):
 				return errUndone
 			}
@@ -194,13 +194,9 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 			if news, err := at.advance(e); !news {
 				return err
 			}
-			if err := r.handle(b); err != nil {
-				r.failed.CompareAndSwap(nil, &err)
+			if err := r.show(b, e); err != nil {
 				return err
 			}
-			r.mu.Lock()
-			r.Cursors[l.shard] = e.next
-			r.mu.Unlock()
 			return l.passed(e)
 		},
 	}.follow(ctx, r.Client)
@@ -208,6 +204,17 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 		return errUndone
 	}
 	return err
+}
+
+func (r *reader[Batch]) show(b *Batch, e extent) error {
+	if err := r.handle(b); err != nil {
+		r.failed.CompareAndSwap(nil, &err)
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Cursors[e.shard] = e.next
+	return nil
 }
 
 func (o *ReadOptions) request(at *position) *api.ReadRequest {

@@ -97,6 +97,7 @@ type leg struct {
 	goal     *uint64
 	sealed   bool // which a replay does not say
 	caughtUp func()
+	begun    chan struct{} // closed once a batch has been handled
 }
 
 var (
@@ -119,16 +120,18 @@ func (w *walk) run(ctx context.Context, shards []uint32) error {
 	return w.legs.Wait()
 }
 
-func (w *walk) begin(shards []uint32, placed bool) {
+func (w *walk) begin(shards []uint32, placed bool) (legs []*leg) {
 	w.behind.Add(int64(len(shards)))
 	for _, shard := range shards {
-		l := &leg{walk: w, shard: shard, placed: placed, caughtUp: sync.OnceFunc(func() {
+		l := &leg{walk: w, shard: shard, placed: placed, begun: make(chan struct{}), caughtUp: sync.OnceFunc(func() {
 			if w.behind.Add(-1) == 0 && w.caughtUp != nil {
 				w.caughtUp()
 			}
 		})}
 		w.legs.Go(func() error { return unlessComplete(w.read(w.ctx, l)) })
+		legs = append(legs, l)
 	}
+	return legs
 }
 
 func unlessComplete(err error) error {
@@ -143,6 +146,7 @@ func (l *leg) passed(e extent) error {
 	if l.goal == nil {
 		// A reader that begins in a shard which is sealed already has no place in time, and begins its children afresh too.
 		l.goal, l.placed = &e.end, l.placed || !e.sealed
+		close(l.begun)
 	}
 	if len(e.children) > 0 {
 		return l.handOver(e.children)
@@ -155,6 +159,24 @@ func (l *leg) passed(e extent) error {
 
 func (l *leg) handOver(children []uint32) error {
 	l.walk.begin(children, l.placed)
+	l.caughtUp()
+	return errComplete
+}
+
+// handOverFirst is for a reader that begins at the end of a sealed shard. It needs that cursor too, to confirm
+// it. But stored alone it would stand for all of the children, so they begin before show gives it.
+func (l *leg) handOverFirst(children []uint32, show func() error) error {
+	for _, child := range l.walk.begin(children, false) {
+		select {
+		case <-child.begun:
+		case <-l.walk.ctx.Done():
+			return l.walk.ctx.Err()
+		}
+	}
+	if err := show(); err != nil {
+		return err
+	}
+	close(l.begun)
 	l.caughtUp()
 	return errComplete
 }

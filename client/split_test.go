@@ -143,6 +143,7 @@ type descent struct {
 	t           *testing.T
 	mu          sync.Mutex
 	began, next Cursors
+	newest      bool
 }
 
 func newDescent(t *testing.T) *descent { return &descent{t: t, began: Cursors{}, next: Cursors{}} }
@@ -152,15 +153,17 @@ func (d *descent) take(b *api.ReadingBatch) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	first := b.NextOffset - uint64(len(b.Readings))
-	if next, begun := d.next[b.Shard]; !begun {
+	next, begun := d.next[b.Shard]
+	atEnd := !begun && first == splitEnd && d.newest // its children must then have their cursors before it has
+	if !begun {
 		d.began[b.Shard] = first
 	} else if first != next {
 		d.t.Errorf("shard %d went from %d to %d", b.Shard, next, first)
 	}
 	d.next[b.Shard] = b.NextOffset
 	for _, child := range childrenOf[b.Shard] {
-		if _, begun := d.next[child]; begun {
-			d.t.Errorf("shard %d came before the end of its parent", child)
+		if _, begun := d.next[child]; begun != atEnd {
+			d.t.Errorf("shard %d came before its parent: %t", child, begun)
 		}
 	}
 	return nil
@@ -181,8 +184,8 @@ func TestAReaderFinishesAParentAndThenReadsItsChildren(t *testing.T) {
 		"all that is kept":           {ReadOptions{}, false, Cursors{0: 3, 1: 3, 3: 3, 4: 3, 5: 3, 6: 3}},
 		"from cursors before":        {ReadOptions{Cursors: Cursors{0: 9, 1: 12}, Start: Newest}, false, Cursors{0: 9, 1: 12, 3: 0, 4: 0, 5: 0, 6: 0}},
 		"from cursors between":       {ReadOptions{Cursors: Cursors{0: 30, 1: 12, 3: 6}}, false, Cursors{0: 30, 1: 12, 3: 6, 4: 0, 5: 0, 6: 0}},
-		"from the newest":            {ReadOptions{Start: Newest}, false, Cursors{1: 30, 3: 30, 5: 30, 6: 30}},
-		"from the cursors of that":   {ReadOptions{Cursors: Cursors{1: 12, 3: 15, 5: 18, 6: 21}}, false, Cursors{1: 12, 3: 15, 5: 18, 6: 21}},
+		"from the newest":            {ReadOptions{Start: Newest}, false, Cursors{0: 30, 1: 30, 3: 30, 4: 30, 5: 30, 6: 30}},
+		"from the children's alone":  {ReadOptions{Cursors: Cursors{1: 12, 3: 15, 5: 18, 6: 21}}, false, Cursors{1: 12, 3: 15, 5: 18, 6: 21}},
 		"the newest, and then split": {ReadOptions{Start: Newest}, true, Cursors{0: 24, 1: 24, 3: 0, 4: 0, 5: 0, 6: 0}},
 		"the share that was split":   {ReadOptions{Share: Share{0, 2}}, false, Cursors{0: 3, 3: 3, 4: 3, 5: 3, 6: 3}},
 		"the other share":            {ReadOptions{Share: Share{1, 2}}, false, Cursors{1: 3}},
@@ -191,7 +194,7 @@ func TestAReaderFinishesAParentAndThenReadsItsChildren(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			_, client := newSplitFeed(t, c.sealsLate)
 			d := newDescent(t)
-			c.options.Concurrent, c.options.ToEnd = true, true
+			c.options.Concurrent, c.options.ToEnd, d.newest = true, true, c.options.Start == Newest
 			check(t, client.ReadReadings(deadline(t), c.options, d.take))
 			d.check(c.began)
 		})

@@ -18,7 +18,8 @@ Some forty other places took the length of the topology's list for the number of
 One `walk` in the client does this for readers, verdict readers and subscriptions, so no tool has code for it. `tail` and `meters correct` each counted shards to know when they were done. That is now the client's `ToEnd`.
 
 I first meant to decide from the topology whether a child begins at offset 0 or as `Start` says. But a client may have held its topology for days, and `Newest` would then read whole children. So every batch of a sealed shard says `sealed`.
-A reader whose first batch has that flag has no place in time yet, and begins the children afresh. With `Newest`, such a parent is not shown to the handler at all: its cursor, once stored, would stand for all of its children.
+A reader whose first batch has that flag has no place in time yet, and begins the children afresh. With `Newest`, such a parent's cursor, if it were stored alone, would stand for all of its children.
+So I first kept it from the handler. But a registered consumer would then never confirm the parent, and its readings would stay for good. It is now shown after its children's first batches.
 
 A replay does not say `sealed`. The first version of `ToEnd` therefore stopped a subscription at a parent whose last records had come by replay. The fake node that loses every seventh batch found that.
 

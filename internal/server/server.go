@@ -90,7 +90,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.node.Store(n)
-	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(n.Topology().Shards))
+	s.Logger.Info("serving", "listen", listener.Addr().String(), "shards", len(topology.LiveShards(n.Topology())))
 	return n.Run(ctx, s.paceCollector, s.governThreads, s.collapseHeap, s.watchCluster, s.keepRoster, n.KeepDays, func(life context.Context) { s.accept(life, listener) })
 }
 

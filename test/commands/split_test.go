@@ -1,6 +1,7 @@
 package commands_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -232,4 +233,37 @@ func TestRetentionFreesASealedShard(t *testing.T) {
 	s.transmit(station, 1, fleet...)
 	s.delivered(meters)
 	s.wantInOrder("cursors at the parents' ends", s.lines("tail --no-follow --cursors place.json"), meters, 1)
+}
+
+func TestAnImportAndItsSilentMetersOutlastSplits(t *testing.T) {
+	const meters = 100_000
+	s := newSite(t)
+	splitting := s.command("cluster split")
+	done, err := s.admin.LoadMeters(s.ctx, func(yield func(*api.Meter) bool) {
+		for number := range meters {
+			if number == meters/4 {
+				s.check(splitting.Start())
+			} else if number > meters/4 && number%1000 == 0 {
+				time.Sleep(30 * time.Millisecond) // so that its calls meet several splits
+			}
+			if !yield(newMeter(number, 0).joined()) {
+				return
+			}
+		}
+	}, nil)
+	if s.check(cmp.Or(err, splitting.Wait())); done.Added != meters {
+		t.Errorf("the import says %v", done)
+	}
+
+	silent := newMeter(meters, 0)
+	s.run("meters add " + silent.arguments() + " --profile strong --fport 2 --confirmed --interval 1h")
+	station := s.station(s.credential("station:"+gateway), client.StationOptions{})
+	s.check(station.Offer(silent.report(0), time.Now().Add(-5*time.Hour)))
+	s.delivered(1)
+	s.run("cluster split")
+	if list := s.run("meters export"); strings.Count(list, "\n") != 2+meters {
+		t.Errorf("the export has %d lines", strings.Count(list, "\n"))
+	}
+	s.run("meters export --silent", fmt.Sprintf("%016x", silent.eui))
+	s.run("report --json", `"silent_meters":1`)
 }

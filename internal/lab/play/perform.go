@@ -186,7 +186,7 @@ func (r *run) perform(ctx context.Context, stations *stations, tally *tally, liv
 	if t, err := r.admin.Topology(ctx); err == nil { // as above
 		res.Shards = len(topology.LiveShards(t))
 	}
-	if r.SplitAt != nil {
+	if res.SplitSeconds > 0 {
 		began := start.Add(*r.SplitAt)
 		res.SplitWaitMs = float64(r.Auditor.WorstAck(began, began.Add(time.Duration(res.SplitSeconds*float64(time.Second))))) / float64(time.Millisecond)
 	}
@@ -244,7 +244,7 @@ func (r *run) offer(ctx context.Context, start time.Time, stations *stations, ta
 	if r.KillAt != nil {
 		after(*r.KillAt, func() error { return r.loseNode(ctx) })
 	}
-	if r.SplitAt != nil {
+	if r.SplitAt != nil && r.Traffic.share.Index == 0 { // a share that came late would split them again
 		after(*r.SplitAt, func() error { return r.splitAll(ctx) })
 	}
 	if r.During != nil {

@@ -70,6 +70,24 @@ func TestALogPlaysThroughAKill(t *testing.T) {
 	}
 }
 
+func TestRunsSplitEveryShardAndFollowTheChildren(t *testing.T) {
+	cluster, _ := smallCluster(t)
+	for _, shards := range []int{12, 24} {
+		fleet, s, _ := scenario(t, frame.Strong, func(s *sim.Scenario) { calm(s); s.Duration = 2 * time.Second })
+		traffic, err := FromScenario(fleet, s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r, err := Run(t.Context(), Config{Traffic: traffic, Local: cluster, SplitAt: new(100 * time.Millisecond), VerdictsAfter: shards == 12})
+		if err != nil || r.Err() != nil {
+			t.Fatal(err, r.Err())
+		}
+		if r.Shards != shards || r.SplitSeconds == 0 || r.Refused > 0 || r.Delivered != r.Readings {
+			t.Errorf("got %+v", r)
+		}
+	}
+}
+
 func TestOneClusterServesManyRuns(t *testing.T) {
 	cluster, _ := smallCluster(t)
 	running := Config{Admin: cluster.Admin, Authority: cluster.Authority}

@@ -3,7 +3,6 @@ package play
 import (
 	"context"
 	"errors"
-	"math"
 	"sort"
 	"sync"
 	"time"
@@ -93,26 +92,20 @@ func (s stream) putOff(ctx context.Context, release <-chan struct{}) error {
 
 var errSeen = errors.New("the end of the feed has been seen")
 
-// look notes where the stream's live shards end, and returns a cursor near there for each.
+// look notes where the stream's shards end, and returns a cursor near there for each.
 func (s stream) look(ctx context.Context, times *timetables) (client.Cursors, error) {
-	cursors, options := client.Cursors{}, s.options
-	options.ToEnd = true
-	err := s.read(ctx, options, func(b batch) error {
+	cursors := client.Cursors{}
+	err := s.read(ctx, s.options, func(b batch) error {
 		times.of(b.shard).note(b.end, time.Now())
-		if cursors[b.shard] = b.next; b.shard == options.Shards[0] {
-			return errSeen // it has no descendants to wait for
+		if cursors[b.shard] = b.next; b.shard == s.options.Shards[0] { // which comes after its descendants
+			return errSeen
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, errSeen) {
-		return nil, err
+	if errors.Is(err, errSeen) {
+		err = nil
 	}
-	for shard, t := range times.byShard.Range {
-		if _, live := cursors[shard.(uint32)]; !live { // it is sealed, and so has all its records by now
-			t.(*timetable).note(math.MaxUint64, time.Now())
-		}
-	}
-	return cursors, nil
+	return cursors, err
 }
 
 // timetables has one for each shard.
