@@ -93,7 +93,7 @@ bench_absence() {
 }
 
 bench_peak() {
-	for rate in ${RATES:-270000 340000 405000}; do
+	for rate in ${RATES:-305000 340000 405000}; do
 		play "peak-$rate" 'acked_per_s: [.timeline[].acked_per_s | round]' normal 60s --timeline "${INTERVAL:-5s}"
 	done
 }

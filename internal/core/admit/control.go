@@ -211,7 +211,8 @@ func (c *Controller) sample(s Signals) {
 
 func (c *Controller) pressureOfSearch(s Signals) float64 {
 	pressure := float64(s.SearchWait) / float64(searchStep)
-	if c.searchUse > batchAbove || c.searchUse > calmBelow && Level(c.pressure) >= Batch {
+	// With its cores full, a node that waited for a queue before it spared the needless searches would never be rid of one.
+	if c.full || c.searchUse > batchAbove || c.searchUse > calmBelow && Level(c.pressure) >= Batch {
 		pressure = max(pressure, float64(Batch)+0.9)
 	}
 	return min(pressure, mostPressureOfSearch)

@@ -283,7 +283,7 @@ func TestPuttingOffThePackingDoesNotEndFullnessByItself(t *testing.T) {
 			s.Now, s.CPU = s.Now+pulse, s.CPU+time.Duration(4*step.share*float64(pulse))
 			c, d = c.Next(s)
 		}
-		if d.ShortOfCPU != step.full {
+		if d.ShortOfCPU != step.full || step.full && d.Level != Batch {
 			t.Fatalf("at a share of %.2f, full is not %v", step.share, step.full)
 		}
 	}
