@@ -297,6 +297,7 @@ func (g *Group) publish() {
 	now := g.core.Status()
 	was := g.status.Swap(&now)
 	g.statusAt.Store(int64(g.process.Awake()))
+	g.mail.urgent.Store(now.Leader == 0 || now.Leader == g.host.cfg.ID && !now.Leading)
 	if now.Lineage != was.Lineage && was.Term != 0 {
 		g.logger.Warn("the group was forced to go on without some members", "lineage", now.Lineage)
 	}

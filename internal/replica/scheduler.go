@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
@@ -32,6 +34,7 @@ type scheduler struct {
 	mu      sync.Mutex
 	waiting []*slot // from next on; a slot is there at most once
 	next    int
+	ahead   int             // how many of them, from next on, are urgent
 	idle    []chan struct{} // the one that worked last comes last
 	coming  bool            // a worker has been woken, and has not begun
 	// helpAt is when waiting groups get another worker. It is zero if the last one has left.
@@ -52,6 +55,9 @@ type slot struct {
 	scheduler *scheduler
 	// turn returns false if it was the last.
 	turn func() bool
+	// urgent puts it ahead of the slots that are not. An election takes six turns in a row, and
+	// on a busy node each would wait for a whole round of the other groups' reports.
+	urgent atomic.Bool
 	// These are guarded by the scheduler's mu.
 	due  bool // it was woken after its last turn began
 	away bool // in a turn, or not to be given one
@@ -71,8 +77,18 @@ func (s *slot) open() {
 func (s *slot) back() {
 	s.away = false
 	if s.due {
-		s.scheduler.waiting = append(s.scheduler.waiting, s)
+		s.scheduler.queue(s)
 	}
+}
+
+// queue needs mu.
+func (c *scheduler) queue(s *slot) {
+	at := len(c.waiting)
+	if s.urgent.Load() {
+		at = c.next + c.ahead
+		c.ahead++
+	}
+	c.waiting = slices.Insert(c.waiting, at, s)
 }
 
 // Wake asks for a turn that begins after the call. It never blocks.
@@ -81,7 +97,7 @@ func (s *slot) Wake() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !s.due && !s.away {
-		c.waiting = append(c.waiting, s)
+		c.queue(s)
 	}
 	s.due = true
 	c.summon()
@@ -139,13 +155,13 @@ func (c *scheduler) round(bell chan struct{}) (listed bool) {
 	return listed
 }
 
-// take returns the slot that has waited longest, or nil. It needs mu.
+// take returns the slot whose turn is next, or nil. It needs mu.
 func (c *scheduler) take() *slot {
 	if c.next == len(c.waiting) {
 		return nil
 	}
 	s := c.waiting[c.next]
-	c.next++
+	c.next, c.ahead = c.next+1, max(c.ahead-1, 0)
 	if 2*c.next >= len(c.waiting) {
 		c.waiting, c.next = append(c.waiting[:0], c.waiting[c.next:]...), 0
 	}

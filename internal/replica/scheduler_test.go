@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -75,6 +76,21 @@ func TestThereIsAWorkerForEachCoreUnlessTheyAreStuck(t *testing.T) {
 		if most != want {
 			t.Errorf("with turns of %v, %d ran at once, want %d", turnTakes, most, want)
 		}
+	}
+}
+
+func TestUrgentTurnsComeFirstAndInOrder(t *testing.T) {
+	var order []int
+	w := virtual.NewWorld(1)
+	c := newScheduler(w.NewProcess(), 1, func() {})
+	for i := range 5 {
+		s := c.slot(func() bool { order = append(order, i); return true })
+		s.urgent.Store(i%2 == 1)
+		s.open()
+		s.Wake()
+	}
+	if w.Run(time.Second, nil); !slices.Equal(order, []int{1, 3, 0, 2, 4}) {
+		t.Errorf("the turns came in the order %v", order)
 	}
 }
 
