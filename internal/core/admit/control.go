@@ -14,9 +14,9 @@ const (
 	Calm Level = iota
 	// Batch lengthens the pulse, and lets damaged copies wait for their siblings.
 	Batch
-	// Defer puts off whatever can wait: receipts, history's upkeep, and unlikely searches.
+	// Defer puts off whatever can wait: history's upkeep, and unlikely searches.
 	Defer
-	// Refuse means that reports are near their limit or have lately been refused.
+	// Refuse means that reports are near their limit or have lately been refused. Receipts are then sent less often.
 	Refuse
 )
 

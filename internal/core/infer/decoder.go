@@ -19,10 +19,10 @@ type decoder struct {
 	copies []heard
 	heard  [maxCopies]heard
 
-	plan        plan
-	sparing     bool // see repair.Hints
-	work, limit int
-	sure        bool // an offer is so likely that looking further is wasted
+	plan             plan
+	sparing, hurried bool // see repair.Hints
+	work, limit      int
+	sure             bool // an offer is so likely that looking further is wasted
 
 	views     []*view
 	groupNorm float32 // see view.norm
@@ -61,7 +61,7 @@ func (d *decoder) candidates(copies []repair.Copy, m *Match, hints *repair.Hints
 		d.ones[i] = d.prediction.Bytes[i].Ones()
 	}
 	d.shares, d.work, d.offers, d.offered = hints.DamagePrior.Shares(), 0, d.offers[:0], d.offered[:0]
-	d.views, d.groupNorm, d.sparing = d.views[:0], neverCost, hints.Sparing
+	d.views, d.groupNorm, d.sparing, d.hurried = d.views[:0], neverCost, hints.Sparing, hints.Hurried
 	d.search(repair.Quick, 0)
 	if effort != repair.Quick {
 		if quickTried {

@@ -26,6 +26,10 @@ var plans = [...]plan{
 // in a hundred of the lost readings that have a leak. For groups and other profiles they find too little for their CPU.
 const loneFullWork = 1_300_000
 
+// With hurriedWork, a storm's Full searches take under half their time, and find three quarters of their readings.
+// A node that is short of CPU then gets to more of them. See journal/losing-a-node-in-a-surge.md.
+const hurriedWork = 140_000
+
 // A round takes every trail a step further, so that an unlikely guess on a likely one
 // waits for the easy solutions of all the others.
 type round struct {
@@ -46,6 +50,9 @@ func (d *decoder) search(effort repair.Effort, from int) {
 	d.plan, d.sure = plans[effort], false
 	if effort != repair.Quick && !d.sparing && len(d.copies) == 1 && d.layout.Profile() == frame.Full {
 		d.plan.work, d.plan.rounds = loneFullWork, len(rounds)
+	}
+	if d.hurried {
+		d.plan.work = min(d.plan.work, hurriedWork)
 	}
 	d.limit = d.work + d.plan.work
 	for r := from; r < d.plan.rounds && !d.done(); r++ {

@@ -234,3 +234,24 @@ func BenchmarkLostTransmission(b *testing.B) {
 		}
 	}
 }
+
+func TestAHurriedSearchFindsMostOfWhatFullAddsForUnderHalfItsWork(t *testing.T) {
+	r := newRig(t, frame.Lean, 40)
+	var found, work [2]int
+	for range 1500 {
+		sent := r.suffer(r.send(nil), "bytes", 1)
+		m := r.match(sent)
+		if !m.Certain() || r.recovers(sent, m, repair.Quick) {
+			continue
+		}
+		for i, hurried := range []bool{false, true} {
+			if r.hints.Hurried = hurried; r.recovers(sent, m, repair.Full) {
+				found[i]++
+			}
+			work[i] += r.searcher.decoder.work
+		}
+	}
+	if found[0] < 20 || 2*found[1] < found[0] || 2*work[1] > work[0] {
+		t.Errorf("at leisure and hurried, it finds %v with work of %v", found, work)
+	}
+}

@@ -24,6 +24,8 @@ type Hints struct {
 
 	// Sparing leaves out the searches that cost most for what they find.
 	Sparing bool
+	// Hurried also cuts a long search with a prediction short.
+	Hurried bool
 }
 
 // Prefixes counts a fleet's meters, or a fair sample of them, by address prefix.

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
 )
@@ -143,6 +144,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	hints := w.hintsWith(w.task.prior)
 	// Copies whose sender history would have known, and does not, are most often noise.
 	hints.Sparing = !w.calm() || !w.match.Certain() && w.historyKnowsBetter()
+	hints.Hurried = w.cfg.Level() >= admit.Defer
 	w.request.Expected = nil
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)

@@ -25,7 +25,7 @@ const (
 	// Nobody waits for an acknowledgement, and it costs as much as the reports in it.
 	// So one goes receiptAfter its first report may have come, unless the station had been
 	// idle, or may be holding reports back for it: it has had plenty answered, or has
-	// lately been refused or behind. A node under strain spaces them idleAfter apart even then.
+	// lately been refused or behind. A node that refuses spaces them idleAfter apart even then.
 	receiptAfter = timing.Receipt
 	idleAfter    = 200 * time.Millisecond
 	plenty       = 32
@@ -237,7 +237,7 @@ func (s *stream) answered(now, cameAt time.Duration, reports int, acked bool) {
 		due += gatherFor
 	}
 	if acked && now < s.idleFrom && s.unsent < plenty && !s.finished {
-		if s.intake.Level() >= admit.Defer { // its answers are late already, and its CPU is short
+		if s.intake.Level() == admit.Refuse { // its answers are late already. Not sooner, or a failover would last that much longer
 			due = max(due, cameAt+receiptAfter, s.idleFrom)
 		} else if now >= s.promptUntil {
 			due = max(due, cameAt+receiptAfter)
