@@ -43,7 +43,7 @@ bench_surge() {
 	for payloads in ${PAYLOADS:-water random}; do
 		for rate in ${RATES:-30000 90000 180000 270000}; do
 			play "surge-$payloads-$rate${FREEZE:+-frozen}${CUT_OFF:+-cut-off}" 'refusals_by_reason, recovered, failover_ms, delivered_per_s: [.timeline[].delivered_per_s | round], rebuilt_per_s: [.timeline[].rebuilt_per_s | round]' \
-				storm 30s --payloads "$payloads" --noise 0.25 --kill-at "$KILL_AT" ${FREEZE:+--freeze} ${CUT_OFF:+--cut-off} ${SHARDS:+--shards "$SHARDS"} --timeline "${INTERVAL:-5s}" --serve-flags="${SERVE_FLAGS:-}"
+				storm 30s --payloads "$payloads" --noise 0.25 --kill-at "$KILL_AT" ${FREEZE:+--freeze} ${CUT_OFF:+--cut-off} ${DRAIN:+--drain "$DRAIN"} ${SHARDS:+--shards "$SHARDS"} --timeline "${INTERVAL:-5s}" --serve-flags="${SERVE_FLAGS:-}"
 		done
 	done
 }
