@@ -15,7 +15,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/pack"
 )
 
 const blockBytes = 32 << 10
@@ -62,9 +62,9 @@ func main() {
 		check(err)
 		data = append(data, segment...)
 	}
-	packing := shard.VerdictPacking
+	packing := pack.VerdictPacking
 	if strings.Contains(os.Args[1], "readings") {
-		packing = shard.ReadingPacking
+		packing = pack.ReadingPacking
 	}
 	zipper, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	check(err)

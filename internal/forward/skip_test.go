@@ -17,7 +17,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/ops/tail"
@@ -31,7 +31,7 @@ func hasBytes(path string, least int64) bool {
 
 // loseFirstReadings empties every replica's first segment of a meter's shard, once that is written.
 func (c *cluster) loseFirstReadings(meter uint32) {
-	number := shard.OfAddr(fleet.Session(meter).Addr.NwkAddr(), len(must(c.admin.Topology(c.t.Context())).Shards))
+	number := record.OfAddr(fleet.Session(meter).Addr.NwkAddr(), len(must(c.admin.Topology(c.t.Context())).Shards))
 	var paths []string
 	for _, n := range c.nodes {
 		path := filepath.Join(n.Data, "feeds", fmt.Sprint(number), "readings", "0000000000000000")

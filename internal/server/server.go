@@ -11,7 +11,7 @@ import (
 	"net"
 	"sync/atomic"
 
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
@@ -29,7 +29,7 @@ type Config struct {
 	Listen     string // by default, all interfaces at the port of the node's address
 	HTTP       string // none if empty
 	Logger     *slog.Logger
-	Sweeping   shard.Sweeping // zero, but in a test
+	Sweeping   leader.Sweeping // zero, but in a test
 }
 
 // server is a node's node.Network.

@@ -12,7 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/ops/tail"
 )
@@ -26,7 +26,7 @@ func (s *site) fillFeed(m meter, readings uint32) (number uint32, paths []string
 			s.check(station.Flush(s.ctx))
 		}
 	}
-	number = uint32(shard.OfAddr(m.Addr.NwkAddr(), 6))
+	number = uint32(record.OfAddr(m.Addr.NwkAddr(), 6))
 	for _, n := range s.Nodes() {
 		path := filepath.Join(s.Dir.NodeData(n.ID), "feeds", fmt.Sprint(number), "readings", "0000000000000000.packed")
 		await.Until(s, "a feed is written", func() bool {

@@ -38,19 +38,19 @@ func (m meter) row(settings string) string {
 	return fmt.Sprintf("%016x,%s,%x,%x,%s\n", m.eui, m.Addr, m.NwkSKey[:], m.AppSKey[:], settings)
 }
 
-// record is what these tests need of a reading or a verdict.
-type record struct {
+// feedLine is what these tests need of a reading or a verdict.
+type feedLine struct {
 	DevEUI                                   string `json:"dev_eui"`
 	FCnt, FPort, Marks                       uint32
 	Payload, Outcome, Profile, Reason, Frame string
 }
 
-func (s *site) records(command string, count int) (all []record) {
+func (s *site) records(command string, count int) (all []feedLine) {
 	s.Helper()
 	await.Until(s, fmt.Sprint(count, " records from ", command), func() bool {
 		all = nil
 		for text := range strings.Lines(s.run(command + " --no-follow")) {
-			var r record
+			var r feedLine
 			s.check(json.Unmarshal([]byte(text), &r))
 			all = append(all, r)
 		}
@@ -107,7 +107,7 @@ func TestWaterAndGasInOneCluster(t *testing.T) {
 	s.run("status", "3, 12, 24, 31, 40, 49 and 96 bytes")
 	s.run(fmt.Sprintf("meters show %016x", newMeter(3, 0).eui), "40@7 12@8", "gas")
 
-	want, wantMarks := map[record]bool{}, map[string]uint32{}
+	want, wantMarks := map[feedLine]bool{}, map[string]uint32{}
 	for _, outcome := range []string{"clean", "recovered"} {
 		for number, kind := range fleet {
 			for i, f := range kind.sends {
@@ -121,7 +121,7 @@ func TestWaterAndGasInOneCluster(t *testing.T) {
 				}
 				forwarder.Push(semtechtest.Heard(air, 0, fcnt, 868.1))
 				wantMarks[hex.EncodeToString(air)] = uint32(frame.FormatOf(f.bytes).Layout(f.profile).Marks(air))
-				want[record{DevEUI: fmt.Sprintf("%016x", m.eui), FCnt: fcnt, FPort: uint32(f.port), Payload: hex.EncodeToString(payload), Outcome: outcome, Profile: f.profile.String()}] = true
+				want[feedLine{DevEUI: fmt.Sprintf("%016x", m.eui), FCnt: fcnt, FPort: uint32(f.port), Payload: hex.EncodeToString(payload), Outcome: outcome, Profile: f.profile.String()}] = true
 			}
 		}
 		s.records("tail", len(want))

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func TestMetersThatHaveJoinedOftenDoNotStopTheirShard(t *testing.T) {
@@ -12,7 +12,7 @@ func TestMetersThatHaveJoinedOftenDoNotStopTheirShard(t *testing.T) {
 	// All these sessions are at addresses of one shard.
 	var crowd []*api.Meter
 	for number := 2; len(crowd) < 800; number++ {
-		if m := newMeter(number, 0); shard.OfAddr(m.Addr.NwkAddr(), 6) == 0 {
+		if m := newMeter(number, 0); record.OfAddr(m.Addr.NwkAddr(), 6) == 0 {
 			m.eui = 2
 			crowd = append(crowd, m.joined())
 		}

@@ -20,7 +20,7 @@ import (
 type airwaves struct {
 	*site
 	gateway  *semtechtest.Gateway
-	readings map[record]bool
+	readings map[feedLine]bool
 	standard []string // what the forwarder owes the network server
 }
 
@@ -39,7 +39,7 @@ func (a *airwaves) send(m meter, p frame.Profile, u frame.Uplink, damaged bool) 
 	packet := semtechtest.Heard(air, crc, uint32(len(a.readings)), 868.1)
 	packet.Datr = fmt.Sprintf("SF%dBW125", u.SF)
 	a.gateway.Push(packet)
-	a.readings[record{
+	a.readings[feedLine{
 		DevEUI: fmt.Sprintf("%016x", m.eui), FCnt: u.FCnt, FPort: uint32(u.Header.Port), Payload: hex.EncodeToString(u.Payload), Outcome: outcome, Profile: sentAs.String(),
 	}] = true
 }
@@ -55,7 +55,7 @@ func (s *site) sends() map[string]string {
 
 func TestAFleetMovesToFullAndBackAndLosesNothing(t *testing.T) {
 	s, server := newSite(t), semtechtest.NewNetworkServer(t)
-	a := &airwaves{site: s, gateway: s.agent(), readings: map[record]bool{}}
+	a := &airwaves{site: s, gateway: s.agent(), readings: map[feedLine]bool{}}
 	s.run("credential issue consumer lns --out .")
 	forwarder := s.command("forward network-server " + server.Address() + " --credential consumer-lns.pem")
 	s.check(forwarder.Start())

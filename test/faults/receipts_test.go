@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/audit"
 )
 
@@ -27,7 +27,7 @@ func TestReceiptsTellNothingOfHistory(t *testing.T) {
 		for len(fleet) < meters {
 			h := r.newHousehold("", r.dice, []*station{s})
 			h.session.Profile, h.session.Usual.Port, h.length = frame.Spread, 2, frame.DefaultReadingLen
-			if shard.OfAddr(h.session.Addr.NwkAddr(), r.shards) == 0 {
+			if record.OfAddr(h.session.Addr.NwkAddr(), r.shards) == 0 {
 				h.put(h.row())
 				fleet = append(fleet, h)
 			}

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/server"
 	"fernmoor.example/reweave/internal/server/node"
@@ -36,7 +36,7 @@ func (s *site) bury() {
 			if err := server.Run(ctx, server.Config{
 				Credential: s.nodeCredential(n.ID), Listen: n.Address, Logger: slog.New(slog.DiscardHandler),
 				Settings: node.Settings{Dir: n.Data, StationRate: 1, History: time.Hour, DeadAfter: time.Hour, Pulse: 20 * time.Millisecond},
-				Sweeping: shard.Sweeping{After: time.Millisecond, Sweep: 20 * time.Millisecond, ArchiveAt: 1},
+				Sweeping: leader.Sweeping{After: time.Millisecond, Sweep: 20 * time.Millisecond, ArchiveAt: 1},
 			}); err != nil {
 				s.Error(err)
 			}

@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // An operator may change a meter's two keys at its network server one after the other. The pair
@@ -43,14 +43,14 @@ func (g Registry) leaveOutMixed(ctx context.Context, meters []*api.Meter) (rest 
 		}
 		fingerprint := new(frame.Key(m.AppSKey)).Fingerprint()
 		newAppKey := !bytes.Equal(was.AppSKeyFingerprint, fingerprint[:])
-		newNetworkKey := was.Session != shard.SessionID(&api.Meter{DevEui: m.DevEui, DevAddr: was.DevAddr, NwkSKey: m.NwkSKey})
+		newNetworkKey := was.Session != record.SessionID(&api.Meter{DevEui: m.DevEui, DevAddr: was.DevAddr, NwkSKey: m.NwkSKey})
 		if newAppKey == newNetworkKey {
 			rest = append(rest, m)
 		} else if !named[m.DevEui] {
 			mixed, named[m.DevEui] = append(mixed, &api.MixedKeys{DevEui: m.DevEui, NewAppSKey: newAppKey}), true
 			// A frame under any other new pair fails the stored session's tag, and so is kept anyway.
 			if newAppKey && m.DevAddr == was.DevAddr && !was.Suspended {
-				doubted = append(doubted, shard.RefOf(m))
+				doubted = append(doubted, record.RefOf(m))
 			}
 		}
 	}

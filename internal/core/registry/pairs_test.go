@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func TestOneNewKeyIsStoredOnlyWhenItIsConfirmed(t *testing.T) {
@@ -46,7 +46,7 @@ func TestOneNewKeyIsStoredOnlyWhenItIsConfirmed(t *testing.T) {
 			last, want := info.Sessions[len(info.Sessions)-1], meterOf(stored, false)
 			fingerprint := new(frame.Key(want.AppSKey)).Fingerprint()
 			if mixed != (len(response.MixedKeys) == 1) || mixed && response.MixedKeys[0].NewAppSKey != newApplication ||
-				last.Session != shard.SessionID(want) || !bytes.Equal(last.AppSKeyFingerprint, fingerprint[:]) || last.Suspended != suspended {
+				last.Session != record.SessionID(want) || !bytes.Equal(last.AppSKeyFingerprint, fingerprint[:]) || last.Suspended != suspended {
 				t.Fatalf("the server has %v, and the cluster should have %v: %v, %v", server, stored, response, last)
 			}
 			for _, earlier := range info.Sessions[:len(info.Sessions)-1] {

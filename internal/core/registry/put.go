@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // name is a control.SessionRef that can be compared.
@@ -76,7 +76,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	refs := make([]*control.SessionRef, len(meters))
 	var lengths []uint32
 	for i, m := range meters {
-		refs[i], lengths = shard.RefOf(m), m.AppendNewLengths(lengths)
+		refs[i], lengths = record.RefOf(m), m.AppendNewLengths(lengths)
 		refs[i].Pending = m.Pending
 	}
 	if g.AddLengths != nil && len(lengths) > 0 {
@@ -212,7 +212,7 @@ func (s storing) leftOut(ref *control.SessionRef) bool {
 // was listed by a call that then failed, and is still owed its grace.
 func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment) (storing, error) {
 	present := map[name]bool{}
-	if _, err := g.describe(ctx, listed.overtaken, func(eui uint64, s *api.SessionInfo) { present[name{eui, s.DevAddr, shard.ShortID(s.Session)}] = true }); err != nil {
+	if _, err := g.describe(ctx, listed.overtaken, func(eui uint64, s *api.SessionInfo) { present[name{eui, s.DevAddr, record.ShortID(s.Session)}] = true }); err != nil {
 		return storing{}, err
 	}
 	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has another session

@@ -12,7 +12,8 @@ import (
 	"pgregory.net/rapid"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
 // twinOf returns another meter's session under an EUI.
@@ -55,7 +56,7 @@ func TestARefusedTwinLeavesItsMeterAsItWas(t *testing.T) {
 		if r := mustPut(t, g, joined(1, 1), joined(2, 1), joined(3, 1), joined(4, 2)); r.Known != 4 {
 			rt.Fatalf("putting the right sessions gave %v", r)
 		}
-		c.pass(t, 2*shard.Grace)
+		c.pass(t, 2*sessions.Grace)
 		for eui, join := range map[uint64]uint32{1: 1, 2: 1, 3: 1, 4: 2} {
 			if got := currentOf(t, g, eui); len(got) != 1 || got[0] != joined(eui, join).DevAddr {
 				rt.Fatalf("meter %d has %v", eui, sessionsOf(t, g, eui))
@@ -94,7 +95,7 @@ func (c *cluster) pass(t testing.TB, d time.Duration) {
 	for range steps {
 		c.now += d / steps
 		for _, l := range c.leaders {
-			l.Execute(shard.Nobody, nil)
+			l.Execute(leader.Nobody, nil)
 			if _, err := l.RunAlone(c.now); err != nil {
 				t.Fatal(err)
 			}

@@ -17,7 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // Registry serves the meter calls of the admin API. It keeps no state.
@@ -78,7 +78,7 @@ func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each
 	}
 	for _, ref := range refs {
 		number := g.shardOf(ref.DevAddr)
-		if rest := results[number].Sessions; len(rest) > 0 && rest[0].DevAddr == ref.DevAddr && shard.ShortID(rest[0].Session) == ref.ShortId {
+		if rest := results[number].Sessions; len(rest) > 0 && rest[0].DevAddr == ref.DevAddr && record.ShortID(rest[0].Session) == ref.ShortId {
 			rest[0].Shard, results[number].Sessions = uint32(number), rest[1:]
 			each(ref.DevEui, rest[0])
 		}
@@ -146,7 +146,7 @@ func (g Registry) GetMeter(ctx context.Context, r *api.GetMeterRequest) (*api.Me
 	info := &api.MeterInfo{DevEui: r.DevEui}
 	newest := home.Refs[len(home.Refs)-1]
 	_, err = g.describe(ctx, home.Refs, func(_ uint64, session *api.SessionInfo) {
-		if newest.Pending && newest.ShortId == shard.ShortID(session.Session) && session.State == api.SessionState_SESSION_STATE_CURRENT {
+		if newest.Pending && newest.ShortId == record.ShortID(session.Session) && session.State == api.SessionState_SESSION_STATE_CURRENT {
 			session.State = api.SessionState_SESSION_STATE_PENDING
 		}
 		// A session that was removed and added again is listed twice.

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/store/archive"
 )
@@ -34,7 +35,7 @@ func newCluster(shards int) (*cluster, Registry) {
 	c := &cluster{left: -1, failure: errors.New("no leader")}
 	for range shards {
 		state := shard.New(frame.Default(), nil, nil)
-		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, shard.Settings{}))
+		c.states, c.leaders = append(c.states, state), append(c.leaders, shard.NewLeader(state, 0, 0, leader.Settings{}))
 		c.orders = append(c.orders, NewOrder(1, 0))
 		c.archives = append(c.archives, archive.New(nil, ""))
 		state.ArchiveInto(c.archives[len(c.archives)-1])

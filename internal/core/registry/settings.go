@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
 func checkMeter(m *api.Meter) error {
@@ -22,8 +22,8 @@ func checkMeter(m *api.Meter) error {
 		return errors.New("unknown profile")
 	case m.Fport > math.MaxUint8:
 		return errors.New("fport is over 255")
-	case len(m.GetType()) > shard.MaxTypeBytes || strings.ContainsFunc(m.GetType(), unicode.IsControl):
-		return fmt.Errorf("a type is one line of at most %d bytes", shard.MaxTypeBytes)
+	case len(m.GetType()) > sessions.MaxTypeBytes || strings.ContainsFunc(m.GetType(), unicode.IsControl):
+		return fmt.Errorf("a type is one line of at most %d bytes", sessions.MaxTypeBytes)
 	case m.ReadingBytes > frame.MaxReadingLen:
 		return errLength
 	case m.GetIntervalS() > api.MaxIntervalS:
@@ -35,8 +35,8 @@ func checkMeter(m *api.Meter) error {
 var errLength = fmt.Errorf("reading_bytes must be 1 to %d", frame.MaxReadingLen)
 
 func checkOtherFormats(m *api.Meter) error {
-	if len(m.OtherFormats) > shard.MaxOtherFormats {
-		return fmt.Errorf("a meter has at most %d other formats", shard.MaxOtherFormats)
+	if len(m.OtherFormats) > sessions.MaxOtherFormats {
+		return fmt.Errorf("a meter has at most %d other formats", sessions.MaxOtherFormats)
 	}
 	if len(m.OtherFormats) > 0 && m.Profile == api.Profile_PROFILE_UNSPECIFIED {
 		return errors.New("other formats need a profile")

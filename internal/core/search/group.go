@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 const maxEchoes = 64
@@ -163,7 +163,7 @@ func (p *Pool) mayBeRival(c *Copy, finding []byte) bool {
 	if finding == nil || c.source || c.finding() != nil {
 		return false
 	}
-	f, err := shard.ParseFinding(finding)
+	f, err := record.ParseFinding(finding)
 	layout, heard := c.Report.Layout(p.cfg.Format), c.Report.Frame()
 	return err == nil && len(heard) == len(f.Frame) && repair.MayBeRival(layout, heard, f.Frame, true)
 }

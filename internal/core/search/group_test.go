@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
@@ -21,7 +21,7 @@ func TestACopyMayBeForgottenDuringItsSearch(t *testing.T) {
 		Now: func() time.Duration { return now }, Wake: func() {}, Level: func() admit.Level { return admit.Calm }, Dropped: func() {},
 	})
 	data := make([]byte, frame.Default().Layout(frame.Lean).Size())
-	report := shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 1, 0)
+	report := record.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 1, 0)
 	p.Add(&Copy{Report: report, Referred: make([]infer.Sender, 1)})
 	slow, other := p.NewWorker(), p.NewWorker()
 	slow.exchange()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/hugepage"
 )
@@ -34,7 +34,7 @@ var sweeps = [...]sweep{
 	// The rest are kept for the uplinks' lag, or until nearly all siblings have come.
 	{timing.UplinkLag + 500*time.Millisecond, patience, func(c *Copy) bool { return c.group.known() != nil || c.foreign() && !c.group.worthSearching() }},
 	// Nobody tells a gatherer when a stray is explained, and most are.
-	{shard.HoldFor, 1500 * time.Millisecond, func(c *Copy) bool { return !c.group.worthSearching() }},
+	{timing.Hold, 1500 * time.Millisecond, func(c *Copy) bool { return !c.group.worthSearching() }},
 	{30 * time.Second, 0, always},
 }
 
@@ -154,7 +154,7 @@ func (x *index) point(c *Copy, visit func(last *Copy)) {
 	var space [frame.MaxSize / bandBytes]int64
 	hashes := space[:0]
 	for at, data := 0, c.Report.Frame(); at+bandBytes <= len(data); at += bandBytes {
-		hash := shard.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), int64(len(x.cells))*tags)
+		hash := codec.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), int64(len(x.cells))*tags)
 		hashes, x.warmed = append(hashes, hash), x.warmed+x.cells[hash/tags]
 	}
 	for _, hash := range hashes {

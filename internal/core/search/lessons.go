@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 const (
@@ -40,7 +40,7 @@ func (l *lessons) consider(c *Copy, now time.Duration) {
 func (p *Pool) learn(solver *repair.Solver, now time.Duration) {
 	for c := range p.lessons.due(now, &p.index) {
 		if known := c.group.known(); known != nil {
-			if f, err := shard.ParseFinding(known); err == nil {
+			if f, err := record.ParseFinding(known); err == nil {
 				prior, l := *p.prior.Load(), c.Report.Layout(p.cfg.Format)
 				if equations, usual := p.equations(l, c.Report.SF()); usual {
 					solver.Learn(&prior, equations, c.forRepair(l), f.Frame)

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func TestAFloodingStationGivesFewLessons(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAFloodingStationGivesFewLessons(t *testing.T) {
 			station = uint64(1 + i/20%50)
 		}
 		before := l.taken
-		l.consider(&Copy{Report: shard.AppendReport(nil, &api.Report{}, station, 0), Request: &shard.SearchRequest{}}, time.Duration(i)*100*time.Microsecond)
+		l.consider(&Copy{Report: record.AppendReport(nil, &api.Report{}, station, 0), Request: &leader.SearchRequest{}}, time.Duration(i)*100*time.Microsecond)
 		if l.taken > before && station == 0xf100d {
 			fromFlood++
 		}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 )
 
 // A search that starts at once is prompt, but two in five prove needless, since
@@ -14,7 +14,7 @@ import (
 //
 // The longer wait also leaves out the foreign copies that are alone at their
 // address. They cost ten times as much for each reading as the rest.
-var paces = [...]shard.Pace{
+var paces = [...]leader.Pace{
 	admit.Calm:   {},
 	admit.Batch:  {Wait: 100 * time.Millisecond},
 	admit.Defer:  {Wait: patience, Choosy: true},
@@ -22,7 +22,7 @@ var paces = [...]shard.Pace{
 }
 
 // Pace returns what the pool asks of leaders.
-func (p *Pool) Pace() shard.Pace { return paces[p.cfg.Level()] }
+func (p *Pool) Pace() leader.Pace { return paces[p.cfg.Level()] }
 
 // Wait returns how long the next Quick search had waited, when a worker last looked.
 func (p *Pool) Wait() time.Duration { return time.Duration(p.wait.Load()) }

@@ -8,7 +8,8 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 func TestAPoolThatIsBehindSaysSoAndSendsNoCopyUnsearched(t *testing.T) {
@@ -60,13 +61,13 @@ func TestASwampedPoolSpendsItsTimeOnCopiesThatShowAMeter(t *testing.T) {
 
 func TestCopiesWaitLongerForTheirSiblingsAtEachLevel(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
-		var paces []shard.Pace
+		var paces []leader.Pace
 		for level := range admit.Refuse + 1 {
 			r.setLevel(level)
 			paces = append(paces, r.pools[0].Pace())
 		}
-		long := shard.Pace{Wait: shard.SiblingsCome, Choosy: true}
-		if want := []shard.Pace{{}, {Wait: 100 * time.Millisecond}, long, long}; !slices.Equal(paces, want) {
+		long := leader.Pace{Wait: timing.SiblingsCome, Choosy: true}
+		if want := []leader.Pace{{}, {Wait: 100 * time.Millisecond}, long, long}; !slices.Equal(paces, want) {
 			t.Errorf("it asked for %v, want %v", paces, want)
 		}
 	})
@@ -82,7 +83,7 @@ func TestAPressedPoolSearchesLastWhereHistoryKnowsNoSender(t *testing.T) {
 			heard, began := r.hear(1, r.misaddressed(sent, 1)), time.Now()
 			r.wait(time.Second)
 			r.recovered(t, sent, heard)
-			if took := r.delivered[string(sent)].Sub(began); took >= shard.SiblingsCome != predicts {
+			if took := r.delivered[string(sent)].Sub(began); took >= timing.SiblingsCome != predicts {
 				t.Errorf("with history %t, a copy at no meter's address took %v", predicts, took)
 			}
 		})
@@ -102,7 +103,7 @@ func TestALargeClusterAsksForASenderAtOnceAndSearchesIfNobodyKnows(t *testing.T)
 			}
 			r.wait(time.Second)
 			r.recovered(t, sent, heard)
-			if took := r.delivered[string(sent)].Sub(began); took >= shard.SiblingsCome != predicts || r.advertised.Load() != 1 {
+			if took := r.delivered[string(sent)].Sub(began); took >= timing.SiblingsCome != predicts || r.advertised.Load() != 1 {
 				t.Errorf("with history %t, it took %v, and was advertised %d times", predicts, took, r.advertised.Load())
 			}
 		})

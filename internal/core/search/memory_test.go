@@ -15,7 +15,9 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/held"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
@@ -51,7 +53,7 @@ func flood(t *testing.T, readingLen, transmissions int) {
 	defer stop()
 	go work(ctx)
 
-	data, batch := make([]byte, format.Layout(frame.Strong).Size()), make([]*shard.SearchRequest, 1000)
+	data, batch := make([]byte, format.Layout(frame.Strong).Size()), make([]*leader.SearchRequest, 1000)
 	// More copies come than the ring has places.
 	for n := 0; n < 280_000; {
 		for i := range batch {
@@ -61,14 +63,14 @@ func flood(t *testing.T, readingLen, transmissions int) {
 				data[at] = byte(r.Uint64())
 			}
 			data[0] = byte(n / transmissions)
-			report := slices.Clone(shard.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, uint64(n), 0))
-			batch[i] = &shard.SearchRequest{Copy: &shard.Held{Report: report}, Foreign: true}
+			report := slices.Clone(record.AppendReport(nil, &api.Report{Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT}, uint64(n), 0))
+			batch[i] = &leader.SearchRequest{Copy: &held.Copy{Report: report}, Foreign: true}
 			pool.Add(&search.Copy{Report: report, Origin: 1, Request: batch[i]})
 		}
 		pool.Pulse()
 		synctest.Wait()
 		for i := 0; i < len(batch) && n < transmissions; i++ {
-			batch[i].Explain(&shard.Finding{Frame: data, Repeat: data[:readingLen+13]})
+			batch[i].Explain(&record.Finding{Frame: data, Repeat: data[:readingLen+13]})
 		}
 	}
 	used := liveHeap() - before

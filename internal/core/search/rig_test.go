@@ -19,6 +19,8 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/loop"
@@ -50,20 +52,20 @@ type rig struct {
 	leaders   [shards]*shard.Leader
 	meters    uint64
 	delivered map[string]time.Time
-	held      []*held
+	held      []*heldCopy
 	searches  map[string]int
 	strays    int
 	dropped   int
 }
 
-type held struct {
-	*shard.SearchRequest        // nil if its leader knew it at once
-	verdict              []byte // the frame that it was found to be
+type heldCopy struct {
+	*leader.SearchRequest        // nil if its leader knew it at once
+	verdict               []byte // the frame that it was found to be
 }
 
 func leaderOf(number int) uint32 { return uint32(number % nodes) }
 
-func shardOf(l *frame.Layout, data []byte) int { return shard.OfAddr(l.NwkAddr(data), shards) }
+func shardOf(l *frame.Layout, data []byte) int { return record.OfAddr(l.NwkAddr(data), shards) }
 
 func run(t *testing.T, test func(t *testing.T, r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -81,7 +83,7 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 		}
 		for number := range r.leaders {
 			state := shard.New(format, feedFunc(func([]byte) {}), feedFunc(r.noteVerdict))
-			r.leaders[number] = shard.NewLeader(state, 0, 0, shard.Settings{
+			r.leaders[number] = shard.NewLeader(state, 0, 0, leader.Settings{
 				Budget: verify.NewBudget(0, 2500), MaxHeld: 1 << 16, RecentBytes: 1 << 16, Noise: r.pools[leaderOf(number)].NoiseTest(),
 			})
 			r.leaders[number].Finalize()
@@ -147,14 +149,14 @@ type feedFunc func(record []byte)
 
 func (f feedFunc) Append(record []byte) { f(record) }
 
-func (r *rig) noteVerdict(record []byte) {
-	if report, f, err := shard.ParseVerdict(record); err == nil && len(f.Frame) > 0 {
+func (r *rig) noteVerdict(stored []byte) {
+	if report, f, err := record.ParseVerdict(stored); err == nil && len(f.Frame) > 0 {
 		r.held[report.ID()].verdict = slices.Clone(f.Frame)
 	}
 }
 
 // commit needs r.mu.
-func (r *rig) commit(number int) *shard.Output {
+func (r *rig) commit(number int) *leader.Output {
 	out, err := r.leaders[number].RunAlone(time.Since(r.began))
 	if err != nil {
 		panic(err)
@@ -167,7 +169,7 @@ func (r *rig) try(number int, request *control.Candidates, found func([]byte)) {
 	defer r.mu.Unlock()
 	r.leaders[number].Try(time.Since(r.began), 1, request)
 	for _, a := range r.commit(number).Answers {
-		if f, _ := shard.ParseFinding(a.Finding); r.delivered[string(f.Frame)].IsZero() {
+		if f, _ := record.ParseFinding(a.Finding); r.delivered[string(f.Frame)].IsZero() {
 			r.delivered[string(f.Frame)] = time.Now()
 		}
 		found(a.Finding)
@@ -177,7 +179,7 @@ func (r *rig) try(number int, request *control.Candidates, found func([]byte)) {
 func (r *rig) resolve(number int, resolution *control.Resolution) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	f, _ := shard.ParseFinding(resolution.Finding)
+	f, _ := record.ParseFinding(resolution.Finding)
 	for _, held := range resolution.Held {
 		r.leaders[number].Resolve(held, &f)
 	}
@@ -211,7 +213,7 @@ func (r *rig) sendFrom(p frame.Profile, addr frame.DevAddr) []byte {
 	r.meters++
 	m := &api.Meter{DevEui: r.meters, DevAddr: uint32(addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: api.Profile_PROFILE_PLAIN + api.Profile(p), Fport: 1}
 	number := shardOf(layoutOf(data), data)
-	r.leaders[number].Execute(shard.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m}}}}))
+	r.leaders[number].Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m}}}}))
 	r.commit(number)
 	return data
 }
@@ -239,11 +241,11 @@ func (r *rig) misaddressed(data []byte, to int) []byte {
 }
 
 // hear gives a station's copy to the shard that its address names.
-func (r *rig) hear(station uint64, data []byte) *held {
-	l, h := layoutOf(data), new(held)
+func (r *rig) hear(station uint64, data []byte) *heldCopy {
+	l, h := layoutOf(data), new(heldCopy)
 	number := shardOf(l, data)
 	r.locked(func() {
-		r.leaders[number].Admit(time.Since(r.began), shard.Nobody, shard.AppendReport(nil, &api.Report{
+		r.leaders[number].Admit(time.Since(r.began), leader.Nobody, record.AppendReport(nil, &api.Report{
 			Id: uint64(len(r.held)), Frame: data, Marks: uint32(l.Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 9, FrequencyHz: 868_100_000,
 		}, station, 0))
 		r.held = append(r.held, h)
@@ -259,7 +261,7 @@ func (r *rig) hear(station uint64, data []byte) *held {
 
 // recovered fails the test unless sent was delivered, and each copy is known to
 // be of it.
-func (r *rig) recovered(t *testing.T, sent []byte, copies ...*held) {
+func (r *rig) recovered(t *testing.T, sent []byte, copies ...*heldCopy) {
 	t.Helper()
 	r.mu.Lock()
 	defer r.mu.Unlock()

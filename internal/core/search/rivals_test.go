@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 )
 
 // sendTwice registers a meter, and returns two readings that it sent with one counter, as after a restart.
@@ -22,7 +22,7 @@ func (r *rig) sendTwice(p frame.Profile) (first, second []byte) {
 		r.meters++
 		m := &api.Meter{DevEui: r.meters, DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: api.Profile_PROFILE_PLAIN + api.Profile(p), Fport: 1}
 		number := shardOf(layoutOf(first), first)
-		r.leaders[number].Execute(shard.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m}}}}))
+		r.leaders[number].Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m}}}}))
 		r.commit(number)
 	})
 	return first, second

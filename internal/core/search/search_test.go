@@ -9,7 +9,9 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // Bursts of this many bytes are beyond either profile in a single copy.
@@ -60,7 +62,7 @@ func TestARetransmissionCombinesWithACopyThatWasGivenUp(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		sent := r.send(frame.Lean)
 		r.hear(1, r.garble(sent, 5, 5+hopeless))
-		r.wait(4 * shard.HoldFor)
+		r.wait(4 * timing.Hold)
 		again := r.hear(1, r.garble(sent, 30, 30+hopeless))
 		r.wait(30 * time.Millisecond)
 		r.recovered(t, sent, again)
@@ -92,7 +94,7 @@ func TestMetersThatCollideAreNotMixedUp(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		// One channel, one instant, one address, and the copies interleaved.
 		var sent [40][]byte
-		var copies [len(sent)][]*held
+		var copies [len(sent)][]*heldCopy
 		for i := range sent {
 			sent[i] = r.sendFrom(frame.Lean, hints.AddrBits|77)
 		}
@@ -111,7 +113,7 @@ func TestMetersThatCollideAreNotMixedUp(t *testing.T) {
 func TestAReportSentAgainIsOneVoteAndSharesTheVerdict(t *testing.T) {
 	run(t, func(t *testing.T, r *rig) {
 		sent := r.send(frame.Lean)
-		looped, copies := r.garble(sent, 5, 5+hopeless), []*held(nil)
+		looped, copies := r.garble(sent, 5, 5+hopeless), []*heldCopy(nil)
 		for range 30 {
 			copies = append(copies, r.hear(1, looped))
 			r.wait(20 * time.Millisecond)
@@ -135,8 +137,8 @@ func TestACleanCopyEndsTheSearchAndExplainsMisaddressedCopies(t *testing.T) {
 		}
 		home, other := r.hear(1, r.garble(sent, 5, 25)), r.hear(2, astray)
 		r.wait(10 * time.Millisecond)
-		home.Explain(&shard.Finding{Frame: sent})
-		r.wait(shard.HoldFor)
+		home.Explain(&record.Finding{Frame: sent})
+		r.wait(timing.Hold)
 		if r.searches["full"] > 0 || r.strays > 2 || !slices.Equal(other.verdict, sent) {
 			t.Errorf("searches %v, %d strays, verdict %x", r.searches, r.strays, other.verdict)
 		}
@@ -151,7 +153,7 @@ func TestMostNoiseIsNeverSearched(t *testing.T) {
 			r.hear(1, data)
 			r.hear(2, data)
 		}
-		r.wait(2 * shard.HoldFor)
+		r.wait(2 * timing.Hold)
 		if r.searches["full"] > frames*3/10 || r.strays > frames*6/10 || len(r.delivered) > 0 {
 			t.Errorf("searches %v, %d strays", r.searches, r.strays)
 		}
@@ -226,7 +228,7 @@ func TestCleanSiblingsTeachThePoolWhatDamageToExpect(t *testing.T) {
 			sent := r.send(frame.Lean)
 			h := r.hear(station+2, scattered(sent))
 			r.wait(10 * time.Millisecond)
-			h.Explain(&shard.Finding{Frame: sent})
+			h.Explain(&record.Finding{Frame: sent})
 		}
 		r.wait(time.Second)
 		if after := prompt(); before > 2 || after < 18 {
@@ -242,8 +244,8 @@ func TestACrowdOfNoiseDoesNotPushOutACopyThatWaits(t *testing.T) {
 		pool := r.pools[leaderOf(shardOf(layoutOf(sent), sent))]
 		for range 300 { // 30,000 a second at one node
 			for range 300 {
-				report := shard.AppendReport(nil, &api.Report{Frame: r.random(len(sent)), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 2, 0)
-				pool.Add(&search.Copy{Report: report, Request: &shard.SearchRequest{Foreign: true}})
+				report := record.AppendReport(nil, &api.Report{Frame: r.random(len(sent)), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 2, 0)
+				pool.Add(&search.Copy{Report: report, Request: &leader.SearchRequest{Foreign: true}})
 			}
 			r.wait(10 * time.Millisecond)
 		}

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // A stray is an unexplained copy that is passed to the node that gathers its
@@ -16,7 +17,7 @@ import (
 // have blocks of eight frequencies, 200 kHz apart, so a block's channels get
 // consecutive numbers, and taking them in turn spreads each spreading factor
 // evenly over the nodes. A hash of only 48 keys would not.
-func channelOf(r shard.Report) uint64 {
+func channelOf(r record.Report) uint64 {
 	const spacing, block = 200_000, 8
 	return uint64(r.SF())*block + (uint64(r.Frequency())+spacing/4)/spacing
 }
@@ -52,7 +53,7 @@ func (p *Pool) sendEarly(g *group) {
 // One that is behind waits as long here, or it would send every copy unsearched.
 func (p *Pool) sendStrays(now time.Duration) {
 	for c := range p.strays.due(now-p.Wait(), &p.index) {
-		if !p.settled(c.group) && now-c.arrived <= shard.HoldFor && !p.claim(c) {
+		if !p.settled(c.group) && now-c.arrived <= timing.Hold && !p.claim(c) {
 			if c.fresh && !c.soughtAfar && !c.group.certain() {
 				c.soughtAfar = true
 				p.cfg.SeekElsewhere(c.stray())

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func TestChannelsFallEvenlyOnTheNodes(t *testing.T) {
@@ -16,7 +16,7 @@ func TestChannelsFallEvenlyOnTheNodes(t *testing.T) {
 			for sf := uint32(7); sf <= 12; sf++ {
 				one := make([]int, nodes)
 				for i := range uint32(8) {
-					channel := channelOf(shard.AppendReport(nil, &api.Report{DataRate: sf, FrequencyHz: first + 200_000*i}, 0, 0))
+					channel := channelOf(record.AppendReport(nil, &api.Report{DataRate: sf, FrequencyHz: first + 200_000*i}, 0, 0))
 					all[channel%nodes]++
 					one[channel%nodes]++
 				}

@@ -11,21 +11,24 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 const dayMs = 24 * 3600 * 1000
 
 // bring stores a clean copy that a station heard on a day.
 func (r *rig) bring(m meter, fcnt uint32, station uint64, day int64) {
-	r.leader.Admit(r.now, Nobody, AppendReport(nil, r.heard(m, fcnt, 0), station, day*dayMs))
+	r.leader.Admit(r.now, leader.Nobody, record.AppendReport(nil, r.heard(m, fcnt, 0), station, day*dayMs))
 	r.commit()
 }
 
 // rebuild offers the search's answer for a damaged copy.
 func (r *rig) rebuild(m meter, fcnt uint32, station uint64, day int64) {
 	sent := r.heard(m, fcnt, 0).Frame
-	reports := AppendReport(nil, damaged(r.heard(m, fcnt, 0)), station, day*dayMs)
-	if !r.leader.Try(r.now, Nobody, &control.Candidates{Reports: reports, Candidates: []*control.Candidate{{Frame: sent, Likely: true}}}) {
+	reports := record.AppendReport(nil, damaged(r.heard(m, fcnt, 0)), station, day*dayMs)
+	if !r.leader.Try(r.now, leader.Nobody, &control.Candidates{Reports: reports, Candidates: []*control.Candidate{{Frame: sent, Likely: true}}}) {
 		r.t.Fatalf("counter %d was not verified", fcnt)
 	}
 	r.commit()
@@ -59,7 +62,7 @@ func TestARescueWaitsForACleanCopy(t *testing.T) {
 	r.bring(m, 0, 2, 100)
 	r.offer(damaged(r.heard(m, 1, 0)))
 	r.expectTally(3, 0, 0)
-	r.wait(HoldFor)
+	r.wait(timing.Hold)
 	r.expectTally(3, 2, 0)
 	r.elect()
 	r.wait(time.Hour)
@@ -138,7 +141,7 @@ func TestOldDaysAreMergedAndNothingIsDropped(t *testing.T) {
 			r.elect()
 		}
 	}
-	r.wait(HoldFor)
+	r.wait(timing.Hold)
 	r.expectTally(stations*days, stations*days/4, stations*days-1)
 	if a := r.state.Accounts(&api.AccountsRequest{SinceDay: 110}); r.state.accounts.Tables()[1].Rows() > bookRows || a.StationsFrom != 105 || a.DaysFrom != 0 || len(a.Stations) != 2*stations || len(a.Days) != 2 {
 		t.Errorf("stations from day %d and days from %d, with %d and %d accounts", a.StationsFrom, a.DaysFrom, len(a.Stations), len(a.Days))
@@ -159,11 +162,11 @@ func TestAccountsStartWithWhatTheFirstLevelDelivered(t *testing.T) {
 // Meters that lost readings must not be crowded out by those that had many rebuilt.
 func TestTheWorstServedAreCutInTheOrderShown(t *testing.T) {
 	r := newRig(t)
-	for eui := range uint64(2 * WorstListed) {
+	for eui := range uint64(2 * leader.WorstListed) {
 		m := newMeter(eui+1, frame.Strong, 0)
 		r.put(m)
 		for fcnt := range uint32(6) {
-			if eui < WorstListed {
+			if eui < leader.WorstListed {
 				r.rebuild(m, fcnt, 1, 100)
 			} else if fcnt%4 == 0 {
 				r.bring(m, fcnt, 1, 100)
@@ -172,7 +175,7 @@ func TestTheWorstServedAreCutInTheOrderShown(t *testing.T) {
 	}
 	r.elect()
 	worst := r.leader.Worst()
-	if len(worst) != WorstListed || !slices.IsSortedFunc(worst, api.WorstFirst) || worst[WorstListed-1].Lost != 3 {
+	if len(worst) != leader.WorstListed || !slices.IsSortedFunc(worst, api.WorstFirst) || worst[leader.WorstListed-1].Lost != 3 {
 		t.Errorf("the worst served are %v", worst)
 	}
 	if page := r.state.ListSessions(&api.ListMetersRequest{WorseThan: worst[5]}); len(page.Sessions) != 5 {

@@ -10,6 +10,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
 func newArchivingRig(t rapid.TB) *rig { return (&rig{t: t, archiveAt: 1}).start() }
@@ -29,7 +31,7 @@ func TestTheArchiveClosesWhatMemoryWould(t *testing.T) {
 				r.send(m, counters...)
 				r.remove(m)
 				if freed {
-					r.wait(KeepEnded)
+					r.wait(sessions.KeepEnded)
 				}
 				if elected {
 					r.elect()
@@ -48,7 +50,7 @@ func TestTheArchiveKeepsTheHighestCounterClosed(t *testing.T) {
 		r.put(m)
 		r.offer(r.heard(m, math.MaxUint32, 0))
 		r.remove(m)
-		r.wait(KeepEnded)
+		r.wait(sessions.KeepEnded)
 	}
 	if len(r.readings) != 1 || r.state.tombstones.Count() != 0 || r.state.tombstones.Batches != 3 {
 		t.Fatalf("%d readings, %d tombstones in memory, and %d batches archived", len(r.readings), r.state.tombstones.Count(), r.state.tombstones.Batches)
@@ -61,10 +63,10 @@ func TestAPutThatArchivingHasOvertakenDoesNothing(t *testing.T) {
 	r.send(m, 0, 1)
 	r.remove(m)
 	early := r.prepare(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}})
-	r.wait(KeepEnded)
+	r.wait(sessions.KeepEnded)
 	r.leader.Execute(mustTake+1, early)
 	r.commit()
-	if answer := pop(&r.answers); answer.Result != Stale || r.state.sessions.Used() != 0 {
+	if answer := pop(&r.answers); answer.Result != sessions.Stale || r.state.sessions.Used() != 0 {
 		t.Fatalf("the result is %v, and %d rows are in use", answer.Result, r.state.sessions.Used())
 	}
 	r.put(m)
@@ -77,7 +79,7 @@ func TestASessionThatCameBackFromTheArchiveIsNotOutdated(t *testing.T) {
 	r, m := newArchivingRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.remove(m)
-	r.wait(KeepEnded)
+	r.wait(sessions.KeepEnded)
 	r.put(m)
 	r.remove(m)
 	r.execute(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}, Replaces: []bool{true}}}})
@@ -91,7 +93,7 @@ func TestASessionThatCameBackFromTheArchiveKeepsItsGaps(t *testing.T) {
 	r.put(m)
 	r.send(m, 0, 1)
 	r.remove(m)
-	r.wait(KeepEnded)
+	r.wait(sessions.KeepEnded)
 	r.put(m)
 	r.send(m, 3, 100, 200)
 	r.remove(m)
@@ -109,8 +111,8 @@ func TestTheArchiveClosesTheGapsOfARestoredSession(t *testing.T) {
 		r.put(m)
 		r.send(m, 0, 1)
 		r.remove(m)
-		r.wait(KeepEnded)
-		r.state.Close(Delivery{EUI: m.DevEui, Session: SessionID(m.Meter), Addr: m.DevAddr, FCnt: last})
+		r.wait(sessions.KeepEnded)
+		r.state.Close(Delivery{EUI: m.DevEui, Session: record.SessionID(m.Meter), Addr: m.DevAddr, FCnt: last})
 		r.elect()
 		r.put(m)
 		if got := r.send(m, 0, 1, last, last+1); !slices.Equal(got, [][2]uint64{{1, uint64(last) + 1}}) {

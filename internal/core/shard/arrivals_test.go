@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func TestArrivalsNameTheSenderOfAMisaddressedCopy(t *testing.T) {
 	for _, profile := range []frame.Profile{frame.Lean, frame.Spread, frame.Strong} {
-		r, arrivals, m := newRig(t), NewArrivals(), newMeter(1, profile, 0)
+		r, arrivals, m := newRig(t), arrivals.New(), newMeter(1, profile, 0)
 		r.state.SetArrivals(arrivals)
 		r.put(m)
 		sender := func(fcnt uint32, hits ...int) (frame.NwkAddr, bool) {
@@ -16,7 +18,7 @@ func TestArrivalsNameTheSenderOfAMisaddressedCopy(t *testing.T) {
 			for _, at := range hits {
 				report.Frame[at] ^= 0xff
 			}
-			return arrivals.Sender(Report(AppendReport(nil, report, 1, 0)).Layout(r.state.format), report.Frame)
+			return arrivals.Sender(record.Report(record.AppendReport(nil, report, 1, 0)).Layout(r.state.format), report.Frame)
 		}
 		r.offer(r.heard(m, 0, 0))
 		for second := 2; second < frame.Default().Layout(profile).Size(); second++ {

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -129,7 +130,7 @@ func TestOnlyTheLatestConfirmedFrameIsRepeated(t *testing.T) {
 		for fcnt, want := range [][]byte{nil, r.delivered()[1].PhyPayload} {
 			report := r.heard(m, uint32(fcnt), 0)
 			r.offer(report)
-			_, f, err := ParseVerdict(slices.Clone(r.verdicts[len(r.verdicts)-1]))
+			_, f, err := record.ParseVerdict(slices.Clone(r.verdicts[len(r.verdicts)-1]))
 			r.must(err)
 			if !bytes.Equal(f.Repeat, want) {
 				t.Errorf("elections %t: counter %d is repeated as %x", elections, fcnt, f.Repeat)

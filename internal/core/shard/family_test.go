@@ -16,7 +16,9 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -59,7 +61,7 @@ func (r request) key() (uint64, bool) {
 }
 
 // serve reports whether an answer will come.
-func (r *rig) serve(id RequestID, asked request) bool {
+func (r *rig) serve(id leader.RequestID, asked request) bool {
 	switch {
 	case asked.command != nil:
 		r.leader.Execute(id, r.prepare(asked.command))
@@ -84,14 +86,14 @@ type family struct {
 	t       testing.TB
 	members []*member // parents first
 	twin    *family   // gets all that this one is sent, unless it is nil
-	asked   map[RequestID]request
-	lastID  RequestID
+	asked   map[leader.RequestID]request
+	lastID  leader.RequestID
 	stored  map[uint64]bool   // the reports that were acknowledged
 	results []*control.Result // of the commands on meters
 }
 
 func newFamily(t testing.TB, seed uint64, limits Limits) *family {
-	f := &family{t: t, asked: map[RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}}
+	f := &family{t: t, asked: map[leader.RequestID]request{}, lastID: mustTake, stored: map[uint64]bool{}}
 	r := (&rig{t: t, limits: limits, ample: true, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start()
 	f.add(r, codec.Range{Of: 1}, rand.New(rand.NewPCG(seed, 1)), new(follower).reset(limits), new(follower).reset(limits))
 	return f
@@ -132,7 +134,7 @@ func (f *family) route(r request) {
 		return
 	}
 	for _, m := range f.members {
-		m.serve(Nobody, r)
+		m.serve(leader.Nobody, r)
 	}
 }
 
@@ -151,7 +153,7 @@ func sideBySide(jobs ...func()) {
 func (m *member) askToSplit() {
 	m.splitting = true
 	m.state.SetWorkers(sideBySide) // and its followers have none
-	m.serve(Nobody, request{command: splitOf(m.hashes, uint32(2*m.hashes.Of+2*m.hashes.Part), uint32(2*m.hashes.Of+2*m.hashes.Part+1))})
+	m.serve(leader.Nobody, request{command: splitOf(m.hashes, uint32(2*m.hashes.Of+2*m.hashes.Part), uint32(2*m.hashes.Of+2*m.hashes.Part+1))})
 }
 
 // advance lets time pass, and commits as many of each member's entries as count says.
@@ -183,7 +185,7 @@ func (f *family) hearAnswers(m *member) {
 	for len(m.answers) > 0 {
 		a := pop(&m.answers)
 		switch r := f.asked[a.To]; {
-		case a.Moved || a.Result == Moved || a.Result == Stale:
+		case a.Moved || a.Result == Moved || a.Result == sessions.Stale:
 			f.route(r)
 		case r.report != nil && len(a.Refused) == 0:
 			f.stored[r.report.ID()] = true

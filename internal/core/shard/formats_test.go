@@ -9,6 +9,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // heardAt returns a clean report of a reading of any length.
@@ -22,7 +25,7 @@ func (r *rig) heardAt(m meter, readingLen int, fcnt uint32) *api.Report {
 func (r *rig) offerAmong(lengths frame.Lengths, report *api.Report) {
 	r.reports++
 	report.Id = r.reports
-	r.leader.Admit(r.now, Nobody, KindOf(frame.Default(), lengths, report).AppendReport(nil, report, 1, 0))
+	r.leader.Admit(r.now, leader.Nobody, record.KindOf(frame.Default(), lengths, report).AppendReport(nil, report, 1, 0))
 	r.commit()
 }
 
@@ -34,7 +37,7 @@ func TestAFrameIsReadInTheProfileThatVerifiedIt(t *testing.T) {
 		// The change is in the log ahead of the frame, and is not applied yet when the tag is checked.
 		change, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{after.Meter}}}}).MarshalVT()
 		r.must(err)
-		r.leader.Execute(Nobody, change)
+		r.leader.Execute(leader.Nobody, change)
 		r.offer(r.heard(before, 3, 9))
 		if got := r.delivered(); len(got) != 1 || !bytes.Equal(got[0].Payload, payload(3, 9)) || got[0].Profile != before.Profile {
 			t.Errorf("from %v to %v: %v", profiles[0], profiles[1], got)
@@ -84,7 +87,7 @@ func TestAWrongLengthIsNamed(t *testing.T) {
 		if c.damaged {
 			damaged(report)
 		}
-		if shard := Spread(KindOf(frame.Default(), lengths, report).Key(report), 48); shard != OfAddr(c.from.session.Addr.NwkAddr(), 48) {
+		if shard := codec.Spread(record.KindOf(frame.Default(), lengths, report).Key(report), 48); shard != record.OfAddr(c.from.session.Addr.NwkAddr(), 48) {
 			t.Errorf("%s: it goes to shard %d", c.name, shard)
 		}
 		r.offerAmong(lengths, report)

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
 type lessonList []Lesson
@@ -21,7 +22,7 @@ func (ls *lessonList) Learn(l *Lesson) {
 func recalled(s *State) map[uint64][]byte {
 	var lessons lessonList
 	s.SetLearner(&lessons)
-	for at := new(TracePlace); s.Recall(at, 2); { //nolint:revive // the work is in the condition
+	for at := new(stats.TracePlace); s.Recall(at, 2); { //nolint:revive // the work is in the condition
 	}
 	last := map[uint64][]byte{}
 	for _, l := range lessons {

@@ -15,6 +15,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -28,8 +31,8 @@ func (f *memoryFeed) read(offset uint64) (iter.Seq2[uint64, []byte], error) {
 	}, nil
 }
 
-func (r *rig) keepSettings() KeepSettings {
-	return KeepSettings{
+func (r *rig) keepSettings() leader.KeepSettings {
+	return leader.KeepSettings{
 		KeptRoom: 1 << 30, RetryRate: 60_000,
 		InFleet: func(frame.DevAddr) bool { return r.ample || r.state.sessions.Live() == 0 },
 	}
@@ -46,7 +49,7 @@ func (r *rig) run(d time.Duration) {
 func (r *rig) offerFrom(station uint64, report *api.Report) {
 	r.reports++
 	report.Id = r.reports
-	r.leader.Admit(r.now, mustTake, AppendReport(nil, report, station, 0))
+	r.leader.Admit(r.now, mustTake, record.AppendReport(nil, report, station, 0))
 	r.commit()
 }
 
@@ -127,7 +130,7 @@ func TestARekeyThatIsAheadInTheLogIsNotMissed(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	command, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m.Meter}}}}).MarshalVT()
 	r.must(err)
-	r.leader.Execute(Nobody, command)
+	r.leader.Execute(leader.Nobody, command)
 	r.admit(r.heard(m, 0, 0))
 	r.run(time.Second)
 	r.wantCounters(m, 0)
@@ -163,7 +166,7 @@ func TestKeptFramesAreDeliveredOnceWhatWasMissingArrives(t *testing.T) {
 				if len(r.verdicts) != 560 || len(r.readings) != 0 || r.state.Totals().KeptWaiting < 280 {
 					t.Fatalf("%d verdicts, and %v", len(r.verdicts), r.state.Totals())
 				}
-				r.wait(KeepFor - time.Minute)
+				r.wait(kept.For - time.Minute)
 				r.elect()
 				r.put(m)
 				r.run(3 * time.Second)
@@ -204,7 +207,7 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 		send := func(m meter) {
 			for station := range rapid.Uint64Range(1, 3).Draw(t, "copies") {
 				r.reports++
-				r.leader.Admit(r.now, Nobody, AppendReport(nil, r.heard(m, first[m.DevEui]+sent[m.DevEui], 0), station, 0))
+				r.leader.Admit(r.now, leader.Nobody, record.AppendReport(nil, r.heard(m, first[m.DevEui]+sent[m.DevEui], 0), station, 0))
 			}
 			sent[m.DevEui]++
 		}
@@ -216,9 +219,9 @@ func TestEveryKeptFrameIsDeliveredOnce(t *testing.T) {
 			"election": func(*rapid.T) { r.commit(); r.elect() },
 			"bad read": func(*rapid.T) {
 				gather := r.gather
-				r.gather = func(retry *Retry) {
+				r.gather = func(retry *leader.Retry) {
 					r.gather = gather
-					_ = new(KeptIndex).Gather(retry, func(uint64) (iter.Seq2[uint64, []byte], error) { return nil, errors.ErrUnsupported }, 0)
+					_ = new(leader.KeptIndex).Gather(retry, func(uint64) (iter.Seq2[uint64, []byte], error) { return nil, errors.ErrUnsupported }, 0)
 				}
 			},
 		})
@@ -281,8 +284,8 @@ func TestARetryThatAnImportOvertakesLeavesItsAddressToTheNext(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 12)
 	r.offer(r.heard(m, 11, 0))
 	gather := r.gather
-	var slow *Retry
-	r.gather = func(retry *Retry) { slow = retry }
+	var slow *leader.Retry
+	r.gather = func(retry *leader.Retry) { slow = retry }
 	r.put(neighbourOf(m, 2)) // which makes the address due
 	r.run(time.Second)
 	r.offer(r.heard(m, 10, 0))
@@ -351,7 +354,7 @@ func TestKeptFramesAreDeliveredBehindSlowCommits(t *testing.T) {
 	r.run(timing.HoldAtMost)
 	command, err := (&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{late.Meter}}}}).MarshalVT()
 	r.must(err)
-	r.leader.Execute(Nobody, command)
+	r.leader.Execute(leader.Nobody, command)
 	var onTheirWay [][]byte
 	for fcnt := range uint32(100) {
 		r.now += 20 * time.Millisecond
@@ -393,8 +396,8 @@ func TestKeptFramesExpireAfter72HoursOfAnIdleShard(t *testing.T) {
 	r.wait(time.Hour)
 	r.offer(r.heard(m, 1, 0))
 	r.wait(10 * time.Second)
-	r.wait(KeepFor - 30*time.Minute)
-	if k := r.state.Kept(); k.Waiting != 1 || k.Expired != 1 || k.First != 1 || k.Oldest < KeepFor-time.Hour {
+	r.wait(kept.For - 30*time.Minute)
+	if k := r.state.Kept(); k.Waiting != 1 || k.Expired != 1 || k.First != 1 || k.Oldest < kept.For-time.Hour {
 		t.Errorf("%+v", k)
 	}
 	r.put(m)

@@ -12,6 +12,8 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -33,8 +35,8 @@ func TestOwedFramesSurviveAnOvertakenRetry(t *testing.T) {
 			r.run(timing.HoldAtMost)
 
 			gather := r.gather
-			var slow *Retry
-			r.gather = func(retry *Retry) { slow = retry }
+			var slow *leader.Retry
+			r.gather = func(retry *leader.Retry) { slow = retry }
 			r.put(m)
 			r.run(100 * time.Millisecond)
 			r.put(neighbourOf(m, 2))
@@ -102,7 +104,7 @@ func TestAFrameThatMeetsItsMetersRemovalIsKept(t *testing.T) {
 			r.put(m)
 			r.offer(r.heard(m, 0, 0))
 
-			r.leader.Execute(Nobody, r.prepare(&control.Command{Op: &control.Command_End{End: m.refs()}}))
+			r.leader.Execute(leader.Nobody, r.prepare(&control.Command{Op: &control.Command_End{End: m.refs()}}))
 			r.offer(r.heard(m, 1, 0)) // in the same entry, after the removal
 			r.offer(r.heard(m, 2, 0)) // once it has committed
 			r.run(timing.HoldAtMost)
@@ -142,7 +144,7 @@ func TestAFrameThatMeetsTheEndOfItsSessionsGraceIsKept(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
-	r.now += Grace
+	r.now += sessions.Grace
 	r.offer(r.heard(m, 0, 0))
 	r.put(m)
 	r.run(time.Second)
@@ -153,8 +155,8 @@ func TestAFrameThatMeetsTheCorrectionOfItsMetersEUIGoesToTheRightOne(t *testing.
 	r := newRig(t)
 	typo, right := twins()
 	r.put(typo)
-	r.leader.Execute(Nobody, r.prepare(&control.Command{Op: &control.Command_End{End: typo.refs()}}))
-	r.leader.Execute(Nobody, r.prepare(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{right.Meter}}}}))
+	r.leader.Execute(leader.Nobody, r.prepare(&control.Command{Op: &control.Command_End{End: typo.refs()}}))
+	r.leader.Execute(leader.Nobody, r.prepare(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{right.Meter}}}}))
 	r.offer(r.heard(right, 10, 0))
 	r.run(time.Second)
 	r.wantCounters(right, 10)
@@ -227,7 +229,7 @@ func TestCountersStayOpenToKeptFramesWhateverALeaderLeavesUnsaid(t *testing.T) {
 		w.Step(&entry.Step{Code: entry.Surveyed, Number: 1, Data: entry.AppendSurvey(nil, m.session.Addr, 0)})
 		w.Step(&entry.Step{Code: entry.Tried, Number: math.MaxUint64})
 	})
-	r.wait(KeepFor - time.Minute)
+	r.wait(kept.For - time.Minute)
 	r.wantCounters(m)
 	r.put(neighbourOf(m, 2))
 	r.run(time.Second)

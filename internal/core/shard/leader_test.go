@@ -7,14 +7,15 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // The log takes no entry over 4 MB, and one that it refuses blocks all that follow.
 func TestNoRequestMakesAnEntryTooLongForTheLog(t *testing.T) {
 	const count = 30_000
 	r := newRig(t)
-	noise := AppendReport(nil, &api.Report{Frame: make([]byte, api.MaxFrameBytes), Crc: api.RadioCRC_RADIO_CRC_GOOD}, 1, 0)
-	const reports, command RequestID = 7, 8
+	noise := record.AppendReport(nil, &api.Report{Frame: make([]byte, api.MaxFrameBytes), Crc: api.RadioCRC_RADIO_CRC_GOOD}, 1, 0)
+	const reports, command leader.RequestID = 7, 8
 	r.leader.Admit(r.now, reports, bytes.Repeat(noise, count))
 	r.leader.Execute(command, make([]byte, leader.MaxCommand+1))
 	for entry := r.nextEntry(); entry != nil; entry = r.nextEntry() {

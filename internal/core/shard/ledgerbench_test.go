@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/lab/sim"
@@ -46,7 +47,7 @@ func BenchmarkLedger(b *testing.B) {
 						r.must(err)
 						r.state.events.Reset()
 						proof := entry.Proof{Session: table.Row(i), FCnt: sent.FCnt, Usual: r.state.sessions.At(table.Row(i)).Usual()}
-						r.must(r.state.delivery.clean(proof, AppendReport(nil, &api.Report{Frame: data}, 0, 0), nil))
+						r.must(r.state.delivery.clean(proof, record.AppendReport(nil, &api.Report{Frame: data}, 0, 0), nil))
 					}
 					var checkpoint bytes.Buffer
 					image, before := r.state.Capture(), tables.Bytes()

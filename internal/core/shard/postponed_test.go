@@ -5,15 +5,18 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
-func addrOf(s *SearchRequest) frame.NwkAddr {
+func addrOf(s *leader.SearchRequest) frame.NwkAddr {
 	return s.Report.Layout(frame.Default()).NwkAddr(s.Report.Frame())
 }
 
 func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	r := newRig(t)
-	r.leader.Pace = func() Pace { return Pace{Wait: SiblingsCome} }
+	r.leader.Pace = func() leader.Pace { return leader.Pace{Wait: timing.SiblingsCome} }
 	lucky, unlucky := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
 	r.put(lucky)
 	r.put(unlucky)
@@ -22,17 +25,17 @@ func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 	r.offer(foreign)
 	r.offer(damaged(r.heard(lucky, 0, 0)))
 	r.offer(damaged(r.heard(unlucky, 0, 0)))
-	r.wait(SiblingsCome / 2)
+	r.wait(timing.SiblingsCome / 2)
 	r.offer(r.heard(lucky, 0, 0))
 	r.offer(damaged(r.heard(unlucky, 0, 0)))
 	if len(r.searches) > 0 || !r.leader.Postponing() {
 		t.Fatalf("%d copies were searched before their siblings had come", len(r.searches))
 	}
-	r.wait(SiblingsCome / 2)
+	r.wait(timing.SiblingsCome / 2)
 	if len(r.searches) != 2 || addrOf(r.searches[0]) != unlucky.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
 		t.Fatalf("%d copies were searched, want the two with no clean sibling", len(r.searches))
 	}
-	r.wait(SiblingsCome)
+	r.wait(timing.SiblingsCome)
 	if len(r.searches) != 2 || r.leader.Postponing() || r.verdictOf(foreign) != nil {
 		t.Errorf("%d copies were searched in the end, and the foreign one has the verdict %v", len(r.searches), r.verdictOf(foreign))
 	}
@@ -40,9 +43,9 @@ func TestAPressedSearchGetsOnlyWhatSiblingsLeaveUnexplained(t *testing.T) {
 
 func TestAChoosySearchGetsWhatLooksLikeNoiseOnlyBesideABetterCopy(t *testing.T) {
 	r := newRig(t)
-	r.leader.Pace = func() Pace { return Pace{Wait: SiblingsCome, Choosy: true} }
+	r.leader.Pace = func() leader.Pace { return leader.Pace{Wait: timing.SiblingsCome, Choosy: true} }
 	r.leader.SparseBelow = 0
-	r.leader.Noise = func(heard Report, l *frame.Layout) bool {
+	r.leader.Noise = func(heard record.Report, l *frame.Layout) bool {
 		return l.Addr(heard.Frame()).Prefix() != frame.DevAddr(0x26000000).Prefix()
 	}
 	alone, lucky, paired := newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0), newMeter(3, frame.Lean, 0)
@@ -55,7 +58,7 @@ func TestAChoosySearchGetsWhatLooksLikeNoiseOnlyBesideABetterCopy(t *testing.T) 
 		faint = append(faint, heard)
 	}
 	r.offer(damaged(r.heard(paired, 0, 0)))
-	r.wait(2 * SiblingsCome)
+	r.wait(2 * timing.SiblingsCome)
 	if len(r.searches) != 2 || addrOf(r.searches[0]) != paired.session.Addr.NwkAddr() || addrOf(r.searches[1]) != addrOf(r.searches[0]) {
 		t.Fatalf("%d copies were searched, want the pair", len(r.searches))
 	}

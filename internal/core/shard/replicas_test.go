@@ -15,7 +15,10 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/ledger"
@@ -83,7 +86,7 @@ func (w *medley) meter(changed bool) meter {
 	m.session.Usual.Confirmed = name[2] == 1
 	m.DevAddr, m.NwkSKey, m.AppSKey, m.Confirmed = uint32(m.session.Addr), m.session.NwkSKey[:], m.session.AppSKey[:], name[2] == 1
 	m.NextFcnt, m.CounterUnknown = oneOf(w, 0, w.counters[m.session.NwkSKey]), w.chance(8)
-	w.registered[name], w.keys[SessionID(m.Meter)] = m, m.session.NwkSKey
+	w.registered[name], w.keys[record.SessionID(m.Meter)] = m, m.session.NwkSKey
 	return m
 }
 
@@ -132,7 +135,7 @@ func (w *medley) propose(command *control.Command) {
 	if w.family != nil {
 		w.family.send(request{command: command})
 	} else {
-		w.leader.Execute(Nobody, w.prepare(command))
+		w.leader.Execute(leader.Nobody, w.prepare(command))
 	}
 }
 
@@ -140,7 +143,7 @@ func (w *medley) send(r request) {
 	if w.family != nil {
 		w.family.send(r)
 	} else {
-		w.serve(Nobody, r)
+		w.serve(leader.Nobody, r)
 	}
 }
 
@@ -180,7 +183,7 @@ func (w *medley) transmit() {
 		if !w.firstLevel && w.chance(4) {
 			report.Radio = []byte{8, 1}
 		}
-		stored := KindOf(frame.Default(), lengths, report).AppendReport(nil, report, w.random.Uint64N(3), w.now.Milliseconds())
+		stored := record.KindOf(frame.Default(), lengths, report).AppendReport(nil, report, w.random.Uint64N(3), w.now.Milliseconds())
 		w.send(request{report: stored})
 		if broken && w.chance(2) {
 			candidates := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true}}}
@@ -230,7 +233,7 @@ func (w *medley) step() {
 		w.flush()
 		w.apply(oneOf(w, len(w.unapplied), w.random.IntN(len(w.unapplied)+1)))
 	case n < 91:
-		w.now += oneOf(w, HoldFor, time.Hour, Grace, KeepEnded)
+		w.now += oneOf(w, timing.Hold, time.Hour, sessions.Grace, sessions.KeepEnded)
 	case n < 93: // what was under way is lost
 		w.unapplied = nil
 		w.elect()
@@ -294,7 +297,7 @@ func (w *medley) checkReadings() {
 			w.t.Fatalf("%v is wrong", reading)
 		}
 	}
-	for packing, records := range map[*pack.Packing]memoryFeed{ReadingPacking: w.readings, VerdictPacking: w.verdicts} {
+	for packing, records := range map[*pack.Packing]memoryFeed{pack.ReadingPacking: w.readings, pack.VerdictPacking: w.verdicts} {
 		var back memoryFeed
 		packed, _ := packing.Pack(nil, slices.Values(records))
 		if err := packing.Unpack(packed, len(records), back.Append); err != nil || !slices.EqualFunc(back, records, bytes.Equal) {

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 )
@@ -52,7 +53,7 @@ func TestARestoreClosesJustTheCountersThatWereUsed(t *testing.T) {
 }
 
 func deliveryOf(m meter, fcnt uint32) Delivery {
-	return Delivery{EUI: m.DevEui, Session: SessionID(m.Meter), Addr: m.DevAddr, FCnt: fcnt}
+	return Delivery{EUI: m.DevEui, Session: record.SessionID(m.Meter), Addr: m.DevAddr, FCnt: fcnt}
 }
 
 func TestARestoreClosesWhatWasDeliveredUnderACorrectedEUI(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -40,9 +41,9 @@ type rig struct {
 	kept               memoryFeed
 	log                [][]byte
 	now, appliedAt     time.Duration
-	searches           []*SearchRequest
-	answers            []Answer
-	gather             func(*Retry)
+	searches           []*leader.SearchRequest
+	answers            []leader.Answer
+	gather             func(*leader.Retry)
 	reports            uint64
 	archive            *archive.Archive // never saved
 	limits             Limits
@@ -93,13 +94,13 @@ func (r *rig) lead() {
 	if r.ample {
 		budget, sweep = verify.NewBudget(r.now-time.Hour, 1e12), time.Millisecond
 	}
-	r.leader = NewLeader(r.state, r.appliedAt, r.now, Settings{
-		KeepSettings: r.keepSettings(), Sweeping: Sweeping{Sweep: sweep, ArchiveAt: r.archiveAt, Spare: r.spare},
+	r.leader = NewLeader(r.state, r.appliedAt, r.now, leader.Settings{
+		KeepSettings: r.keepSettings(), Sweeping: leader.Sweeping{Sweep: sweep, ArchiveAt: r.archiveAt, Spare: r.spare},
 		Budget: budget, MaxHeld: 1000,
-		Noise: func(Report, *frame.Layout) bool { return false },
+		Noise: func(record.Report, *frame.Layout) bool { return false },
 	})
-	index := new(KeptIndex)
-	r.gather = func(retry *Retry) { r.must(index.Gather(retry, r.kept.read, 0)) }
+	index := new(leader.KeptIndex)
+	r.gather = func(retry *leader.Retry) { r.must(index.Gather(retry, r.kept.read, 0)) }
 	r.carryOut()
 	if r.firstLevel {
 		r.leader.KeptRoom, r.written = 0, entry.NewReader()
@@ -126,7 +127,7 @@ func imageBytes(t rapid.TB, s *State) []byte {
 }
 
 // mustTake is the id of a request of which no report may be refused.
-const mustTake RequestID = 1
+const mustTake leader.RequestID = 1
 
 func (r *rig) carryOut() {
 	out := r.leader.Output()
@@ -253,7 +254,7 @@ func (r *rig) prepare(command *control.Command) []byte {
 
 func (r *rig) execute(command *control.Command) {
 	encoded := r.prepare(command)
-	r.leader.Execute(Nobody, encoded)
+	r.leader.Execute(leader.Nobody, encoded)
 	r.commit()
 }
 
@@ -270,7 +271,7 @@ func newMeter(eui uint64, profile frame.Profile, next uint32) meter {
 }
 
 func (m meter) refs() *control.SessionRefs {
-	return &control.SessionRefs{Refs: []*control.SessionRef{{DevEui: m.DevEui, DevAddr: m.DevAddr, ShortId: ShortID(SessionID(m.Meter))}}}
+	return &control.SessionRefs{Refs: []*control.SessionRef{{DevEui: m.DevEui, DevAddr: m.DevAddr, ShortId: record.ShortID(record.SessionID(m.Meter))}}}
 }
 
 func (r *rig) put(m meter) {
@@ -305,7 +306,7 @@ func damaged(report *api.Report) *api.Report {
 func (r *rig) admit(report *api.Report) {
 	r.reports++
 	report.Id = r.reports
-	r.leader.Admit(r.now, mustTake, AppendReport(nil, report, 1, 0))
+	r.leader.Admit(r.now, mustTake, record.AppendReport(nil, report, 1, 0))
 }
 
 // offer stores a report, and returns its verdict if it has one yet.
@@ -316,9 +317,9 @@ func (r *rig) offer(report *api.Report) *api.Verdict {
 }
 
 func (r *rig) verdictOf(report *api.Report) *api.Verdict {
-	var d Decoder
-	for offset, record := range r.verdicts {
-		stored, finding, err := ParseVerdict(record)
+	var d record.Decoder
+	for offset, stored := range r.verdicts {
+		stored, finding, err := record.ParseVerdict(stored)
 		r.must(err)
 		if stored.ID() == report.Id {
 			d.Verdict(uint64(offset), stored, &finding)
@@ -329,7 +330,7 @@ func (r *rig) verdictOf(report *api.Report) *api.Verdict {
 }
 
 func (r *rig) delivered() (all []*api.Reading) {
-	var d Decoder
+	var d record.Decoder
 	for offset, stored := range r.readings {
 		reading, err := d.Reading(uint64(offset), stored)
 		r.must(err)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func TestRefusalsDoNotDependOnWhatBecameOfEarlierCopies(t *testing.T) {
@@ -18,7 +19,7 @@ func TestRefusalsDoNotDependOnWhatBecameOfEarlierCopies(t *testing.T) {
 			}
 			r.offer(damaged(r.heard(m, fcnt, 0)))
 		}
-		flood := bytes.Repeat(AppendReport(nil, damaged(r.heard(m, 99, 0)), 1, 0), r.leader.MaxHeld)
+		flood := bytes.Repeat(record.AppendReport(nil, damaged(r.heard(m, 99, 0)), 1, 0), r.leader.MaxHeld)
 		return r.refusals(flood)
 	}
 	if a, b := refusals(true), refusals(false); a != b || a == 0 {

@@ -13,10 +13,14 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
-// This file uses only what the last release has too, so that it can be timed there.
+// This file uses only what the last release has too, so that it can be timed there. That has all of it in this one package.
 
 type countingFeed int
 
@@ -48,9 +52,9 @@ func BenchmarkSaturated(b *testing.B) {
 		now               time.Duration
 		logged, rounds    int
 	)
-	format, random, arrivals := frame.Default(), rand.New(rand.NewPCG(1, 2)), [2]*Arrivals{NewArrivals(), NewArrivals()}
+	format, random, arrivals := frame.Default(), rand.New(rand.NewPCG(1, 2)), [2]*arrivals.Table{arrivals.New(), arrivals.New()}
 	keysOf := func(shard, i int) frame.Session {
-		s := frame.Session{Addr: 0x26000000 + frame.DevAddr(Spread(uint64(shard<<32|i), 1<<25/48)*shards+shard), Profile: frame.Lean, Usual: frame.Header{Port: 7}}
+		s := frame.Session{Addr: 0x26000000 + frame.DevAddr(codec.Spread(uint64(shard<<32|i), 1<<25/48)*shards+shard), Profile: frame.Lean, Usual: frame.Header{Port: 7}}
 		binary.LittleEndian.PutUint64(s.NwkSKey[:], uint64(shard<<32|i))
 		binary.LittleEndian.PutUint64(s.AppSKey[8:], uint64(shard<<32|i))
 		return s
@@ -83,8 +87,8 @@ func BenchmarkSaturated(b *testing.B) {
 		*s = shard{state: New(format, &delivered, &judged), follower: New(format, &delivered, &judged), sent: make([]uint32, meters)}
 		s.state.SetArrivals(arrivals[0])
 		s.follower.SetArrivals(arrivals[1])
-		s.leader = NewLeader(s.state, 0, 0, Settings{
-			Budget: verify.NewBudget(0, 1e6), MaxHeld: 1 << 16, RecentBytes: 2 << 20, Noise: func(Report, *frame.Layout) bool { return false },
+		s.leader = NewLeader(s.state, 0, 0, leader.Settings{
+			Budget: verify.NewBudget(0, 1e6), MaxHeld: 1 << 16, RecentBytes: 2 << 20, Noise: func(record.Report, *frame.Layout) bool { return false },
 		})
 		s.leader.Finalize()
 		for from := 0; from < meters; from += 2500 {
@@ -97,7 +101,7 @@ func BenchmarkSaturated(b *testing.B) {
 					Profile: api.Profile_PROFILE_LEAN, Fport: 7, NextFcnt: s.sent[i], Type: new("water"),
 				})
 			}
-			s.leader.Execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: put}}))
+			s.leader.Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: put}}))
 			commit(s, cpuTime())
 		}
 		s.state.Capture().Release() // so that changes are tracked
@@ -132,7 +136,7 @@ func BenchmarkSaturated(b *testing.B) {
 					r.Frame, r.Marks = slices.Clone(r.Frame), 4
 					r.Frame[20] ^= 0x5a
 				}
-				batches[at][number] = AppendReport(batches[at][number], r, uint64(1+station), 1_700_000_000_000+ms)
+				batches[at][number] = record.AppendReport(batches[at][number], r, uint64(1+station), 1_700_000_000_000+ms)
 			}
 		}
 		b.StartTimer()
@@ -140,7 +144,7 @@ func BenchmarkSaturated(b *testing.B) {
 			now += 50 * time.Millisecond
 			for number, reports := range batch {
 				began := cpuTime()
-				all[number].leader.Admit(now, Nobody, reports)
+				all[number].leader.Admit(now, leader.Nobody, reports)
 				all[number].leader.Tick(now)
 				commit(&all[number], began)
 			}

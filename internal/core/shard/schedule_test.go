@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
@@ -30,7 +31,7 @@ func (r *rig) hearAt(m meter, fcnt uint32, at time.Time) {
 	r.reports++
 	report := r.heard(m, fcnt, 0)
 	report.Id = r.reports
-	r.leader.Admit(r.now, mustTake, AppendReport(nil, report, 1, at.UnixMilli()))
+	r.leader.Admit(r.now, mustTake, record.AppendReport(nil, report, 1, at.UnixMilli()))
 	r.commit()
 }
 

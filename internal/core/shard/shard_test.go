@@ -13,6 +13,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
 )
@@ -99,7 +102,7 @@ func TestVerdictsNameTheCause(t *testing.T) {
 		{"no profile's length", &api.Report{Frame: []byte{1, 2, 3}}, api.Reason_REASON_NOISE},
 	} {
 		r.offer(c.report)
-		r.wait(HoldFor)
+		r.wait(timing.Hold)
 		if v := r.verdictOf(c.report); v == nil || v.Reason != c.want {
 			t.Errorf("%s: got %v, want %v", c.name, v, c.want)
 		}
@@ -128,7 +131,7 @@ func TestOneStationCannotTakeAllTheRoomForHeldCopies(t *testing.T) {
 	r.put(m)
 	report := damaged(r.heard(m, 1, 0))
 	refusals := func(station uint64, reports int) int {
-		return r.refusals(bytes.Repeat(AppendReport(nil, report, station, 0), reports))
+		return r.refusals(bytes.Repeat(record.AppendReport(nil, report, station, 0), reports))
 	}
 	flood, other := refusals(1, 2*r.leader.MaxHeld), refusals(2, 10)
 	if flood == 0 || other != 0 {
@@ -154,7 +157,7 @@ func TestAHeldCopyWaitsOutTheLagAndMeetsItsDeadlineThroughElections(t *testing.T
 				r.elect()
 			}
 		}
-		if waited := r.now - heldAt; waited < HoldFor || r.verdictOf(report).Reason != api.Reason_REASON_TOO_DAMAGED {
+		if waited := r.now - heldAt; waited < timing.Hold || r.verdictOf(report).Reason != api.Reason_REASON_TOO_DAMAGED {
 			t.Fatalf("gave up after %v with %v", waited, r.verdictOf(report))
 		}
 		r.offer(r.heard(m, 3, 0))
@@ -173,12 +176,12 @@ func TestOnlyACandidateWhoseTagHoldsIsDelivered(t *testing.T) {
 	forger := m
 	forger.session.NwkSKey[5]++
 	request := &control.Candidates{Reports: r.searches[1].Report, Candidates: []*control.Candidate{{Frame: r.heard(forger, 3, 0).Frame}}}
-	if r.leader.Try(r.now, Nobody, request) {
+	if r.leader.Try(r.now, leader.Nobody, request) {
 		t.Fatal("a frame with another key's tag was taken")
 	}
 	request.Candidates = append(request.Candidates, &control.Candidate{Frame: r.heard(m, 3, 0).Frame})
 	for range 2 {
-		if !r.leader.Try(r.now, Nobody, request) {
+		if !r.leader.Try(r.now, leader.Nobody, request) {
 			t.Fatal("the true frame was not taken")
 		}
 	}
@@ -196,7 +199,7 @@ func TestASupersededSessionEndsAfterItsGrace(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.execute(&control.Command{Op: &control.Command_Supersede{Supersede: m.refs()}})
-	r.wait(Grace - time.Second)
+	r.wait(sessions.Grace - time.Second)
 	if v := r.offer(r.heard(m, 1, 0)); v.Outcome != api.Outcome_OUTCOME_CLEAN {
 		t.Fatalf("inside the grace: %v", v)
 	}
@@ -245,9 +248,9 @@ func FuzzRecords(f *testing.F) {
 		f.Add(record)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = new(Decoder).Reading(0, data)
+		_, _ = new(record.Decoder).Reading(0, data)
 		_ = New(frame.Default(), nil, nil).Read(bytes.NewReader(data))
-		if report, finding, err := ParseVerdict(data); err == nil && !bytes.HasPrefix(data, finding.Append(slices.Clone(report))) {
+		if report, finding, err := record.ParseVerdict(data); err == nil && !bytes.HasPrefix(data, finding.Append(slices.Clone(report))) {
 			t.Fatal("a verdict does not encode to the bytes that it came from")
 		}
 	})
@@ -256,11 +259,11 @@ func FuzzRecords(f *testing.F) {
 func TestInASparseRegistryARegisteredAddressIsNotNoise(t *testing.T) {
 	for sparseBelow, want := range []api.Reason{api.Reason_REASON_NOISE, api.Reason_REASON_NOISE, api.Reason_REASON_TOO_DAMAGED} {
 		r, m := newRig(t), newMeter(1, frame.Lean, 0)
-		r.leader.SparseBelow, r.leader.Noise = uint64(sparseBelow), func(Report, *frame.Layout) bool { return true }
+		r.leader.SparseBelow, r.leader.Noise = uint64(sparseBelow), func(record.Report, *frame.Layout) bool { return true }
 		r.put(m)
 		report := damaged(r.heard(m, 0, 0))
 		r.offer(report)
-		r.wait(HoldFor)
+		r.wait(timing.Hold)
 		if r.verdictOf(report).GetReason() != want {
 			t.Errorf("sparse below %d: got %v, want %v", sparseBelow, r.verdictOf(report), want)
 		}

@@ -12,7 +12,9 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -42,7 +44,7 @@ func (r *rig) above(p frame.Profile, next uint32) meter {
 	m := newMeter(10, p, next)
 	r.put(m)
 	r.removeAll(10, func(uint64) bool { return true })
-	r.wait(KeepEnded)
+	r.wait(sessions.KeepEnded)
 	return m
 }
 
@@ -70,7 +72,7 @@ func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
 	r.offer(r.heard(newMeter(2*fleet-1, frame.Lean, 0), 0, 0))
 	r.save(tables)
 	r.removeAll(1+fleet, func(eui uint64) bool { return eui%staysIn != 0 })
-	r.wait(KeepEnded)
+	r.wait(sessions.KeepEnded)
 	r.sweep(8, func() {
 		loaded := new(follower).reset(r.limits)
 		r.must(loaded.Load(bytes.NewReader(r.save(tables)), ledger.New(vfs.System, dir)))
@@ -101,11 +103,11 @@ func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
 func TestAProofThatIsOnItsWayFollowsItsSession(t *testing.T) {
 	r := newRig(t)
 	m := r.above(frame.Lean, 0)
-	r.leader.Execute(Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
+	r.leader.Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
 	report := r.heard(m, 0, 0)
 	r.admit(report)
 	r.commit()
-	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || !r.state.sessions.Holds(0, SessionID(m.Meter)) {
+	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_CLEAN || !r.state.sessions.Holds(0, record.SessionID(m.Meter)) {
 		t.Errorf("the verdict is %v", v)
 	}
 	r.send(m, 0)
@@ -118,7 +120,7 @@ func TestKeptFramesAreDeliveredThoughTheirSessionMovesMeanwhile(t *testing.T) {
 		r := newRig(t)
 		r.register(1, 10)
 		r.removeAll(10, func(uint64) bool { return true })
-		r.wait(KeepEnded - time.Hour)
+		r.wait(sessions.KeepEnded - time.Hour)
 		m := newMeter(10, p, 100)
 		for fcnt := range uint32(100) {
 			r.offer(r.heard(m, fcnt, 0))
@@ -147,7 +149,7 @@ func TestEachSessionIsListedOnceWhileRowsMove(t *testing.T) {
 		r.register(from, from+fleet/3)
 	}
 	r.removeAll(1+fleet, func(uint64) bool { return true })
-	r.wait(KeepEnded)
+	r.wait(sessions.KeepEnded)
 	listed, request := map[uint64]int{}, &api.ListMetersRequest{}
 	for more := true; more; more = request.From != 0 {
 		page := r.state.ListSessions(request)
@@ -165,13 +167,13 @@ func TestEachSessionIsListedOnceWhileRowsMove(t *testing.T) {
 func TestAKeptFramesProofFollowsItsSession(t *testing.T) {
 	r := newRig(t)
 	m := r.above(frame.Lean, 0)
-	report := AppendReport(nil, r.heard(m, 0, 0), 1, 0)
+	report := record.AppendReport(nil, r.heard(m, 0, 0), 1, 0)
 	r.inject(func(w *entry.Writer) {
 		w.Step(&entry.Step{Code: entry.KeepFrame, Report: report})
 		w.Command(control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
 		w.Step(&entry.Step{Code: entry.DeliverFrame, Proof: entry.Proof{Session: 9, Usual: r.state.sessions.At(9).Usual()}, Report: report})
 	})
-	if r.state.Kept().Delivered != 1 || !r.state.sessions.Holds(0, SessionID(m.Meter)) {
+	if r.state.Kept().Delivered != 1 || !r.state.sessions.Holds(0, record.SessionID(m.Meter)) {
 		t.Errorf("%+v", r.state.Kept())
 	}
 	r.wantCounters(m, 0)

@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -88,10 +89,10 @@ func TestSplitShardsGiveWhatAnUnsplitOneGives(t *testing.T) {
 			together(split, whole, oneOf(w, 0, 0, 0, 0, 100*time.Millisecond, time.Second))
 			switch n := w.random.IntN(100); {
 			case n < 1:
-				together(split, whole, HoldFor)
+				together(split, whole, timing.Hold)
 			case n < 3:
 				// No leap is part of a leader's round, which goes by rows, or ends within a stretch of kept frames, which all addresses share.
-				together(split, whole, oneOf(w, record.HeardUnit, Grace, KeepEnded)+2*kept.StretchTime)
+				together(split, whole, oneOf(w, record.HeardUnit, sessions.Grace, sessions.KeepEnded)+2*kept.StretchTime)
 				w.propose(&control.Command{Op: &control.Command_Ends{Ends: true}}) // which tells each shard the time
 				together(split, whole, 0)
 			case n < 6:
@@ -162,7 +163,7 @@ func TestASplitAmidEntriesUnderWayLosesAndRepeatsNothing(t *testing.T) {
 			case n < 185:
 				f.advance(oneOf(w, 0, 20*time.Millisecond, time.Second), func(unapplied int) int { return oneOf(w, unapplied, w.random.IntN(unapplied+1)) })
 			case n < 189:
-				f.advance(oneOf(w, HoldFor, time.Hour, Grace, KeepEnded), everyEntry)
+				f.advance(oneOf(w, timing.Hold, time.Hour, sessions.Grace, sessions.KeepEnded), everyEntry)
 			case n < 192:
 				m.unapplied = nil
 				m.elect()

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/counters"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -34,7 +35,7 @@ func newLargeShard(t testing.TB, meters, silentOneIn int) *rig {
 		s.directory.Enrol(m.refs().Refs)
 		row, station := table.Row(i), random.Uint64N(1800)
 		for visit, fcnt := range []uint32{0, 200} {
-			if heard := AppendReport(nil, &api.Report{}, station, int64(20_000+3*visit)*api.DayMs); visit == 0 || i%silentOneIn == 0 {
+			if heard := record.AppendReport(nil, &api.Report{}, station, int64(20_000+3*visit)*api.DayMs); visit == 0 || i%silentOneIn == 0 {
 				s.accounts.BeforeTake(row, fcnt, heard)
 				s.counters.Take(row, &counters.Frame{FCnt: fcnt, PHY: make([]byte, 53)}, 0)
 				s.totals.CountReading(stats.Airtime{}, false)

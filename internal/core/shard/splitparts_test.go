@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/kept"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
@@ -87,11 +88,11 @@ func TestKeptFramesGoToOneChildEachAndExpireOnTime(t *testing.T) {
 
 func TestKeptFramesThatNoReplicaHasDoNotHoldUpASplit(t *testing.T) {
 	f := newFamily(t, 0, Limits{})
-	parent, index := f.members[0], new(KeptIndex)
+	parent, index := f.members[0], new(leader.KeptIndex)
 	for _, m := range someMeters(20) {
 		parent.offer(parent.heard(m, 0, 0))
 	}
-	parent.gather = func(retry *Retry) { parent.must(index.Gather(retry, parent.kept.read, 15)) }
+	parent.gather = func(retry *leader.Retry) { parent.must(index.Gather(retry, parent.kept.read, 15)) }
 	if f.splitAll(); f.totals().KeptWaiting != 20 {
 		t.Errorf("the totals are %v", f.totals())
 	}
@@ -102,18 +103,18 @@ func TestJustTheRequestsAfterASplitInItsEntryAreMoved(t *testing.T) {
 	r.put(m)
 	var want []bool
 	offer := func(fcnt uint32, moved bool) {
-		heard := AppendReport(nil, damaged(r.heard(m, fcnt+1, 0)), 1, 0)
+		heard := record.AppendReport(nil, damaged(r.heard(m, fcnt+1, 0)), 1, 0)
 		for _, asked := range []request{
-			{report: AppendReport(nil, r.heard(m, fcnt, 0), 1, 0)},
+			{report: record.AppendReport(nil, r.heard(m, fcnt, 0), 1, 0)},
 			{candidates: &control.Candidates{Reports: heard, Candidates: []*control.Candidate{{Frame: r.heard(m, fcnt+1, 0).Frame, Likely: true}}}},
 			{command: &control.Command{Op: &control.Command_Describe{Describe: m.refs()}}},
 		} {
-			r.serve(RequestID(10+len(want)), asked)
+			r.serve(leader.RequestID(10+len(want)), asked)
 			want = append(want, moved)
 		}
 	}
 	offer(0, false)
-	r.serve(Nobody, request{command: splitOf(codec.Range{Of: 1}, 2, 3)})
+	r.serve(leader.Nobody, request{command: splitOf(codec.Range{Of: 1}, 2, 3)})
 	offer(2, true)
 	r.commit()
 	offer(4, true)

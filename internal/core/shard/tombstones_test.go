@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 )
 
 func TestRowsAreUsedAgainAndTheirCountersStayClosed(t *testing.T) {
@@ -21,7 +22,7 @@ func TestRowsAreUsedAgainAndTheirCountersStayClosed(t *testing.T) {
 			r.offer(r.heard(m, 200, 0))
 			r.remove(m)
 		}
-		r.wait(KeepEnded)
+		r.wait(sessions.KeepEnded)
 		r.elect()
 	}
 	if s := r.state; len(r.readings) != 3*meters*rounds || s.sessions.Rows() != meters || s.sessions.Used()+s.counters.Tables()[0].Used() > 0 {
@@ -50,7 +51,7 @@ func TestATombstoneKeepsTheHighestCounterClosed(t *testing.T) {
 		r.put(m)
 		r.offer(r.heard(m, math.MaxUint32, 0))
 		r.remove(m)
-		r.wait(KeepEnded)
+		r.wait(sessions.KeepEnded)
 	}
 	if len(r.readings) != 1 || r.state.tombstones.Count() != 1 {
 		t.Fatalf("%d readings, and %d tombstones", len(r.readings), r.state.tombstones.Count())
@@ -61,7 +62,7 @@ func TestASessionThatIsAddedAgainOnItsLastDayIsNotBuried(t *testing.T) {
 	r, m := newRig(t), newMeter(1, frame.Lean, 0)
 	r.put(m)
 	r.remove(m)
-	r.now += KeepEnded
+	r.now += sessions.KeepEnded
 	r.put(m) // in the entry that would bury it
 	if got := r.send(m, 0); len(got) != 1 {
 		t.Fatalf("delivered %v", got)

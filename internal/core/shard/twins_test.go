@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -50,7 +51,7 @@ func TestALiveTwinIsRefused(t *testing.T) {
 func TestAnEndedTwinHandsItsCountersOn(t *testing.T) {
 	for name, between := range map[string]func(*rig){
 		"at once":            func(*rig) {},
-		"from its tombstone": func(r *rig) { r.wait(KeepEnded) },
+		"from its tombstone": func(r *rig) { r.wait(sessions.KeepEnded) },
 	} {
 		r := newRig(t)
 		typo, right := twins()
@@ -70,7 +71,7 @@ func TestAnEndedTwinHandsItsCountersOn(t *testing.T) {
 }
 
 func TestACorrectedEUIGetsTheFramesKeptMeanwhile(t *testing.T) {
-	for _, away := range []time.Duration{0, KeepEnded} {
+	for _, away := range []time.Duration{0, sessions.KeepEnded} {
 		r := newRig(t)
 		typo, right := twins()
 		r.put(newMeter(3, frame.Lean, 0))
@@ -134,7 +135,7 @@ func TestATwinsBurialLeavesTheLiveSessionItsGaps(t *testing.T) {
 	r.remove(typo)
 	r.put(right)
 	r.send(right, 10, 200)
-	r.wait(KeepEnded)
+	r.wait(sessions.KeepEnded)
 	r.put(right) // as each sync does
 	if got := r.send(right, 10, 11); !slices.Equal(got, [][2]uint64{{2, 11}}) {
 		t.Fatalf("delivered %v", got)

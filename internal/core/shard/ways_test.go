@@ -9,7 +9,9 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 var everyProfile = []frame.Profile{frame.Plain, frame.Lean, frame.Spread, frame.Strong, frame.Full}
@@ -38,7 +40,7 @@ func (r *rig) repair(clean *api.Report, likely bool) {
 	if len(r.searches) == before {
 		r.t.Fatalf("a damaged frame of %d bytes is not searched", len(clean.Frame))
 	}
-	r.leader.Try(r.now, Nobody, &control.Candidates{Reports: r.searches[before].Report, Candidates: []*control.Candidate{{Frame: clean.Frame, Likely: likely}}})
+	r.leader.Try(r.now, leader.Nobody, &control.Candidates{Reports: r.searches[before].Report, Candidates: []*control.Candidate{{Frame: clean.Frame, Likely: likely}}})
 	r.commit()
 }
 
@@ -128,7 +130,7 @@ func TestFullCarriesUnusualUplinks(t *testing.T) {
 		if len(got) != i+1 || got[i].Recovered != (i%2 == 1) || !bytes.Equal(got[i].Payload, u.Payload) || !bytes.Equal(got[i].PhyPayload, standard) || got[i].Profile != m.Profile {
 			t.Fatalf("%+v is not delivered right", u)
 		}
-		if _, f, _ := ParseVerdict(r.verdicts[len(r.verdicts)-1]); u.Header.Confirmed && !bytes.Equal(f.Repeat, standard) {
+		if _, f, _ := record.ParseVerdict(r.verdicts[len(r.verdicts)-1]); u.Header.Confirmed && !bytes.Equal(f.Repeat, standard) {
 			t.Fatalf("a further copy of %+v stands for %x", u, f.Repeat)
 		}
 	}
@@ -141,7 +143,7 @@ func TestOtherProfilesWaitForTheFinalUpgrade(t *testing.T) {
 		m := newMeter(1, p, 0)
 		report, _ := r.heardSending(m, usualUplink(m, uint32(fcnt), 7))
 		r.offerAmong(frame.Lengths{frame.DefaultReadingLen}, report)
-		r.wait(2 * HoldFor)
+		r.wait(2 * timing.Hold)
 		if v := r.verdictOf(report); len(r.readings) > 0 || v.GetReason() != api.Reason_REASON_WRONG_PROFILE {
 			t.Errorf("%v: %d readings, and the verdict %v", p, len(r.readings), v)
 		}

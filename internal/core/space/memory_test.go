@@ -8,6 +8,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
@@ -27,9 +29,9 @@ func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
 		format, _ := frame.NewFormat(readingLen)
 		limit := MaxHeld(&api.Topology{Shards: []*api.Placement{{Nodes: []uint32{1}}}}, format, maxHeldBytes)
 		before, state := liveHeap(), shard.New(format, noFeed{}, noFeed{})
-		leader := shard.NewLeader(state, 0, 0, shard.Settings{
+		leading := shard.NewLeader(state, 0, 0, leader.Settings{
 			Budget: verify.NewBudget(0, 0), MaxHeld: limit,
-			Noise: func(shard.Report, *frame.Layout) bool { return true },
+			Noise: func(record.Report, *frame.Layout) bool { return true },
 		})
 		random, report := rand.NewChaCha8([32]byte{}), &api.Report{Frame: make([]byte, format.Layout(frame.Strong).Size()), Crc: api.RadioCRC_RADIO_CRC_ABSENT}
 		for i := range limit + 1000 {
@@ -38,15 +40,15 @@ func TestAFullShardStaysWithinMaxHeldBytes(t *testing.T) {
 			if i >= limit { // newcomers take the part that the others must leave
 				station = i
 			}
-			leader.Admit(0, shard.Nobody, shard.AppendReport(nil, report, uint64(station), 0))
-			if _, err := leader.RunAlone(0); err != nil {
+			leading.Admit(0, leader.Nobody, record.AppendReport(nil, report, uint64(station), 0))
+			if _, err := leading.RunAlone(0); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if used := liveHeap() - before; used > maxHeldBytes || used < maxHeldBytes*3/4 || int(state.Totals().Held) != limit {
 			t.Errorf("%d-byte readings: %d copies of %d take %d bytes", readingLen, state.Totals().Held, limit, used)
 		}
-		runtime.KeepAlive(leader)
+		runtime.KeepAlive(leading)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/audit"
@@ -71,7 +72,7 @@ type shape struct {
 	// These are as in node.Config.
 	keptBytes                 uint64
 	recentBytes, waitingBytes int
-	sweeping                  shard.Sweeping
+	sweeping                  leader.Sweeping
 	limits                    shard.Limits
 }
 

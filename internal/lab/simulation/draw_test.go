@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 )
 
 func (c *cluster) chance(p float64) bool { return c.Float64() < p }
@@ -92,7 +92,7 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	sometimes(c, 0.1, &c.keptBytes, uint64(c.about(8<<10, 256<<10)))
 	c.shrinkShards()
 	if !c.lodgers && c.chance(0.6) { // ended sessions' rows are freed at once, or after a leap
-		c.sweeping = shard.Sweeping{After: pick(c, 300*ms, 0, 0), Sweep: 300 * ms, ArchiveAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
+		c.sweeping = leader.Sweeping{After: pick(c, 300*ms, 0, 0), Sweep: 300 * ms, ArchiveAt: uint32(c.about(1, 64)), Spare: c.about(1, 16)}
 		sometimes(c, 0.7, &c.retiring, c.about(30, 600))
 	}
 	// A history that is kept whole is read again at the end, so most runs with leaps keep it.

@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/audit"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/loop"
@@ -236,7 +236,7 @@ func (c *cluster) encode(eui uint64, s *frame.Session, fcnt uint32, reading []by
 	phy, err := frame.AppendPHYPayload(nil, s, uplink)
 	c.check(err)
 	return &transmission{fcnt: fcnt, frame: sent, profile: profile, layout: layout, origin: c.history.Sent(audit.Transmission{
-		DevEUI: eui, Session: shard.SessionID(listing(eui, *s)), FCnt: fcnt, Payload: uplink.Payload, Frame: sent, PHYPayload: phy, Kept: mayBeKept,
+		DevEUI: eui, Session: record.SessionID(listing(eui, *s)), FCnt: fcnt, Payload: uplink.Payload, Frame: sent, PHYPayload: phy, Kept: mayBeKept,
 	})}
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -26,7 +26,7 @@ type lodger struct {
 }
 
 func (c *cluster) hastenSweeps() {
-	c.lodgers, c.sweeping = true, shard.Sweeping{After: 300 * ms, Sweep: 300 * ms, ArchiveAt: 1 + c.Uint32N(4), Spare: 1}
+	c.lodgers, c.sweeping = true, leader.Sweeping{After: 300 * ms, Sweep: 300 * ms, ArchiveAt: 1 + c.Uint32N(4), Spare: 1}
 }
 
 // insistInOrder repeats a call on meters under fresh tickets, so that no try can undo a later call.
@@ -134,7 +134,9 @@ func TestArchiveMovesWithItsShard(t *testing.T) {
 }
 
 func TestRemovedMetersAreForgotten(t *testing.T) {
-	scenario(t, 100, func(s *shape) { s.nodes, s.shards, s.sweeping = 3, 2, shard.Sweeping{After: 300 * ms, Sweep: 100 * ms} }, func(c *cluster) {
+	scenario(t, 100, func(s *shape) {
+		s.nodes, s.shards, s.sweeping = 3, 2, leader.Sweeping{After: 300 * ms, Sweep: 100 * ms}
+	}, func(c *cluster) {
 		var euis []uint64
 		for i := range uint64(20) {
 			euis = append(euis, 1<<32+i)

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // FindTwins returns the conflicts that putting some meters would meet, and sends no key. A
@@ -35,7 +35,7 @@ func FindTwins(ctx context.Context, from Registry, meters iter.Seq[*api.Meter]) 
 	for m := range meters {
 		i, _ := slices.BinarySearchFunc(stored, m.DevAddr, func(s session, addr uint32) int { return cmp.Compare(s.addr, addr) })
 		for ; i < len(stored) && stored[i].addr == m.DevAddr; i++ {
-			if s := stored[i]; s.eui != m.DevEui && s.id == shard.SessionID(&api.Meter{DevEui: s.eui, DevAddr: s.addr, NwkSKey: m.NwkSKey}) {
+			if s := stored[i]; s.eui != m.DevEui && s.id == record.SessionID(&api.Meter{DevEui: s.eui, DevAddr: s.addr, NwkSKey: m.NwkSKey}) {
 				conflicts = append(conflicts, &api.KeyConflict{DevEui: m.DevEui, DevAddr: s.addr, OtherDevEui: s.eui})
 				break
 			}

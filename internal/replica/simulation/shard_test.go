@@ -11,6 +11,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
@@ -62,7 +64,7 @@ type realShard struct {
 	state      *shard.State
 	appliedAt  time.Duration
 	leader     *shard.Leader
-	requests   []func(shard.Answer)
+	requests   []func(leader.Answer)
 	registered bool
 	refused    []byte
 	// acked gives the entry of each report that was acknowledged, and is shared by all replicas.
@@ -79,8 +81,8 @@ func realShards() func(*world) machine {
 }
 
 func (s *realShard) reset() {
-	s.state = shard.New(format, feedFunc(s.onReading), feedFunc(func(record []byte) {
-		report, _, err := shard.ParseVerdict(record)
+	s.state = shard.New(format, feedFunc(s.onReading), feedFunc(func(stored []byte) {
+		report, _, err := record.ParseVerdict(stored)
 		id := must(report, err).ID()
 		s.Verdicts, s.judged[id] = append(s.Verdicts, id), true
 		if since, ok := s.owed[id]; ok {
@@ -90,8 +92,8 @@ func (s *realShard) reset() {
 	}))
 }
 
-func (s *realShard) onReading(record []byte) {
-	got := must(new(shard.Decoder).Reading(0, record))
+func (s *realShard) onReading(stored []byte) {
+	got := must(new(record.Decoder).Reading(0, stored))
 	r := reading(got.Fcnt)*meters + reading(got.DevEui-1)
 	if !bytes.Equal(got.Payload, payload(r)) {
 		s.fail("wrong: reading %d has payload %x", r, got.Payload)
@@ -109,9 +111,9 @@ func (s *realShard) apply(entry []byte) {
 }
 
 // await names a request, whose answer goes to then.
-func (s *realShard) await(then func(shard.Answer)) shard.RequestID {
+func (s *realShard) await(then func(leader.Answer)) leader.RequestID {
 	s.requests = append(s.requests, then)
-	return shard.RequestID(len(s.requests))
+	return leader.RequestID(len(s.requests))
 }
 
 func (s *realShard) answer() {
@@ -121,12 +123,12 @@ func (s *realShard) answer() {
 }
 
 func (s *realShard) lead(quiet time.Duration) {
-	s.leader = shard.NewLeader(s.state, min(s.appliedAt, s.now-quiet), s.now, shard.Settings{
+	s.leader = shard.NewLeader(s.state, min(s.appliedAt, s.now-quiet), s.now, leader.Settings{
 		Budget: verify.NewBudget(s.now, 1000), MaxHeld: 1 << 20,
-		Noise: func(shard.Report, *frame.Layout) bool { return false },
+		Noise: func(record.Report, *frame.Layout) bool { return false },
 	})
 	// Registering again in every term must not reopen a counter.
-	s.leader.Execute(s.await(func(shard.Answer) { s.registered = true }), registration())
+	s.leader.Execute(s.await(func(leader.Answer) { s.registered = true }), registration())
 }
 
 func (s *realShard) follow() {
@@ -149,7 +151,7 @@ func (s *realShard) offer(r reading, ack func()) {
 		ack = func() {}
 	}
 	report := &api.Report{Id: s.Uint64(), Frame: data, Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 7}
-	s.leader.Admit(s.now, s.await(func(a shard.Answer) {
+	s.leader.Admit(s.now, s.await(func(a leader.Answer) {
 		if len(a.Refused) == 0 {
 			s.acked[report.Id] = s.applying
 			if !s.judged[report.Id] {
@@ -157,7 +159,7 @@ func (s *realShard) offer(r reading, ack func()) {
 			}
 			ack()
 		}
-	}), shard.AppendReport(nil, report, 1, 0))
+	}), record.AppendReport(nil, report, 1, 0))
 }
 
 func (s *realShard) pulse(propose func([]byte) bool) {

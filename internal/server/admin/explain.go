@@ -13,7 +13,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/peers"
@@ -80,7 +81,7 @@ func (s Service) trace(ctx context.Context, r *control.TraceRequest) (*api.Expla
 		all.Neighbours = nil
 	}
 	all.Verdicts = slices.DeleteFunc(all.Verdicts, func(v *api.Verdict) bool {
-		return !s.concerns(r, all, shard.AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &shard.Finding{EUI: v.DevEui, Session: v.Session, FCnt: v.Fcnt}, v.TimeUnixMs)
+		return !s.concerns(r, all, record.AppendReport(nil, v.Report, v.Station, v.TimeUnixMs), &record.Finding{EUI: v.DevEui, Session: v.Session, FCnt: v.Fcnt}, v.TimeUnixMs)
 	})
 	return all, nil
 }
@@ -93,8 +94,8 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 	}
 	found, session := &api.Explanation{}, r.Session.GetSession()
 	found.Readings, found.Complete, err = p.searchReadings(ctx, s, feed.Query{
-		Keys: []uint64{shard.ReadingKey(r.DevEui)}, Most: 1,
-		Match: func(record []byte) bool { return shard.ReadingIs(record, session, r.Fcnt) },
+		Keys: []uint64{pack.ReadingKey(r.DevEui)}, Most: 1,
+		Match: func(stored []byte) bool { return record.ReadingIs(stored, session, r.Fcnt) },
 	})
 	if err != nil {
 		return nil, err
@@ -105,11 +106,11 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 		}
 	}
 	verdicts, complete, err := p.searchVerdicts(ctx, s, feed.Query{
-		Keys: []uint64{shard.CopyKey(session, r.Fcnt), shard.FailureKey(r.DevEui), shard.StrayKey(frame.DevAddr(r.Session.GetDevAddr()).NwkAddr())},
+		Keys: []uint64{pack.CopyKey(session, r.Fcnt), pack.FailureKey(r.DevEui), pack.StrayKey(frame.DevAddr(r.Session.GetDevAddr()).NwkAddr())},
 		Most: tracedVerdicts,
-		Match: func(record []byte) bool {
-			report, finding, err := shard.ParseVerdict(record)
-			return err == nil && p.concerns(r, found, report, &finding, shard.VerdictTime(record))
+		Match: func(stored []byte) bool {
+			report, finding, err := record.ParseVerdict(stored)
+			return err == nil && p.concerns(r, found, report, &finding, record.VerdictTime(stored))
 		},
 	})
 	found.Verdicts = verdicts[max(0, len(verdicts)-tracedVerdicts):]
@@ -120,8 +121,8 @@ func (p PeerService) Trace(ctx context.Context, r *control.TraceRequest) (*api.E
 // neighbours returns the session's readings with the nearest counters on each side, among the meter's latest.
 func (p PeerService) neighbours(ctx context.Context, s *hosted.Shard, r *control.TraceRequest) ([]*api.Reading, error) {
 	all, _, err := p.searchReadings(ctx, s, feed.Query{
-		Keys: []uint64{shard.ReadingKey(r.DevEui)}, Most: mostInHistory,
-		Match: func(record []byte) bool { return shard.ReadingEUI(record) == r.DevEui },
+		Keys: []uint64{pack.ReadingKey(r.DevEui)}, Most: mostInHistory,
+		Match: func(stored []byte) bool { return record.ReadingEUI(stored) == r.DevEui },
 	})
 	return beside(slices.DeleteFunc(all, func(other *api.Reading) bool { return other.Session != r.Session.GetSession() }), r.Fcnt), err
 }
@@ -146,7 +147,7 @@ func mayBeBetween(neighbours []*api.Reading, fcnt uint32, unixMs int64) bool {
 // concerns reports whether a verdict is, or may be, about a transmission. A
 // damaged frame does not show its counter, so while a transmission has no
 // reading, every unexplained report at its address may be of it, unless its time rules that out.
-func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report shard.Report, f *shard.Finding, unixMs int64) bool {
+func (n *Node) concerns(r *control.TraceRequest, found *api.Explanation, report record.Report, f *record.Finding, unixMs int64) bool {
 	if f.EUI != 0 || f.Session != 0 {
 		return f.Session == r.Session.GetSession() && f.FCnt == r.Fcnt
 	}

@@ -14,7 +14,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/peers"
@@ -84,26 +85,26 @@ func (p PeerService) SearchHistory(ctx context.Context, r *control.HistoryReques
 	searches := loop.NewGroup(p.Process)
 	searches.Try(func() (err error) {
 		found.Readings, readingsDone, err = p.searchReadings(ctx, s, feed.Query{
-			Keys: []uint64{shard.ReadingKey(eui)}, Since: since, Earlier: 1, Most: mostInHistory,
-			Match: func(record []byte) bool {
-				return shard.ReadingEUI(record) == eui && shard.ReadingTime(record) <= untilMs
+			Keys: []uint64{pack.ReadingKey(eui)}, Since: since, Earlier: 1, Most: mostInHistory,
+			Match: func(stored []byte) bool {
+				return record.ReadingEUI(stored) == eui && record.ReadingTime(stored) <= untilMs
 			},
 		})
-		found.ReadingsFromUnixMs = keptFrom(s.Readings, shard.ReadingTime)
+		found.ReadingsFromUnixMs = keptFrom(s.Readings, record.ReadingTime)
 		return err
 	})
 	searches.Try(func() (err error) {
-		keys, keyed := []uint64{shard.FailureKey(eui)}, shard.KeyedVerdicts{Packing: shard.VerdictPacking, Format: p.Format}
+		keys, keyed := []uint64{pack.FailureKey(eui)}, pack.KeyedVerdicts{Packing: pack.VerdictPacking, Format: p.Format}
 		for _, addr := range r.DevAddrs {
-			keys = append(keys, shard.StrayKey(frame.DevAddr(addr).NwkAddr()))
+			keys = append(keys, pack.StrayKey(frame.DevAddr(addr).NwkAddr()))
 		}
 		found.Failures, failuresDone, err = p.searchVerdicts(ctx, s, feed.Query{
 			Keys: keys, Since: since, Most: mostInHistory,
-			Match: func(record []byte) bool {
-				return slices.Contains(keys, keyed.Key(record)) && shard.VerdictTime(record) >= sinceMs && shard.VerdictTime(record) <= untilMs
+			Match: func(stored []byte) bool {
+				return slices.Contains(keys, keyed.Key(stored)) && record.VerdictTime(stored) >= sinceMs && record.VerdictTime(stored) <= untilMs
 			},
 		})
-		found.FailuresFromUnixMs = keptFrom(s.Verdicts, shard.VerdictTime)
+		found.FailuresFromUnixMs = keptFrom(s.Verdicts, record.VerdictTime)
 		return err
 	})
 	if err := searches.Wait(); err != nil {
@@ -134,7 +135,7 @@ func (p PeerService) search(ctx context.Context, s *hosted.Shard, f *feed.Feed, 
 
 func (p PeerService) searchReadings(ctx context.Context, s *hosted.Shard, q feed.Query) (readings []*api.Reading, complete bool, err error) {
 	found, complete, err := p.search(ctx, s, s.Readings, q)
-	var decoder shard.Decoder
+	var decoder record.Decoder
 	for _, record := range found {
 		if reading, err := decoder.Reading(record.Offset, record.Data); err == nil {
 			reading.Shard = new(uint32(s.Number()))
@@ -146,10 +147,10 @@ func (p PeerService) searchReadings(ctx context.Context, s *hosted.Shard, q feed
 
 func (p PeerService) searchVerdicts(ctx context.Context, s *hosted.Shard, q feed.Query) (verdicts []*api.Verdict, complete bool, err error) {
 	found, complete, err := p.search(ctx, s, s.Verdicts, q)
-	var decoder shard.Decoder
-	for _, record := range found {
-		if report, finding, err := shard.ParseVerdict(record.Data); err == nil {
-			decoder.Verdict(record.Offset, report, &finding)
+	var decoder record.Decoder
+	for _, stored := range found {
+		if report, finding, err := record.ParseVerdict(stored.Data); err == nil {
+			decoder.Verdict(stored.Offset, report, &finding)
 		}
 	}
 	return decoder.Verdicts(), complete, err

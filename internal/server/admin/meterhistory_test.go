@@ -15,6 +15,9 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -26,15 +29,15 @@ var searchedHours = flag.Float64("hours", 1, "of one shard's traffic, for Benchm
 func BenchmarkMeterHistory(b *testing.B) {
 	const meters, batch = 27_000_000 / 48, 500
 	format, dir := frame.Default(), b.TempDir()
-	readings := feed.New(filepath.Join(dir, "readings"), feed.Options{Packing: shard.KeyedReadings{Packing: shard.ReadingPacking}})
-	verdicts := feed.New(filepath.Join(dir, "verdicts"), feed.Options{Packing: shard.KeyedVerdicts{Packing: shard.VerdictPacking, Format: format}})
+	readings := feed.New(filepath.Join(dir, "readings"), feed.Options{Packing: pack.KeyedReadings{Packing: pack.ReadingPacking}})
+	verdicts := feed.New(filepath.Join(dir, "verdicts"), feed.Options{Packing: pack.KeyedVerdicts{Packing: pack.VerdictPacking, Format: format}})
 	defer readings.Close()
 	defer verdicts.Close()
 	state, random, now := shard.New(format, readings, verdicts), rand.New(rand.NewPCG(1, 2)), time.Duration(0)
-	leader := shard.NewLeader(state, 0, 0, shard.Settings{Budget: verify.NewBudget(0, 1e6), MaxHeld: 1000, RecentBytes: 2 << 20})
+	leading := shard.NewLeader(state, 0, 0, leader.Settings{Budget: verify.NewBudget(0, 1e6), MaxHeld: 1000, RecentBytes: 2 << 20})
 	commit := func() {
 		now += time.Second
-		if _, err := leader.RunAlone(now); err != nil {
+		if _, err := leading.RunAlone(now); err != nil {
 			b.Fatal(err)
 		}
 		readings.Publish()
@@ -51,7 +54,7 @@ func BenchmarkMeterHistory(b *testing.B) {
 			put.Meters = append(put.Meters, &api.Meter{DevEui: uint64(i + 1), DevAddr: uint32(s.Addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: api.Profile_PROFILE_LEAN, Fport: 1})
 		}
 		command, _ := (&control.Command{Op: &control.Command_Put{Put: put}}).MarshalVT()
-		leader.Execute(shard.Nobody, command)
+		leading.Execute(leader.Nobody, command)
 		commit()
 	}
 	rounds, payload := int(4**searchedHours), make([]byte, frame.DefaultReadingLen)
@@ -61,10 +64,10 @@ func BenchmarkMeterHistory(b *testing.B) {
 			binary.LittleEndian.PutUint64(payload, random.Uint64())
 			s := sessionOf(i % meters)
 			data, _, _ := format.Encode(nil, s, frame.Uplink{FCnt: uint32(i / meters), Header: s.Usual, Payload: payload})
-			reports = shard.AppendReport(reports, &api.Report{Id: uint64(i), Frame: data, DataRate: 9, Tmst: random.Uint32()}, random.Uint64N(1800), int64(i))
+			reports = record.AppendReport(reports, &api.Report{Id: uint64(i), Frame: data, DataRate: 9, Tmst: random.Uint32()}, random.Uint64N(1800), int64(i))
 		}
 		for range 3 {
-			leader.Admit(now, shard.Nobody, reports)
+			leading.Admit(now, leader.Nobody, reports)
 			commit()
 		}
 	}
@@ -75,13 +78,13 @@ func BenchmarkMeterHistory(b *testing.B) {
 		var both sync.WaitGroup
 		both.Go(func() {
 			found, _, err := readings.Search(b.Context(), feed.Query{
-				Keys: []uint64{shard.ReadingKey(eui)}, Most: mostInHistory, Match: func(record []byte) bool { return shard.ReadingEUI(record) == eui },
+				Keys: []uint64{pack.ReadingKey(eui)}, Most: mostInHistory, Match: func(stored []byte) bool { return record.ReadingEUI(stored) == eui },
 			})
 			if err != nil || len(found) != rounds {
 				b.Errorf("%d readings of %d: %v", len(found), rounds, err)
 			}
 		})
-		keys := []uint64{shard.FailureKey(eui), shard.StrayKey(frame.NwkAddr(eui))}
+		keys := []uint64{pack.FailureKey(eui), pack.StrayKey(frame.NwkAddr(eui))}
 		if _, _, err := verdicts.Search(b.Context(), feed.Query{Keys: keys, Most: mostInHistory, Match: func([]byte) bool { return false }}); err != nil {
 			b.Fatal(err)
 		}

@@ -15,7 +15,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -110,7 +111,7 @@ func (n *Node) addDetail(s *api.NodeStatus) {
 	}
 	slices.SortFunc(s.WorstMeters, api.WorstFirst)
 	slices.SortFunc(s.RecentRecoveries, func(a, b *api.Reading) int { return cmp.Compare(b.TimeUnixMs, a.TimeUnixMs) })
-	s.WorstMeters = s.WorstMeters[:min(shard.WorstListed, len(s.WorstMeters))]
+	s.WorstMeters = s.WorstMeters[:min(leader.WorstListed, len(s.WorstMeters))]
 	s.RecentRecoveries = s.RecentRecoveries[:min(most, len(s.RecentRecoveries))]
 }
 
@@ -132,8 +133,8 @@ func recentRecoveries(s *hosted.Shard) (recovered []*api.Reading) {
 		if err != nil || run.End <= at {
 			break
 		}
-		for offset, record := range run.All() {
-			if reading, err := new(shard.Decoder).Reading(s.Readings.Numbered().Forks().Offset(offset), bytes.Clone(record)); err == nil && reading.Recovered && !s.Erased().HasReading(offset, record) {
+		for offset, stored := range run.All() {
+			if reading, err := new(record.Decoder).Reading(s.Readings.Numbered().Forks().Offset(offset), bytes.Clone(stored)); err == nil && reading.Recovered && !s.Erased().HasReading(offset, stored) {
 				recovered = append(recovered, reading)
 			}
 		}

@@ -8,11 +8,12 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/server/peers"
 )
 
 // TypesOf returns the type that each of some sessions has, in whichever shard it is now.
-func (n *Node) TypesOf(ctx context.Context, origins []shard.Origin) ([]string, error) {
+func (n *Node) TypesOf(ctx context.Context, origins []record.Origin) ([]string, error) {
 	shards, requests, places := n.Router.Shards().Map, map[int]*control.TypesRequest{}, map[uint32][]int{}
 	for i, o := range origins {
 		live := shards.OfAddr(o.Addr.NwkAddr())
@@ -40,9 +41,9 @@ func (n *Node) TypesOf(ctx context.Context, origins []shard.Origin) ([]string, e
 
 // GetTypes implements control.PeerServer.
 func (p PeerService) GetTypes(ctx context.Context, r *control.TypesRequest) (*control.Types, error) {
-	origins := make([]shard.Origin, len(r.Origins))
+	origins := make([]record.Origin, len(r.Origins))
 	for i, o := range r.Origins {
-		origins[i] = shard.Origin{EUI: o.GetDevEui(), Session: o.GetSession(), Addr: frame.DevAddr(o.GetDevAddr())}
+		origins[i] = record.Origin{EUI: o.GetDevEui(), Session: o.GetSession(), Addr: frame.DevAddr(o.GetDevAddr())}
 	}
 	return readLive(ctx, p, r.Shard, func(s *shard.State) *control.Types { return &control.Types{Types: s.TypesOf(origins)} })
 }

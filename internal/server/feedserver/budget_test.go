@@ -11,7 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/lab/await"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -46,9 +47,9 @@ type hangUpKey struct{}
 
 // serverOfOldVerdicts has them compressed, as on a node, so a reader unpacks a megabyte at a time.
 func serverOfOldVerdicts(t *testing.T) *Server {
-	records := feed.New(t.TempDir(), feed.Options{Packing: shard.VerdictPacking})
+	records := feed.New(t.TempDir(), feed.Options{Packing: pack.VerdictPacking})
 	t.Cleanup(records.Close)
-	verdict := new(shard.Finding{Reason: api.Reason_REASON_NOISE}).Append(shard.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
+	verdict := new(record.Finding{Reason: api.Reason_REASON_NOISE}).Append(record.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
 	for range oldVerdicts {
 		records.Append(verdict)
 	}

@@ -13,7 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -74,7 +74,7 @@ func inDoubt(number int, result *control.Result) []*api.Span {
 func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
 	consumer, err := s.consumer(ctx, r.Name, r.Partial, &control.Command{Op: &control.Command_Register{Register: r.Name}})
 	if err == nil {
-		consumer.Holder |= rand.New(s.cfg.Process).Uint64N(1 << shard.HolderTieBits)
+		consumer.Holder |= rand.New(s.cfg.Process).Uint64N(1 << consumers.HolderTieBits)
 	}
 	return consumer, err
 }

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/feed"
 )
@@ -38,7 +38,7 @@ type follower struct {
 	inTouchAt   time.Duration
 	largeUntil  time.Duration
 	withTypes   bool
-	origins     []shard.Origin // of the batch that is being filled, if withTypes
+	origins     []record.Origin // of the batch that is being filled, if withTypes
 }
 
 func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {

@@ -14,7 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
@@ -126,7 +126,7 @@ func TestAStreamKeepsUpThoughEachSendWaits(t *testing.T) {
 	process := world.NewProcess()
 	records := feed.New(t.TempDir(), feed.Options{})
 	defer records.Close()
-	verdict := new(shard.Finding{Reason: api.Reason_REASON_NOISE}).Append(shard.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
+	verdict := new(record.Finding{Reason: api.Reason_REASON_NOISE}).Append(record.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
 	for range 10_000 { // a second of a busy shard
 		records.Append(verdict)
 	}
@@ -155,7 +155,7 @@ func TestStreamsThatAreFarBehindTakeTurns(t *testing.T) {
 	process := world.NewProcess()
 	records := feed.New(t.TempDir(), feed.Options{})
 	defer records.Close()
-	verdict := new(shard.Finding{Reason: api.Reason_REASON_NOISE}).Append(shard.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
+	verdict := new(record.Finding{Reason: api.Reason_REASON_NOISE}).Append(record.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
 	for range 2 * farBehind {
 		records.Append(verdict)
 	}

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/pki"
@@ -37,7 +38,7 @@ type Config struct {
 	// and otherwise a gRPC status.
 	Replica func(shard uint32) (*Replica, error)
 	// TypesOf looks sessions up in whichever shards have them now.
-	TypesOf func(context.Context, []shard.Origin) ([]string, error)
+	TypesOf func(context.Context, []record.Origin) ([]string, error)
 	// CheckShard returns a gRPC status unless this node knows of a shard. By default it checks nothing.
 	CheckShard func(ctx context.Context, shard uint32) error
 }

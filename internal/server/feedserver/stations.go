@@ -3,7 +3,8 @@ package feedserver
 import (
 	"slices"
 
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // stationSet filters a feed. With no members, it lets everything through.
@@ -22,7 +23,7 @@ func newStationSet(stations []uint64) *stationSet {
 	}
 	s := &stationSet{sorted: slices.Sorted(slices.Values(stations))}
 	for _, station := range stations {
-		bit := shard.Spread(station, sieveBits)
+		bit := codec.Spread(station, sieveBits)
 		s.sieve[bit/64] |= 1 << (bit % 64)
 	}
 	return s
@@ -32,7 +33,7 @@ func (s *stationSet) has(station uint64) bool {
 	if s == nil {
 		return true
 	}
-	if bit := shard.Spread(station, sieveBits); s.sieve[bit/64]>>(bit%64)&1 == 0 {
+	if bit := codec.Spread(station, sieveBits); s.sieve[bit/64]>>(bit%64)&1 == 0 {
 		return false
 	}
 	_, ok := slices.BinarySearch(s.sorted, station)
@@ -43,7 +44,7 @@ func (s *stationSet) heardAny(reading []byte) bool {
 	if s == nil {
 		return true
 	}
-	for report := range shard.Reports(shard.ReadingReports(reading)) {
+	for report := range record.Reports(record.ReadingReports(reading)) {
 		if s.has(report.Station()) {
 			return true
 		}

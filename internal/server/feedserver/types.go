@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
@@ -18,7 +19,7 @@ func (f *follower) takeTypes() ([]string, error) {
 	if len(origins) == 0 {
 		return nil, nil
 	}
-	f.origins = make([]shard.Origin, 0, len(origins)) // a visit that is given up may still read the old ones
+	f.origins = make([]record.Origin, 0, len(origins)) // a visit that is given up may still read the old ones
 	var types []string
 	done, read := make(chan struct{}), func(s *shard.State) {
 		if s.Children() == nil {

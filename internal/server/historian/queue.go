@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 )
 
 const (
@@ -32,7 +33,7 @@ type Queue struct {
 	missed atomic.Int64
 
 	// These belong to the state's goroutine.
-	place    shard.TracePlace
+	place    stats.TracePlace
 	walking  bool
 	makingUp int64 // what was missed before the walk
 	seen     *shard.State
@@ -106,7 +107,7 @@ func (q *Queue) recallSome() {
 		defer q.recalling.Store(false)
 		if !q.walking {
 			q.stale.Store(false)
-			q.place, q.makingUp = shard.TracePlace{}, q.missed.Load()
+			q.place, q.makingUp = stats.TracePlace{}, q.missed.Load()
 		}
 		q.walking = state.Recall(&q.place, recallAtOnce)
 		if !q.walking {

@@ -12,7 +12,8 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/pack"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/feed"
@@ -172,14 +173,14 @@ func TestRecordsExpireWithinAStepOfTheirTime(t *testing.T) {
 // An ended segment has packs with no record, which must take little room and read back.
 func TestAnEndedSegmentIsPacked(t *testing.T) {
 	l := newLone(t)
-	verdict := new(shard.Finding{Reason: api.Reason_REASON_NOISE}).Append(shard.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
+	verdict := new(record.Finding{Reason: api.Reason_REASON_NOISE}).Append(record.AppendReport(nil, &api.Report{Frame: make([]byte, 55)}, 1, 0))
 	l.inTurn(func() { l.shard.Verdicts.Append(verdict) })
 	l.inTurn(l.shard.Verdicts.EndSegment)
 	l.check(l.shard.Verdicts.Capture().Send(io.Discard, 0))
 	if size := l.shard.Verdicts.Bytes(); size > 32<<10 {
 		t.Errorf("one verdict takes %d bytes", size)
 	}
-	for _, packing := range []feed.Packing{shard.ReadingPacking, shard.VerdictPacking} {
+	for _, packing := range []feed.Packing{pack.ReadingPacking, pack.VerdictPacking} {
 		if packed, ok := packing.Pack(nil, func(func([]byte) bool) {}); !ok || packing.Unpack(packed, 0, func([]byte) { t.Error("a record came") }) != nil {
 			t.Error("a pack of no records does not read back")
 		}

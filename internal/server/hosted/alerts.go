@@ -12,7 +12,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/space"
 )
 
@@ -67,8 +67,8 @@ func diskAlerts(set *Set) (alerts []string) {
 
 // keptAlerts warns, for the shards that this node leads, before any kept frame is lost.
 func keptAlerts(set *Set) (alerts []string) {
-	var fullest shard.Kept
-	var expiry shard.Expiry
+	var fullest kept.Summary
+	var expiry kept.Expiry
 	dropping, room := false, set.env.keptRoom()
 	for _, s := range set.Shards() {
 		if sum := s.summary.Load(); s.Replica.Status().Leading {
@@ -89,7 +89,7 @@ func keptAlerts(set *Set) (alerts []string) {
 	}
 	if expiry.IsNews() {
 		alerts = append(alerts, fmt.Sprintf("Frames that have waited %.0f hours for their meters' keys are dropped within a day: %d, against %d in the last day. If they are the fleet's, import the missing meters.",
-			(shard.KeepFor-shard.WarnBefore).Hours(), expiry.Expiring, expiry.Expired))
+			(kept.For-kept.WarnBefore).Hours(), expiry.Expiring, expiry.Expired))
 	}
 	return alerts
 }

@@ -13,6 +13,8 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -36,7 +38,7 @@ type Config struct {
 	HistoryBytes, KeptBytes   uint64
 	FeedSegmentBlocks         uint64
 	RecentBytes, WaitingBytes int
-	Sweeping                  shard.Sweeping
+	Sweeping                  leader.Sweeping
 	Limits                    shard.Limits
 	Inspect                   func(Inspection)
 
@@ -49,7 +51,7 @@ type Config struct {
 	Router    *routing.Router
 	Peers     *peers.Peers
 	Pool      *search.Pool
-	Arrivals  *shard.Arrivals
+	Arrivals  *arrivals.Table
 	Historian *historian.Historian
 	Metrics   *metrics.Node
 	// Strained reports whether the node is short of CPU.

@@ -9,7 +9,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/replica"
 )
 
@@ -20,7 +20,7 @@ func TestAnErasedMetersKeysLeaveTheTablesAtTheNextCheckpoint(t *testing.T) {
 	for eui := range uint64(5000) { // so many that a change to one is appended, and not worth a whole copy
 		put.Meters = append(put.Meters, &api.Meter{DevEui: eui + 1, DevAddr: uint32(eui + 1), NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16), Profile: api.Profile_PROFILE_PLAIN})
 	}
-	key, ref := []byte("the erased key.."), []*control.SessionRef{shard.RefOf(put.Meters[0])}
+	key, ref := []byte("the erased key.."), []*control.SessionRef{record.RefOf(put.Meters[0])}
 	put.Meters[0].AppSKey = key
 	storedAfter := func(command *control.Command) bool {
 		l.run(command)

@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/replica"
@@ -28,7 +29,7 @@ type shardImage struct {
 	state              *shard.Image
 	needed             uint64
 	kept               feed.Image
-	keptState          shard.Kept
+	keptState          kept.Summary
 	tombstones         *archive.Image
 	archived, sealed   bool
 	ages               ages

@@ -13,7 +13,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/lab/await"
@@ -114,7 +114,7 @@ func (l *lone) run(command *control.Command) (result *control.Result) {
 func (l *lone) offer() chan intake.Outcome {
 	outcome := make(chan intake.Outcome, 1)
 	report := &api.Report{Id: rand.Uint64(), Frame: make([]byte, 55), DataRate: 9}
-	l.env.Router.Store(0, shard.AppendReport(nil, report, 1, 0), func(o intake.Outcome) { outcome <- o })
+	l.env.Router.Store(0, record.AppendReport(nil, report, 1, 0), func(o intake.Outcome) { outcome <- o })
 	return outcome
 }
 

@@ -11,6 +11,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/pack"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -63,10 +65,10 @@ func newShard(h *Group) *Shard {
 	env := h.env
 	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks}
 	s := &Shard{Group: h, kept: feed.New(filepath.Join(dir, "kept"), on)}
-	on.Packing = shard.KeyedReadings{Packing: shard.ReadingPacking}
+	on.Packing = pack.KeyedReadings{Packing: pack.ReadingPacking}
 	on.Hurried = func() bool { return env.Strained() && !env.disk.Load().Filling }
 	s.Readings = feed.New(filepath.Join(dir, "readings"), on)
-	on.Packing = shard.KeyedVerdicts{Packing: shard.VerdictPacking, Format: env.Format}
+	on.Packing = pack.KeyedVerdicts{Packing: pack.VerdictPacking, Format: env.Format}
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(s.Visit)
 	s.copier = env.spare.NewBorrower()
@@ -98,7 +100,7 @@ func (s *Shard) attach(state *shard.State) *shard.State {
 
 // Apply implements replica.Machine.
 func (s *Shard) Apply(entry []byte) {
-	var events *shard.Events
+	var events *leader.Events
 	var err error
 	before := s.state.Clock()
 	if s.term != nil {
@@ -134,21 +136,21 @@ func (s *Shard) Backlogged() bool {
 
 // Lead implements replica.Machine.
 func (s *Shard) Lead() {
-	env, index, part := s.env, new(shard.KeptIndex), s.env.clusterPart(s.number)
+	env, index, part := s.env, new(leader.KeptIndex), s.env.clusterPart(s.number)
 	// The shard's clock runs on from when the last entry arrived. Counted from when
 	// it was applied, every held copy would wait out the election twice.
 	now := env.Process.Now()
-	leader := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, shard.Settings{
+	leading := shard.NewLeader(s.state, min(s.appliedAt, s.Replica.GrewAt()), now, leader.Settings{
 		Budget: s.budget, MaxHeld: env.maxHeld(), RecentBytes: int(float64(cmp.Or(env.RecentBytes, recentBytes)) * part),
 		SparseBelow: uint64(sparseMeters * part), Noise: env.Pool.NoiseTest(), Earshot: env.Pool.Earshot(),
 		Models: env.Historian.Models, Pace: env.Pool.Pace, Sweeping: env.Sweeping,
-		KeepSettings: shard.KeepSettings{
+		KeepSettings: leader.KeepSettings{
 			KeptRoom: env.keptRoom(), RetryRate: max(retryRate*part, leastRetryRate),
 			InFleet: func(addr frame.DevAddr) bool { return env.fleet.all.Load().covers(addr) },
 		},
 	})
-	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leader, inquire: s.newInquirer().inquire}
-	s.term.gather = func(retry *shard.Retry) { env.Process.Go(func() { s.gatherKept(index, retry) }) }
+	s.term = &term{env: env, number: s.number, group: s.Replica, leader: leading, inquire: s.newInquirer().inquire}
+	s.term.gather = func(retry *leader.Retry) { env.Process.Go(func() { s.gatherKept(index, retry) }) }
 	s.term.sealed = func() bool { return s.state.Children() != nil }
 	s.term.begin()
 	s.summarize()
@@ -186,7 +188,7 @@ func (s *Shard) renumber() {
 	}
 }
 
-func (s *Shard) gatherKept(index *shard.KeptIndex, retry *shard.Retry) {
+func (s *Shard) gatherKept(index *leader.KeptIndex, retry *leader.Retry) {
 	reader := s.kept.NewReader()
 	err := index.Gather(retry, func(offset uint64) (iter.Seq2[uint64, []byte], error) {
 		run, err := reader.Read(offset)

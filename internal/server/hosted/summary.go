@@ -6,7 +6,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -37,7 +37,7 @@ type summary struct {
 	prefixes  repair.Prefixes
 	// overdue is the last survey of the silent meters, and surveying the next.
 	overdue, surveying *stats.Overdue
-	kept               shard.Kept
+	kept               kept.Summary
 	droppedAt          time.Duration // when its leader last had no room for a frame
 	deletable          positions     // the history before these has passed its age
 	// clockUnsaved says that records would expire later if the shard were restarted now.

@@ -11,6 +11,9 @@ import (
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/replica/consensus"
@@ -29,13 +32,13 @@ type term struct {
 	group  *replica.Group
 	leader *shard.Leader
 	order  *registry.Order
-	gather func(*shard.Retry)
+	gather func(*leader.Retry)
 	sealed func() bool
 	// inquire brings a request back later, with what the archive has for it.
-	inquire func(routing.Request, *shard.Inquiry)
+	inquire func(routing.Request, *sessions.Inquiry)
 
-	unanswered map[shard.RequestID]routing.Request
-	lastID     shard.RequestID
+	unanswered map[leader.RequestID]routing.Request
+	lastID     leader.RequestID
 	unsent     [][]byte        // entries that the group has yet to take
 	sentAt     []time.Duration // of each entry that is not applied
 	diskFull   bool
@@ -45,12 +48,12 @@ type term struct {
 }
 
 func (t *term) begin() {
-	t.order, t.unanswered = registry.NewOrder(t.env.ID, t.env.ticketClock()), map[shard.RequestID]routing.Request{}
+	t.order, t.unanswered = registry.NewOrder(t.env.ID, t.env.ticketClock()), map[leader.RequestID]routing.Request{}
 	t.carryOut(t.leader.Output())
 	t.proposeFork()
 }
 
-func (t *term) applied(events *shard.Events) {
+func (t *term) applied(events *leader.Events) {
 	t.sentAt = t.sentAt[1:]
 	t.leader.Applied(events)
 	t.carryOut(t.leader.Output())
@@ -112,13 +115,13 @@ func (t *term) execute(r routing.Request) {
 }
 
 // await names a request that the leader is to answer.
-func (t *term) await(r routing.Request) shard.RequestID {
+func (t *term) await(r routing.Request) leader.RequestID {
 	t.lastID++
 	t.unanswered[t.lastID] = r
 	return t.lastID
 }
 
-func (t *term) answer(a shard.Answer) {
+func (t *term) answer(a leader.Answer) {
 	r := t.unanswered[a.To]
 	delete(t.unanswered, a.To)
 	t.splitting = t.splitting && (r.Kind != routing.Execute || !control.IsSplit(r.Body))
@@ -127,7 +130,7 @@ func (t *term) answer(a shard.Answer) {
 		r.Decline()
 	case r.Kind == routing.Store:
 		r.Reply(routing.EncodeOutcome(intake.Outcome{Some: a.Refused}))
-	case a.Result == shard.Stale:
+	case a.Result == sessions.Stale:
 		r.Decline() // so that it is sent again
 	case r.Kind == routing.Execute:
 		r.Reply(routing.EncodeResult(a.Result))
@@ -136,7 +139,7 @@ func (t *term) answer(a shard.Answer) {
 	}
 }
 
-func (t *term) carryOut(out *shard.Output) {
+func (t *term) carryOut(out *leader.Output) {
 	env := t.env
 	for _, a := range out.Answers {
 		t.answer(a)
@@ -157,7 +160,7 @@ func (t *term) try(now time.Duration, r routing.Request) {
 	defer candidates.ReturnToVTPool()
 	id := t.await(r)
 	if candidates.UnmarshalVT(r.Body) != nil || !t.leader.Try(now, id, candidates) {
-		t.answer(shard.Answer{To: id})
+		t.answer(leader.Answer{To: id})
 	}
 }
 
@@ -177,7 +180,7 @@ func (t *term) resolve(body []byte) {
 	heard := &t.heard
 	*heard = control.Resolution{Held: heard.Held[:0], Finding: heard.Finding[:0]}
 	if heard.UnmarshalVT(body) == nil {
-		if finding, err := shard.ParseFinding(heard.Finding); err == nil {
+		if finding, err := record.ParseFinding(heard.Finding); err == nil {
 			for _, number := range heard.Held {
 				t.leader.Resolve(number, &finding)
 			}
@@ -191,7 +194,7 @@ func (t *term) consider(from uint32, body []byte) {
 	if stray.UnmarshalVT(body) != nil || !t.env.Router.Map().Has(int(stray.Shard)) {
 		return
 	}
-	for report := range shard.Reports(stray.Report) {
+	for report := range record.Reports(stray.Report) {
 		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
 		if finding != nil {
 			t.told.Held, t.told.Finding = append(t.told.Held[:0], stray.Held), finding.Append(t.told.Finding[:0])

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/routing"
 	"fernmoor.example/reweave/internal/store/archive"
@@ -28,7 +29,7 @@ func (s *Shard) newInquirer() *inquirer {
 }
 
 // inquire brings requests back in the order in which they came, so that none is overtaken by its own resend.
-func (i *inquirer) inquire(r routing.Request, inquiry *shard.Inquiry) {
+func (i *inquirer) inquire(r routing.Request, inquiry *sessions.Inquiry) {
 	s, before, done := i.shard, i.last, make(chan struct{})
 	i.last = done
 	s.env.Process.Go(func() {

@@ -8,17 +8,18 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func TestABackupHasTheArchive(t *testing.T) {
 	t.Parallel()
 	top, cfg := loneCluster(t)
-	cfg.Layout, cfg.Sweeping = must(bootstrap(cfg, top, true)), shard.Sweeping{After: time.Millisecond, Sweep: time.Millisecond, ArchiveAt: 1}
+	cfg.Layout, cfg.Sweeping = must(bootstrap(cfg, top, true)), leader.Sweeping{After: time.Millisecond, Sweep: time.Millisecond, ArchiveAt: 1}
 	lost := startLone(t, cfg)
 	meter := &api.Meter{DevEui: 1, DevAddr: 2, NwkSKey: make([]byte, 16), AppSKey: make([]byte, 16), Profile: api.Profile_PROFILE_LEAN, NextFcnt: 70}
 	put := &control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{meter}}}}
-	refs := &control.SessionRefs{Refs: []*control.SessionRef{shard.RefOf(meter)}}
+	refs := &control.SessionRefs{Refs: []*control.SessionRef{record.RefOf(meter)}}
 	lost.run(put)
 	lost.run(&control.Command{Op: &control.Command_End{End: refs}})
 	lost.pulseUntil("a spill", func() bool {

@@ -17,7 +17,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -29,7 +30,7 @@ const maxStored = 4096
 // Outcome is a shard's answer to some reports.
 type Outcome struct {
 	All  api.RefusalReason // if set, none was taken
-	Some []shard.Refused
+	Some []leader.Refused
 	// Moved says that the shard has been split, and the reports must go to its children.
 	Moved bool
 }
@@ -202,7 +203,7 @@ func (in *Intake) Gather() (count int) {
 // sortAgain queues the reports that a shard was sent before it split. They have been admitted, so no limit applies.
 func (in *Intake) sortAgain(reports []byte, senders []sender) {
 	shards := in.cfg.Shards()
-	for r := range shard.Reports(reports) {
+	for r := range record.Reports(reports) {
 		box := &in.outboxes[shards.OfKey(senders[0].key)]
 		box.mu.Lock()
 		box.inFlight++
@@ -231,7 +232,7 @@ func (in *Intake) arrived() {
 }
 
 func sizeOfFirst(reports []byte, count int) (size int) {
-	for r := range shard.Reports(reports) {
+	for r := range record.Reports(reports) {
 		count--
 		if count < 0 {
 			break
@@ -255,7 +256,7 @@ func (in *Intake) Answer() {
 // answer is for reports that came in one pulse, from since until they were sent.
 func (in *Intake) answer(senders []sender, o Outcome, since, sent time.Duration) {
 	now, acked := in.now(), uint64(0)
-	slices.SortFunc(o.Some, func(a, b shard.Refused) int { return a.Index - b.Index })
+	slices.SortFunc(o.Some, func(a, b leader.Refused) int { return a.Index - b.Index })
 	for i := 0; i < len(senders); {
 		from, reason, end := senders[i], o.All, len(senders)
 		if len(o.Some) > 0 && o.Some[0].Index == i {

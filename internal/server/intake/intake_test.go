@@ -16,7 +16,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 )
 
@@ -108,7 +109,7 @@ func TestAStuckShardHoldsUpNoOther(t *testing.T) {
 		batch := r.batch(500, 0)
 		healthy := 0
 		for _, report := range batch.Reports {
-			healthy += min(1, shard.Spread(shard.KindOf(r.cfg.Format, nil, report).Key(report), testShards))
+			healthy += min(1, codec.Spread(record.KindOf(r.cfg.Format, nil, report).Key(report), testShards))
 		}
 		if answers := r.offer(s, batch); answers[taken] != healthy {
 			t.Fatalf("%v, and %d were for healthy shards", answers, healthy)
@@ -259,7 +260,7 @@ func TestABurstForOneShardGoesInMessagesThatTheMeshCarries(t *testing.T) {
 	var stored []uint64
 	r.cfg.Store = func(_ int, reports []byte, done func(Outcome)) {
 		before := len(stored)
-		for report := range shard.Reports(reports) {
+		for report := range record.Reports(reports) {
 			stored = append(stored, report.ID())
 		}
 		if len(stored)-before > maxStored {

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/hosted"
@@ -52,7 +53,7 @@ type Config struct {
 	FeedSegmentBlocks uint64
 	RecentBytes       int
 	WaitingBytes      int // for space.WaitingRoom
-	Sweeping          shard.Sweeping
+	Sweeping          leader.Sweeping
 	Limits            shard.Limits
 	LogSizedFor       int64 // a disk of so many bytes
 	// WithoutModels spares a simulation the fitting of models to readings that are random.

@@ -10,7 +10,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -26,7 +26,7 @@ func (r *Router) Store(number int, reports []byte, done func(intake.Outcome)) {
 		}
 		outcome := intake.Outcome{All: api.RefusalReason(reply[0])}
 		for reply = reply[1:]; len(reply) >= 5; reply = reply[5:] {
-			outcome.Some = append(outcome.Some, shard.Refused{Index: int(binary.LittleEndian.Uint32(reply)), Reason: api.RefusalReason(reply[4])})
+			outcome.Some = append(outcome.Some, leader.Refused{Index: int(binary.LittleEndian.Uint32(reply)), Reason: api.RefusalReason(reply[4])})
 		}
 		done(outcome)
 	}}, timing.Store)

@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/route"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -202,6 +202,6 @@ func (v *View) Gatherer(channel uint64) uint32 {
 
 // pick chooses a node by rendezvous hashing: losing one moves only that one's keys.
 func pick(nodes []uint32, key uint64) uint32 {
-	weight := func(node uint32) int { return shard.Spread(key^uint64(node)<<44, math.MaxInt32) }
+	weight := func(node uint32) int { return codec.Spread(key^uint64(node)<<44, math.MaxInt32) }
 	return slices.MaxFunc(nodes, func(a, b uint32) int { return weight(a) - weight(b) })
 }

@@ -4,7 +4,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
@@ -12,7 +12,7 @@ import (
 // shard of each meter that may have sent it. It reports whether there were any.
 func (s *Searcher) Seek(stray *control.Stray) (referred bool) {
 	lengths := s.node.Intake.Lengths()
-	for r := range shard.Reports(stray.Report) {
+	for r := range record.Reports(stray.Report) {
 		for _, addr := range search.Addresses(s.node.Historian.Index, lengths, r.Frame()) {
 			stray.Sender = uint32(addr)
 			s.refer(stray)

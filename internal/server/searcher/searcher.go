@@ -7,8 +7,8 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/historian"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -56,7 +56,7 @@ func New(node Node, cfg search.Config) *Searcher {
 func (s *Searcher) Pool() *search.Pool { return s.pool }
 
 // Arrivals returns where the node's replicas note the frames that they deliver.
-func (s *Searcher) Arrivals() *shard.Arrivals { return s.cfg.Arrivals }
+func (s *Searcher) Arrivals() *arrivals.Table { return s.cfg.Arrivals }
 
 func (s *Searcher) try(number int, candidates *control.Candidates, found func(finding []byte)) {
 	s.node.Router.Try(number, candidates, func(finding []byte, ok bool) {
@@ -75,7 +75,7 @@ func (s *Searcher) sendStray(to uint32, stray *control.Stray) {
 
 // Gather takes another node's stray.
 func (s *Searcher) Gather(from uint32, stray *control.Stray) {
-	for r := range shard.Reports(stray.Report) {
+	for r := range record.Reports(stray.Report) {
 		if l := r.Layout(s.cfg.Format); l != nil && l.Profile() != frame.Plain {
 			s.pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: r, Origin: from})
 		}

@@ -10,8 +10,8 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/server/mesh"
 )
 
@@ -46,7 +46,7 @@ func appendWanted(list []byte, stray *control.Stray) []byte {
 type wantedCopy struct {
 	shard  uint32
 	held   uint64
-	report shard.Report
+	report record.Report
 }
 
 // parseWanted returns a list's copies, up to any that is malformed.
@@ -56,7 +56,7 @@ func parseWanted(list []byte) (copies []wantedCopy) {
 		if end > len(list) {
 			break
 		}
-		for r := range shard.Reports(list[wantedHeader:end]) {
+		for r := range record.Reports(list[wantedHeader:end]) {
 			copies = append(copies, wantedCopy{le.Uint32(list), le.Uint64(list[4:]), r})
 		}
 		list = list[end:]

@@ -9,13 +9,13 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/search"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 func listOf(sizes ...int) (list []byte, reports [][]byte) {
 	for i, size := range sizes {
-		report := shard.AppendReport(nil, &api.Report{Frame: bytes.Repeat([]byte{byte(i)}, size), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 7, 0)
+		report := record.AppendReport(nil, &api.Report{Frame: bytes.Repeat([]byte{byte(i)}, size), Crc: api.RadioCRC_RADIO_CRC_ABSENT}, 7, 0)
 		list, reports = appendWanted(list, &control.Stray{Shard: uint32(i), Held: 1<<40 + uint64(i), Report: report}), append(reports, report)
 	}
 	return list, reports

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/lab/sim"
 )
 
@@ -62,7 +63,7 @@ func (h *fleetHistory) fit(shards []*replica) {
 	}
 	h.predicts = true
 	for _, s := range shards {
-		s.state.Recall(new(shard.TracePlace), math.MaxInt)
+		s.state.Recall(new(stats.TracePlace), math.MaxInt)
 	}
 	for index, n := uint32(0), len(h.meters.listed); n < leastIndex && len(h.recalled) > 0; index++ {
 		if h.meters.byIndex[index] == nil {

@@ -10,6 +10,10 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -53,7 +57,7 @@ const (
 // newNode has room for a number of reports, and earns its risk budget at pace readings a second.
 func newNode(ms *meters, pace float64, reports int, o observer) *node {
 	const shards, poolEach, recentEach = 48, 1000, 100 // bytes for each report
-	n, arrivals := &node{observer: o, meters: ms, history: newHistory(ms)}, shard.NewArrivals()
+	n, arrivals := &node{observer: o, meters: ms, history: newHistory(ms)}, arrivals.New()
 	n.pool = search.New(search.Config{
 		Format: ms.fleet.Format, Lengths: func() frame.Lengths { return ms.lengths }, Shards: shardmap.Even(shards).Fixed, Node: self, Workers: 1, MaxBytes: min(10e6+poolEach*reports, 1e9), Arrivals: arrivals,
 		Try: n.sendCandidates, Resolve: n.sendResolution, Seek: n.seek, Refer: n.sendReferral,
@@ -73,7 +77,7 @@ func newNode(ms *meters, pace float64, reports int, o observer) *node {
 		state := shard.New(ms.fleet.Format, feedFunc(n.read), feedFunc(func([]byte) {}))
 		state.SetLearner(n.history)
 		state.SetArrivals(arrivals)
-		leader := shard.NewLeader(state, 0, 0, shard.Settings{
+		leader := shard.NewLeader(state, 0, 0, leader.Settings{
 			Budget: verify.NewBudget(0, pace/shards), MaxHeld: 1 << 16, RecentBytes: min(recentEach*reports, 96<<20) / shards * 2, Noise: noise, Earshot: n.pool.Earshot(), Models: n.history.models,
 		})
 		leader.Finalize()
@@ -88,11 +92,11 @@ type feedFunc func(record []byte)
 
 func (f feedFunc) Append(record []byte) { f(record) }
 
-func (n *node) read(record []byte) {
+func (n *node) read(stored []byte) {
 	if n.earlier {
 		return
 	}
-	reading := must(new(shard.Decoder).Reading(0, record))
+	reading := must(new(record.Decoder).Reading(0, stored))
 	meter, _ := n.meters.fleet.Meter(frame.EUI64(reading.DevEui))
 	id := sim.ReadingID{Meter: meter, FCnt: reading.Fcnt}
 	n.meters.note(id, reading.Payload)
@@ -108,11 +112,11 @@ func must[T any](v T, err error) T {
 }
 
 func (n *node) shardAt(addr frame.NwkAddr) *replica {
-	return n.shards[shard.OfAddr(addr, len(n.shards))]
+	return n.shards[record.OfAddr(addr, len(n.shards))]
 }
 
 // commit returns the leader's answers.
-func (n *node) commit(s *replica) []shard.Answer {
+func (n *node) commit(s *replica) []leader.Answer {
 	out := must(s.leader.RunAlone(n.now))
 	for _, request := range out.Searches {
 		if n.searches {
@@ -128,7 +132,7 @@ func (n *node) register(ms []meter) {
 	fleet, turns := n.meters.fleet, 0
 	for _, m := range ms {
 		s, put := n.shardAt(fleet.Addr(m.index).NwkAddr()), &control.Put{Meters: []*api.Meter{fleet.Register(new(api.Meter), m.index, m.Sender, m.next)}}
-		s.leader.Execute(shard.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: put}}))
+		s.leader.Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: put}}))
 		n.commit(s)
 		turns = max(turns, len(m.Earlier))
 	}
@@ -154,14 +158,14 @@ func stationEUI(index *uint32) uint64 {
 // visit must come before a leader looks at an address.
 func (n *node) visit(addr frame.NwkAddr) { n.register(n.meters.visit(addr, n.history.predicts)) }
 
-func (n *node) stored(r *api.Report, station uint64) (shard.Report, *replica) {
-	kind := shard.KindOf(n.meters.fleet.Format, n.meters.lengths, r)
-	return kind.AppendReport(nil, r, station, 0), n.shards[shard.Spread(kind.Key(r), len(n.shards))]
+func (n *node) stored(r *api.Report, station uint64) (record.Report, *replica) {
+	kind := record.KindOf(n.meters.fleet.Format, n.meters.lengths, r)
+	return kind.AppendReport(nil, r, station, 0), n.shards[codec.Spread(kind.Key(r), len(n.shards))]
 }
 
 func (n *node) admit(r *api.Report, station uint64) {
 	stored, s := n.stored(r, station)
-	s.leader.Admit(n.now, shard.Nobody, stored)
+	s.leader.Admit(n.now, leader.Nobody, stored)
 	n.commit(s)
 	if n.history.due() && (!n.earlier || !n.meters.fitOnce) {
 		n.history.fit(n.shards)
@@ -218,7 +222,7 @@ func (n *node) sendCandidates(number int, candidates *control.Candidates, found 
 }
 
 func (n *node) try(s *replica, request *control.Candidates) (finding []byte) {
-	first := shard.Report(request.Reports)
+	first := record.Report(request.Reports)
 	for _, c := range request.Candidates {
 		n.visit(first.Layout(n.meters.fleet.Format).NwkAddr(c.Frame))
 	}
@@ -245,7 +249,7 @@ func (n *node) propose(r *api.Report, station uint64, candidates []repair.Candid
 
 func (n *node) sendResolution(number int, resolution *control.Resolution) {
 	n.requests = append(n.requests, func() {
-		finding := must(shard.ParseFinding(resolution.Finding))
+		finding := must(record.ParseFinding(resolution.Finding))
 		for _, held := range resolution.Held {
 			n.shards[number].leader.Resolve(held, &finding)
 		}
@@ -254,7 +258,7 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 
 func (n *node) seek(stray *control.Stray) (referred bool) {
 	n.history.batch.Flush()
-	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, shard.Report(stray.Report).Frame()) {
+	for _, addr := range search.Addresses(n.history.index, n.meters.lengths, record.Report(stray.Report).Frame()) {
 		stray.Sender = uint32(addr)
 		n.sendReferral(stray)
 		referred = true
