@@ -24,7 +24,7 @@ const (
 	firstWindow = 64
 	// For this long after a hold the window grows by one in each round trip.
 	// Otherwise it doubles.
-	waryFor = 2 * time.Second
+	backOffFor = 2 * time.Second
 )
 
 // close holds reports back, and halves the window once for each hold.
@@ -41,7 +41,7 @@ func (t *throttle) failed() { t.window = max(t.window-1, min(t.window, firstWind
 
 func (t *throttle) acked(now time.Time) {
 	step := 1.0
-	if now.Before(t.hold.Add(waryFor)) {
+	if now.Before(t.hold.Add(backOffFor)) {
 		step /= t.window
 	}
 	t.window = min(t.window+step, DefaultMaxPending)

@@ -40,8 +40,8 @@ func newOwnDirectory(dir string) store { return ownDirectory{sessions.NewDirecto
 
 func (s ownDirectory) fill() int {
 	defer func() {
-		s.Table().Settle()
-		s.Table().Settle()
+		s.Table().ShrinkToFit()
+		s.Table().ShrinkToFit()
 		images := table.Tables{s.Table()}.Capture()
 		must(images.Save(ledger.New(vfs.System, s.dir), func(w io.Writer) io.Writer { return w }, true))
 		images.Release()

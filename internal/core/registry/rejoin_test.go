@@ -92,7 +92,7 @@ func BenchmarkRejoins(b *testing.B) {
 				c.pass(b, 14*24*time.Hour)
 				for range 240 { // eight sweeps, with a checkpoint every 20 s
 					c.pass(b, 20*time.Second)
-					c.states[0].Settle()
+					c.states[0].ShrinkToFit()
 					image := c.archives[0].Capture()
 					if err := image.Save(io.Discard); err != nil || image.Saved() != nil {
 						b.Fatal(err)

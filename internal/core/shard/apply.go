@@ -60,7 +60,7 @@ func (s *State) apply(data []byte) error {
 		}
 		if len(ops) == 0 {
 			s.delivery.arrivals.Take(&s.delivery.arrived)
-			s.settleErasures()
+			s.resolveErasures()
 			return nil
 		}
 	}

@@ -28,20 +28,20 @@ func (l *lifecycle) erase(e *control.Erase) *control.Result {
 		addrs[ref.GetDevEui()] = append(addrs[ref.GetDevEui()], frame.DevAddr(ref.GetDevAddr()))
 	}
 	l.erased = l.erased.With(e.GetDevEuis(), addrs, l.ends(), l.clock)
-	l.settleErasures()
+	l.resolveErasures()
 	return &control.Result{}
 }
 
-// settleErasures must follow each entry, since a copy that was held at an erasure gets its verdict later.
-func (p *parts) settleErasures() {
-	if !p.erased.Unsettled() {
+// resolveErasures must follow each entry, since a copy that was held at an erasure gets its verdict later.
+func (p *parts) resolveErasures() {
+	if !p.erased.Unresolved() {
 		return
 	}
 	heldBefore := p.held.End()
 	if oldest := p.held.Oldest(); oldest != nil {
 		heldBefore = oldest.Number
 	}
-	p.erased = p.erased.Settled(heldBefore, p.totals.Verdicts())
+	p.erased = p.erased.Resolved(heldBefore, p.totals.Verdicts())
 }
 
 // forgetErasures takes a leader's word for what has passed its age. What is still needed, the state knows itself.

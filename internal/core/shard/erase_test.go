@@ -90,7 +90,7 @@ func TestMovingKeptFramesChangesNoErasure(t *testing.T) {
 		for end := uint64(0); end < 40; {
 			switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
 			case step == 0 && meters < 8:
-				l, meters = l.With([]uint64{meters}, nil, erased.Ends{Kept: end}, 0).Settled(0, 0), meters+1
+				l, meters = l.With([]uint64{meters}, nil, erased.Ends{Kept: end}, 0).Resolved(0, 0), meters+1
 			case step <= 1 || len(waiting) == 0:
 				waiting, erasedFrom[end], end = append(waiting, end), meters, end+1
 			default:

@@ -106,7 +106,7 @@ func TestAFrameThatAnUnpaidSearchFoundIsNotPaidForLater(t *testing.T) {
 // One station has heard more frames of strangers at the address than a Retry reads, and before those of the meter.
 func TestFramesThatStayKeptHideNoLaterOnes(t *testing.T) {
 	for _, counterUnknown := range []bool{false, true} {
-		r := (&rig{t: t, limits: Limits{MostGathered: 16, MostSettled: 4, FarWraps: 64}}).start()
+		r := (&rig{t: t, limits: Limits{MostGathered: 16, MostResolved: 4, FarWraps: 64}}).start()
 		m, first := newMeter(1, frame.Lean, 0), uint32(0)
 		if m.CounterUnknown = counterUnknown; counterUnknown {
 			first, r.leader.Budget = 5000, verify.NewBudget(0, 0)

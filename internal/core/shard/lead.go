@@ -23,7 +23,7 @@ func NewLeader(s *State, appliedAt, now time.Duration, settings leader.Settings)
 		Archived: func() uint64 { return s.tombstones.Batches },
 		ForkBase: func() uint64 { return s.readingForks.Last().Base },
 	}
-	limits := leader.Limits{MostGathered: s.limits.MostGathered, MostSettled: s.limits.MostSettled, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps, EntryBytes: s.limits.EntryBytes}
+	limits := leader.Limits{MostGathered: s.limits.MostGathered, MostResolved: s.limits.MostResolved, MostFarFrames: s.limits.MostFarFrames, FarWraps: s.limits.FarWraps, EntryBytes: s.limits.EntryBytes}
 	return &Leader{leader.New(view, s.log, appliedAt, now, settings, limits), s}
 }
 

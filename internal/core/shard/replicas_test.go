@@ -317,7 +317,7 @@ func (w *medley) checkReadings() {
 func newMedley(t testing.TB, seed uint64) *medley {
 	var limits Limits
 	if seed%5 > 2 {
-		limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostSettled: 3, MostFarFrames: 8, EntryBytes: 300}
+		limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostResolved: 3, MostFarFrames: 8, EntryBytes: 300}
 	}
 	w := &medley{
 		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),

@@ -133,8 +133,8 @@ func (p *parts) divide(whole codec.Range, lower, upper *parts) {
 	p.held.Split(func(h *held.Copy) codec.Side {
 		return whole.SideOf(uint64(h.Report.Layout(p.format).NwkAddr(h.Report.Frame())))
 	}, &lower.held, &upper.held)
-	lower.settleErasures()
-	upper.settleErasures()
+	lower.resolveErasures()
+	upper.resolveErasures()
 }
 
 // isAboutMeters reports whether a command is one that a sealed shard's children have taken over.

@@ -106,7 +106,7 @@ func TestSplitShardsGiveWhatAnUnsplitOneGives(t *testing.T) {
 					}
 				}
 			}
-			if whole.members[0].state.Erased().Unsettled() { // it would cover a meter's new verdicts while another's copies are held
+			if whole.members[0].state.Erased().Unresolved() { // it would cover a meter's new verdicts while another's copies are held
 				together(split, whole, timing.HoldAtMost)
 			}
 		}
@@ -150,7 +150,7 @@ func TestASplitAmidEntriesUnderWayLosesAndRepeatsNothing(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		var limits Limits
 		if seed%3 == 0 {
-			limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostSettled: 3, MostFarFrames: 8, EntryBytes: 300}
+			limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostResolved: 3, MostFarFrames: 8, EntryBytes: 300}
 		}
 		f := newFamily(t, seed, limits)
 		w := newTraffic(f, seed)

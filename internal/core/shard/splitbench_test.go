@@ -44,8 +44,8 @@ func newLargeShard(t testing.TB, meters, silentOneIn int) *rig {
 		}
 		s.traces.Edit(row, frame.DefaultReadingLen, frame.DefaultReadingLen).Push(0, payload(0, 0))
 	}
-	s.Settle()
-	s.Settle()
+	s.ShrinkToFit()
+	s.ShrinkToFit()
 	s.Capture().Release()
 	return r
 }
@@ -95,7 +95,7 @@ func BenchmarkSplit(b *testing.B) {
 					image.Release()
 				}
 				for _, child := range children {
-					child.state.Settle()
+					child.state.ShrinkToFit()
 				}
 				b.ReportMetric(heap/mb, "MB-before")
 				b.ReportMetric(liveHeap()/mb, "MB-after")

@@ -107,9 +107,9 @@ func (p *parts) final() bool { return p.level >= entry.Third }
 // Limits are the sizes at which a shard begins to drop, split or put off something. A zero
 // stands for the usual one. A simulation shrinks them, so that rare paths become common.
 type Limits struct {
-	UsualGaps, MostGaps, GapsOfOneSession, Digests, LatestDigests  int // see counters.Limits
-	StretchFrames                                                  int // kept frames that expire together
-	MostGathered, MostSettled, MostFarFrames, FarWraps, EntryBytes int // see leader.Limits
+	UsualGaps, MostGaps, GapsOfOneSession, Digests, LatestDigests   int // see counters.Limits
+	StretchFrames                                                   int // kept frames that expire together
+	MostGathered, MostResolved, MostFarFrames, FarWraps, EntryBytes int // see leader.Limits
 }
 
 // SetLimits is for a new State. They must be the same on every replica, and for as long as its data lasts.
@@ -129,10 +129,10 @@ func (s *State) ArchiveInto(a sessions.Archive) { s.lifecycle.archive = a }
 // SetArrivals says where delivered frames are noted.
 func (s *State) SetArrivals(a *arrivals.Table) { s.delivery.arrivals = a }
 
-// Settle gives back the memory that tables took ahead during an import, once it has
+// ShrinkToFit gives back the memory that tables took ahead during an import, once it has
 // ended. Call it every second or so. It changes nothing that is replicated.
-func (s *State) Settle() {
+func (s *State) ShrinkToFit() {
 	for _, t := range s.tables() {
-		t.Settle()
+		t.ShrinkToFit()
 	}
 }

@@ -127,8 +127,8 @@ func lookAround(l *frame.Layout, data []byte, meters []Meter, r *Result) {
 		}
 		if at := slices.IndexFunc(guesses, func(fcnt uint32) bool { return l.Verify(data, m.Session, fcnt) }); at >= 0 {
 			r.Meter, r.FCnt = i, guesses[at]
-			r.Doubtful = m.open(r.FCnt)
-			r.OK = !r.Doubtful
+			r.Unconfirmed = m.open(r.FCnt)
+			r.OK = !r.Unconfirmed
 		}
 	}
 }
@@ -145,11 +145,11 @@ func (b *Budget) windowPayer(now time.Duration, from Station, l *frame.Layout, g
 	return p
 }
 
-// Foretaste makes the trial that Clean would make first, given only the meter
+// FirstCheck makes the trial that Clean would make first, given only the meter
 // with the least Distance, and only if any station could pay for it. It charges
 // nothing, so after a failure the caller must call Clean, which makes the same
 // trial again and counts it. A plain frame gets none, since it must match only one meter.
-func (b *Budget) Foretaste(now time.Duration, l *frame.Layout, data []byte, counter Counter, likeliest Meter) Result {
+func (b *Budget) FirstCheck(now time.Duration, l *frame.Layout, data []byte, counter Counter, likeliest Meter) Result {
 	p := &b.tagged[cleanBucket]
 	p.advance(now)
 	if l.Profile() == frame.Plain || (p.level-p.mostOwed)/2 < trialRisk(l) {

@@ -184,17 +184,17 @@ func TestSearchesGetWhatCleanCopiesLeaveAndNoMore(t *testing.T) {
 	}
 }
 
-func TestAForetasteIsOnlyOfATrialThatCleanMakes(t *testing.T) {
+func TestAFirstCheckIsOnlyOfATrialThatCleanMakes(t *testing.T) {
 	l, meters, good, forged := expensiveLayout(t)
 	b, tasted, refused := verify.NewBudget(0, perSecond), 0, 0
 	for now := time.Duration(0); now < time.Minute; now += 20 * time.Millisecond {
-		taste := b.Foretaste(now, l, forged, verify.CounterOf(l, forged), meters[0])
+		taste := b.FirstCheck(now, l, forged, verify.CounterOf(l, forged), meters[0])
 		if clean := b.Clean(now, 1, l, forged, meters); taste.OK || taste.Failed > min(1, clean.Failed) {
 			t.Fatalf("at %v, %+v and then %+v", now, taste, clean)
 		}
 		tasted, refused = tasted+taste.Failed, refused+1-taste.Failed
 	}
-	if tasted == 0 || refused == 0 || !b.Foretaste(time.Hour, l, good, verify.CounterOf(l, good), meters[0]).OK {
+	if tasted == 0 || refused == 0 || !b.FirstCheck(time.Hour, l, good, verify.CounterOf(l, good), meters[0]).OK {
 		t.Errorf("%d trials were made and %d refused, or a rested budget refuses", tasted, refused)
 	}
 }

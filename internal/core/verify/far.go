@@ -87,7 +87,7 @@ func (m *Meter) wrapsAhead(usual int64, stage Odds) int64 {
 }
 
 // unusedBehind returns the latest counters below the Window that a
-// frame with a tag may have and still be delivered. A Settler pays for them as for the Window.
+// frame with a tag may have and still be delivered. A Resolver pays for them as for the Window.
 func (m *Meter) unusedBehind(l *frame.Layout, data []byte) []uint32 {
 	if m.Gaps == nil || l.Profile() == frame.Plain {
 		return nil
@@ -95,11 +95,11 @@ func (m *Meter) unusedBehind(l *frame.Layout, data []byte) []uint32 {
 	return m.Gaps.Matching(m.ID, l, data, nearWraps)
 }
 
-// Lead is what a FarSearch found, for a Settler to follow.
-type Lead struct {
+// Hint is what a FarSearch found, for a Resolver to follow.
+type Hint struct {
 	Match
 	// Paid says that the trials beside it were charged to the Budget, so it proves its frame. Any
-	// other lead delivers nothing without a second frame, and that is why its trials carry no risk.
+	// other hint delivers nothing without a second frame, and that is why its trials carry no risk.
 	Paid bool
 }
 

@@ -134,7 +134,7 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 	}
 	switch matches {
 	case 0:
-		contested |= p.guessBesideDoubted(f)
+		contested |= p.guessBesideUnconfirmed(f)
 		r.Failed = b.charge(now, f, p.guesses, contested)
 		p.work.spend(f.Station, float64(len(f.Meters)))
 		if nearby {
@@ -143,21 +143,21 @@ func (b *Budget) cleanPlain(now time.Duration, f Frame) Result {
 	case 1: // a counter that is used delivers nothing, so it needs no grounds
 		r.OK = !f.Meters[r.Meter].open(r.FCnt) || p.payers(now, f, match, contested) != 0
 	}
-	r.Doubtful = matches > 0 && !r.OK
+	r.Unconfirmed = matches > 0 && !r.OK
 	return r
 }
 
-// guessBesideDoubted adds the guesses with which a frame that has failed would have
-// made a pair. A match sets off a Settler and a failure does not, so it must pay now.
+// guessBesideUnconfirmed adds the guesses with which a frame that has failed would have
+// made a pair. A match sets off a Resolver and a failure does not, so it must pay now.
 // The result says whether its station has lately heard another such frame.
-func (p *plainBuckets) guessBesideDoubted(f Frame) (contested grounds) {
+func (p *plainBuckets) guessBesideUnconfirmed(f Frame) (contested grounds) {
 	counter, before := CounterOf(f.Layout, f.Data), len(p.guesses)
 	for i := range f.Meters {
 		m := &f.Meters[i]
 		if m.Gaps == nil {
 			continue
 		}
-		waiting, ok := m.Gaps.Doubted(m.ID)
+		waiting, ok := m.Gaps.Unconfirmed(m.ID)
 		fcnt := counter.guess(waiting)
 		if apart := max(fcnt-int64(waiting), int64(waiting)-fcnt); ok && apart > 0 && apart <= PlainStep && fcnt <= math.MaxUint32 && m.open(uint32(fcnt)) {
 			p.guesses = append(p.guesses, guess{meter: i, fcnt: uint32(fcnt), grounds: 1 << paired})
@@ -212,7 +212,7 @@ func (b *Budget) charge(now time.Duration, f Frame, guesses []guess, contested g
 		case payers[i] != 0 && p.charged.Add(f.Data, trial, 0):
 			p.enter(debit{bucket: bits.TrailingZeros8(uint8(payers[i])), station: f.Station})
 			paid++
-		// A meter has one Doubted counter. Beside another, a failure is found only at
+		// A meter has one Unconfirmed counter. Beside another, a failure is found only at
 		// the next look, and a station must not gain by being shut out in between.
 		case payers[i] == 0 && g.grounds&^contested&(1<<paired) != 0 && p.charged.Add(f.Data, trial, 1):
 			p.enter(debit{bucket: paired, station: f.Station, onlyOwed: true})

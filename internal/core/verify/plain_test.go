@@ -20,7 +20,7 @@ func (u unused) Open(_, fcnt uint32) bool { return u(fcnt) }
 
 func (unused) Matching(uint32, *frame.Layout, []byte, int) []uint32 { return nil }
 
-func (unused) Doubted(uint32) (uint32, bool) { return 0, false }
+func (unused) Unconfirmed(uint32) (uint32, bool) { return 0, false }
 
 func bare(m verify.Meter, fcnt uint32) []byte {
 	data, _ := frame.AppendPHYPayload(nil, m.Session, frame.Uplink{FCnt: fcnt, NoPort: true})
@@ -46,7 +46,7 @@ func TestAMICAloneIsBelievedOnlyNearTheExpectedCounter(t *testing.T) {
 		m := meter(frame.Lean, 1, next)
 		m.Gaps = unused(func(fcnt uint32) bool { return fcnt%2 == 0 })
 		b := verify.NewBudget(0, perSecond)
-		if r := b.Clean(0, 1, plain, bare(m, c.fcnt), []verify.Meter{m}); r.OK != c.ok || r.Doubtful != c.doubtful || r.OK && r.FCnt != c.fcnt {
+		if r := b.Clean(0, 1, plain, bare(m, c.fcnt), []verify.Meter{m}); r.OK != c.ok || r.Unconfirmed != c.doubtful || r.OK && r.FCnt != c.fcnt {
 			t.Errorf("%s: %+v", c.name, r)
 		}
 	}
@@ -66,7 +66,7 @@ func TestACrowdedAddressRisksNothingForItsOwnFrames(t *testing.T) {
 			switch r := b.Clean(0, 1, plain, bare(m, fcnt), meters); {
 			case r.OK && r.Meter == i:
 				believed++
-			case r.Doubtful:
+			case r.Unconfirmed:
 				doubted++
 			default:
 				t.Fatalf("meter %d's frame gave %+v", i, r)

@@ -28,7 +28,7 @@ type Meter struct {
 	// Overdue says that it is a plain meter whose counter may well have run on unheard.
 	Overdue bool
 	// FellSilent says that it has been silent for hours since a kept frame came, and was not Overdue then.
-	// Every frame that is so must get a Settler's look, whether it matches or not.
+	// Every frame that is so must get a Resolver's look, whether it matches or not.
 	FellSilent bool
 	// Gaps knows the counters below Next. If it is nil, all are used.
 	Gaps Gaps
@@ -55,8 +55,8 @@ type Gaps interface {
 	Open(meter, fcnt uint32) bool
 	// Matching lists those that an intact frame may have, newest first.
 	Matching(meter uint32, l *frame.Layout, data []byte, limit int) []uint32
-	// Doubted returns the highest of a meter's counters that a Settlement has left so.
-	Doubted(meter uint32) (fcnt uint32, ok bool)
+	// Unconfirmed returns the highest of a meter's counters that a Resolution has left so.
+	Unconfirmed(meter uint32) (fcnt uint32, ok bool)
 }
 
 // open reports whether a frame with this counter would be delivered.
@@ -96,9 +96,9 @@ type Result struct {
 	FCnt    uint32 // the full counter, if OK. It may be old or already delivered.
 	Failed  int    // tag trials that failed
 	Starved bool   // the allowance ran out with guesses left to try
-	// Doubtful says that a frame matched, and that this is not enough.
-	Doubtful bool
-	// Behind says that some guesses at unused counters went unpaid, and that a Settler should make them.
+	// Unconfirmed says that a frame matched, and that this is not enough.
+	Unconfirmed bool
+	// Behind says that some guesses at unused counters went unpaid, and that a Resolver should make them.
 	Behind bool
 }
 

@@ -63,7 +63,7 @@ func (c *cluster) shrinkShards() {
 	sometimes(c, 0.1, &l.GapsOfOneSession, c.about(1, 8))
 	sometimes(c, 0.7, &l.StretchFrames, c.about(4, 512))
 	sometimes(c, 0.4, &l.MostGathered, c.about(64, 2048))
-	sometimes(c, 0.3, &l.MostSettled, c.about(32, 512))
+	sometimes(c, 0.3, &l.MostResolved, c.about(32, 512))
 	sometimes(c, 0.3, &l.MostFarFrames, c.about(16, 512))
 	sometimes(c, 0.4, &l.EntryBytes, c.about(1<<10, 32<<10))
 }

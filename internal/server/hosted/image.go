@@ -134,8 +134,8 @@ func (s *Shard) removeLeftovers() error {
 type holding struct {
 	ReadingBlocks, VerdictBlocks uint64
 	// The history that it keeps, in bytes. More might not fit its disk.
-	ReadingsRoom, VerdictsRoom uint64
-	KeptBlocks, Spills         uint64
+	ReadingsRoom, VerdictsRoom   uint64
+	KeptBlocks, TombstoneBatches uint64
 }
 
 // Have implements replica.Machine.
@@ -167,7 +167,7 @@ func (im *shardImage) Send(w io.Writer, have []byte) error {
 		onlyIf(im.hasKept, func() error {
 			return im.kept.Send(w, max(h.KeptBlocks, im.kept.Start(feed.Retention{Needed: im.keptState.First})))
 		}),
-		onlyIf(im.hasArchived, func() error { return im.tombstones.Send(w, h.Spills) }),
+		onlyIf(im.hasArchived, func() error { return im.tombstones.Send(w, h.TombstoneBatches) }),
 		func() error { return im.ages.write(w) })
 }
 

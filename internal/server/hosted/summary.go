@@ -44,7 +44,7 @@ type summary struct {
 	clockUnsaved bool
 }
 
-// importLingers outlasts the pauses of an import, and the settling of the tables after it.
+// importLingers outlasts the pauses of an import, and the shrinking of the tables after it.
 const importLingers = 3 * time.Second
 
 // showsImport tells an import from everyday joins, and from a replica that loads or catches up.
@@ -68,7 +68,7 @@ func (s *Shard) summarize() {
 	if was := s.summary.Load(); s.leading && now.at > was.at {
 		delivering = float64(now.delivered-was.delivered) / (now.at - was.at).Seconds()
 	}
-	// Shards' seconds begin at different surveys. If all settled their tables at once, the old arrays would
+	// Shards' seconds begin at different surveys. If all shrank their tables at once, the old arrays would
 	// be counted beside the new ones, and the node would take that much more memory.
 	phase := time.Duration(s.number) * diskEvery
 	newSecond := (now.at+phase)/time.Second != (s.summary.Load().at+phase)/time.Second
@@ -83,7 +83,7 @@ func (s *Shard) summarize() {
 		s.term.diskFull = env.diskFullFor(*s.members.Load())
 	}
 	if newSecond {
-		s.state.Settle()
+		s.state.ShrinkToFit()
 	}
 	if now.showsImport(s.summary.Load()) {
 		env.importingUntil.Store(int64(now.at + importLingers))

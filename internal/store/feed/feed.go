@@ -82,8 +82,8 @@ type Feed struct {
 	sending      int  // images on their way out, and a segment being packed, which Trim must not outrun
 	inherited    bool // another feed has begun from this one, and no later image has been saved
 	closed       bool
-	doubted      map[uint64]doubt // the first blocks of the segments that Mend should check
-	lostBefore   uint64           // the end of the newest damaged segment that no replica has
+	toMend       map[uint64]mendingStage // the first blocks of the segments that Mend should check
+	lostBefore   uint64                  // the end of the newest damaged segment that no replica has
 }
 
 // page is a block in memory. Its published records never change, so readers use
@@ -104,7 +104,7 @@ func New(dir string, o Options) *Feed {
 	if o.Hurried == nil {
 		o.Hurried = func() bool { return false }
 	}
-	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes)}, replacing: loop.NewLock(1), doubted: map[uint64]doubt{}}
+	f := &Feed{Options: o, files: files{o.FS, dir, o.SegmentBlocks, o.Packing, new(sizes)}, replacing: loop.NewLock(1), toMend: map[uint64]mendingStage{}}
 	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f
@@ -282,7 +282,7 @@ func (f *Feed) Reset() error {
 	}
 	f.closed, f.checkpointed, f.writeErr, f.lostBefore = closed, 0, nil, 0
 	f.unpacked, f.inherited = nil, false
-	clear(f.doubted)
+	clear(f.toMend)
 	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))
 	return f.FS.RemoveAll(f.files.dir)

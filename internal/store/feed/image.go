@@ -100,7 +100,7 @@ func (im Image) Save(w io.Writer) error {
 		im.feed.mu.Lock()
 		defer im.feed.mu.Unlock()
 		if im.sealed > im.feed.first { // or it has been trimmed
-			im.feed.suspect(im.sealed - 1)
+			im.feed.noteDamage(im.sealed - 1)
 		}
 		return nil
 	}
@@ -144,7 +144,7 @@ func (f *Feed) Load(r io.Reader) error {
 	f.checkpointed = sealed
 	f.moveTo(first, sealed, open)
 	if !complete {
-		f.suspect(first)
+		f.noteDamage(first)
 	}
 	return nil
 }
@@ -229,7 +229,7 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 		}
 		f.moveTo(first, sealed, open)
 		for _, number := range holes {
-			f.suspect(number)
+			f.noteDamage(number)
 		}
 	}, nil
 }

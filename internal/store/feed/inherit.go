@@ -36,7 +36,7 @@ func (f *Feed) Inherit(parent *Feed) (failure error) {
 	f.moveTo(first, written, open)
 	f.tail, f.sealed = tail, sealed
 	if failure != nil {
-		f.suspect(first)
+		f.noteDamage(first)
 	}
 	f.startWriter()
 	return failure

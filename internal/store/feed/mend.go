@@ -17,11 +17,11 @@ import (
 // maxFetch is the most blocks in one answer.
 const maxFetch = 32
 
-// doubt is how far Mend has come with a segment that may be damaged.
-type doubt uint8
+// mendingStage is how far Mend has come with a segment that may be damaged.
+type mendingStage uint8
 
 const (
-	unchecked doubt = iota + 1
+	unchecked mendingStage = iota + 1
 	unmended
 )
 
@@ -63,48 +63,48 @@ func (r *Reader) sealed(number uint64) (block, error) {
 }
 
 // Damaged reports whether a block has been found corrupt or missing, and is not mended yet.
-func (f *Feed) Damaged() bool { return len(f.suspects()) > 0 }
+func (f *Feed) Damaged() bool { return len(f.segmentsToMend()) > 0 }
 
-// suspect notes a damaged block. The first puts every segment in doubt, since
+// noteDamage notes a damaged block. The first puts every segment in doubt, since
 // damage seldom comes alone. It needs f.mu.
-func (f *Feed) suspect(number uint64) {
-	if len(f.doubted) == 0 {
+func (f *Feed) noteDamage(number uint64) {
+	if len(f.toMend) == 0 {
 		for at := f.first; at < f.written; at += f.SegmentBlocks {
-			f.doubted[at] = unchecked
+			f.toMend[at] = unchecked
 		}
 	}
 	first := number - number%f.SegmentBlocks
-	f.doubted[first] = max(f.doubted[first], unchecked)
+	f.toMend[first] = max(f.toMend[first], unchecked)
 }
 
 // resistsMending reports whether the last Mend left damage in a block's segment.
 func (f *Feed) resistsMending(number uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.doubted[number-number%f.SegmentBlocks] == unmended
+	return f.toMend[number-number%f.SegmentBlocks] == unmended
 }
 
-// suspects returns the first block of each segment in doubt.
-func (f *Feed) suspects() []uint64 {
+// segmentsToMend returns the first block of each segment in doubt.
+func (f *Feed) segmentsToMend() []uint64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.doubted, func(first uint64, _ doubt) bool { return first < f.first })
-	return slices.Sorted(maps.Keys(f.doubted))
+	maps.DeleteFunc(f.toMend, func(first uint64, _ mendingStage) bool { return first < f.first })
+	return slices.Sorted(maps.Keys(f.toMend))
 }
 
 // Mend checks the segments that are in doubt, and replaces their bad blocks. It
 // mends all that it can, and returns the first cause of the rest.
 func (f *Feed) Mend(fetch Fetch) (failure error) {
 	resets := f.resets.Load()
-	for _, first := range f.suspects() {
+	for _, first := range f.segmentsToMend() {
 		err := f.mendSegment(first, resets, fetch)
 		f.mu.Lock()
 		switch {
 		case f.resets.Load() != resets:
 		case err == nil:
-			delete(f.doubted, first)
+			delete(f.toMend, first)
 		default:
-			f.doubted[first] = unmended
+			f.toMend[first] = unmended
 			if errors.Is(err, ErrExpired) {
 				f.lostBefore = max(f.lostBefore, first+f.SegmentBlocks)
 			}

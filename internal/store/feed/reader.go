@@ -146,7 +146,7 @@ func (r *Reader) block(number uint64) (block, error) {
 	if number < f.first || number >= f.written {
 		return nil, ErrExpired
 	}
-	f.suspect(number)
+	f.noteDamage(number)
 	if missing {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

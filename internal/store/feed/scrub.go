@@ -42,7 +42,7 @@ func (f *Feed) Holes() (holes []Hole) {
 	f.mu.Unlock()
 	var number, from uint64
 	reader, inHole := f.NewReader(), false
-	for _, first := range f.suspects() {
+	for _, first := range f.segmentsToMend() {
 		// The good blocks on either side tell where a hole lies.
 		for number = max(number, first, 1) - 1; number < sealed && (number < first+f.SegmentBlocks || inHole); number++ {
 			b, err := reader.sealed(number)

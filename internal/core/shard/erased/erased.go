@@ -99,7 +99,7 @@ func (l *List) Meters() []uint64 {
 	return euis
 }
 
-// With returns the list after some meters are erased. Settled must follow.
+// With returns the list after some meters are erased. Resolved must follow.
 func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, clock time.Duration) *List {
 	next := l.clone()
 	now.Verdicts = open
@@ -112,13 +112,13 @@ func (l *List) With(euis []uint64, addrs map[uint64][]frame.DevAddr, now Ends, c
 	return next
 }
 
-// Unsettled reports whether Settled may have work.
-func (l *List) Unsettled() bool {
+// Unresolved reports whether Resolved may have work.
+func (l *List) Unresolved() bool {
 	return len(l.erasures) > 0 && l.erasures[len(l.erasures)-1].Verdicts == open
 }
 
-// Settled returns the list once the copies before a number have all had their verdicts.
-func (l *List) Settled(heldBefore, verdicts uint64) *List {
+// Resolved returns the list once the copies before a number have all had their verdicts.
+func (l *List) Resolved(heldBefore, verdicts uint64) *List {
 	next := l
 	for i := len(l.erasures) - 1; i >= 0 && l.erasures[i].Verdicts == open; i-- {
 		if l.erasures[i].Held <= heldBefore {

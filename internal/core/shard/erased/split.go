@@ -1,7 +1,7 @@
 package erased
 
 // ForChild returns the list of a shard that inherits this one's kept frames and held
-// copies, and begins feeds of its own. Settled must follow.
+// copies, and begins feeds of its own. Resolved must follow.
 func (l *List) ForChild() *List {
 	child := &List{erasures: l.clone().erasures, moves: l.moves}
 	for i := range child.erasures {

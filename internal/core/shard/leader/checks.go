@@ -188,7 +188,7 @@ func (c *checks) firstWay(u *unknown) (header record.Usual, ok bool) {
 func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 	if header, ok := c.firstWay(u); ok && u.likeliest.Usable() {
 		c.keys = append(c.keys[:0], u.likeliest.Keys(header))
-		if result := c.Budget.Foretaste(now, u.layout, u.report.Frame(), u.counter, verify.Meter{Session: &c.keys[0], Next: u.likeliest.Next()}); result.OK {
+		if result := c.Budget.FirstCheck(now, u.layout, u.report.Frame(), u.counter, verify.Meter{Session: &c.keys[0], Next: u.likeliest.Next()}); result.OK {
 			c.log.Clean(entry.Proof{Session: u.row, FCnt: result.FCnt, Usual: header}, u.report)
 			c.heardAt(u.row, u.report.Station())
 			return taken
@@ -200,11 +200,11 @@ func (c *checks) verify(now time.Duration, u *unknown) api.RefusalReason {
 		c.heardAt(c.proof(result).Session, u.report.Station())
 	case result.Starved:
 		return api.RefusalReason_REFUSAL_REASON_RISK_BUDGET
-	case result.Doubtful && u.layout.Profile() == frame.Plain:
+	case result.Unconfirmed && u.layout.Profile() == frame.Plain:
 		c.unverified(u.report, api.Reason_REASON_UNCONFIRMED, entry.FollowsRetry)
 	case len(c.meters) > 0:
 		reason := c.whyUnverified(u)
-		if result.Doubtful {
+		if result.Unconfirmed {
 			reason = api.Reason_REASON_UNCONFIRMED
 		}
 		c.unverified(u.report, reason, entry.FollowsSearch)

@@ -234,7 +234,7 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 	}
 	here.done[name], here.idleFrom = true, k.workedAt
 	if result.OK { // the Retry begins the others again, if they are still needed
-		k.hints[one.addr] = append(k.hints[one.addr], verify.Lead{Match: verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt}, Paid: paid})
+		k.hints[one.addr] = append(k.hints[one.addr], verify.Hint{Match: verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt}, Paid: paid})
 		here.found = append(here.found, name)
 		k.hinted.Add(f.report.Frame(), 0, 0)
 	}

@@ -124,7 +124,7 @@ func (x *KeptIndex) waitingAt(r *Retry, addrs map[frame.DevAddr]int) iter.Seq2[u
 func (r *Retry) fetch(offsets []uint64, read KeptReader) error {
 	var overfull *pageReader
 	if len(offsets) > r.limits.MostGathered { // which are then all at one address
-		overfull = &pageReader{eachStation: 2 * r.limits.MostSettled, taken: map[uint64]int{}}
+		overfull = &pageReader{eachStation: 2 * r.limits.MostResolved, taken: map[uint64]int{}}
 	}
 	for len(offsets) > 0 {
 		records, err := read(offsets[0])

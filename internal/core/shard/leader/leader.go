@@ -79,8 +79,8 @@ type Settings struct {
 
 // Limits bound a leader's memory. A zero stands for the usual limit.
 type Limits struct {
-	// MostGathered kept frames are read for one Retry, and MostSettled of one address are looked at together.
-	MostGathered, MostSettled int
+	// MostGathered kept frames are read for one Retry, and MostResolved of one address are looked at together.
+	MostGathered, MostResolved int
 	// MostFarFrames are searched for their counters at a time.
 	MostFarFrames int
 	// FarWraps, if set, is how many wraps of the counter bits such a search goes.
@@ -90,7 +90,7 @@ type Limits struct {
 }
 
 func (l Limits) orUsual() Limits {
-	return Limits{cmp.Or(l.MostGathered, 1<<17), cmp.Or(l.MostSettled, 4096), cmp.Or(l.MostFarFrames, 1<<16), l.FarWraps, cmp.Or(l.EntryBytes, entry.UsualBytes)}
+	return Limits{cmp.Or(l.MostGathered, 1<<17), cmp.Or(l.MostResolved, 4096), cmp.Or(l.MostFarFrames, 1<<16), l.FarWraps, cmp.Or(l.EntryBytes, entry.UsualBytes)}
 }
 
 // MaxCommand is the size of the largest command.

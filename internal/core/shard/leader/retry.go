@@ -53,10 +53,10 @@ type keptFrame struct {
 
 // attempt is the frames of one address, or a part of them.
 type attempt struct {
-	frames  []keptFrame
-	more    bool // another part follows
-	settler *verify.Settler
-	meters  []metersCopy // by frame
+	frames   []keptFrame
+	more     bool // another part follows
+	resolver *verify.Resolver
+	meters   []metersCopy // by frame
 }
 
 // metersCopy is a copy of what metersAt gave for one layout.
@@ -83,7 +83,7 @@ func (k *retries) stepRetry(now time.Duration, work int) (used int) {
 		case r.current != nil && k.hasMoved(r.current):
 			r.frames, r.current = append(r.current.frames, r.frames...), nil
 		case r.current != nil:
-			result, trials := r.current.settler.Step(now, work-used)
+			result, trials := r.current.resolver.Step(now, work-used)
 			used += trials
 			if result != nil {
 				used += deliveryWork * len(r.current.frames)
@@ -193,10 +193,10 @@ func (k *retries) newAttempt(r *Retry, clock time.Duration) *attempt {
 	for count < len(r.frames) && r.frames[count].addr == addr {
 		count++
 	}
-	a := &attempt{more: count > k.limits.MostSettled}
+	a := &attempt{more: count > k.limits.MostResolved}
 	if a.more { // so that no station can come between another's frames
 		slices.SortStableFunc(r.frames[:count], func(a, b keptFrame) int { return cmp.Compare(a.report.Station(), b.report.Station()) })
-		count = k.limits.MostSettled
+		count = k.limits.MostResolved
 	}
 	a.frames, r.frames = r.frames[:count], r.frames[count:]
 	frames := make([]verify.Frame, count)
@@ -210,8 +210,8 @@ func (k *retries) newAttempt(r *Retry, clock time.Duration) *attempt {
 		}
 		frames[i].Meters = k.withSilences(a.meters[i].meters, f.offset, clock)
 	}
-	a.settler = k.Budget.NewSettler(frames, k.hints[addr])
-	a.settler.Unprompted = r.why[addr]&kept.Put != 0
+	a.resolver = k.Budget.NewResolver(frames, k.hints[addr])
+	a.resolver.Unprompted = r.why[addr]&kept.Put != 0
 	return a
 }
 
@@ -248,7 +248,7 @@ func (k *retries) copyMetersAt(layout *frame.Layout, addr frame.DevAddr, changed
 }
 
 // conclude offers what is proven at an address, and goes on with the rest.
-func (k *retries) conclude(r *Retry, result *verify.Settlement) {
+func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 	a, addr := r.current, r.current.frames[0].addr
 	progress, plain := false, false
 	for _, proven := range result.Proven {
@@ -266,7 +266,7 @@ func (k *retries) conclude(r *Retry, result *verify.Settlement) {
 	if plain {
 		k.step(entry.Step{Code: entry.PlainDelivered, Number: uint64(addr)})
 	}
-	k.noteUnconfirmed(result.Doubted)
+	k.noteUnconfirmed(result.Unconfirmed)
 	if len(result.Proven) < r.waiting[addr] {
 		k.legacyProlong(addr)
 	} else {
@@ -287,7 +287,7 @@ func (k *retries) conclude(r *Retry, result *verify.Settlement) {
 
 // searchUnknown ends the far searches for the frames of an attempt that are proven, and
 // begins them for those that are not, unless each frame has had its own as it came.
-func (k *retries) searchUnknown(r *Retry, result *verify.Settlement) {
+func (k *retries) searchUnknown(r *Retry, result *verify.Resolution) {
 	a, addr := r.current, r.current.frames[0].addr
 	if k.far.runningAt(addr) && len(result.Proven) > 0 {
 		proven := map[uint64]bool{}
@@ -297,7 +297,7 @@ func (k *retries) searchUnknown(r *Retry, result *verify.Settlement) {
 		k.far.drop(k.far.byAddr[addr], func(f farFrame) bool { return proven[f.name] })
 	}
 	cause := afterSearch
-	if a.settler.Unprompted {
+	if a.resolver.Unprompted {
 		cause = afterPut
 	}
 	for _, i := range slices.Backward(result.Unknown) {

@@ -194,7 +194,7 @@ func (o openCounters) Matching(meter uint32, l *frame.Layout, data []byte, limit
 	return o.shard.Counters.Matching(table.Row(meter), l.Counter(data), 1<<l.CounterBits(), limit, false)
 }
 
-func (o openCounters) Doubted(meter uint32) (uint32, bool) {
+func (o openCounters) Unconfirmed(meter uint32) (uint32, bool) {
 	return o.shard.Kept.Unconfirmed(table.Row(meter))
 }
 

@@ -111,7 +111,7 @@ func (d Division) split(t *Table, halves [2]*Table, rekey func(row []byte)) {
 	t.changes = nil
 	finish := func(side codec.Side) func() {
 		return func() {
-			clear(room[side]) // the next Settle gives it back
+			clear(room[side]) // the next ShrinkToFit gives it back
 			Tables{halves[side]}.reindex()
 		}
 	}

@@ -46,7 +46,7 @@ type Table struct {
 	index   []uint32
 	rowMask uint32
 	warmed  uint32
-	// These are the rows at the last settle, and at the last that found no rush.
+	// These are the rows at the last ShrinkToFit, and at the last that found no rush.
 	seenRows, calmRows int
 }
 
@@ -122,8 +122,8 @@ func (t *Table) resizeLast(rows int) {
 	copy(*last, old)
 }
 
-// Settle gives back the room that a rush left unused, if the table has hardly grown since the last call.
-func (t *Table) Settle() {
+// ShrinkToFit gives back the room that a rush left unused, if the table has hardly grown since the last call.
+func (t *Table) ShrinkToFit() {
 	const fewRows = 256
 	grown := t.rows - t.seenRows
 	t.seenRows = t.rows
@@ -196,7 +196,7 @@ func (t *Table) End() int {
 	return end
 }
 
-// Truncate drops the rows from one on, which must be zeros. The next Settle trims the last chunk.
+// Truncate drops the rows from one on, which must be zeros. The next ShrinkToFit trims the last chunk.
 func (t *Table) Truncate(rows int) {
 	if rows >= t.rows {
 		return

@@ -71,14 +71,14 @@ func TestAnImportCopiesRowsSeldomAndThenGivesBackItsRoom(t *testing.T) {
 			copied += len(before[last]) / 8
 		}
 		if r%10_000 == 0 {
-			live.Settle()
+			live.ShrinkToFit()
 		}
 	}
 	if copied > 2*rows {
 		t.Errorf("%d rows were copied, to add %d", copied, rows)
 	}
-	live.Settle()
-	live.Settle()
+	live.ShrinkToFit()
+	live.ShrinkToFit()
 	if room := len(slices.Concat(live.chunks...)) / 8; room > rows+rows/50 {
 		t.Errorf("%d rows have room for %d", rows, room)
 	}

@@ -27,26 +27,26 @@ type Proven struct {
 	FCnt         uint32
 }
 
-// Settlement is what became of some frames.
-type Settlement struct {
-	Proven  []Proven // lowest counter first
-	Doubted []Match  // of each meter with plain frames that match and must wait, the highest
-	Unknown []int    // the frames that no guess matched
-	Starved bool     // some guesses could not be paid for, and are worth making later
+// Resolution is what became of some frames.
+type Resolution struct {
+	Proven      []Proven // lowest counter first
+	Unconfirmed []Match  // of each meter with plain frames that match and must wait, the highest
+	Unknown     []int    // the frames that no guess matched
+	Starved     bool     // some guesses could not be paid for, and are worth making later
 }
 
-// Settler looks for the senders of the frames that wait at one address. It tries
-// the Window of each meter, of each lead that a FarSearch gave, and of each frame
+// Resolver looks for the senders of the frames that wait at one address. It tries
+// the Window of each meter, of each hint that a FarSearch gave, and of each frame
 // that verifies, so it follows a run of any length from any one of its frames.
-type Settler struct {
+type Resolver struct {
 	// Unprompted says that this look would have been taken whichever frames match.
 	Unprompted bool
 
-	result  Settlement
+	result  Resolution
 	budget  *Budget
 	now     time.Duration
 	frames  []Frame
-	leads   []Lead
+	hints   []Hint
 	guesses [][]guess // by frame: those that matched or, until one does, all
 	// By meter: the next counters whose Windows are worth trying, and the counters that matched.
 	reached, matched map[uint32][]uint32
@@ -58,14 +58,14 @@ type Settler struct {
 	choices     []choice // scratch
 }
 
-// NewSettler returns a Settler that has yet to make its first Step. The frames are in the order that they came.
-func (b *Budget) NewSettler(frames []Frame, leads []Lead) *Settler {
-	s := &Settler{
-		budget: b, frames: frames, leads: leads, guesses: make([][]guess, len(frames)),
+// NewResolver returns a Resolver that has yet to make its first Step. The frames are in the order that they came.
+func (b *Budget) NewResolver(frames []Frame, hints []Hint) *Resolver {
+	s := &Resolver{
+		budget: b, frames: frames, hints: hints, guesses: make([][]guess, len(frames)),
 		reached: map[uint32][]uint32{}, matched: map[uint32][]uint32{},
 	}
-	for _, lead := range leads {
-		s.reach(lead.Meter, lead.FCnt)
+	for _, hint := range hints {
+		s.reach(hint.Meter, hint.FCnt)
 	}
 	return s
 }
@@ -76,7 +76,7 @@ func (b *Budget) NewSettler(frames []Frame, leads []Lead) *Settler {
 // The frames that have no match are tried until that brings no more, forwards
 // and backwards in turn, since a backlog may come either way. All get their near guesses
 // before any gets the rest, so that a short budget is not spent on the first few strangers.
-func (s *Settler) Step(now time.Duration, work int) (_ *Settlement, trials int) {
+func (s *Resolver) Step(now time.Duration, work int) (_ *Resolution, trials int) {
 	s.now, s.trials = now, 0
 	for s.trials < work {
 		if s.place == len(s.frames) {
@@ -97,7 +97,7 @@ func (s *Settler) Step(now time.Duration, work int) (_ *Settlement, trials int) 
 	return nil, s.trials
 }
 
-func (s *Settler) judge() *Settlement {
+func (s *Resolver) judge() *Resolution {
 	for meter, counters := range s.matched {
 		slices.Sort(counters)
 		s.matched[meter] = slices.Compact(counters)
@@ -113,14 +113,14 @@ func (s *Settler) judge() *Settlement {
 	return &s.result
 }
 
-func (s *Settler) hasMatch(i int) bool { return len(s.guesses[i]) > 0 && s.guesses[i][0].matched }
+func (s *Resolver) hasMatch(i int) bool { return len(s.guesses[i]) > 0 && s.guesses[i][0].matched }
 
-func (s *Settler) prove(i int, g guess) {
+func (s *Resolver) prove(i int, g guess) {
 	s.result.Proven = append(s.result.Proven, Proven{i, g.meter, g.fcnt})
 }
 
 // reach notes that a meter has been at a counter. Of those that lie close, the lowest and the highest stand for all, in whichever order they come.
-func (s *Settler) reach(meter, fcnt uint32) {
+func (s *Resolver) reach(meter, fcnt uint32) {
 	next, all := min(fcnt, math.MaxUint32-1)+1, s.reached[meter]
 	if i := slices.IndexFunc(all, func(n uint32) bool { return n/PlainStep == next/PlainStep }); i >= 0 {
 		all[i], all[i+1] = min(all[i], next), max(all[i+1], next)
@@ -129,7 +129,7 @@ func (s *Settler) reach(meter, fcnt uint32) {
 	}
 }
 
-func (s *Settler) record(i int, g guess) {
+func (s *Resolver) record(i int, g guess) {
 	if g.matched {
 		meter := s.frames[i].Meters[g.meter].ID
 		s.reach(meter, g.fcnt)
@@ -149,7 +149,7 @@ type choice struct {
 }
 
 // untried returns the guesses that a frame has yet to get, likeliest first.
-func (s *Settler) untried(i int) []choice {
+func (s *Resolver) untried(i int) []choice {
 	f, choices := s.frames[i], s.choices[:0]
 	for _, g := range s.guesses[i] {
 		choices = append(choices, choice{g, -1})
@@ -165,9 +165,9 @@ func (s *Settler) untried(i int) []choice {
 		for _, next := range s.reached[f.Meters[m].ID] {
 			around(m, next)
 		}
-		for _, lead := range s.leads { // a Remote way is tried only Near a counter, so no other can stand for its lead
-			if f.Meters[m].Odds == Remote && lead.Meter == f.Meters[m].ID {
-				around(m, lead.FCnt)
+		for _, hint := range s.hints { // a Remote way is tried only Near a counter, so no other can stand for its hint
+			if f.Meters[m].Odds == Remote && hint.Meter == f.Meters[m].ID {
+				around(m, hint.FCnt)
 			}
 		}
 		for rank, fcnt := range f.Meters[m].unusedBehind(f.Layout, f.Data) {
@@ -186,7 +186,7 @@ func (s *Settler) untried(i int) []choice {
 
 // try reports whether a frame has matched. A plain one gets every guess, and one
 // with a tag those that its station can pay for, up to the first that holds.
-func (s *Settler) try(i int) bool {
+func (s *Resolver) try(i int) bool {
 	f, choices := s.frames[i], s.untried(i)
 	s.trials += max(1, len(f.Meters))
 	for _, c := range choices {
@@ -213,12 +213,12 @@ func (s *Settler) try(i int) bool {
 	return s.hasMatch(i)
 }
 
-func (s *Settler) isUnpaid(m Match) bool {
-	return slices.Contains(s.leads, Lead{Match: m}) && !slices.Contains(s.leads, Lead{m, true})
+func (s *Resolver) isUnpaid(m Match) bool {
+	return slices.Contains(s.hints, Hint{Match: m}) && !slices.Contains(s.hints, Hint{m, true})
 }
 
 // hasNeighbour reports whether a frame matched a meter at another counter, at most so far away.
-func (s *Settler) hasNeighbour(meter, fcnt, within uint32) bool {
+func (s *Resolver) hasNeighbour(meter, fcnt, within uint32) bool {
 	counters := s.matched[meter]
 	at, same := slices.BinarySearch(counters, fcnt)
 	after := at
@@ -229,7 +229,7 @@ func (s *Settler) hasNeighbour(meter, fcnt, within uint32) bool {
 }
 
 // judgeTagged takes every match that was paid for. Any other needs a neighbour.
-func (s *Settler) judgeTagged() {
+func (s *Resolver) judgeTagged() {
 	for i, f := range s.frames {
 		if f.Layout.Profile() == frame.Plain || !s.hasMatch(i) {
 			continue
@@ -270,7 +270,7 @@ func (n unverified) contested() (g grounds) {
 
 // judgePlain takes the matches that it can believe, and pays for the failures
 // that it would have.
-func (s *Settler) judgePlain() {
+func (s *Resolver) judgePlain() {
 	heard, later := map[Station]unverified{}, map[uint32][]uint32{}
 	for i, f := range slices.Backward(s.frames) {
 		if f.Layout.Profile() == frame.Plain {
@@ -302,23 +302,23 @@ func (s *Settler) judgePlain() {
 		case len(open) == 1 && s.budget.plain.payers(s.now, f, open[0], heard[f.Station].contested()) != 0:
 			s.prove(i, open[0])
 		default:
-			s.doubt(Match{f.Meters[open[0].meter].ID, open[0].fcnt})
+			s.leaveUnconfirmed(Match{f.Meters[open[0].meter].ID, open[0].fcnt})
 		}
 	}
 }
 
-func (s *Settler) doubt(m Match) {
-	all := s.result.Doubted
+func (s *Resolver) leaveUnconfirmed(m Match) {
+	all := s.result.Unconfirmed
 	if i := slices.IndexFunc(all, func(other Match) bool { return other.Meter == m.Meter }); i >= 0 {
 		all[i].FCnt = max(all[i].FCnt, m.FCnt)
 	} else {
-		s.result.Doubted = append(all, m)
+		s.result.Unconfirmed = append(all, m)
 	}
 }
 
 // isOnlyALead reports whether a plain frame was tried with a counter just because it
 // matches there. The frames that failed that free trial have paid nothing.
-func (s *Settler) isOnlyALead(f Frame, m *Meter, fcnt uint32) bool {
+func (s *Resolver) isOnlyALead(f Frame, m *Meter, fcnt uint32) bool {
 	counter := CounterOf(f.Layout, f.Data)
 	leadsThere := func(other uint32) bool { return other != fcnt && counter.guess(other) == int64(fcnt) }
 	return s.isUnpaid(Match{m.ID, fcnt}) && counter.guess(m.Next) != int64(fcnt) && !slices.ContainsFunc(s.matched[m.ID], leadsThere)
@@ -330,7 +330,7 @@ func (s *Settler) isOnlyALead(f Frame, m *Meter, fcnt uint32) bool {
 //
 // A higher counter at any distance vouches for a frame, even if it must wait itself. Unless the look is
 // Unprompted, it must be among those that came later, which set off a look whether this one matched or not.
-func (s *Settler) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
+func (s *Resolver) weigh(f Frame, guesses []guess, later map[uint32][]uint32) {
 	for i := range guesses {
 		g := &guesses[i]
 		m := &f.Meters[g.meter]

@@ -10,8 +10,8 @@ import (
 	"fernmoor.example/reweave/internal/core/verify"
 )
 
-func settle(b *verify.Budget, frames []verify.Frame, leads ...verify.Lead) *verify.Settlement {
-	for s := b.NewSettler(frames, leads); ; {
+func settle(b *verify.Budget, frames []verify.Frame, hints ...verify.Hint) *verify.Resolution {
+	for s := b.NewResolver(frames, hints); ; {
 		if result, _ := s.Step(0, 7); result != nil {
 			return result
 		}
@@ -65,13 +65,13 @@ func TestWhatAFarSearchFindsNeedsASecondFrame(t *testing.T) {
 		if r, steps := search(); r.FCnt != fcnt || steps != fcnt>>l.CounterBits()/10+1 {
 			t.Fatalf("%v: %+v after %d steps", p, r, steps)
 		}
-		b, meters, lead := verify.NewBudget(0, perSecond), []verify.Meter{m}, verify.Lead{Match: verify.Match{FCnt: fcnt}}
+		b, meters, hint := verify.NewBudget(0, perSecond), []verify.Meter{m}, verify.Hint{Match: verify.Match{FCnt: fcnt}}
 		frames := []verify.Frame{{l, send(m, fcnt), 1, meters}, {l, send(m, fcnt), 2, meters}}
-		if got := settle(b, frames, lead); len(got.Proven)+len(got.Unknown) != 0 {
+		if got := settle(b, frames, hint); len(got.Proven)+len(got.Unknown) != 0 {
 			t.Errorf("%v: two copies of one frame gave %+v", p, got)
 		}
 		frames[1].Data = send(m, fcnt-3)
-		if got := settle(b, frames, lead); !slices.Equal(got.Proven, []verify.Proven{{1, 0, fcnt - 3}, {0, 0, fcnt}}) {
+		if got := settle(b, frames, hint); !slices.Equal(got.Proven, []verify.Proven{{1, 0, fcnt - 3}, {0, 0, fcnt}}) {
 			t.Errorf("%v: two frames gave %+v", p, got)
 		}
 	}
