@@ -221,7 +221,8 @@ func (f *family) beginChildren(parent *member, halves []Half) {
 	for side, half := range halves {
 		r := &rig{
 			t: f.t, limits: parent.limits, ample: true, archiveAt: parent.archiveAt, spare: parent.spare,
-			now: parent.now, appliedAt: parent.appliedAt, kept: slices.Clone(parent.kept), archive: copyOf(f.t, parent.archive),
+			reports: parent.reports + uint64(len(f.members))<<32,
+			now:     parent.now, appliedAt: parent.appliedAt, kept: slices.Clone(parent.kept), archive: copyOf(f.t, parent.archive),
 		}
 		r.state = half.State(&r.readings, &r.verdicts)
 		r.state.KeepIn(&r.kept)

@@ -317,3 +317,59 @@ func TestAShardThatHasLostAllItsRowsIsSealedInItsCheckpointsToo(t *testing.T) {
 		t.Error("the checkpoint has another state")
 	}
 }
+
+func TestChildrenListTheirOwnMetersAndKeepArchivedCountersClosed(t *testing.T) {
+	f, meters := newFamily(t, 1, Limits{}), someMeters(16)
+	parent := f.members[0]
+	for _, m := range meters {
+		m.DevEui |= 0x70b3d5 << 40
+		parent.put(m)
+		parent.execute(&control.Command{Op: &control.Command_Enrol{Enrol: m.refs()}})
+		parent.offer(parent.heard(m, 0, 0))
+		parent.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
+	}
+	if parent.wait(sessions.KeepEnded); !parent.state.HasArchived() {
+		t.Fatal("nothing is archived")
+	}
+	f.splitAll()
+	for _, m := range meters {
+		child, list := f.of(m), &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: []uint64{m.DevEui}}}}
+		child.put(m)
+		child.offer(child.heard(m, 0, 0))
+		child.offer(child.heard(m, 1, 0))
+		if child.wantCounters(m, 1); len(f.owner(m.DevEui).ask(list).Refs) != 1 {
+			t.Errorf("meter %x is not listed at its home", m.DevEui)
+		}
+	}
+}
+
+func TestAChildDoesTheWorkThatItsParentHadYetToDo(t *testing.T) {
+	f := newFamily(t, 0, Limits{})
+	parent, late, jumped, backlog, erased := f.members[0], newMeter(1, frame.Lean, 0), newMeter(2, frame.Plain, 0), newMeter(3, frame.Lean, 0), newMeter(4, frame.Lean, 0)
+	for _, m := range []meter{jumped, backlog, erased} {
+		parent.put(m)
+	}
+	parent.offer(parent.heard(late, 0, 0))
+	parent.offer(parent.heard(jumped, 100, 0))
+	parent.offer(parent.heard(backlog, 200, 0))
+	parent.offer(parent.heard(backlog, 5, 0))
+	parent.askToSplit()
+	parent.run(3 * time.Second) // after which no address is due
+	parent.offer(damaged(parent.heard(erased, 0, 0)))
+	parent.erase(erased)
+	parent.serve(leader.Nobody, request{command: &control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{late.Meter}}}}})
+	f.splitAll()
+
+	f.of(late).wantCounters(late, 0)
+	row, _ := f.of(jumped).state.sessions.RowOf(record.OriginOfMeter(jumped.Meter))
+	if fcnt, _ := f.of(jumped).state.kept.Unconfirmed(row); fcnt != 100 {
+		t.Errorf("the counter that waits for a second frame is %d", fcnt)
+	}
+	if got := f.of(backlog).offer(f.of(backlog).heard(backlog, 5, 0)); got.GetReason() != api.Reason_REASON_UNSPECIFIED {
+		t.Errorf("a further copy of an old reading gets %v", got)
+	}
+	f.advance(timing.HoldAtMost, everyEntry)
+	if verdict, has := f.verdicts()[parent.reports]; !has || verdict != nil {
+		t.Errorf("the erased meter's held copy has no verdict, or one that is served: %x", verdict)
+	}
+}
