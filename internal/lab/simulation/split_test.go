@@ -100,8 +100,12 @@ func TestPowerFailsBeforeTheChildrenHaveCheckpoints(t *testing.T) {
 			}
 		}
 		c.splitAll()
-		if c.chance(0.5) {
-			c.splitAll()
+		if c.chance(0.5) { // a leader splits only once its own node has stored the last children
+			c.wait(2 * time.Second)
+			first := c.shardMap().Live()[0]
+			c.machine(c.topology().Shards[first].Nodes[0]).readOnly = ""
+			c.askForSplit(first)
+			c.mustRunTo(splitIsDone, 1)
 		}
 		for range 2 {
 			c.wait(time.Second + c.spell(8*time.Second))

@@ -56,12 +56,12 @@ func (c *Core) Born(b Birth) {
 // member that has fallen behind, and must not count as blank beside one that has lost its disk.
 func MissedBirth() Stored { return Stored{Promises: Promises{Floor: EntryID{1, 1}}} }
 
-// Announce tells the followers what is committed, ahead of an entry that takes long to apply. It is for Env.Apply.
+// Announce tells the followers what is committed, ahead of an entry that takes long to apply. It is for
+// Env.Apply. A heartbeat would not do for the follower whose acknowledgement is still on its way.
 func (c *Core) Announce() {
 	for _, id := range c.members.all {
 		if c.role == raft.StateLeader && id != c.opts.ID {
-			commit := min(c.commit, c.progress(id).Match)
-			c.send(id, Message{Kind: Heartbeat, Term: c.Term, Commit: commit, Hint: c.commit, Config: c.members.id, Log: EntryID{Index: c.mark.backed}, Echo: c.peer(id).fence})
+			c.send(id, Message{Kind: Append, Term: c.Term, Log: c.applied, Commit: c.applied.Index, Echo: c.peer(id).fence})
 		}
 	}
 }

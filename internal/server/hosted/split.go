@@ -126,3 +126,8 @@ func (set *Set) countLive() {
 func (set *Set) Live() []*Shard {
 	return slices.DeleteFunc(set.Shards(), func(s *Shard) bool { return s.Children() != nil })
 }
+
+// Fosters reports whether a child of some split has yet to get its first checkpoint here.
+func (set *Set) Fosters() bool {
+	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Replica.Fosters() })
+}

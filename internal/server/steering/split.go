@@ -129,6 +129,9 @@ func (s *Splitter) survey(ctx context.Context) (map[uint32]*api.NodeStatus, erro
 // checkReplicas requires all three to be at home, in step, and aware of the children. Each then gets the children
 // from the entry, and these begin as well off as any group. Safety does not rest on this.
 func (s *Splitter) checkReplicas(top *api.Topology, number int, cluster map[uint32]*api.NodeStatus) error {
+	if s.Replicas.Fosters() { // beside that, the pause would be longer
+		return fmt.Errorf("node %d has yet to store the children of the last one", s.ID)
+	}
 	placed, alive := slices.Sorted(slices.Values(top.Shards[number].Nodes)), s.Router.Alive()
 	for _, id := range placed {
 		switch r := replicaOf(cluster[id], number); {
