@@ -70,7 +70,6 @@ const (
 )
 
 const (
-	powerCut       = "node: loses power"
 	stationMoved   = "station: is asked to move"
 	verdictAgedOut = "verdict: ages out unread"
 	verdictErased  = "verdict: is erased unread"

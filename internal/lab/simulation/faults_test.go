@@ -43,7 +43,7 @@ var faults = []fault{
 	{name: "on a slow disk", begin: func(c *cluster, m *machine) { m.syncTime = 50*ms + c.upTo(time.Second) }},
 	{name: "on a disk that hangs", begin: func(c *cluster, m *machine) { m.hungUntil = max(m.hungUntil, c.Now()+c.spell(30*time.Second)) }},
 	{name: "on a disk that something else fills", begin: func(c *cluster, m *machine) {
-		m.spoilt = true
+		m.spoilt, c.replicas.harmed = true, true
 		m.disk.Taken = max(0, m.disk.Capacity-m.disk.Used()-c.Int64N(m.disk.Capacity/8)*c.Int64N(2))
 	}},
 	{name: "unable to write its feeds", begin: func(_ *cluster, m *machine) { m.readOnly = dataDir + "/feeds" }},
@@ -79,14 +79,13 @@ var faults = []fault{
 	{name: "rotten", spoils: true, begin: func(c *cluster, m *machine) {
 		c.takeDown(m)
 		for range 1 + c.IntN(4) {
-			c.note("rot in %s", m.disk.Rot(dataDir))
+			m.rot(dataDir)
 		}
 	}},
-	{name: "rotten in its feeds", spoils: true, begin: func(c *cluster, m *machine) { c.note("rot in %s", m.disk.Rot(dataDir+"/feeds")) }},
+	{name: "rotten in its feeds", spoils: true, begin: func(c *cluster, m *machine) { m.rot(dataDir + "/feeds") }},
 	// Any number of disks may lose the same old verdict, since no consumer needs it.
 	{name: "rotten in its history", begin: func(c *cluster, m *machine) {
-		m.spoilt = true
-		c.note("rot in %s", m.disk.Rot(fmt.Sprintf("%s/feeds/%d/verdicts", dataDir, pick(c, c.shardMap().All()...))))
+		m.rot(fmt.Sprintf("%s/feeds/%d/verdicts", dataDir, pick(c, c.shardMap().All()...)))
 	}},
 }
 

@@ -69,8 +69,9 @@ type life struct {
 	node      *node.Node // nil until it is opened
 	handlers  map[string]func(*call) error
 	// shards are the replicas that have applied an entry in it.
-	shards      []*hosted.Shard
-	hadSnapshot bool
+	shards []*hosted.Shard
+	// installed names the groups that have got a snapshot in it.
+	installed []string
 }
 
 func nodeName(id uint32) string { return fmt.Sprint("node ", id) }
@@ -182,7 +183,6 @@ func (m *machine) kill() {
 // unplug is a loss of power, of which the others hear nothing.
 func (m *machine) unplug() {
 	m.c.note("cut the power of node %d", m.id)
-	m.c.see(powerCut)
 	if m.life != nil {
 		m.life.unplugged = true
 	}
@@ -209,6 +209,12 @@ func (m *machine) restore(image fake.Image) {
 	m.c.note("restore the disk of node %d", m.id)
 	m.spoilt = true
 	m.disk.Restore(image)
+}
+
+// rot corrupts some file in a folder.
+func (m *machine) rot(dir string) {
+	m.spoilt, m.c.replicas.harmed = true, true
+	m.c.note("rot in %s", m.disk.Rot(dir))
 }
 
 // move takes a node to a new machine, with a copy of its disk. The old machine stays up.
@@ -280,13 +286,10 @@ func (l lifeLog) WithGroup(string) slog.Handler { return l }
 func (l lifeLog) Handle(_ context.Context, r slog.Record) error {
 	l.c.see("log: " + r.Message)
 	l.c.noteSplitStep(r.Message)
-	defer l.checkComplaint(r.Message) // once it is printed
-	if !*trace {
-		return nil
-	}
 	attrs := slices.Clone(l.attrs)
 	r.Attrs(func(a slog.Attr) bool { attrs = append(attrs, a); return true })
 	l.c.note("  node %d: %s %v", l.id, r.Message, attrs)
+	l.checkComplaint(r.Message, attrs)
 	return nil
 }
 

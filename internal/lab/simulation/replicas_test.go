@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,8 @@ type replicas struct {
 	ages   map[int]*ages
 	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
 	forgotten uint64
+	// harmed says that some disk has rotted or been filled, so that its feeds may lack something.
+	harmed bool
 	// forked says that a loss has been accepted, after which an index may be used again.
 	forked bool
 }
@@ -102,18 +105,21 @@ func (l *life) readKept(ctx context.Context) {
 
 // checkComplaint requires damage to have a cause. A node mends itself so well that a bug which
 // spoils its files would otherwise show only when all three replicas meet it at once.
-func (l *life) checkComplaint(logged string) {
+func (l *life) checkComplaint(logged string, attrs []slog.Attr) {
 	c, says := l.c, func(parts ...string) bool {
 		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(logged, part) })
+	}
+	group := func() string {
+		return attrs[slices.IndexFunc(attrs, func(a slog.Attr) bool { return a.Key == "group" || a.Key == "shard" })].Value.String()
 	}
 	switch {
 	case c.nextFault == nil || c.replicas.forked: // only a random run's faults say what they spoil
 	case says("checkpoint is unusable", "log is older", "topology is corrupt") && !c.machine(l.id).spoilt,
-		// A snapshot passes on what its sender lacks. After a power cut, a replica misses the frames that it had delivered until it has caught up.
-		says(damageMended, "cannot be mended") && l.hadSnapshot && !c.anySpoilt() && c.seen[powerCut] == 0:
-		c.fail("node %d has a sound disk, and says: %s", l.id, logged)
+		// A snapshot passes on what its sender lacks. Without one, a replica may miss what it had trimmed until it has applied its log again.
+		says(damageMended, "cannot be mended") && slices.Contains(l.installed, group()) && !c.replicas.harmed:
+		c.fail("node %d has a sound disk, and says: %s %v", l.id, logged, attrs)
 	case says(snapshotInstalled):
-		l.hadSnapshot = true
+		l.installed = append(l.installed, group())
 	}
 }
 
