@@ -28,6 +28,7 @@ func (c *cluster) noteAges(in hosted.Inspection) {
 		c.replicas.ages[in.Shard] = a
 	}
 	a.ahead = max(a.ahead, now.clock-c.calendar())
+	c.replicas.behind = max(c.replicas.behind, c.calendar()-now.clock)
 	if last := a.writes[len(a.writes)-1]; last.end < now.end {
 		now.count = now.position - min(now.position, last.position)
 		a.writes = append(a.writes, now)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -215,7 +216,7 @@ func (k *cohort) goBack(some []*resident) {
 		k.abandon("its session has ended", r.session)
 		last := len(r.replaced) - 1
 		r.session, r.replaced = r.replaced[last], r.replaced[:last]
-		r.ended, r.replacedAt = false, 0
+		r.ended, r.replacedAt, r.supersededAt = false, 0, 0
 	}
 	k.importRightly(some)
 }
@@ -278,6 +279,11 @@ func (k *cohort) mixKeys(some []*resident) {
 	if len(request.Meters) > 0 {
 		k.putMeters(request)
 	}
+	for _, r := range some {
+		if r.suspended && r.row != nil && k.final {
+			r.suspendedAt = cmp.Or(r.suspendedAt, k.calendar())
+		}
+	}
 }
 
 // changeProfile needs no import, from level 3 on.
@@ -314,6 +320,11 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 			k.putMeters(request)
 			for _, r := range batch {
 				k.afterPut(r.session)
+				for _, old := range r.replaced {
+					if r.row.DevEui == r.eui && !r.row.Pending {
+						old.supersededAt = cmp.Or(old.supersededAt, k.calendar())
+					}
+				}
 			}
 		})
 		loop.Sleep(k.ctx, k.clients, k.spell(200*ms))

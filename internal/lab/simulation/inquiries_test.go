@@ -36,6 +36,7 @@ func (k *cohort) lookUp(some []*resident) {
 				next = max(next, tx.fcnt+1)
 			}
 		}
+		askedAt := k.calendar()
 		sessions := ask(k.cluster, "GetMeter", api.AdminClient.GetMeter, &api.GetMeterRequest{DevEui: r.eui}).GetSessions()
 		at := slices.IndexFunc(sessions, func(s *api.SessionInfo) bool {
 			return s.Session == r.id && s.State != api.SessionState_SESSION_STATE_ENDED
@@ -47,9 +48,9 @@ func (k *cohort) lookUp(some []*resident) {
 			k.fail("meter %016x is imported and has delivered the counters before %d, but its sessions are %v", r.eui, next, sessions)
 		}
 		for _, old := range r.replaced {
+			over := old.row == nil || old.supersededAt > 0 && askedAt-old.supersededAt > graceFor+clockSlack+k.replicas.behind
 			if slices.ContainsFunc(sessions, func(s *api.SessionInfo) bool {
-				return s.Session == old.id && (old.row == nil && s.State != api.SessionState_SESSION_STATE_ENDED ||
-					r.listedRightly() && !r.row.Pending && s.State == api.SessionState_SESSION_STATE_CURRENT)
+				return s.Session == old.id && (over && s.State != api.SessionState_SESSION_STATE_ENDED || old.supersededAt > 0 && s.State == api.SessionState_SESSION_STATE_CURRENT)
 			}) {
 				k.fail("session %016x of meter %016x has been replaced or removed, but its sessions are %v", old.id, r.eui, sessions)
 			}

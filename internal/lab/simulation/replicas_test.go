@@ -30,6 +30,8 @@ type replicas struct {
 	ages   map[int]*ages
 	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
 	forgotten uint64
+	// behind is the most that any shard's clock has lagged the calendar, as it does while its nodes are stopped.
+	behind time.Duration
 	// harmed says that some disk has rotted or been filled, so that its feeds may lack something.
 	harmed bool
 	// forked says that a loss has been accepted, after which an index may be used again.
@@ -89,6 +91,8 @@ func (c *cluster) checkState(in hosted.Inspection) {
 	}
 	if k := in.State.Kept(); c.level == 0 && k.Added != k.Waiting+k.Delivered+k.Duplicates+k.Expired {
 		c.fail("lost: at index %d of shard %d, the kept frames do not add up: %+v", in.Index, in.Shard, k)
+	} else if k.Oldest > keptFor+time.Hour {
+		c.fail("at index %d of shard %d, a frame has been kept for %v", in.Index, in.Shard, k.Oldest)
 	}
 }
 

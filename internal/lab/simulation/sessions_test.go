@@ -54,14 +54,17 @@ type session struct {
 	closedAt    time.Duration
 	// These are times on the calendar, or 0, at which the operator began to replace or remove it.
 	replacedAt, removedAt time.Duration
+	// supersededAt is when the import of a later session was complete, or 0.
+	supersededAt time.Duration
 	// otherRowEndedAt is when it was first removed under an EUI that it then changed. That row leaves a tombstone too.
 	otherRowEndedAt time.Duration
 	// topAtRemoval is where a tombstone would have it, after so many removals.
 	topAtRemoval, removals uint64
 	// removedEarly says that it was removed before the upgrade was final, for which the mends of that wait.
 	removedEarly bool
-	// suspended says that it may be, since it was last put with another AppSKey.
-	suspended bool
+	// suspended says that it may be, since it was last put with another AppSKey. From suspendedAt, if that is not 0, it surely is.
+	suspended   bool
+	suspendedAt time.Duration
 	// wrongKey is an AppSKey with which it has been listed, if any. keyRightAt is when that last ended, or 0.
 	wrongKey   *frame.Key
 	keyRightAt time.Duration
@@ -169,6 +172,7 @@ func (c *cluster) beforePut(s *session, row *api.Meter) {
 		s.closedBelow = uint64(row.NextFcnt)
 		c.forgoWhere("its counter was imported as used", s, func(tx *transmission) bool { return tx.fcnt < row.NextFcnt && !tx.stored })
 	}
+	s.suspendedAt = 0
 	if key := frame.Key(row.AppSKey); key != s.AppSKey {
 		s.wrongKey, s.keyRightAt = &key, 0
 	}
@@ -267,6 +271,8 @@ func (c *cluster) review(batch *api.ReadingBatch, askedAt time.Duration) *api.Re
 			but = "was removed before any station heard it"
 		case !n.disturbed && !n.wide() && n.closedAt > 0 && uint64(r.Fcnt) < n.closedBelow && !heardBy(n.closedAt):
 			but = "was imported with a higher counter before any station heard it"
+		case n.suspendedAt > 0 && !heardBy(n.suspendedAt):
+			but = "was suspended before any station heard it"
 		case n.withheld(r.Fcnt, askedAt):
 			but = "has been erased"
 		case n.wrongKey != nil && n.ungarble(batch.Shard, r, first) && n.keyRightAt > 0 && !heardBy(n.keyRightAt):
