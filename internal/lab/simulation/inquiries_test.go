@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"testing"
 	"time"
 
 	"google.golang.org/grpc"
@@ -124,4 +125,35 @@ func (c *cluster) explain(r *api.Reading) {
 	if h := ask(c, "GetMeterHistory", api.AdminClient.GetMeterHistory, &api.MeterHistoryRequest{DevEui: r.DevEui}); h.GetComplete() && !has(h.Readings) {
 		c.fail("the history of meter %016x lacks the reading of counter %d", r.DevEui, r.Fcnt)
 	}
+}
+
+// The others elect a leader, which takes the right key, before the old one has noticed that it is cut off.
+func TestNoFormerLeaderCorrectsWithAnOldKey(t *testing.T) {
+	scenario(t, 25, func(s *shape) { s.nodes, s.shards, s.usualSync = 3, 1, ms }, func(c *cluster) {
+		k := c.newCohort(6)
+		r := k.residents[0]
+		c.do("a garbled reading", func() {
+			k.put(k.residents, func(row *api.Meter) { row.AppSKey = k.randomBytes(16) })
+			k.damaged = 0
+			k.sendOne(r.session, false, 0)
+		})
+		c.await("its delivery", patience, func() bool { return len(r.garbled) > 0 })
+		former, g := c.leader(), r.garbled[0]
+		other := c.other(former)
+		c.isolate(former, true, true)
+		c.await("another leader", patience, func() bool {
+			leader := c.statusOf(other).Replicas[0].Leader
+			return leader != 0 && leader != former.id
+		})
+		c.do("the correction", func() {
+			row := listing(r.eui, r.Session)
+			c.beforePut(r.session, row)
+			_, err := api.NewAdminClient(channel{c.clients, other.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{row}})
+			c.check(err)
+			found, err := api.NewAdminClient(channel{c.clients, former.id, operator}).CorrectReadings(c.ctx, &api.CorrectReadingsRequest{Readings: []*api.Reading{g.reading}})
+			if err == nil && len(found.Readings) == 0 {
+				c.fail("node %d finds nothing to correct", former.id)
+			}
+		})
+	})
 }

@@ -45,6 +45,10 @@ func (s Service) CorrectReadings(ctx context.Context, r *api.CorrectReadingsRequ
 	}
 	all := &api.Corrections{}
 	for _, request := range inOrderOfKeys(byShard) {
+		// A leader that has just been replaced may have an old key. A command that commits shows who leads now.
+		if _, err := s.Router.Execute(ctx, int(request.Shard), &control.Command{Op: &control.Command_Ends{Ends: true}}); err != nil {
+			return nil, err
+		}
 		part, err := peers.AskLeader(ctx, s.Peers, request.Shard, control.PeerClient.DecryptAgain, request)
 		if err != nil {
 			return nil, err
