@@ -57,6 +57,12 @@ var bugs = []bug{
 	{"a report that its shard refused is acknowledged", longerRun, []edit{{"server/intake/intake.go", "reason, o.Some = o.Some[0].Reason, o.Some[1:]", "o.Some = o.Some[1:]"}}},
 	{"a packed reading loses a bit of its address", longerRun, []edit{{"core/shard/pack/readings.go", "p.addrs.Add(uint64(addr))", "p.addrs.Add(uint64(addr &^ 1))"}}},
 	{"history ages by the time of day", longerRun, []edit{{"server/hosted/ages.go", "limit := s.state.Clock() + quiet -", "limit := s.env.Process.Wall().Sub(time.Date(2027, 1, 1, 1, 0, 0, 0, time.UTC)) -"}}},
+	{"a call that was held up undoes a later one", longerRun, []edit{{"core/registry/order.go", "if reading < o.floor || reading > now ||", "if reading = now; reading > now ||"}}},
+	{"a replaced session never ends", longerRun, []edit{{"core/registry/put.go", "append(listed.earlier, listed.overtaken...)", "listed.overtaken"}}},
+	{"a release goes back past what was used", longerRun, []edit{{"core/shard/consumers/consumers.go", "min(c.sent, max(r.GetFrom(), c.confirmed)), 0", "c.confirmed, 0"}}},
+	{"a new consumer starts at the end", longerRun, []edit{{"core/shard/consumers/consumers.go", "confirmed: s.needed, sent: s.needed", "confirmed: s.end(), sent: s.end()"}}},
+	{"a snapshot lacks the kept frames", longerRun, []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
+	{"an erasure covers later readings", longerRun, []edit{{"core/shard/erased/erased.go", "position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings", "x.byEUI[record.ReadingEUI(reading)].Readings > 0"}}},
 
 	{"a replica answers too soon, and no assertion stops it", longerRun, []edit{answersEarly, withoutAssertions}},
 
