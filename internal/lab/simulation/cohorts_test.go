@@ -267,21 +267,20 @@ func (k *cohort) importTwins(some []*resident) {
 
 // mixKeys is what sync may read while an operator changes the keys in turn. No frame may be decrypted with the new one.
 func (k *cohort) mixKeys(some []*resident) {
-	request := &api.PutMetersRequest{}
+	some = slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return !r.listedRightly() || r.row.Pending }) // only a current session is compared
+	request, wasFinal := &api.PutMetersRequest{}, k.final
 	for _, r := range some {
-		if r.listedRightly() && !r.row.Pending { // only a current session is compared
-			row := listing(r.eui, r.Session)
-			row.AppSKey, row.NextFcnt, row.KeysChangeTogether = k.randomBytes(16), r.row.NextFcnt, true
-			request.Meters, r.suspended = append(request.Meters, row), true
-			k.postpone(r.session)
-		}
+		row := listing(r.eui, r.Session)
+		row.AppSKey, row.NextFcnt, row.KeysChangeTogether = k.randomBytes(16), r.row.NextFcnt, true
+		request.Meters, r.suspended = append(request.Meters, row), true
+		k.postpone(r.session)
 	}
-	if len(request.Meters) > 0 {
+	if len(some) > 0 {
 		k.putMeters(request)
 	}
 	for _, r := range some {
-		if r.suspended && r.row != nil && k.final {
-			r.suspendedAt = cmp.Or(r.suspendedAt, k.calendar())
+		if wasFinal {
+			r.suspendedAt = k.calendar()
 		}
 	}
 }
@@ -321,7 +320,7 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 			for _, r := range batch {
 				k.afterPut(r.session)
 				for _, old := range r.replaced {
-					if r.row.DevEui == r.eui && !r.row.Pending {
+					if r.row.DevEui == r.eui && !r.row.Pending && !old.row.GetPending() { // a pending one stays beside the current
 						old.supersededAt = cmp.Or(old.supersededAt, k.calendar())
 					}
 				}
