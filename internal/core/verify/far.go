@@ -32,8 +32,8 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 	}
 	if t.gaps == nil {
 		t.gaps = make([][]uint32, len(t.meters))
-		for i, m := range t.meters {
-			if m.Gaps != nil {
+		for i := range t.meters {
+			if m := &t.meters[i]; m.Gaps != nil && t.takesPart(m, odds) {
 				t.gaps[i] = m.Gaps.Matching(m.ID, t.layout, t.data, int(min(ahead, cmp.Or(t.lastWrap, ahead))))
 			}
 		}
@@ -41,7 +41,7 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 	more := false
 	for i := range t.meters {
 		m := &t.meters[i]
-		if m.Odds > odds || odds == Remote && m.Odds != Remote || !t.layout.HasForm(t.data, m.Session) {
+		if !t.takesPart(m, odds) {
 			continue
 		}
 		if wrap == 1 && !m.worth(t.Counter, m.Next) && t.try(i, t.guess(m.Next)) { // the Window left it out
@@ -71,6 +71,11 @@ func (t *trials) far(wrap int64, odds Odds) bool {
 		}
 	}
 	return more
+}
+
+// takesPart reports whether a stage of a search tries a meter.
+func (t *trials) takesPart(m *Meter, stage Odds) bool {
+	return m.Odds <= stage && (stage != Remote || m.Odds == Remote) && t.layout.HasForm(t.data, m.Session)
 }
 
 // wrapsAhead returns how far one stage of a search looks ahead of a meter's counter.

@@ -108,6 +108,7 @@ func (v *View) Matching(r table.Row, low, wrap uint32, limit int, kept bool) []u
 		return all
 	}
 	k := v.keptOnlyOf(r)
+	all = slices.Grow(all, min(limit-len(all), int(k.to/wrap)))
 	for fcnt := highestMatching(k.to, low, wrap); fcnt >= 0 && len(all) < limit; fcnt -= int64(wrap) {
 		if state, _ := k.state(uint32(fcnt)); state == OpenToKept {
 			all = append(all, uint32(fcnt))

@@ -66,7 +66,7 @@ func (im *image) preserve(r Row) {
 // writeCounted writes a count, and then what next appends until it has passed that many.
 func (im *image) writeCounted(w io.Writer, count int, next func(dst []byte, done int) ([]byte, int)) error {
 	const writeBytes = 16 << 10 // the table waits while these are gathered
-	buf := le.AppendUint32(nil, uint32(count))
+	buf := le.AppendUint32(make([]byte, 0, 4+min(count*im.of.width, writeBytes+pageRows*im.of.width)), uint32(count))
 	for done := 0; len(buf) > 0 || done < count; buf = buf[:0] {
 		im.mu.Lock()
 		for done < count && len(buf) < writeBytes {
