@@ -70,8 +70,6 @@ type life struct {
 	handlers  map[string]func(*call) error
 	// shards are the replicas that have applied an entry in it.
 	shards []*hosted.Shard
-	// installed names the groups that have got a snapshot in it.
-	installed []string
 }
 
 func nodeName(id uint32) string { return fmt.Sprint("node ", id) }
@@ -289,7 +287,7 @@ func (l lifeLog) Handle(_ context.Context, r slog.Record) error {
 	attrs := slices.Clone(l.attrs)
 	r.Attrs(func(a slog.Attr) bool { attrs = append(attrs, a); return true })
 	l.c.note("  node %d: %s %v", l.id, r.Message, attrs)
-	l.checkComplaint(r.Message, attrs)
+	l.checkComplaint(r.Message)
 	return nil
 }
 

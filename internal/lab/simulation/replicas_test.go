@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
-	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +28,7 @@ type replicas struct {
 	// latest is, by shard, the furthest at which a whole state has been looked at.
 	latest map[int]*applied
 	ages   map[int]*ages
+	needs  map[int]needs
 	// forgotten is the most open counters that any replica has counted as closed for want of room. At level 2, a restart loses that count.
 	forgotten uint64
 	// behind is the most that any shard's clock has lagged the calendar, as it does while its nodes are stopped.
@@ -37,6 +38,9 @@ type replicas struct {
 	// forked says that a loss has been accepted, after which an index may be used again.
 	forked bool
 }
+
+// needs are the first reading that is unconfirmed, and the first kept frame that waits, as of a shard's latest entry.
+type needs struct{ reading, kept uint64 }
 
 type position struct {
 	shard int
@@ -55,6 +59,10 @@ var entrySeed = maphash.MakeSeed()
 
 func (l *life) inspect(in hosted.Inspection) {
 	c := l.c
+	if in.Entry == nil {
+		l.Go(func() { l.checkSnapshot(in.Replica, in.Shard) })
+		return
+	}
 	if l.gone || in.Index == 0 { // one that is gone runs on a disk of its own, and tells nobody
 		return
 	}
@@ -65,6 +73,10 @@ func (l *life) inspect(in hosted.Inspection) {
 	c.replicas.forgotten = max(c.replicas.forgotten, in.State.ForgottenCounters())
 	if c.replicas.at[at] == nil || c.replicas.forked {
 		c.noteAges(in)
+		c.replicas.needs[in.Shard] = needs{in.State.Needed(), in.State.Kept().First}
+		if in.State.Children() != nil { // they have its kept frames
+			c.replicas.needs[in.Shard] = needs{in.State.Needed(), math.MaxUint64}
+		}
 	}
 	if in.Index%c.compareEvery == 0 || in.State.Children() != nil {
 		now.totals, now.digest = in.State.Totals(), in.State.Digest()
@@ -109,21 +121,24 @@ func (l *life) readKept(ctx context.Context) {
 
 // checkComplaint requires damage to have a cause. A node mends itself so well that a bug which
 // spoils its files would otherwise show only when all three replicas meet it at once.
-func (l *life) checkComplaint(logged string, attrs []slog.Attr) {
-	c, says := l.c, func(parts ...string) bool {
-		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(logged, part) })
+func (l *life) checkComplaint(logged string) {
+	c := l.c
+	if c.nextFault == nil || c.replicas.forked || c.machine(l.id).spoilt { // only a random run's faults say what they spoil
+		return
 	}
-	group := func() string {
-		return attrs[slices.IndexFunc(attrs, func(a slog.Attr) bool { return a.Key == "group" || a.Key == "shard" })].Value.String()
+	for _, complaint := range []string{"checkpoint is unusable", "log is older", "topology is corrupt"} {
+		if strings.Contains(logged, complaint) {
+			c.fail("node %d has a sound disk, and says: %s", l.id, logged)
+		}
 	}
-	switch {
-	case c.nextFault == nil || c.replicas.forked: // only a random run's faults say what they spoil
-	case says("checkpoint is unusable", "log is older", "topology is corrupt") && !c.machine(l.id).spoilt,
-		// A snapshot passes on what its sender lacks. Without one, a replica may miss what it had trimmed until it has applied its log again.
-		says(damageMended, "cannot be mended") && slices.Contains(l.installed, group()) && !c.replicas.harmed:
-		c.fail("node %d has a sound disk, and says: %s %v", l.id, logged, attrs)
-	case says(snapshotInstalled):
-		l.installed = append(l.installed, group())
+}
+
+// checkSnapshot requires one to have brought all that is still needed, before the replica can fetch the rest from its peers.
+func (l *life) checkSnapshot(s *hosted.Shard, shard int) {
+	c := l.c
+	reading, kept, err := s.Oldest()
+	if need, known := c.replicas.needs[shard]; known && err == nil && !l.gone && c.nextFault != nil && !c.replicas.harmed && !c.replicas.forked && (reading > need.reading || kept > need.kept) {
+		c.fail("lost: a snapshot leaves node %d with shard %d from reading %d and kept frame %d, and %+v are needed", l.id, shard, reading, kept, need)
 	}
 }
 

@@ -177,6 +177,7 @@ func (s *Shard) Receive(r io.Reader) (func(), error) {
 	return func() {
 		install()
 		s.summarize()
+		s.inspect(nil)
 	}, err
 }
 

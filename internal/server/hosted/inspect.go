@@ -8,8 +8,8 @@ import (
 	"fernmoor.example/reweave/internal/store/feed"
 )
 
-// Inspection is a replica that has just applied an entry. A simulation compares it with
-// the other replicas at the same index. Its Entry and State are valid only during the call.
+// Inspection is a replica that has just applied an entry, or with no Entry has installed a snapshot. A simulation
+// compares it with the other replicas at the same index. Its Entry and State are valid only during the call.
 type Inspection struct {
 	Replica *Shard
 	Shard   int
@@ -44,4 +44,13 @@ func (s *Shard) ReadKept() error {
 		}
 	}
 	return nil
+}
+
+// Oldest returns the position of the first reading, and of the first kept frame, that the replica has.
+func (s *Shard) Oldest() (reading, kept uint64, err error) {
+	reading, err = s.Readings.Oldest()
+	if err == nil {
+		kept, err = s.kept.Oldest()
+	}
+	return reading, kept, err
 }
