@@ -149,6 +149,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [fault-tests](fault-tests.md) | The fault tests know only the API and the docs. |
 | [simulating-clusters](simulating-clusters.md) | Whole nodes run under a seeded scheduler. |
 | [harsher-simulation](harsher-simulation.md) | Meters take random steps, a model says what is owed, and planted bugs show what that finds. |
+| [many-seeds](many-seeds.md) | The causes of a large batch's failures, the faults that erasures showed, and how many fresh bugs the runs catch. |
 | [simulated-fleet](simulated-fleet.md) | A fleet and its log are worked out from a seed, and not stored. |
 | [simulated-payloads](simulated-payloads.md) | How simulated readings follow one another. |
 | [scoring-history](scoring-history.md) | `sim score` runs real leaders and a real pool on a virtual clock. |

@@ -66,12 +66,12 @@ Thirteen were written once the runs were built, in consumers, intake, packs, sna
 | A snapshot lacks the kept frames | Probably harmless here: the replica fetches what it lacks from its peers within a second | Not in the list |
 | A mark vouches for a disk whose log is older | Not known. Backups are now also taken just before the last majority, and 200 runs still missed it | Not in the list |
 
-So a new bug of this size has about two chances in three of being caught by the default run.
+So a new bug of this size seemed to have about two chances in three of being caught by the default run. [A larger sample](many-seeds.md#fresh-bugs) gave one in two.
 
 ## What no seed reaches
 
-With 40 seeds, the runs enter 82.5% of the statements of the shard, the replicas, the server and the stores. No run vouches for a disk, erases a meter, corrects an AppSKey, backs up or restores,
-releases a subscription, asks for accounts, history or an explanation, or extends a feed whose start is missing. No random run has a second reading length, a station over its rate, or a malformed report. Those rest on other tests.
+With 40 seeds, the runs enter 82.5% of the statements of the shard, the replicas, the server and the stores. At that time no run vouched for a disk, erased a meter, corrected an AppSKey,
+released a subscription, asked for accounts, history or an explanation, or had a second reading length. [They now do](many-seeds.md). None backs up or restores, or has a malformed report. Those rest on other tests.
 
 ## Cost
 
@@ -105,13 +105,10 @@ In 15, a kept frame that was owed never became a reading. Every failure was run 
 | 3 | Overlapping 6401475; single 6462019, 6582260 | Kept frames are never read. At an address with more than `MostGathered` frames, a Retry reads only each station's oldest, and those that stay there hide the rest. At the usual limits that takes 131,072 frames at one address, and 8,192 from one station. | The product's. [Mended later](kept-frames-that-were-never-found.md) | Inferred. The last Retries read 281 of 695, 413 of 543 and 920 of 1,068 frames |
 | 1 | Single 6530538 | Five kept frames come up to 18.5 s late. Dozens of sessions at one address used up the risk budget, and the pause between Retries doubled. | The product's, by design | The trace shows starved Retries. That they delayed these five is inferred |
 | 1 | Single 6462231 | One kept frame comes 10.8 s after its keys. | Not known | The cause was not found |
-| 2 | Overlapping 6440008, 6451557 | Just after it starts, a node refuses an import because the upgrade is not final, though it is. Its stored topology is old: a full disk had refused the new one, which is not written again, or the disk was restored. | The product's. Nothing is lost. Not mended | Inferred from the logs, which name the node |
+| 2 | Overlapping 6440008, 6451557 | Just after it starts, a node refuses an import because the upgrade is not final, though it is. Its stored topology is old: a full disk had refused the new one, which is not written again, or the disk was restored. | The product's. Nothing is lost. Mended later | Inferred from the logs, which name the node |
 | 8 | Single 6560011, 6470966, 6490861 | Verdicts look late. A leap ages out unread ones, and the simulated reader waits until all three holders say so, while one is away. Package `client` reports it after one round. | The harness's | Proved: traces show the wait, and all eight pass with a reader like the client's |
 | 1 | Overlapping 6411204 | Verdicts look lost. They had aged out in a leap, but a stale replica had just told the reader that it was at the end. | The harness's | Inferred from the trace |
 | 3 | Overlapping 6420829, 6511309, 6512076 | With under 300 KB for waiting copies, a damaged backlog is refused so often that the last minute ends while it is still being admitted. | The harness's | Inferred from over a million refusals in each. All three pass with 8 MB |
 
-Raising the 64 wraps to 128 would pass these seeds only because the simulation's meters stop at 20,000 counters, so it was not done. The harness is unchanged.
-The mend has passed the default run and its three seeds, and has not had a large batch.
-
-A second batch, on 84e0bc7, found one crash in its first 35,000 or so seeds. In seed 8581763 the survey of overdue meters met a beat whose meter had no interval, and divided by zero.
-Such a meter now owes nothing. How the beat outlasted its interval was not traced. The batch's other failures have the same messages as the kinds above, and were not examined one by one.
+Raising the 64 wraps to 128 would have passed these seeds only because the simulation's meters stop at 20,000 counters, so it was not done.
+A second batch, on 84e0bc7, found one crash in its first 35,000 or so seeds. [Making many seeds pass](many-seeds.md) has its cause, what became of the rest, and what has been added to the runs since.

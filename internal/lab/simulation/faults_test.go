@@ -82,7 +82,7 @@ var faults = []fault{
 			m.rot(dataDir)
 		}
 	}},
-	{name: "rotten in its feeds", spoils: true, begin: func(c *cluster, m *machine) { m.rot(dataDir + "/feeds") }},
+	{name: "rotten in its feeds", spoils: true, begin: func(_ *cluster, m *machine) { m.rot(dataDir + "/feeds") }},
 	// Any number of disks may lose the same old verdict, since no consumer needs it.
 	{name: "rotten in its history", begin: func(c *cluster, m *machine) {
 		m.rot(fmt.Sprintf("%s/feeds/%d/verdicts", dataDir, pick(c, c.shardMap().All()...)))
