@@ -37,6 +37,7 @@ type Layout struct {
 	writing  loop.Lock // the file
 	top      atomic.Pointer[api.Topology]
 	unstored atomic.Bool
+	adopted  chan struct{}
 }
 
 func versionOf(top *api.Topology) byte {
@@ -60,7 +61,7 @@ type Config struct {
 }
 
 func newLayout(cfg Config) *Layout {
-	return &Layout{cfg: cfg, path: filepath.Join(cfg.Dir, "topology"), writing: loop.NewLock(1)}
+	return &Layout{cfg: cfg, path: filepath.Join(cfg.Dir, "topology"), writing: loop.NewLock(1), adopted: loop.NewBell()}
 }
 
 // Create stores a new node's first topology.
@@ -162,8 +163,12 @@ func (l *Layout) Adopt(top *api.Topology) {
 			break
 		}
 	}
+	loop.Signal(l.adopted)
 	l.cfg.Process.Go(l.store)
 }
+
+// Adopted signals a newer topology, to one waiter.
+func (l *Layout) Adopted() <-chan struct{} { return l.adopted }
 
 func (l *Layout) store() {
 	loop.Await(l.cfg.Process, l.writing)

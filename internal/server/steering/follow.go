@@ -2,25 +2,17 @@ package steering
 
 import (
 	"context"
-	"time"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
 
-// lengthsEvery is how often a node looks for new reading lengths in its topology.
-const lengthsEvery = 20 * time.Millisecond
-
 // FollowLengths calls UseLengths for each new topology.
 func (n Node) FollowLengths(ctx context.Context) {
-	var seen *api.Topology
-	loop.Every(ctx, n.Process, lengthsEvery, func() {
-		if top := n.Layout.Get(); top != seen {
-			seen = top
-			n.UseLengths(top)
-		}
-	})
+	for n.Process.Wait(ctx, n.Layout.Adopted(), loop.Forever) {
+		n.UseLengths(n.Layout.Get())
+	}
 }
 
 // UseLengths tells the search, the intake and so the stations of the lengths in use.
