@@ -2,6 +2,7 @@ package intake
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -41,6 +42,7 @@ type poller struct {
 	conns  []*polled
 	byFD   []*polled
 	events []unix.EpollEvent
+	turn   []*polled // those that this pass serves
 	// Scratch that all its connections share, and so stays in the cache.
 	sealed, plain []byte
 	decoder       decoder
@@ -55,6 +57,7 @@ type polled struct {
 	socket  *Socket
 	partial []byte // the start of a message
 	stopped bool   // reading
+	blocked bool   // the socket has unsent bytes
 }
 
 // pick returns the next poller in turn.
@@ -192,21 +195,31 @@ func (p *poller) read() {
 	ready, _ := unix.EpollWait(p.epoll, p.events, 0) // if interrupted, the next pulse reads
 	now := p.conns[0].intake.now()
 	events := p.events[:max(0, ready)]
-	p.warm(events)
+	p.turn = p.turn[:0]
 	for _, event := range events {
-		if c := p.byFD[event.Fd]; c != nil && !c.stopped && !c.resting(now) {
+		if c := p.byFD[event.Fd]; c != nil {
+			p.turn = append(p.turn, c)
+		}
+	}
+	p.warm()
+	for _, c := range p.turn {
+		if !c.stopped && !c.resting(now) {
 			p.readFrom(c)
 		}
 	}
+	clear(p.turn)
 }
 
-// warm reads what the stations with events will need, in a loop where the cache misses overlap.
-func (p *poller) warm(events []unix.EpollEvent) {
-	for _, event := range events {
-		if c := p.byFD[event.Fd]; c != nil {
-			p.warmed += c.socket.fd + int(c.restUntil) + int(c.station.eui)
+// warm reads what the stations in this turn will need, in a loop where the cache misses overlap.
+func (p *poller) warm() {
+	sum := 0
+	for _, c := range p.turn {
+		sum += c.socket.fd + int(c.restUntil) + int(c.station.eui)
+		if conn, ok := c.conn.(*tls.Conn); ok && conn.NetConn() != nil {
+			sum++
 		}
 	}
+	p.warmed += sum
 }
 
 // readFrom reads the socket once, and admits the batches that are then whole.
@@ -219,7 +232,7 @@ func (p *poller) readFrom(c *polled) {
 		n, err = c.conn.Read(data[len(data):cap(data)])
 		data = data[:len(data)+n]
 	}
-	p.plain = data
+	p.plain, c.blocked = data, len(c.socket.unsent) > 0 // TLS may write as it reads
 	if !errors.Is(err, errDrained) {
 		ended = err
 	}
@@ -251,14 +264,21 @@ func (p *poller) write() {
 		return
 	}
 	now := p.conns[0].intake.now()
+	p.turn = p.turn[:0]
 	for _, c := range p.conns {
-		if len(c.socket.unsent) > 0 {
-			if err := c.socket.drain(); err != nil {
-				c.end(err)
-			}
-		} else if c.isDue(now) {
-			p.writer.to = c.conn
-			c.flush(now, &p.receipt, p.writer.send)
+		if c.blocked || c.isDue(now) {
+			p.turn = append(p.turn, c)
 		}
 	}
+	p.warm()
+	for _, c := range p.turn {
+		if len(c.socket.unsent) == 0 {
+			p.writer.to = c.conn
+			c.flush(now, &p.receipt, p.writer.send)
+		} else if err := c.socket.drain(); err != nil {
+			c.end(err)
+		}
+		c.blocked = len(c.socket.unsent) > 0
+	}
+	clear(p.turn)
 }

@@ -19,7 +19,8 @@ type checks struct {
 
 	// Scratch for one batch.
 	unknown     []unknown
-	unexplained []shown // damaged, and to be held
+	unexplained []shown  // damaged, and to be held
+	lows        []uint32 // the counter bits of candidates
 }
 
 const taken = api.RefusalReason_REFUSAL_REASON_UNSPECIFIED
@@ -236,7 +237,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 	for r := range record.Reports(request.Reports) {
 		newest = r
 	}
-	c.addrs = c.addrs[:0]
+	c.addrs, c.lows = c.addrs[:0], c.lows[:0]
 	for i, candidate := range request.Candidates {
 		layout := record.RebuiltLayout(c.shard.Format, candidate.Frame, request.Reports)
 		if layout == nil {
@@ -244,17 +245,13 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 		}
 		if i == len(c.addrs) { // the first is often right, so later ones are fetched in growing runs
 			for _, next := range request.Candidates[i:min(4*i+2, len(request.Candidates))] {
-				c.addrs = append(c.addrs, uint64(layout.Addr(next.Frame)))
+				addr, low := layout.AddrAndCounter(next.Frame)
+				c.addrs, c.lows = append(c.addrs, uint64(addr)), append(c.lows, low)
 			}
 			c.shard.Sessions.Warm(c.addrs[i:])
 		}
-		var counter verify.Counter
-		meters := c.metersAt(layout, frame.DevAddr(c.addrs[i]), func(next uint32) bool {
-			if !candidate.Likely && counter == (verify.Counter{}) {
-				counter = verify.CounterOf(layout, candidate.Frame)
-			}
-			return candidate.Likely || counter.IsNear(next)
-		})
+		counter := verify.CounterIn(layout, c.lows[i])
+		meters := c.metersAt(layout, frame.DevAddr(c.addrs[i]), func(next uint32) bool { return candidate.Likely || counter.IsNear(next) })
 		if len(meters) == 0 {
 			continue
 		}

@@ -43,16 +43,18 @@ func newPacker(columns recordColumns) *packer {
 	return &packer{recordColumns: columns, set: column.NewSet(columns.all()...)}
 }
 
-func (p *Packing) put(packer *packer) {
+// get empties the packer only now, which brings its indexes into the cache.
+func (p *Packing) get() *packer {
+	packer := p.packers.Get().(*packer)
 	packer.reset()
 	packer.set.Reset()
-	p.packers.Put(packer)
+	return packer
 }
 
 // Pack appends the stored form of up to 4 MiB of records. It reports false if any is malformed.
 func (p *Packing) Pack(dst []byte, records iter.Seq[[]byte]) ([]byte, bool) {
-	packer := p.packers.Get().(*packer)
-	defer p.put(packer)
+	packer := p.get()
+	defer p.packers.Put(packer)
 	for stored := range records {
 		if !packer.add(stored) {
 			return dst, false
@@ -64,8 +66,8 @@ func (p *Packing) Pack(dst []byte, records iter.Seq[[]byte]) ([]byte, bool) {
 // Unpack yields the first count records of what Pack wrote, each valid during the
 // call. Damaged data may give wrong records and no error.
 func (p *Packing) Unpack(data []byte, count int, yield func(stored []byte)) error {
-	packer := p.packers.Get().(*packer)
-	defer p.put(packer)
+	packer := p.get()
+	defer p.packers.Put(packer)
 	if err := packer.set.Parse(data); err != nil {
 		return err
 	}
