@@ -118,6 +118,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 
 | entry | outcome |
 |---|---|
+| [following-splits](following-splits.md) | A sealed shard's last batch names its children, and the client goes on there. A new cluster has four shards a node. |
 | [station-client](station-client.md) | How a station's client finds another node within a second. |
 | [station-spool](station-spool.md) | The spool writes at once, and syncs only what lingers. |
 | [agent-outages](agent-outages.md) | The agent offers a report first and writes it on another goroutine, so a stalled disk stops nothing. |

@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -19,6 +22,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/backup"
 )
 
 // wantInOrder requires each of some meters to have just these counters, in this order.
@@ -190,14 +194,18 @@ func TestABackupOutlastsSplits(t *testing.T) {
 	s := newSite(t)
 	fleet, station := s.register(meters), s.station(s.credential("station:"+gateway), client.StationOptions{})
 	s.transmit(station, 0, fleet...)
+	before := must(s.admin.Topology(s.ctx))
 	s.run("cluster split 0 1")
+	if err := backup.Take(s.ctx, io.Discard, must(age.GenerateX25519Identity()).Recipient(), s.Authority, before); !errors.Is(err, backup.ErrSplit) {
+		t.Errorf("a backup that would lack the children's meters: %v", err)
+	}
 	s.transmit(station, 1, fleet...)
 	s.delivered(2 * meters)
-	backup := s.command("backup site.backup" + withPassphrase)
-	s.check(backup.Start())
+	overtaken := s.command("backup site.backup" + withPassphrase)
+	s.check(overtaken.Start())
 	await.Until(t, "the backup to have its topology", func() bool { return len(must(os.ReadDir(s.work))) > 0 })
 	s.run("cluster split 4 5 --no-wait")
-	s.check(backup.Wait())
+	s.check(overtaken.Wait())
 	s.run("cluster split 4 5")
 	s.run("cluster split 2") // which the backup lacks, and whose children's numbers are given again
 	s.transmit(station, 2, fleet...)

@@ -23,7 +23,6 @@ import (
 // Node is the parts of a node that its services use.
 type Node struct {
 	ID      uint32
-	Shards  int // and so the number of the metadata group
 	Format  *frame.Format
 	Process loop.Process
 	Logger  *slog.Logger

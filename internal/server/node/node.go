@@ -121,7 +121,7 @@ func (n *Node) Open() (err error) {
 	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
 	splitter := &steering.Splitter{Node: steered, Peers: others}
 	n.admin = &admin.Node{
-		ID: n.ID, Shards: topology.MetadataGroup(n.layout.Get()), Format: n.format, Process: n.Process, Logger: n.Logger,
+		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
 		Days:       daybook.In(n.FS, n.Dir),
 		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts()) }, Describe: n.Network.Describe,
