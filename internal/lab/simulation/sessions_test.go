@@ -13,7 +13,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // This file is docs/meters.md and promise 3 as a model. The reading of every frame that has an
@@ -106,7 +106,7 @@ type name struct {
 }
 
 func (c *cluster) beginSession(eui uint64, keys frame.Session, readingLen int, counter uint64) *session {
-	s := &session{Session: keys, eui: eui, readingLen: readingLen, id: shard.SessionID(listing(eui, keys)), first: counter, next: counter, top: counter, sent: map[uint32][]*transmission{}}
+	s := &session{Session: keys, eui: eui, readingLen: readingLen, id: record.SessionID(listing(eui, keys)), first: counter, next: counter, top: counter, sent: map[uint32][]*transmission{}}
 	c.sessions = append(c.sessions, s)
 	return s
 }
@@ -177,7 +177,7 @@ func (c *cluster) beforePut(s *session, row *api.Meter) {
 		s.wrongKey, s.keyRightAt = &key, 0
 	}
 	c.tell(s, "import begins: EUI %x, port %d, %d bytes, counter %d, unknown %t", row.DevEui, row.Fport, row.ReadingBytes, row.NextFcnt, row.CounterUnknown)
-	s.row, c.names[shard.SessionID(row)] = row, &name{session: s}
+	s.row, c.names[record.SessionID(row)] = row, &name{session: s}
 }
 
 func (c *cluster) afterPut(s *session) {
@@ -220,7 +220,7 @@ func (c *cluster) postpone(s *session) {
 
 func (c *cluster) afterRemoval(s *session, wasFinal bool) {
 	s.removedEarly = s.removedEarly || !wasFinal
-	c.names[shard.SessionID(s.row)].goneAt = c.calendar()
+	c.names[record.SessionID(s.row)].goneAt = c.calendar()
 	s.row, s.topAtRemoval, s.removals = nil, s.top, s.removals+1
 }
 
@@ -351,7 +351,7 @@ func (c *cluster) reviewReason(v *api.Verdict) {
 
 // rename leaves alone a name that no import has had, so that the audit finds it wrong.
 func (c *cluster) rename(eui, id *uint64) {
-	if n := c.names[*id]; n != nil && shard.SessionID(listing(*eui, n.Session)) == *id {
+	if n := c.names[*id]; n != nil && record.SessionID(listing(*eui, n.Session)) == *id {
 		*eui, *id = n.eui, n.id
 	}
 }
