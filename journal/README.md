@@ -36,6 +36,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 |---|---|
 | [meter-table](meter-table.md) | Sessions are flat rows in chunks of huge pages. |
 | [parts-of-a-shard](parts-of-a-shard.md) | The shard is split into packages that own their state, and gives the same bytes as before. |
+| [dividing-a-shard](dividing-a-shard.md) | A split deals the rows out into the tables' own memory, after the leader has put each kept frame's side in the log. |
 | [registry](registry.md) | A meter is listed in a home shard that its EUI chooses, which orders its changes of keys. |
 | [gaps-and-digests](gaps-and-digests.md) | Open counters are kept in pages of 128, and digests tell a repeat from a reused counter. |
 | [twins-and-tombstones](twins-and-tombstones.md) | Two meters may not share an address and key, and an ended session leaves a tombstone on disk. |
