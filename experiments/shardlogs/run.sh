@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks that this tree and an earlier commit make the same of a shard's logs, byte for byte: feeds,
-# archives, images, checkpoints and ledgers. Each tree's whole test suite writes logs, at the first
+# archives, images, checkpoints and table files. Each tree's whole test suite writes logs, at the first
 # and second levels. The earlier commit replays them all, and this tree must agree with it.
 #
 #     experiments/shardlogs/run.sh [COMMIT] [MEDLEYS]
@@ -13,6 +13,7 @@ git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
 cp "$root/$shard/replay_test.go" "$work/earlier/$shard"
 grep -q ArchiveInto "$work/earlier/$shard/state.go" || sed -i s/ArchiveInto/SpillInto/ "$work/earlier/$shard/replay_test.go" # its name then
+[ -d "$work/earlier/internal/store/tablefile" ] || sed -i 's/tablefile\.File/ledger.Ledger/g; s/tablefile/ledger/g' "$work/earlier/$shard/replay_test.go"
 
 for tree in earlier this; do
   cd "$work/$tree/$shard"

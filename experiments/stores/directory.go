@@ -11,7 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -43,7 +43,7 @@ func (s ownDirectory) fill() int {
 		s.Table().ShrinkToFit()
 		s.Table().ShrinkToFit()
 		images := table.Tables{s.Table()}.Capture()
-		must(images.Save(ledger.New(vfs.System, s.dir), func(w io.Writer) io.Writer { return w }, true))
+		must(images.Save(tablefile.New(vfs.System, s.dir), func(w io.Writer) io.Writer { return w }, true))
 		images.Release()
 	}()
 	return s.ask()

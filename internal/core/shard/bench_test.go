@@ -7,24 +7,24 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/table"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // BenchmarkLoad times the start of one of 48 shards of 27M meters, with its
-// ledger at its shortest and at its longest.
+// table file at its shortest and at its longest.
 func BenchmarkLoad(b *testing.B) {
 	const meters, readings = 27_000_000 / 48, 50_000
 	r, dir := newRig(b), b.TempDir()
 	for from := uint64(0); from < meters; from += 2500 {
 		r.register(from, from+2500)
 	}
-	tables, random := ledger.New(vfs.System, dir), rand.New(rand.NewPCG(1, 2))
+	tables, random := tablefile.New(vfs.System, dir), rand.New(rand.NewPCG(1, 2))
 	checkpoint := r.save(tables)
 	whole := tables.Bytes()
 	load := func(b *testing.B) {
 		for b.Loop() {
-			r.must(New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(vfs.System, dir)))
+			r.must(New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), tablefile.New(vfs.System, dir)))
 		}
 		b.ReportMetric(float64(tables.Bytes())/1e6, "MB")
 	}

@@ -14,7 +14,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -40,7 +40,7 @@ func (r *rig) register(from, to uint64) {
 	r.execute(&control.Command{Op: &control.Command_Enrol{Enrol: enrol}})
 }
 
-func (r *rig) save(to *ledger.Ledger) []byte {
+func (r *rig) save(to *tablefile.File) []byte {
 	var checkpoint bytes.Buffer
 	image := r.state.Capture()
 	defer image.Release()
@@ -56,7 +56,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 		r, meters := newRig(rt), uint64(600)
 		r.must(err)
 		defer os.RemoveAll(dir)
-		tables := ledger.New(vfs.System, dir)
+		tables := tablefile.New(vfs.System, dir)
 		r.register(0, meters)
 		change := func() {
 			for range rapid.IntRange(0, 6).Draw(rt, "changes") {
@@ -86,14 +86,14 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 		for range 8 {
 			change()
 			switch rapid.IntRange(0, 5).Draw(rt, "step") {
-			case 0: // a checkpoint that fails, in the ledger or after it
+			case 0: // a checkpoint that fails, in the table file or after it
 				image := r.state.Capture()
 				_ = image.Save(&failing{rapid.IntRange(0, 8).Draw(rt, "writes")}, tables)
 				image.Release()
 			case 1: // a snapshot is installed
 				r.elect()
 			case 2: // a restart
-				tables, r.state = ledger.New(vfs.System, dir), New(frame.Default(), &r.readings, &r.verdicts)
+				tables, r.state = tablefile.New(vfs.System, dir), New(frame.Default(), &r.readings, &r.verdicts)
 				r.must(r.state.Load(bytes.NewReader(durable), tables))
 				r.kept = r.kept[:r.state.Kept().End]
 				r.state.KeepIn(&r.kept)
@@ -109,7 +109,7 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 				durable, want = checkpoint.Bytes(), whole.Bytes()
 			}
 			loaded := New(frame.Default(), nil, nil)
-			r.must(loaded.Load(bytes.NewReader(durable), ledger.New(vfs.System, dir)))
+			r.must(loaded.Load(bytes.NewReader(durable), tablefile.New(vfs.System, dir)))
 			if !bytes.Equal(imageBytes(rt, loaded), want) {
 				rt.Fatal("the checkpoint does not give the state that was saved")
 			}
@@ -117,10 +117,10 @@ func TestTheLastCheckpointLoadsWhateverCameAfterIt(t *testing.T) {
 	})
 }
 
-// twoParts returns a checkpoint whose ledger has a whole copy and then changes.
+// twoParts returns a checkpoint whose table file has a whole copy and then changes.
 func twoParts(t *testing.T) (checkpoint []byte, dir, file string) {
 	r, dir := newFirstLevelRig(t), t.TempDir()
-	tables := ledger.New(vfs.System, dir)
+	tables := tablefile.New(vfs.System, dir)
 	r.register(0, 1000)
 	r.save(tables)
 	whole := tables.Bytes()
@@ -134,7 +134,7 @@ func twoParts(t *testing.T) (checkpoint []byte, dir, file string) {
 	return checkpoint, dir, file
 }
 
-func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
+func TestADamagedTableFileIsCorruptAndNotAnotherVersion(t *testing.T) {
 	checkpoint, dir, file := twoParts(t)
 	sound, err := os.ReadFile(file)
 	if err != nil {
@@ -152,20 +152,20 @@ func TestADamagedLedgerIsCorruptAndNotAnotherVersion(t *testing.T) {
 		if err := os.WriteFile(file, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), ledger.New(vfs.System, dir)); err == nil || errors.Is(err, errors.ErrUnsupported) {
+		if err := New(frame.Default(), nil, nil).Load(bytes.NewReader(checkpoint), tablefile.New(vfs.System, dir)); err == nil || errors.Is(err, errors.ErrUnsupported) {
 			t.Fatalf("got %v", err)
 		}
 	})
 }
 
-var freezeInto = flag.String("freeze", "", "write a checkpoint with changes in its ledger to a new `directory`")
+var freezeInto = flag.String("freeze", "", "write a checkpoint with changes in its table file to a new `directory`")
 
-// A small cluster's ledgers are always whole, so test/formats has no changes in any.
+// A small cluster's table files are always whole, so test/formats has no changes in any.
 func TestTheGoldenChangesLoad(t *testing.T) {
 	r := newRig(t)
 	if dir := *freezeInto; dir != "" {
 		r.must(os.Mkdir(dir, 0o755))
-		tables := ledger.New(vfs.System, filepath.Join(dir, "tables"))
+		tables := tablefile.New(vfs.System, filepath.Join(dir, "tables"))
 		r.register(0, 300)
 		r.save(tables)
 		r.register(300, 303)
@@ -185,7 +185,7 @@ func TestTheGoldenChangesLoad(t *testing.T) {
 		return data
 	}
 	got, want := New(frame.Default(), nil, nil), New(frame.Default(), nil, nil)
-	r.must(got.Load(bytes.NewReader(read("checkpoint")), ledger.New(vfs.System, "testdata/v2/tables")))
+	r.must(got.Load(bytes.NewReader(read("checkpoint")), tablefile.New(vfs.System, "testdata/v2/tables")))
 	r.must(want.Read(bytes.NewReader(read("whole"))))
 	if got.sessions.Live() != 302 || !bytes.Equal(imageBytes(t, got), imageBytes(t, want)) {
 		t.Fatal("the checkpoint does not give the state that was saved")

@@ -20,7 +20,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/store/archive"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -101,7 +101,7 @@ func newFamily(t testing.TB, seed uint64, limits Limits) *family {
 
 func (f *family) add(r *rig, hashes codec.Range, random *rand.Rand, steady, restarted *follower) *member {
 	w := &medley{rig: r, random: random, dir: f.t.TempDir(), steady: steady, restarted: restarted}
-	w.tables = ledger.New(vfs.System, w.dir)
+	w.tables = tablefile.New(vfs.System, w.dir)
 	f.members = append(f.members, &member{medley: w, hashes: hashes})
 	return f.members[len(f.members)-1]
 }

@@ -10,8 +10,8 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/store/ledger"
 	"fernmoor.example/reweave/internal/store/numbering"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -32,7 +32,7 @@ func TestOnlyAForkChangesWhatIsStored(t *testing.T) {
 	}
 
 	var checkpoint bytes.Buffer
-	tables, image, loaded := ledger.New(vfs.System, t.TempDir()), r.state.Capture(), New(frame.Default(), nil, nil)
+	tables, image, loaded := tablefile.New(vfs.System, t.TempDir()), r.state.Capture(), New(frame.Default(), nil, nil)
 	r.must(image.Save(&checkpoint, tables))
 	image.Release()
 	if whole, saved := imageBytes(t, r.state)[0], checkpoint.Bytes()[0]; whole != 3 || saved != 4 {

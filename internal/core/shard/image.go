@@ -14,13 +14,13 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/stats"
 	"fernmoor.example/reweave/internal/core/shard/table"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 )
 
 // Image is a State at one moment. It may be written from any goroutine.
 //
 //	whole:      | version (1) | head, after its length (4) | tables |
-//	checkpoint: | version (1) | head, after its length (4) | ledger.Mark (8, 8, 4) |
+//	checkpoint: | version (1) | head, after its length (4) | tablefile.Mark (8, 8, 4) |
 //
 // parts.appendHead gives the order of the head, and parts.tables that of the tables.
 type Image struct {
@@ -184,9 +184,9 @@ func (im *Image) Write(w io.Writer) error {
 	return im.tables.Write(w)
 }
 
-// Save brings a ledger up to date, and writes a checkpoint that refers to it.
-// All of a State's images go to one ledger, the one that it was loaded from if any.
-func (im *Image) Save(w io.Writer, to table.Ledger) error {
+// Save brings a table file up to date, and writes a checkpoint that refers to it.
+// All of a State's images go to one table file, the one that it was loaded from if any.
+func (im *Image) Save(w io.Writer, to table.File) error {
 	mark, err := im.tables.Save(to, func(file io.Writer) io.Writer { return beside{file, w} }, im.variant >= secondLevel)
 	if err != nil {
 		return err
@@ -197,23 +197,23 @@ func (im *Image) Save(w io.Writer, to table.Ledger) error {
 	return binary.Write(w, binary.LittleEndian, mark)
 }
 
-// beside writes to a ledger for as long as the checkpoint's writer, which fails
+// beside writes to a table file for as long as the checkpoint's writer, which fails
 // once the checkpoint is no longer wanted, takes an empty write.
-type beside struct{ ledger, checkpoint io.Writer }
+type beside struct{ tables, checkpoint io.Writer }
 
 func (b beside) Write(p []byte) (int, error) {
 	if _, err := b.checkpoint.Write(nil); err != nil {
 		return 0, err
 	}
-	return b.ledger.Write(p)
+	return b.tables.Write(p)
 }
 
 // Read fills a new State from what Image.Write wrote. Its feeds must be as
 // they were when the image was captured.
 func (s *State) Read(r io.Reader) error { return s.Load(r, nil) }
 
-// Load is Read, and given a ledger also reads what Image.Save wrote.
-func (s *State) Load(r io.Reader, from table.Ledger) error {
+// Load is Read, and given a table file also reads what Image.Save wrote.
+func (s *State) Load(r io.Reader, from table.File) error {
 	var start [5]byte
 	if _, err := io.ReadFull(r, start[:]); err != nil {
 		return err
@@ -243,11 +243,11 @@ func (s *State) Load(r io.Reader, from table.Ledger) error {
 	return nil
 }
 
-func (p *parts) readTables(r io.Reader, from table.Ledger, whole bool) error {
+func (p *parts) readTables(r io.Reader, from table.File, whole bool) error {
 	if whole {
 		return p.tables().Read(r)
 	}
-	var mark ledger.Mark
+	var mark tablefile.Mark
 	if err := binary.Read(r, binary.LittleEndian, &mark); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/store/archive"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -35,7 +35,7 @@ func (f hashedFeed) Add(batch []archive.Record) {
 }
 
 // replay applies a log, with checkpoints and restarts on the way. It returns a line for
-// each of the first entries, and then for more and more of them, with a hash of all feeds, images, checkpoints and ledgers so far.
+// each of the first entries, and then for more and more of them, with a hash of all feeds, images, checkpoints and table files so far.
 func replay(t *testing.T, log []byte) (lines []string) {
 	must := func(err error) {
 		if err != nil {
@@ -44,11 +44,11 @@ func replay(t *testing.T, log []byte) (lines []string) {
 		}
 	}
 	all, dir := hashedFeed{xxhash.New()}, t.TempDir()
-	fresh := func() (*State, *ledger.Ledger) {
+	fresh := func() (*State, *tablefile.File) {
 		s := New(frame.Default(), all, all)
 		s.KeepIn(all)
 		s.ArchiveInto(all)
-		return s, ledger.New(vfs.System, dir)
+		return s, tablefile.New(vfs.System, dir)
 	}
 	s, tables := fresh()
 	for n := 1; len(log) > 0; n++ {

@@ -21,7 +21,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/store/archive"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -51,7 +51,7 @@ type medley struct {
 	followed   int       // entries
 	halves     []Half    // the steady follower's, and then the restarted one's
 	dir        string
-	tables     *ledger.Ledger
+	tables     *tablefile.File
 	registered map[[3]uint64]meter
 	counters   map[frame.Key]uint32
 	keys       map[uint64]frame.Key // by session, and no two addresses have the same
@@ -263,7 +263,7 @@ func (w *medley) checkpoint() {
 	w.follow()
 	checkpoint := (&rig{t: w.t, state: w.restarted.State}).save(w.tables)
 	if w.chance(2) {
-		w.tables = ledger.New(vfs.System, w.dir)
+		w.tables = tablefile.New(vfs.System, w.dir)
 		w.must(w.restarted.reset(w.limits).Load(bytes.NewReader(checkpoint), w.tables))
 	}
 }
@@ -324,7 +324,7 @@ func newMedley(t testing.TB, seed uint64) *medley {
 		steady: new(follower).reset(limits), restarted: new(follower).reset(limits),
 		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{}, names: 2,
 	}
-	w.tables = ledger.New(vfs.System, w.dir)
+	w.tables = tablefile.New(vfs.System, w.dir)
 	return w
 }
 

@@ -15,7 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -60,7 +60,7 @@ func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
 	t.Parallel()
 	const fleet, staysIn = 6000, 30
 	r, dir := newForgetfulRig(t), t.TempDir()
-	tables := ledger.New(vfs.System, dir)
+	tables := tablefile.New(vfs.System, dir)
 	r.register(1, 1+2*fleet)
 	last := newMeter(2*fleet, frame.Lean, 0)
 	for _, fcnt := range []uint32{0, 100, 200} {
@@ -75,7 +75,7 @@ func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
 	r.wait(sessions.KeepEnded)
 	r.sweep(8, func() {
 		loaded := new(follower).reset(r.limits)
-		r.must(loaded.Load(bytes.NewReader(r.save(tables)), ledger.New(vfs.System, dir)))
+		r.must(loaded.Load(bytes.NewReader(r.save(tables)), tablefile.New(vfs.System, dir)))
 		if !bytes.Equal(imageBytes(t, loaded.State), imageBytes(t, r.state)) {
 			t.Fatal("a checkpoint loads as another state")
 		}

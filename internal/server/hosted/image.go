@@ -22,7 +22,7 @@ import (
 // shardImage is a shard at one entry. Saved or sent, it is the reading feed,
 // the verdict feed, the state, and then the feed of kept frames and the archive of tombstones, each if it has had any.
 // The ages of its records come last.
-// A checkpoint keeps the state's tables in a ledger.
+// A checkpoint keeps the state's tables in a table file.
 type shardImage struct {
 	service            *Shard
 	readings, verdicts feed.Image

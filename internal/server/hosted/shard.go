@@ -18,7 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/server/routing"
 	"fernmoor.example/reweave/internal/store/archive"
 	"fernmoor.example/reweave/internal/store/feed"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -46,7 +46,7 @@ type Shard struct {
 	retired    atomic.Bool              // from the historian, once it is sealed
 
 	// The one image uses these too. They write through copier, which borrows the node's spare room.
-	tables     *ledger.Ledger
+	tables     *tablefile.File
 	tombstones *archive.Archive // safe for concurrent use
 	copier     *vfs.Borrower
 	purges     uint64 // erased.List.Purges, as of the tables' file
@@ -72,7 +72,7 @@ func newShard(h *Group) *Shard {
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(s.Visit)
 	s.copier = env.spare.NewBorrower()
-	s.tables, s.tombstones = ledger.New(s.copier, env.tablesDir(h.number)), archive.New(s.copier, env.tombstonesDir(h.number))
+	s.tables, s.tombstones = tablefile.New(s.copier, env.tablesDir(h.number)), archive.New(s.copier, env.tombstonesDir(h.number))
 	s.tables.Keys = env.Keys
 	s.tables.Filling = func() bool { return env.disk.Load().Filling }
 	s.state = s.newState()

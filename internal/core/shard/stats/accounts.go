@@ -34,10 +34,10 @@ type Sessions struct {
 // while it is unused, and lies between its session's lowest delivered one and its next.
 // Both are taken back if a clean copy, or the reading, comes after all.
 //
-// The sum of each book is the shard's total, for each figure.
+// The sum of each table is the shard's total, for each figure.
 type Accounts struct {
 	sessions        Sessions
-	types, stations book
+	types, stations dailyTotals
 	typeNames       []string // by owner, less one
 	typeOfKind      []namedType
 
@@ -65,12 +65,12 @@ type namedType struct {
 
 // NewAccounts returns empty ones.
 func NewAccounts(sessions Sessions) *Accounts {
-	as := &Accounts{sessions: sessions, types: newBook(), stations: newBook(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
+	as := &Accounts{sessions: sessions, types: newDailyTotals(), stations: newDailyTotals(), rescues: newNotes(), losses: newNotes(), unheard: newNotes()}
 	as.Schedule = newSchedule(as)
 	return as
 }
 
-// open returns an origin's account in each book.
+// open returns an origin's account in each table.
 func (as *Accounts) open(o origin) [2]account {
 	return [2]account{as.types.open(uint64(o.deviceType), o.day), as.stations.open(o.station, o.day)}
 }

@@ -20,10 +20,10 @@ func (as *Accounts) fields() []*uint64 {
 	}
 }
 
-// AppendHead appends the words of Accounts.fields, each book's merged day and hand (8 each), and a counted list of the types.
+// AppendHead appends the words of Accounts.fields, each table's merged day and hand (8 each), and a counted list of the types.
 func (as *Accounts) AppendHead(head []byte) []byte {
 	head = codec.AppendFields(head, as.fields()...)
-	for _, b := range []*book{&as.types, &as.stations} {
+	for _, b := range []*dailyTotals{&as.types, &as.stations} {
 		head = codec.AppendWords(head, uint64(b.merged), uint64(b.hand))
 	}
 	head = codec.AppendWords(head, uint64(len(as.typeNames)))
@@ -36,7 +36,7 @@ func (as *Accounts) AppendHead(head []byte) []byte {
 // ReadHead reads what AppendHead wrote.
 func (as *Accounts) ReadHead(c *codec.Cursor) {
 	c.Words(as.fields()...)
-	for _, b := range []*book{&as.types, &as.stations} {
+	for _, b := range []*dailyTotals{&as.types, &as.stations} {
 		b.merged, b.hand = day(min(c.U64(), math.MaxUint16)), table.Row(c.U64())
 	}
 	c.Counted(func() { as.typeNames = append(as.typeNames, string(c.Small())) })
@@ -49,10 +49,10 @@ func (as *Accounts) Loaded() {
 	as.rebuilt.fill(&as.rescues)
 }
 
-// Check returns an error unless each book adds up to the totals, and only current sessions with an interval have a beat.
+// Check returns an error unless each table adds up to the totals, and only current sessions with an interval have a beat.
 func (as *Accounts) Check(t *Totals) error {
 	want := [...]uint64{t.Readings(), as.rescued.counted - as.rescued.back, as.lost.counted - as.lost.back, t.airtime, t.airtimePlain + as.retryAirtime, as.Schedule.unheard}
-	for _, b := range []*book{&as.types, &as.stations} {
+	for _, b := range []*dailyTotals{&as.types, &as.stations} {
 		var sums [len(want)]uint64
 		b.between(0, 0, func(a account) {
 			for i := range sums {
@@ -60,7 +60,7 @@ func (as *Accounts) Check(t *Totals) error {
 			}
 		})
 		if sums != want {
-			return fmt.Errorf("a book of accounts adds up to %v, and the totals are %v", sums, want)
+			return fmt.Errorf("a table of accounts adds up to %v, and the totals are %v", sums, want)
 		}
 	}
 	if err := as.Schedule.check(); err != nil {

@@ -30,7 +30,7 @@ type origin struct {
 	day        day
 	// If stepMs is set, readings are shared out over the days on which they were due: one at firstMs, and one each step after it.
 	firstMs, stepMs int64
-	// ownDay says that a late reading's loss was booked on its own day, and not on that of the reading which showed it.
+	// ownDay says that a late reading's loss was counted on its own day, and not on that of the reading which showed it.
 	ownDay bool
 }
 

@@ -27,14 +27,14 @@ type beat []byte
 const (
 	beatBytes, tickMs = 8, 250
 
-	// beatKnown says that the meter has been in service. Until then its silence is not booked, since lists are imported before meters are fitted.
+	// beatKnown says that the meter has been in service. Until then its silence is not counted, since lists are imported before meters are fitted.
 	beatKnown = 1 << 15
 	// beatExact says that the time is a reading's.
 	beatExact = 1 << 14
-	// The rest counts the unheard readings that were booked at its return. A meter that kept them may send them next.
+	// The rest counts the unheard readings that were counted at its return. A meter that kept them may send them next.
 	mostOwed = beatExact - 1
 
-	// longestSilence bounds what a leap of the clock can book.
+	// longestSilence bounds what a leap of the clock can add.
 	longestSilence = 430 * api.DayMs
 )
 
@@ -135,7 +135,7 @@ func (s *Schedule) beforeScheduled(r table.Row, m record.Session, fcnt uint32, f
 	b.set(nowMs, b.station(), beatKnown|beatExact|owed)
 }
 
-// countSilence books what a meter has missed before a reading, and returns how much of that no counter shows.
+// countSilence counts what a meter has missed before a reading, and returns how much of that no counter shows.
 func (s *Schedule) countSilence(r table.Row, m record.Session, fcnt uint32, first record.Report, due uint64) (unheard uint16) {
 	b, nowMs := s.of(r), first.UnixMs()
 	o, lostBefore := s.silenceOrigin(m, b, nowMs), s.accounts.lost.counted
@@ -149,11 +149,11 @@ func (s *Schedule) countSilence(r table.Row, m record.Session, fcnt uint32, firs
 	s.accounts.countGapIfAny(r, m, fcnt, o)
 	lost := min(s.accounts.lost.counted-lostBefore, due)
 	o.firstMs += int64(lost) * o.stepMs
-	s.bookUnheard(o, due-lost)
+	s.countUnheard(o, due-lost)
 	return uint16(min(due-lost, mostOwed))
 }
 
-func (s *Schedule) bookUnheard(o origin, n uint64) {
+func (s *Schedule) countUnheard(o origin, n uint64) {
 	s.unheard += n
 	s.accounts.enter(o, unheardAt, n)
 }
@@ -177,7 +177,7 @@ func (s *Schedule) noteStation(r table.Row, station account) {
 	}
 }
 
-// passedOrigin is for counters that a put passes. They are booked as lost, so the beat moves past them.
+// passedOrigin is for counters that a put passes. They are counted as lost, so the beat moves past them.
 func (s *Schedule) passedOrigin(r table.Row, m record.Session, passed uint32, nowMs int64) origin {
 	b := s.edit(r)
 	o, lastMs := s.silenceOrigin(m, b, nowMs), b.unixMs(nowMs)
@@ -209,15 +209,15 @@ func (s *Schedule) Expect(r table.Row, nowMs int64, known bool) {
 	s.edit(r).set(nowMs, 0, flags)
 }
 
-// StopExpecting books a session's overdue readings for good. It must come before the session loses
-// its interval, is replaced or ends. With a time of 0 it books none.
+// StopExpecting counts a session's overdue readings for good. It must come before the session loses
+// its interval, is replaced or ends. With a time of 0 it counts none.
 func (s *Schedule) StopExpecting(r table.Row, nowMs int64) {
 	b, m := s.of(r), record.Session(s.sessions.Rows.At(r))
 	if !b.isSet() {
 		return
 	}
 	if nowMs > 0 && b.is(beatKnown) {
-		s.bookUnheard(s.silenceOrigin(m, b, nowMs), overdueAt(b, nowMs, s.sessions.IntervalMs(m)))
+		s.countUnheard(s.silenceOrigin(m, b, nowMs), overdueAt(b, nowMs, s.sessions.IntervalMs(m)))
 	}
 	clear(s.edit(r))
 }

@@ -40,8 +40,8 @@ func (as *Accounts) Split(sessions table.Division, present func(table.Row) table
 	}
 }
 
-// copyEmpty opens another book's accounts, with no figures, so that both have the same days.
-func (b *book) copyEmpty(of *book) {
+// copyEmpty opens another table's accounts, with no figures, so that both have the same days.
+func (b *dailyTotals) copyEmpty(of *dailyTotals) {
 	b.merged = of.merged
 	of.between(0, 0, func(a account) { b.Add(a[:deliveredAt]) })
 }
@@ -53,15 +53,15 @@ func (ns *notes) copyAll(of *notes) {
 	}
 }
 
-// give moves some of a figure to the same account in a child's book.
-func give(from account, f figure, n uint64, to *book) {
+// give moves some of a figure to the same account in a child's table.
+func give(from account, f figure, n uint64, to *dailyTotals) {
 	from.sub(f, n)
 	to.open(from.owner(), from.day()).add(f, n)
 }
 
 // giveNear moves so much of a figure, from the accounts in which it would be taken back. There must be that much.
 func (as *Accounts) giveNear(o origin, f figure, n uint64, to *Accounts) {
-	move := func(from, to *book, owner uint64) {
+	move := func(from, to *dailyTotals, owner uint64) {
 		for left := n; left > 0; {
 			a := from.nearest(f, owner, o.day)
 			part := min(left, a.get(f))
@@ -74,7 +74,7 @@ func (as *Accounts) giveNear(o origin, f figure, n uint64, to *Accounts) {
 }
 
 // nearest is find, but also looks at the owner's earlier days, on which the readings before a gap may have been due.
-func (b *book) nearest(f figure, owner uint64, d day) account {
+func (b *dailyTotals) nearest(f figure, owner uint64, d day) account {
 	const daysBack = 8
 	for back := range min(d, daysBack) {
 		if r, ok := b.lookUp(owner, d-back); ok && account(b.At(r)).get(f) > 0 {
@@ -98,9 +98,9 @@ func (as *Accounts) splitRescues(sessions table.Division, present func(table.Row
 		as.rescued.counted, heir.rescued.counted = as.rescued.counted-1, heir.rescued.counted+1
 		as.retryAirtime, heir.retryAirtime = as.retryAirtime-n.airtime(), heir.retryAirtime+n.airtime()
 		from := as.open(n.origin())
-		for i, book := range []*book{&heir.types, &heir.stations} {
-			give(from[i], rescuedAt, 1, book)
-			give(from[i], airtimeWithoutAt, n.airtime(), book)
+		for i, totals := range []*dailyTotals{&heir.types, &heir.stations} {
+			give(from[i], rescuedAt, 1, totals)
+			give(from[i], airtimeWithoutAt, n.airtime(), totals)
 		}
 	}
 }
@@ -147,8 +147,8 @@ func (as *Accounts) stillLost(r table.Row, n note) (open uint64) {
 	return open
 }
 
-// halve moves all of a figure. Of its sum, the lower book gets half, rounded down.
-func (b *book) halve(f figure, lower, upper *book) {
+// halve moves all of a figure. Of its sum, the lower table gets half, rounded down.
+func (b *dailyTotals) halve(f figure, lower, upper *dailyTotals) {
 	var odd uint64
 	for r := range table.Row(b.Rows()) {
 		if n := account(b.At(r)).get(f); n > 0 {
@@ -200,5 +200,5 @@ func (ts *Traces) Split(sessions table.Division, lower, upper *Traces) {
 			}
 		}
 	}
-	upper.count, ts.count = ts.count-lower.count, 0 // its tables stay, since a ledger's parts must all have the same
+	upper.count, ts.count = ts.count-lower.count, 0 // its tables stay, since a table file's parts must all have the same
 }

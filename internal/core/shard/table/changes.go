@@ -61,11 +61,11 @@ func (set changes) add(c change) {
 	}
 }
 
-// unsaved is how a table's last image differs from the ledger: by some changes,
-// and by the rows after those that the ledger has. It belongs to the image until
+// unsaved is how a table's last image differs from the table file: by some changes,
+// and by the rows after those that the table file has. It belongs to the image until
 // that is released, and then passes to the next, saved or not.
 type unsaved struct {
-	width     int // of the rows there; 0 if the ledger is empty or another state's
+	width     int // of the rows there; 0 if the table file is empty or another state's
 	savedRows int
 	changes   changes
 }
@@ -78,7 +78,7 @@ func (u *unsaved) add(later changes) {
 	u.changes = later
 }
 
-// part is what is added to a ledger for one table: the rows from one on, and
+// part is what is added to a table file for one table: the rows from one on, and
 // changes to earlier ones. The zero part is the whole table.
 type part struct {
 	firstRow int
@@ -87,7 +87,7 @@ type part struct {
 	compressed bool
 }
 
-// unsavedPart returns what the ledger lacks, and about its size.
+// unsavedPart returns what the table file lacks, and about its size.
 func (im *image) unsavedPart() (p part, bytes int64) {
 	const even = 0x5555555555555555
 	p.firstRow = im.unsaved.savedRows
@@ -168,10 +168,10 @@ func (t *Table) readPart(r io.Reader, packed bool) error {
 	return nil
 }
 
-// loaded says that the table is just as its ledger has it.
+// loaded says that the table is just as its table file has it.
 func (t *Table) loaded() {
 	t.unsaved, t.changes = unsaved{width: t.stored.width, savedRows: t.rows}, newChanges(t.rows)
 }
 
-// saved says that the ledger has the image.
+// saved says that the table file has the image.
 func (im *image) saved() { *im.unsaved = unsaved{width: im.stored.width, savedRows: im.rows} }

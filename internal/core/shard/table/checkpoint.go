@@ -4,17 +4,17 @@ import (
 	"fmt"
 	"io"
 
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 )
 
-// Ledger is where checkpoints keep the tables, which are nearly all of a state
-// and change little from one to the next. Package ledger describes the methods.
-type Ledger interface {
+// File is where checkpoints keep the tables, which are nearly all of a state
+// and change little from one to the next. Package tablefile describes the methods.
+type File interface {
 	Bytes() int64
 	Limit(whole int64) int64
-	Begin(write func(io.Writer) error) (ledger.Mark, error)
-	Append(write func(io.Writer) error) (ledger.Mark, error)
-	Read(mark ledger.Mark, read func(io.Reader) error) error
+	Begin(write func(io.Writer) error) (tablefile.Mark, error)
+	Append(write func(io.Writer) error) (tablefile.Mark, error)
+	Read(mark tablefile.Mark, read func(io.Reader) error) error
 }
 
 // Tables are all of a shard's, in the order in which they are stored.
@@ -57,9 +57,9 @@ func (ts Tables) Write(w io.Writer) error {
 	return views.Write(w)
 }
 
-// Save brings a ledger up to date, by a part that has one of its own for each table. Each
+// Save brings a table file up to date, by a part that has one of its own for each table. Each
 // write goes through wrap's writer. Changes are compressed if packed, as from the second level on.
-func (ims Images) Save(to Ledger, wrap func(io.Writer) io.Writer, packed bool) (ledger.Mark, error) {
+func (ims Images) Save(to File, wrap func(io.Writer) io.Writer, packed bool) (tablefile.Mark, error) {
 	parts := make([]part, len(ims))
 	var whole int64
 	grown := to.Bytes()
@@ -104,7 +104,7 @@ func (ts Tables) Read(r io.Reader) error {
 }
 
 // Load fills them from what Save wrote, up to its mark.
-func (ts Tables) Load(from Ledger, mark ledger.Mark, packed bool) error {
+func (ts Tables) Load(from File, mark tablefile.Mark, packed bool) error {
 	if err := from.Read(mark, func(file io.Reader) error {
 		return ts.each(func(t *Table) error { return t.readPart(file, packed) })
 	}); err != nil {

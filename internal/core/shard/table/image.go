@@ -14,7 +14,7 @@ const pageRows = 32
 // reads the table's own memory, and keeps a copy of each page from just before
 // the page's first change.
 //
-// Stored whole, it is the row count (4), then the rows. In a ledger, a part has
+// Stored whole, it is the row count (4), then the rows. In a table file, a part has
 // the count of rows that it adds (4) and those rows, then the count of changes
 // (4), and each change (4) with its bytes.
 type image struct {
@@ -30,7 +30,7 @@ type image struct {
 
 func (t *Table) capture() *image {
 	im := &image{of: t, stored: t.stored, rows: t.rows, chunks: slices.Clone(t.chunks), unsaved: &t.unsaved}
-	if t.truncated { // a ledger can only add rows
+	if t.truncated { // a table file can only add rows
 		t.unsaved, t.changes, t.truncated = unsaved{}, nil, false
 	}
 	t.unsaved.add(t.changes)

@@ -1,4 +1,4 @@
-package ledger
+package tablefile
 
 import (
 	"bytes"
@@ -23,15 +23,15 @@ var le = binary.LittleEndian
 
 // store saves a state of bytes that only grows, as a shard saves its tables.
 type store struct {
-	*Ledger
+	*File
 	files vfs.FS
 	state []byte
-	saved int // how much of it the ledger has
+	saved int // how much of it the table file has
 }
 
 func open(disk *fake.Disk) (*store, error) {
 	files := disk.Mount(loop.System)
-	s := &store{Ledger: New(files, dir), files: files}
+	s := &store{File: New(files, dir), files: files}
 	checkpoint, err := vfs.ReadFile(files, checkpointPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, s.Reset()

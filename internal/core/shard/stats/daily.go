@@ -16,7 +16,7 @@ func dayOf(unixMs int64) day {
 	return day(min(max(unixMs/(24*time.Hour).Milliseconds(), 1), math.MaxUint16))
 }
 
-// account is a row of a book: one day's readings of one station or device type.
+// account is a row of a table: one day's readings of one station or device type.
 //
 //	| owner (8) | day (2) | 1, plus any station's number (2) | last reading, Unix s (4) | the figures (8 each) |
 type account []byte
@@ -58,11 +58,11 @@ func (a account) tally() *api.Tally {
 	}
 }
 
-// A book that has more than bookRows merges its oldest day, but keeps leastDays apart.
-const bookRows, leastDays = 8192, 6
+// A table of them that has more than dailyRows merges its oldest day, but keeps leastDays apart.
+const dailyRows, leastDays = 8192, 6
 
-// book has an account for each owner and day. Its sums never change by a merge.
-type book struct {
+// dailyTotals has an account for each owner and day. Its sums never change by a merge.
+type dailyTotals struct {
 	*table.Table
 	leastDays int
 	merged    day       // the last day that went into day 0
@@ -70,11 +70,11 @@ type book struct {
 	days      []day     // those after merged that have an account, in order
 }
 
-func newBook() book {
-	return book{Table: table.New(accountBytes, accountKey), leastDays: earlyLeastDays}
+func newDailyTotals() dailyTotals {
+	return dailyTotals{Table: table.New(accountBytes, accountKey), leastDays: earlyLeastDays}
 }
 
-func (b *book) lookUp(owner uint64, d day) (table.Row, bool) {
+func (b *dailyTotals) lookUp(owner uint64, d day) (table.Row, bool) {
 	if d <= b.merged {
 		d = 0
 	}
@@ -87,11 +87,11 @@ func (b *book) lookUp(owner uint64, d day) (table.Row, bool) {
 }
 
 // open returns an account that may be changed, until the next call.
-func (b *book) open(owner uint64, d day) account {
+func (b *dailyTotals) open(owner uint64, d day) account {
 	if r, ok := b.lookUp(owner, d); ok {
 		return b.Edit(r)
 	}
-	if d > b.merged && b.Used() >= bookRows && len(b.days) > b.leastDays {
+	if d > b.merged && b.Used() >= dailyRows && len(b.days) > b.leastDays {
 		b.mergeOldest()
 		return b.open(owner, d)
 	}
@@ -105,13 +105,13 @@ func (b *book) open(owner uint64, d day) account {
 	return b.Edit(b.Add(fresh[:]))
 }
 
-func (b *book) noteDay(d day) {
+func (b *dailyTotals) noteDay(d day) {
 	if i, known := slices.BinarySearch(b.days, d); !known {
 		b.days = slices.Insert(b.days, i, d)
 	}
 }
 
-func (b *book) mergeOldest() {
+func (b *dailyTotals) mergeOldest() {
 	b.merged, b.days = b.days[0], b.days[1:]
 	for r := range table.Row(b.Rows()) {
 		if account(b.At(r)).day() != b.merged {
@@ -129,7 +129,7 @@ func (b *book) mergeOldest() {
 
 // find returns an account with a lost or an unheard reading, of which there must be one. It
 // prefers the owner's first from a day on, since a gap shows after the readings in it were sent.
-func (b *book) find(f figure, owner uint64, from day) account {
+func (b *dailyTotals) find(f figure, owner uint64, from day) account {
 	const daysAhead = 8
 	for d := from; d-from < daysAhead; d++ {
 		if r, ok := b.lookUp(owner, d); ok && account(b.At(r)).get(f) > 0 {
@@ -143,7 +143,7 @@ func (b *book) find(f figure, owner uint64, from day) account {
 }
 
 // between visits the accounts of some days. Only a first day of 0 includes the merged ones, and a last day of 0 is no limit.
-func (b *book) between(first, last uint32, visit func(account)) {
+func (b *dailyTotals) between(first, last uint32, visit func(account)) {
 	for r := range table.Row(b.Rows()) {
 		if a := account(b.At(r)); uint32(a.day()) >= first && (last == 0 || uint32(a.day()) <= last) && !table.IsFree(a) {
 			visit(a)
@@ -152,7 +152,7 @@ func (b *book) between(first, last uint32, visit func(account)) {
 }
 
 // from returns the day after the merged ones, or 0 if there are none.
-func (b *book) from() uint32 {
+func (b *dailyTotals) from() uint32 {
 	if b.merged == 0 {
 		return 0
 	}
@@ -160,4 +160,4 @@ func (b *book) from() uint32 {
 }
 
 // survey works out what follows from a table that has just been loaded.
-func (b *book) survey() { b.between(1, 0, func(a account) { b.noteDay(a.day()) }) }
+func (b *dailyTotals) survey() { b.between(1, 0, func(a account) { b.noteDay(a.day()) }) }

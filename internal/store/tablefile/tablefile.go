@@ -1,4 +1,4 @@
-// Package ledger keeps a large state beside its checkpoints: a whole copy, and
+// Package tablefile keeps a large state beside its checkpoints: a whole copy, and
 // after it what changed from each checkpoint to the next. A checkpoint holds
 // only a Mark, which says how much of which file is its own.
 //
@@ -7,7 +7,7 @@
 // of 4096 bytes. It holds nothing else: the
 // version and the checksum are the checkpoint's. Bytes that a mark covers never
 // change, so a checkpoint stays whole until a later one is durable.
-package ledger
+package tablefile
 
 import (
 	"errors"
@@ -31,12 +31,12 @@ type Mark struct {
 }
 
 // ErrCorrupt reports a file that does not match its mark.
-var ErrCorrupt = errors.New("the ledger fails its checksum")
+var ErrCorrupt = errors.New("the table file fails its checksum")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Ledger is a directory of such files. Only Bytes is safe for concurrent use.
-type Ledger struct {
+// File is the newest of a directory of such files. Only Bytes is safe for concurrent use.
+type File struct {
 	// Filling, if it is set, reports whether the disk is short of room.
 	Filling func() bool
 	// Keys may be nil.
@@ -50,19 +50,19 @@ type Ledger struct {
 	bytes    atomic.Int64 // the mark's, or 0 if its file is gone
 }
 
-// New returns an empty ledger. Read attaches a file that is there already.
-func New(files vfs.FS, dir string) *Ledger { return &Ledger{fs: files, dir: dir} }
+// New returns an empty table file. Read attaches a file that is there already.
+func New(files vfs.FS, dir string) *File { return &File{fs: files, dir: dir} }
 
-func (l *Ledger) path(generation uint64) string {
+func (l *File) path(generation uint64) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%016x", generation))
 }
 
 // Bytes returns the size of the newest file, or 0 if there is none to append to.
-func (l *Ledger) Bytes() int64 { return l.bytes.Load() }
+func (l *File) Bytes() int64 { return l.bytes.Load() }
 
 // Limit returns the size at which a file should give way to a whole copy of some size.
 // It bounds the disk and the time to load, and is 0 for a file that is retired, or under an outdated key.
-func (l *Ledger) Limit(whole int64) int64 {
+func (l *File) Limit(whole int64) int64 {
 	if l.retired || l.Keys.Outdated(l.sealedBy) {
 		return 0
 	}
@@ -73,14 +73,14 @@ func (l *Ledger) Limit(whole int64) int64 {
 }
 
 // Retire says that the file holds something that must leave the disk, so the next part should begin a new one.
-func (l *Ledger) Retire() { l.retired = true }
+func (l *File) Retire() { l.retired = true }
 
-func (l *Ledger) moveTo(mark Mark) {
+func (l *File) moveTo(mark Mark) {
 	l.mark = mark
 	l.bytes.Store(mark.Bytes)
 }
 
-func (l *Ledger) notePart(at int64, sealedBy seal.KeyID) {
+func (l *File) notePart(at int64, sealedBy seal.KeyID) {
 	if at > 0 && sealedBy != l.sealedBy {
 		sealedBy = 0
 	}
@@ -88,7 +88,7 @@ func (l *Ledger) notePart(at int64, sealedBy seal.KeyID) {
 }
 
 // Begin writes a whole copy to a new file, durably.
-func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
+func (l *File) Begin(write func(io.Writer) error) (Mark, error) {
 	if err := vfs.MakeDir(l.fs, l.dir); err != nil {
 		return Mark{}, err
 	}
@@ -108,8 +108,8 @@ func (l *Ledger) Begin(write func(io.Writer) error) (Mark, error) {
 	return mark, nil
 }
 
-// Append adds changes, durably. After an error, the ledger is as it was.
-func (l *Ledger) Append(write func(io.Writer) error) (Mark, error) {
+// Append adds changes, durably. After an error, the table file is as it was.
+func (l *File) Append(write func(io.Writer) error) (Mark, error) {
 	s := l.Keys.NewSeal()
 	l.notePart(l.mark.Bytes, s.KeyID()) // even if it fails, and leaves some bytes behind
 	mark, err := l.extend(l.mark, 0, s, write)
@@ -121,7 +121,7 @@ func (l *Ledger) Append(write func(io.Writer) error) (Mark, error) {
 	return mark, err
 }
 
-func (l *Ledger) extend(mark Mark, flag int, s *seal.Seal, write func(io.Writer) error) (Mark, error) {
+func (l *File) extend(mark Mark, flag int, s *seal.Seal, write func(io.Writer) error) (Mark, error) {
 	file, err := l.fs.Open(l.path(mark.Generation), vfs.Direct|os.O_WRONLY|flag)
 	if err != nil {
 		return mark, err
@@ -161,7 +161,7 @@ func (s summed) pass(p []byte) int {
 
 // Read gives each part under a mark to read, which must take all of it but the
 // padding. The checksum is tested last, so read must bear any bytes.
-func (l *Ledger) Read(mark Mark, read func(io.Reader) error) error {
+func (l *File) Read(mark Mark, read func(io.Reader) error) error {
 	file, err := l.fs.Open(l.path(mark.Generation), vfs.Direct|os.O_RDONLY)
 	if err != nil {
 		return err
@@ -187,7 +187,7 @@ func (l *Ledger) Read(mark Mark, read func(io.Reader) error) error {
 }
 
 // Prune deletes all files but the newest. A checkpoint with a mark in that one must be durable.
-func (l *Ledger) Prune() error {
+func (l *File) Prune() error {
 	names, err := l.fs.List(l.dir)
 	for _, name := range names {
 		if path := filepath.Join(l.dir, name); path != l.path(l.mark.Generation) {
@@ -197,8 +197,8 @@ func (l *Ledger) Prune() error {
 	return err
 }
 
-// Reset empties the ledger and deletes its files.
-func (l *Ledger) Reset() error {
+// Reset empties the table file and deletes its files.
+func (l *File) Reset() error {
 	l.bytes.Store(0)
 	return l.fs.RemoveAll(l.dir)
 }

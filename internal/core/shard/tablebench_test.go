@@ -16,13 +16,13 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/shard/table"
 	"fernmoor.example/reweave/internal/lab/sim"
-	"fernmoor.example/reweave/internal/store/ledger"
+	"fernmoor.example/reweave/internal/store/tablefile"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
-// BenchmarkLedger measures what checkpoints write over many rounds of readings, which at
-// 27M meters would take hours, and the time to load the ledger at its longest.
-func BenchmarkLedger(b *testing.B) {
+// BenchmarkTableFile measures what checkpoints write over many rounds of readings, which at
+// 27M meters would take hours, and the time to load the table file at its longest.
+func BenchmarkTableFile(b *testing.B) {
 	const meters, rounds, checkpointsInRound = 27_000_000 / 96, 16, 4 // enough meters for the shallowest digests
 	for _, name := range []string{"water", "random"} {
 		b.Run(name, func(b *testing.B) {
@@ -36,7 +36,7 @@ func BenchmarkLedger(b *testing.B) {
 				r.state.lifecycle.put(&control.Put{Meters: []*api.Meter{m.Meter}}, sessions.NewTombstones())
 				r.state.directory.Enrol(m.refs().Refs)
 			}
-			tables, order := &countingLedger{Ledger: ledger.New(vfs.System, dir)}, random.Perm(meters)
+			tables, order := &countingFile{File: tablefile.New(vfs.System, dir)}, random.Perm(meters)
 			var longest time.Duration
 			var from, until struct{ written, readings int64 } // two rewrites
 			for round := range uint32(rounds) {
@@ -61,7 +61,7 @@ func BenchmarkLedger(b *testing.B) {
 						}
 					}
 					began := time.Now()
-					r.must(New(frame.Default(), nil, nil).Load(&checkpoint, ledger.New(vfs.System, dir)))
+					r.must(New(frame.Default(), nil, nil).Load(&checkpoint, tablefile.New(vfs.System, dir)))
 					longest = max(longest, time.Since(began))
 				}
 			}
@@ -71,17 +71,17 @@ func BenchmarkLedger(b *testing.B) {
 	}
 }
 
-type countingLedger struct {
-	*ledger.Ledger
+type countingFile struct {
+	*tablefile.File
 	written int64
 }
 
-func (l *countingLedger) Begin(write func(io.Writer) error) (ledger.Mark, error) {
+func (l *countingFile) Begin(write func(io.Writer) error) (tablefile.Mark, error) {
 	defer func() { l.written += l.Bytes() }()
-	return l.Ledger.Begin(write)
+	return l.File.Begin(write)
 }
 
-func (l *countingLedger) Append(write func(io.Writer) error) (ledger.Mark, error) {
+func (l *countingFile) Append(write func(io.Writer) error) (tablefile.Mark, error) {
 	defer func(before int64) { l.written += l.Bytes() - before }(l.Bytes())
-	return l.Ledger.Append(write)
+	return l.File.Append(write)
 }
