@@ -70,6 +70,21 @@ func TestPingsAndEnclosedMessagesShareThePulsesWrite(t *testing.T) {
 	}
 }
 
+func TestANodeWithManyPeersProbesEachLessOftenButPingsItAsOften(t *testing.T) {
+	m, pass := tapped()
+	pass(period)
+	links := map[uint32]*link{2: m.link(2)}
+	for peer := range uint32(22) {
+		links[peer+3] = &link{mesh: m}
+	}
+	m.links.Store(&links)
+	m.link(2).window.quick = true
+	writes := pass(15 * timing.Ping) // the silent peer is dialled again after 2 s
+	if probes := len(slices.Concat(writes...)) - len(writes); len(writes) != 15 || probes != 5 {
+		t.Errorf("in 1.5 s it sent %d pings and %d probes", len(writes), probes)
+	}
+}
+
 func TestAnEnclosedMessageNeverWaitsLong(t *testing.T) {
 	for name, c := range map[string]struct {
 		patient bool

@@ -42,6 +42,7 @@ type link struct {
 	queue     []byte
 	unflushed bool // something is queued for the next flush, and the writer does not know of it
 	pingedAt  time.Duration
+	probedAt  time.Duration
 	window    window
 	pace      liveness.Pace
 }
@@ -205,7 +206,7 @@ func (l *link) ping(ctx context.Context) {
 	}
 }
 
-// pingIfDue queues a ping and a probe, if they would be due within some time. It returns the time until the next are.
+// pingIfDue queues a ping, and perhaps a probe, if it would be due within some time. It returns the time until the next is.
 func (l *link) pingIfDue(within time.Duration) (next time.Duration) {
 	now := l.mesh.now()
 	l.mu.Lock()
@@ -214,10 +215,17 @@ func (l *link) pingIfDue(within time.Duration) (next time.Duration) {
 		return next
 	}
 	l.pingedAt = now
-	l.window.probed(now)
+	// The window of a slow connection needs every probe. Otherwise one is due if the next ping might be too late for it.
+	probing := !l.window.quick || now+timing.Ping-l.probedAt > l.mesh.probeEvery()
+	if probing {
+		l.probedAt = now
+		l.window.probed(now)
+	}
 	l.mu.Unlock()
 	l.queuePing()
-	l.enqueue(true, 0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(now)))
+	if probing {
+		l.enqueue(true, 0, binary.LittleEndian.AppendUint64([]byte{probe}, uint64(now)))
+	}
 	return timing.Ping
 }
 

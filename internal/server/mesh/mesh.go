@@ -179,7 +179,13 @@ func (m *Mesh) RoundTrip(peer uint32) (time.Duration, bool) {
 	if l == nil || l.echoed.Load() == 0 {
 		return 0, false
 	}
-	return max(time.Duration(l.trip.Load()), l.since(&l.echoed)-timing.Ping), true
+	return max(time.Duration(l.trip.Load()), l.since(&l.echoed)-m.probeEvery()), true
+}
+
+// probeEvery is the longest time between two probes of a link. Each echo takes a write
+// of its own, so a node with many peers probes about eight of them with each round of pings.
+func (m *Mesh) probeEvery() time.Duration {
+	return timing.Ping * time.Duration(max(1, (len(*m.links.Load())+7)/8))
 }
 
 // Epoch changes whenever messages to or from a peer may have been lost.
