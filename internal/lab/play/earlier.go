@@ -105,7 +105,7 @@ func (r *run) sendWave(ctx context.Context, from, to int, sent *atomic.Int64) er
 			index = own[i*len(own)/earlierStations]
 		}
 		group.Go(func() error {
-			station, err := r.Traffic.dial(ctx, r.Authority, index, client.StationOptions{Servers: r.servers})
+			station, err := r.Traffic.dial(ctx, r.Authority, r.servers, index, client.StationOptions{})
 			if err != nil {
 				return err
 			}

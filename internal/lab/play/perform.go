@@ -24,9 +24,6 @@ func (r *run) play(ctx context.Context) error {
 	if r.Auditor == nil {
 		r.Auditor = audit.New(audit.Config{Audited: r.audited()})
 	}
-	if len(r.Station.Servers) == 0 {
-		r.Station.Servers = r.servers
-	}
 	consumer, leave, err := r.joinAsConsumer(ctx)
 	if err != nil {
 		return err
@@ -48,7 +45,7 @@ func (r *run) play(ctx context.Context) error {
 	group.Go(func() error {
 		defer stopReading()
 		defer stations.close()
-		if err := stations.connect(ctx, r.Authority, r.Station); err != nil {
+		if err := stations.connect(ctx, r.Authority, r.servers, r.Station); err != nil {
 			return err
 		}
 		select {

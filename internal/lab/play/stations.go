@@ -44,7 +44,7 @@ func firstID(share int) uint64 { return 1<<34 | uint64(share)<<26 }
 
 // connect returns once every station has a node that is ready for it. The caller
 // closes them, also after an error.
-func (s *stations) connect(ctx context.Context, authority *pki.Authority, options client.StationOptions) error {
+func (s *stations) connect(ctx context.Context, authority *pki.Authority, servers []string, options client.StationOptions) error {
 	const atOnce = 64
 	t := s.traffic
 	s.byIndex, s.refusals = make(map[uint32]*station, len(t.Stations)), map[string]int64{}
@@ -58,7 +58,7 @@ func (s *stations) connect(ctx context.Context, authority *pki.Authority, option
 		st.lastID.Store(firstID(t.share.Index))
 		s.byIndex[index] = st
 		dials.Go(func() (err error) {
-			st.Station, err = t.dial(ctx, authority, index, s.recording(eui, options))
+			st.Station, err = t.dial(ctx, authority, servers, index, s.recording(eui, options))
 			return err
 		})
 	}
@@ -66,10 +66,11 @@ func (s *stations) connect(ctx context.Context, authority *pki.Authority, option
 }
 
 // dial returns one of the traffic's stations, once a node is ready for it.
-func (t Traffic) dial(ctx context.Context, authority *pki.Authority, index uint32, options client.StationOptions) (*client.Station, error) {
+// Its credential lists the servers, so it learns of later ones as a real station does.
+func (t Traffic) dial(ctx context.Context, authority *pki.Authority, servers []string, index uint32, options client.StationOptions) (*client.Station, error) {
 	site := t.sites[int(index)%len(t.sites)]
 	options.Position = &api.Position{Latitude: site.Lat, Longitude: site.Lon}
-	credential, err := authority.Issue(pki.StationIdentity(StationEUI(index)), options.Servers, pki.DefaultValidity)
+	credential, err := authority.Issue(pki.StationIdentity(StationEUI(index)), servers, pki.DefaultValidity)
 	if err != nil {
 		return nil, err
 	}
