@@ -145,7 +145,7 @@ bench_jetstream() {
 }
 
 bench_pulse() {
-	for pulse in ${PULSES:-20ms 40ms 80ms}; do
+	for pulse in ${PULSES:-20ms 40ms 72ms}; do
 		for linger in ${LINGERS:-2ms 5ms 10ms}; do
 			play "pulse-$pulse-linger-$linger" '' normal 20s --serve-flags="--pulse $pulse" --linger "$linger"
 		done

@@ -27,7 +27,7 @@ type serveCmd struct {
 	KeptBytes    size          `placeholder:"SIZE" help:"The most disk that frames may take while they wait for their meters' keys (default: an eighth of the disk, at most 64 GiB)."`
 	DeadAfter    time.Duration `default:"60s" help:"How long a node may be silent before its replicas are rebuilt elsewhere."`
 	KeepVote     time.Duration `default:"10m" help:"How long an absent node keeps its vote, if no other takes its place. Until then it can return and stand in for a second failed node; afterwards the other two can reboot without it."`
-	Pulse        time.Duration `placeholder:"DURATION" help:"How long reports gather before they are written. Longer saves CPU. By default it follows the load, up to 80ms."`
+	Pulse        time.Duration `placeholder:"DURATION" help:"How long reports gather before they are written. Longer saves CPU. By default it follows the load, up to 72ms."`
 	LogLevel     slog.Level    `default:"info" help:"debug, info, warn or error."`
 }
 

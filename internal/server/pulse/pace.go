@@ -22,11 +22,12 @@ const (
 	top
 )
 
+// The top period is the longest at which three separate machines deliver 99 readings in 100 within 150 ms.
 var gears = [...]struct {
 	period time.Duration
 	from   float64 // reports a second at one node
 }{
-	idle: {timing.ShardTick, 0}, low: {20 * time.Millisecond, 50}, middle: {40 * time.Millisecond, 1000}, top: {80 * time.Millisecond, 5000},
+	idle: {timing.ShardTick, 0}, low: {20 * time.Millisecond, 50}, middle: {40 * time.Millisecond, 1000}, top: {72 * time.Millisecond, 5000},
 }
 
 const (

@@ -111,7 +111,7 @@ func TestAllNodesFollowTheLoadOfTheBusiest(t *testing.T) {
 	for _, c := range []struct {
 		rate              float64
 		gathers, proposes int // in 4 s
-	}{{0, 40, 40}, {30_000, 50, 100}, {2000, 100, 200}, {300, 200, 400}, {0, 40, 40}} {
+	}{{0, 40, 40}, {30_000, 55, 111}, {2000, 100, 200}, {300, 200, 400}, {0, 40, 40}} {
 		nodes[1].rate = c.rate
 		world.Run(4*time.Second, never)
 		for _, n := range nodes {
@@ -142,7 +142,7 @@ func TestLeadersWaitAQuarterOfAPulseForTheSlowestTenth(t *testing.T) {
 	for _, c := range []struct {
 		nodes, silent int
 		want          time.Duration
-	}{{24, 0, 0}, {24, 2, 20 * ms}, {24, 3, 40 * ms}, {9, 1, 40 * ms}} {
+	}{{24, 0, 0}, {24, 2, 18 * ms}, {24, 3, 36 * ms}, {9, 1, 36 * ms}} {
 		world := virtual.NewWorld(1)
 		nodes := startNodes(world, uint32(c.nodes))
 		for _, n := range nodes[c.nodes-c.silent:] {
@@ -159,14 +159,14 @@ func TestLeadersWaitAQuarterOfAPulseForTheSlowestTenth(t *testing.T) {
 			t.Errorf("with %d of %d nodes late, the leaders waited %v, want %v", c.silent, c.nodes, waited, c.want)
 		}
 		proposes = n.proposes
-		if world.Run(800*ms, func() bool { return false }); n.proposes-proposes > 21 {
+		if world.Run(720*ms, func() bool { return false }); n.proposes-proposes > 21 {
 			t.Errorf("with %d of %d nodes late, the leaders had %d turns in ten pulses", c.silent, c.nodes, n.proposes-proposes)
 		}
 	}
 }
 
 func TestTheSecondTurnWaitsALittleForTheSearch(t *testing.T) {
-	for searches, want := range map[time.Duration]time.Duration{10 * ms: 40 * ms, 48 * ms: 50 * ms, time.Hour: 60 * ms} {
+	for searches, want := range map[time.Duration]time.Duration{10 * ms: 36 * ms, 43 * ms: 45 * ms, time.Hour: 54 * ms} {
 		world := virtual.NewWorld(1)
 		n := startNodes(world, 3)[0]
 		n.rate = 30_000
