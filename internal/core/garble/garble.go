@@ -57,9 +57,6 @@ type Watch struct {
 	latest  *deviceType       // spares a look-up while readings are of one type
 	watched map[uint64]*meter // by session
 	random  int               // how many of those look random
-	// sieve has a bit set for each of them, and for some that were. It spares most readings the visit to the map.
-	sieve   [mostWatched / 4]uint64
-	dropped int // since the sieve was made
 	sweptAt time.Duration
 }
 
@@ -93,12 +90,7 @@ func (w *Watch) Observe(now time.Duration, r *Reading) {
 	if thinned && r.Session%thinning != 0 && len(t.meters) == 0 {
 		return
 	}
-	var m *meter
-	word, bit := w.inSieve(r.Session)
-	if *word&bit != 0 {
-		m = w.watched[r.Session]
-	}
-	switch {
+	switch m := w.watched[r.Session]; {
 	case m != nil && m.of == t:
 		w.compare(now, m, r, thinned)
 	case m != nil:
@@ -108,24 +100,6 @@ func (w *Watch) Observe(now time.Duration, r *Reading) {
 		t.count(&t.orderly, 1)
 	case w.hasRoom(now):
 		w.watched[r.Session] = &meter{of: t, heardAt: now, last: slices.Clone(r.Payload), port: r.Port}
-		*word |= bit
-	}
-}
-
-func (w *Watch) inSieve(session uint64) (word *uint64, bit uint64) {
-	hash := session * 0x9e3779b97f4a7c15 >> 32
-	return &w.sieve[hash/64%uint64(len(w.sieve))], 1 << (hash % 64)
-}
-
-// Sieve returns the memory that Observe reads first, for a caller that warms the cache. It must not be changed.
-func (w *Watch) Sieve() []uint64 { return w.sieve[:] }
-
-// sift makes the sieve afresh.
-func (w *Watch) sift() {
-	w.sieve, w.dropped = [len(w.sieve)]uint64{}, 0
-	for session := range w.watched {
-		word, bit := w.inSieve(session)
-		*word |= bit
 	}
 }
 
@@ -210,9 +184,6 @@ func (w *Watch) Forget(session uint64) {
 		return
 	}
 	delete(w.watched, session)
-	if w.dropped++; w.dropped == mostWatched/2 {
-		w.sift()
-	}
 	if _, random := m.of.meters[session]; random {
 		delete(m.of.meters, session)
 		m.of.named = nil

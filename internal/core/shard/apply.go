@@ -47,7 +47,6 @@ func (s *State) apply(data []byte) error {
 	s.kept.Expire(s.clock)
 	if len(data) >= sweepFrom {
 		s.counters.Sweep(&s.delivery.ahead)
-		table.Sweep(&s.delivery.ahead, s.garbled.Sieve())
 	}
 	for {
 		ops, err := s.log.Next()
@@ -122,14 +121,10 @@ func (d *delivery) prefetch(ops []entry.Op) {
 	for i := range ops {
 		switch op := &ops[i]; op.Code {
 		case entry.Clean:
-			d.prefetchCounters(op.Proof.Session)
-			if !op.Again {
-				d.prefetchStats(op.Proof.Session)
-				stations = append(stations, stats.StationKey(op.Reports))
-			}
+			d.prefetchSession(op.Proof.Session)
+			stations = append(stations, stats.StationKey(op.Reports))
 		case entry.Recovered:
-			d.prefetchCounters(op.Proof.Session)
-			d.prefetchStats(op.Proof.Session)
+			d.prefetchSession(op.Proof.Session)
 		case entry.Judged:
 			_, session, fcnt, _ := record.Peek(op.Data[len(op.Reports):])
 			d.accounts.Prefetch(&d.ahead, session, fcnt)
@@ -147,12 +142,9 @@ func (d *delivery) prefetch(ops []entry.Op) {
 	d.accounts.WarmStations(stations)
 }
 
-func (d *delivery) prefetchCounters(r table.Row) {
+func (d *delivery) prefetchSession(r table.Row) {
 	d.ahead.AddRow(d.sessions.Table(), r)
 	d.counters.Prefetch(&d.ahead, r)
-}
-
-func (d *delivery) prefetchStats(r table.Row) {
 	d.traces.Prefetch(&d.ahead, r)
 	d.accounts.Schedule.PrefetchBeat(&d.ahead, r)
 }

@@ -89,10 +89,8 @@ const (
 
 // Op is one operation. Its memory is valid until the next call of Reader.Next.
 type Op struct {
-	Code   Code
-	Reason api.Reason
-	// Again says of a Clean that the log has lately had its frame, so it is most likely a further copy. It is only a hint.
-	Again           bool
+	Code            Code
+	Reason          api.Reason
 	Proof           Proof
 	Number          uint64
 	Reports, Data   []byte

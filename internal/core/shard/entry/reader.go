@@ -103,10 +103,9 @@ func (r *Reader) read(op *Op, flags byte) {
 	dst, start := r.memory, len(r.memory)
 	switch op.Code = Code(flags & codeBits); op.Code {
 	case Clean:
-		spelled := r.phrases.at
 		op.Proof = r.proof()
 		dst = r.appendReport(dst, r.phrases.next(), false)
-		op.Reports, op.Again = dst[start:], r.phrases.at == spelled
+		op.Reports = dst[start:]
 	case Recovered, inferred:
 		op.Expected = nil
 		if op.Code == inferred {
