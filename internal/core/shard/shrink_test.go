@@ -190,3 +190,19 @@ func TestTracesOfOtherLengthsMoveToo(t *testing.T) {
 		t.Errorf("the trace is %x", trace)
 	}
 }
+
+func TestAFarSearchsFindFollowsItsSession(t *testing.T) {
+	r := newRig(t)
+	m := r.above(frame.Lean, 0)
+	m.session.Profile = frame.Spread
+	gather := r.gather
+	var slow *leader.Retry
+	r.gather = func(retry *leader.Retry) { slow = retry }
+	r.offer(r.heard(m, 5000, 0))
+	r.run(time.Second)
+	r.moveAndShrink(9)
+	r.gather = gather
+	gather(slow)
+	r.run(time.Minute)
+	r.wantCounters(m, 5000)
+}

@@ -46,6 +46,24 @@ const (
 	afterSearch
 )
 
+// hint names its session by ID, since the sweep may move that to another row before a Retry comes.
+type hint struct {
+	session uint64
+	fcnt    uint32
+	paid    bool
+}
+
+func (k *retries) hintsAt(addr frame.DevAddr) (hints []verify.Hint) {
+	for _, h := range k.hints[addr] {
+		for r := range k.shard.Sessions.Find(addr) {
+			if k.shard.Sessions.At(r).ID() == h.session {
+				hints = append(hints, verify.Hint{Match: verify.Match{Meter: uint32(r), FCnt: h.fcnt}, Paid: h.paid})
+			}
+		}
+	}
+	return hints
+}
+
 // nameOf is the same for the copies of a frame.
 func nameOf(r record.Report) uint64 { return xxhash.Sum64(r.Frame()) }
 
@@ -234,7 +252,7 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 	}
 	here.done[name], here.idleFrom = true, k.workedAt
 	if result.OK { // the Retry begins the others again, if they are still needed
-		k.hints[one.addr] = append(k.hints[one.addr], verify.Hint{Match: verify.Match{Meter: meters[result.Meter].ID, FCnt: result.FCnt}, Paid: paid})
+		k.hints[one.addr] = append(k.hints[one.addr], hint{k.shard.Sessions.At(k.proof(result).Session).ID(), result.FCnt, paid})
 		here.found = append(here.found, name)
 		k.hinted.Add(f.report.Frame(), 0, 0)
 	}

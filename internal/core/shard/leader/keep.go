@@ -51,7 +51,7 @@ type retries struct {
 	later     postponed
 	far       farSearches
 	pages     map[frame.DevAddr]*pages
-	hints     map[frame.DevAddr][]verify.Hint // what far searches have found
+	hints     map[frame.DevAddr][]hint // what far searches have found
 
 	work                        float64 // trials that it may still make
 	workedAt, tendedAt, wroteAt time.Duration
@@ -62,7 +62,7 @@ func (k *retries) resume(t *term, now time.Duration) {
 	first, end := t.shard.Kept.DuePositions()
 	*k = retries{
 		term: t, taken: first, ownFrom: end, retried: first, told: first,
-		far: newFarSearches(), pages: map[frame.DevAddr]*pages{}, hints: map[frame.DevAddr][]verify.Hint{}, workedAt: now, wroteAt: now, soughtAt: now + t.skew,
+		far: newFarSearches(), pages: map[frame.DevAddr]*pages{}, hints: map[frame.DevAddr][]hint{}, workedAt: now, wroteAt: now, soughtAt: now + t.skew,
 	}
 	t.riskSavedAt = now - time.Second
 	if risk, at := t.shard.Kept.PlainRisk(); len(risk) > 0 {

@@ -210,7 +210,7 @@ func (k *retries) newAttempt(r *Retry, clock time.Duration) *attempt {
 		}
 		frames[i].Meters = k.withSilences(a.meters[i].meters, f.offset, clock)
 	}
-	a.resolver = k.Budget.NewResolver(frames, k.hints[addr])
+	a.resolver = k.Budget.NewResolver(frames, k.hintsAt(addr))
 	a.resolver.Unprompted = r.why[addr]&kept.Put != 0
 	return a
 }
