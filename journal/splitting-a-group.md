@@ -5,7 +5,7 @@
 A cluster kept its first shards for life, so it had to begin with the 48 that it might one day need, and three nodes paid for those every day.
 A study had sketched a split on paper: the metadata group records two children, the parent commits one entry, and each replica starts the children from what that entry gives it.
 This entry is about making that safe on Reweave's replication, in which [a disk may be old or empty](rejoin.md) and a replica cannot tell.
-[following-splits](following-splits.md) has the consumers' side.
+[dividing-a-shard](dividing-a-shard.md) has the state's side, and [following-splits](following-splits.md) the consumers'.
 
 ## What was kept from the study, and what changed
 
@@ -57,7 +57,19 @@ Three simpler designs were set aside on reasoning, without being built.
 between the first replica's entry and the second's. Thirteen planted bugs must be caught, about one for each rule. Two of them went unnoticed at first, which showed that their scenarios proved nothing. One needed a node
 that holds the parent and has no trace of a child. The other had stopped at the wrong snapshot.
 
+Three batches of random runs with `-splits 1` came to 3,400 runs, and 340 more that accept a loss. Besides the faults above, one ran out of patience with nothing lost: 735 kept frames, 18,000 counters old, took
+over a minute to be found, under a limit of 73 frames in the far searches and with a grandchild's quarter of the cluster's rate. Each scenario then passed 80 or 200 seeds.
+
 ## What it costs
+
+In the simulation, where dividing takes no time, the slowest report of a split waits 129 ms at the median and 177 ms at most (61 seeds, a pulse of 50 ms). The rest of a real pause is the [division](dividing-a-shard.md).
+
+| what was tried | result |
+|---|---|
+| The leader tells its followers of the commit before it divides, with a heartbeat | The follower whose acknowledgement came second was not told, since a heartbeat commits only what it is known to hold. It ended a whole division later: 1,017 ms after the order, against 480 and 492 ms |
+| **The same with an empty append** | All three divide at once. On a crowded machine the third ended 1 to 111 ms after the second, against 85 to 642 ms (six splits each) |
+| **A leader waits for its node's last children to be stored** | Three splits in a row had taken 480, 530 and 730 ms to the first seal, as each met the last one's checkpoints. This was not measured by itself |
+| Every new replica campaigns at once, rather than in turn | 128 ms against 129 in the simulation, and one real run was too noisy to tell. It was left out: it is `c.campaignAt -= second` in `Born` |
 
 A sealed shard stays a Raft group, for its totals and for late consumers. Three idle nodes with 48 shards used 4.3% of a core each, and 6.0% with 36 sealed ones beside them, in one run of 30 s. So one costs about 0.05% of a core.
 It is left out of the balance of replicas, leaders, memory and room for kept frames. Its history gets only the room that the live shards have yet to fill.

@@ -50,7 +50,7 @@ func (c *cluster) trio() (leader, first, second *machine) {
 }
 
 func TestSplitsRefuseNothing(t *testing.T) {
-	scenario(t, 25, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes, s.lodgers = 3, 2, 200, 256<<20, true }, func(c *cluster) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards, s.rate, s.diskBytes, s.lodgers = 3, 2, 200, 256<<20, true }, func(c *cluster) {
 		c.subscribe()
 		c.wait(2 * time.Second)
 		c.watchAnswers()
@@ -69,7 +69,7 @@ func TestSplitsRefuseNothing(t *testing.T) {
 }
 
 func TestNodeIsLostBeforeASplitCommits(t *testing.T) {
-	scenario(t, 10, splittable, func(c *cluster) {
+	scenario(t, 25, splittable, func(c *cluster) {
 		leader := c.leader()
 		c.splitUntil(pick(c, asked, ordered), 1)
 		c.wait(c.spell(100 * ms))
@@ -80,7 +80,7 @@ func TestNodeIsLostBeforeASplitCommits(t *testing.T) {
 
 // One failure must not stop the children, though they have never had a leader.
 func TestLeaderIsLostAsItsShardIsSealed(t *testing.T) {
-	scenario(t, 10, splittable, func(c *cluster) {
+	scenario(t, 25, splittable, func(c *cluster) {
 		leader := c.leader()
 		c.splitUntil(begotten, 1)
 		c.putAway(leader)
@@ -91,7 +91,7 @@ func TestLeaderIsLostAsItsShardIsSealed(t *testing.T) {
 
 // The children have acknowledged reports and have been split in turn, and only the first parent has a checkpoint.
 func TestPowerFailsBeforeTheChildrenHaveCheckpoints(t *testing.T) {
-	scenario(t, 10, shortLog, func(c *cluster) {
+	scenario(t, 25, shortLog, func(c *cluster) {
 		c.wait(c.spell(8 * time.Second))
 		for _, m := range c.active() {
 			m.readOnly = dataDir + "/tables/" + pick(c, "2", "3")
@@ -124,7 +124,7 @@ func TestPowerFailsBeforeTheChildrenHaveCheckpoints(t *testing.T) {
 
 // A node that never applies the split must not count as one that has lost its disk.
 func TestReplicaMissesASplitAndAnotherIsWiped(t *testing.T) {
-	scenario(t, 10, func(s *shape) { shortLog(s); s.keepVote = 0 }, func(c *cluster) {
+	scenario(t, 25, func(s *shape) { shortLog(s); s.keepVote = 0 }, func(c *cluster) {
 		leader, behind, wiped := c.trio()
 		c.splitUntil(ordered, 1)
 		behind.kill()
@@ -139,7 +139,7 @@ func TestReplicaMissesASplitAndAnotherIsWiped(t *testing.T) {
 
 // The restored node has forgotten what it stored in the children. It builds them again, and must not elect the node that is behind.
 func TestRestoredDiskAppliesASplitAgain(t *testing.T) {
-	scenario(t, 10, splittable, func(c *cluster) {
+	scenario(t, 25, splittable, func(c *cluster) {
 		leader, restored, behind := c.trio()
 		restored.readOnly = dataDir + "/replicas/checkpoints"
 		backup := restored.disk.Copy()
@@ -165,7 +165,7 @@ func TestRestoredDiskAppliesASplitAgain(t *testing.T) {
 
 // The split is committed on two disks, and one of those is lost before the third node has heard of it.
 func TestDiskIsLostJustAfterASplitCommits(t *testing.T) {
-	scenario(t, 10, shortLog, func(c *cluster) {
+	scenario(t, 25, shortLog, func(c *cluster) {
 		leader, follower, behind := c.trio()
 		c.splitUntil(ordered, 1)
 		behind.kill()
@@ -181,7 +181,7 @@ func TestDiskIsLostJustAfterASplitCommits(t *testing.T) {
 }
 
 func TestNodeIsReplacedDuringASplit(t *testing.T) {
-	scenario(t, 25, shortLog, func(c *cluster) {
+	scenario(t, 50, shortLog, func(c *cluster) {
 		c.splitUntil(pick(c, asked, ordered, begotten, childSaved), 1)
 		old := c.anyMachine()
 		old.unplug()
@@ -198,7 +198,7 @@ func (c *cluster) replaceNode(old *machine) {
 }
 
 func TestVouchDuringASplit(t *testing.T) {
-	scenario(t, 10, splittable, func(c *cluster) {
+	scenario(t, 25, splittable, func(c *cluster) {
 		away := c.anyMachine()
 		c.splitUntil(pick(c, begotten, childSaved), 1+c.IntN(2))
 		c.withoutMajority(func() {
@@ -233,7 +233,7 @@ func (c *cluster) quietly(play func()) {
 
 // The survivor never saw the split, which the topology may have recorded as done. It makes it again, and so keeps the meters.
 func TestAcceptedLossTakesASplitBack(t *testing.T) {
-	scenario(t, 10, func(s *shape) { splittable(s); s.keepVote = 0 }, func(c *cluster) {
+	scenario(t, 25, func(s *shape) { splittable(s); s.keepVote = 0 }, func(c *cluster) {
 		c.quietly(func() {
 			leader, follower, survivor := c.trio()
 			c.splitUntil(ordered, 1)
@@ -262,7 +262,7 @@ func TestAcceptedLossTakesASplitBack(t *testing.T) {
 
 // Only the sealed parent is lost. Sealing it again must leave its children, and all that they have stored, alone.
 func TestAcceptedLossOfASealedShardSparesItsChildren(t *testing.T) {
-	scenario(t, 25, shortLog, func(c *cluster) {
+	scenario(t, 50, shortLog, func(c *cluster) {
 		c.splitAll()
 		for range 3 {
 			c.addNode()
@@ -297,7 +297,7 @@ func TestAcceptedLossOfASealedShardSparesItsChildren(t *testing.T) {
 
 // Only the leader has built the children. If snapshots took the others past the entry, its disk would have the only copy.
 func TestNoSnapshotPassesASplitThatOneDiskHas(t *testing.T) {
-	scenario(t, 10, func(s *shape) { splittable(s); s.keepVote = 0 }, func(c *cluster) {
+	scenario(t, 25, func(s *shape) { splittable(s); s.keepVote = 0 }, func(c *cluster) {
 		leader, second, third := c.trio()
 		c.splitUntil(ordered, 1)
 		third.kill()
@@ -319,7 +319,7 @@ func TestNoSnapshotPassesASplitThatOneDiskHas(t *testing.T) {
 
 // The children need the vote of a node that can get its parent only by a snapshot, which would take it past the entry.
 func TestPowerFailsAsASplitFindsAReplicaBehind(t *testing.T) {
-	scenario(t, 10, splittable, func(c *cluster) {
+	scenario(t, 25, splittable, func(c *cluster) {
 		_, _, behind := c.trio()
 		backup := behind.disk.Copy()
 		c.wait(time.Second)

@@ -10,7 +10,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/space"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
@@ -189,13 +188,4 @@ func (p *Placer) keepsLeading(group int, ledSince time.Duration) bool {
 	turn := timing.Rebalance + timing.Rebalance*time.Duration(group)/time.Duration(len(p.top.Shards))
 	far := p.Watcher.Assessment().LeastRoundTrip > timing.LongTrip
 	return far && now-p.chosen < turn && p.Router.Leader(group).Node == p.ID
-}
-
-// begun is false for a shard whose parent has yet to be sealed.
-func begun(shards *shardmap.Map, group int) bool {
-	if !shards.Has(group) {
-		return true
-	}
-	parent, ok := shards.Parent(group)
-	return !ok || shards.Sealed(parent)
 }

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/fitness"
 	"fernmoor.example/reweave/internal/core/search"
+	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -197,4 +198,13 @@ func (w *Watcher) HandOver(ctx context.Context) {
 		}
 		loop.Sleep(ctx, w.Process, 20*time.Millisecond)
 	}
+}
+
+// begun is false for a shard whose parent has yet to be sealed.
+func begun(shards *shardmap.Map, group int) bool {
+	if !shards.Has(group) {
+		return true
+	}
+	parent, ok := shards.Parent(group)
+	return !ok || shards.Sealed(parent)
 }
