@@ -42,8 +42,13 @@ func TestPodsStartFromEmptyVolumes(t *testing.T) {
 		steps = strings.Replace(steps, fmt.Sprintf("reweave-%d.reweave:7400", i), address, 1)
 	}
 	const kubectl = `kubectl() { echo "kubectl $*"; case $1 in wait|rollout) return 1;; esac; }` + "\n"
-	if said := string(run(t, "sh", "-c", kubectl+steps+"true")); strings.Contains(said, "kubectl delete") {
+	said := string(run(t, "sh", "-c", kubectl+steps+"true"))
+	if strings.Contains(said, "kubectl delete") {
 		t.Errorf("the first state was deleted before any pod had it:\n%s", said)
+	}
+	_, timeout, _ := strings.Cut(said, "--timeout ")
+	if wait, err := time.ParseDuration(strings.TrimSpace(timeout)); err != nil || wait < 10*time.Minute {
+		t.Errorf("the wait is too short to pull an image and make a volume:\n%s", said)
 	}
 	pod := func(ordinal int) (kill func(), log *strings.Builder) {
 		volume := fmt.Sprint("volume", ordinal)

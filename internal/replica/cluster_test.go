@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,11 +26,12 @@ const patience = 60 * time.Second
 
 // recorder is a machine that keeps the number at the start of each entry.
 type recorder struct {
-	mu        sync.Mutex
-	numbers   []uint64
-	resets    int
-	loadError error
-	applied   func() // if set, hears of each entry
+	mu         sync.Mutex
+	numbers    []uint64
+	resets     int
+	loadError  error
+	beforeLoad func() error // may be nil
+	applied    func()       // if set, hears of each entry
 }
 
 func (l *recorder) Apply(data []byte) {
@@ -57,6 +59,11 @@ func (l *recorder) Capture() replica.Image { return recorderImage(l.all()) }
 func (l *recorder) Load(r io.Reader) error {
 	if l.loadError != nil {
 		return l.loadError
+	}
+	if l.beforeLoad != nil {
+		if err := l.beforeLoad(); err != nil {
+			return err
+		}
 	}
 	install, err := l.Receive(r)
 	if err == nil {
@@ -106,6 +113,10 @@ type node struct {
 type cluster struct {
 	loading time.Duration // between a host's opening and its groups' start
 	process loop.Process  // of the hosts that start from now on
+	// These are for them too, and may be nil.
+	adjust     func(*replica.Config)
+	beforeLoad func() error
+	noStreams  atomic.Bool
 
 	testing.TB
 	dir       string
@@ -158,12 +169,16 @@ func (c *cluster) path(id replica.NodeID, names ...string) string {
 func (c *cluster) start(ids ...replica.NodeID) {
 	for _, id := range ids {
 		logger := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", id)
-		h, err := replica.Open(replica.Config{ID: id, Dir: c.path(id), Transport: link{c, id}, Logger: logger, Process: c.process, DiskBytes: c.diskBytes, KeepVote: timing.DemoteSilent})
+		cfg := replica.Config{ID: id, Dir: c.path(id), Transport: link{c, id}, Logger: logger, Process: c.process, DiskBytes: c.diskBytes, KeepVote: timing.DemoteSilent}
+		if c.adjust != nil {
+			c.adjust(&cfg)
+		}
+		h, err := replica.Open(cfg)
 		c.must(err)
 		time.Sleep(c.loading)
 		n := &node{Host: h}
 		for g := range c.acked {
-			n.recorders = append(n.recorders, new(recorder))
+			n.recorders = append(n.recorders, &recorder{beforeLoad: c.beforeLoad})
 			n.groups = append(n.groups, h.Start(replica.GroupID(g), n.recorders[g].machine))
 			n.groups[g].Place(c.members, 0)
 		}
@@ -220,7 +235,9 @@ func (c *cluster) await(what string, done func() bool) {
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for id, n := range c.nodes {
-				c.Logf("node %d: %+v", id, n.groups[0].Status())
+				for _, g := range n.groups {
+					c.Logf("node %d: %+v", id, g.Status())
+				}
 			}
 			c.Fatalf("gave up waiting until %s", what)
 		}
@@ -333,7 +350,7 @@ func (l link) Queue(to replica.NodeID, msg []byte) {
 
 func (l link) Dial(_ context.Context, to replica.NodeID) (net.Conn, error) {
 	n := l.reach(to)
-	if n == nil {
+	if n == nil || l.noStreams.Load() {
 		return nil, errors.New("unreachable")
 	}
 	near, far := net.Pipe()

@@ -282,8 +282,9 @@ func (g *Group) tick() {
 	if g.vouchDue.Swap(false) {
 		g.core.Vouch()
 	}
-	g.core.Final(g.host.cfg.Final != nil && g.host.cfg.Final() && !g.withholds())
+	g.core.Final(g.host.final() && !g.withholds())
 	g.core.Slow(g.host.slow.Load())
+	g.core.Overgrown(g.host.pace.overgrown.Load())
 	g.core.Tick(g.beatDue.Swap(false))
 	g.core.Released(consensus.Position(g.host.oldest.Load()))
 	if at, ok := g.core.Retains(); ok {

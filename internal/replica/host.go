@@ -213,6 +213,8 @@ func open(cfg Config) (*Host, error) {
 	return h, nil
 }
 
+func (h *Host) final() bool { return h.cfg.Final != nil && h.cfg.Final() }
+
 func (h *Host) path(names ...string) string { return filepath.Join(h.cfg.Dir, filepath.Join(names...)) }
 
 // Records and messages both begin with their group's id.

@@ -19,7 +19,9 @@ type pace struct {
 	outpaced, hushed atomic.Bool
 	// overlong says that the log would take too long to replay, so that feeds and checkpoints can wait no more.
 	overlong atomic.Bool
-	hushEnds time.Duration // the ticker's own
+	// overgrown says that it has gone on growing all the same, so that the followers stand aside.
+	overgrown atomic.Bool
+	hushEnds  time.Duration // the ticker's own
 }
 
 func (h *Host) tickPace() {

@@ -9,12 +9,16 @@ import (
 	"fernmoor.example/reweave/internal/replica/consensus"
 )
 
-// A replica votes and stores before it has replayed its log, but it cannot lead or serve until then, and it reads
-// the log first. So however slow its disk, a node may put off its checkpoints only while a replay would take timing.Replay.
+// After a power cut, a group waits until all three nodes have read their logs, and one has replayed it. So however slow its
+// disk, a node may put off its checkpoints only while a replay would take timing.Replay, and keeps only readableBytes.
 
 const (
 	// readRate is how many bytes of the log a start reads and checks in a second, on a modest disk.
-	readRate = 200 << 20
+	readRate      = 200 << 20
+	readableBytes = readRate * uint64(timing.ReadLog/time.Second)
+	// soundShare is the part of its log that a sound node replays before all groups serve.
+	// Its checkpoints cover half, and it shares the rest with at least one other node.
+	soundShare = 0.25
 	// replayCores is how many groups a start replays at once, on the smallest machine.
 	replayCores = 2
 	// replaySlice is how long one group replays in a turn, for which a vote or an entry may have to wait.
@@ -85,11 +89,11 @@ func (c *replayCost) add(bytes int, took time.Duration) {
 	}
 }
 
-// inTime returns how many bytes of log a start could replay in timing.Replay.
-func (c *replayCost) inTime() uint64 {
+// inTime returns how many bytes of log a start could read in timing.Replay, and replay some share of.
+func (c *replayCost) inTime(share float64) uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	secondsPerByte := 1.0/readRate + c.took.Seconds()/float64(max(c.bytes, 1))/replayCores
+	secondsPerByte := 1.0/readRate + share*c.took.Seconds()/float64(max(c.bytes, 1))/replayCores
 	return uint64(timing.Replay.Seconds() / secondsPerByte)
 }
 
@@ -108,5 +112,18 @@ func (t *trimmer) bearable(target uint64) uint64 {
 	if t.pace.outpaced.Load() {
 		room = uint64(t.cfg.DiskBytes / 4)
 	}
-	return max(target, min(room, t.replayCost.inTime()))
+	return max(target, min(room, t.replayCost.inTime(1)))
+}
+
+// judgeLength takes the length of the log that a restart would need. If the disk is too slow for the checkpoints that would
+// shorten it, the followers stop taking entries. They could not be ready for a second failure without skipping them.
+func (t *trimmer) judgeLength(length, bearable uint64) {
+	p, most := &t.pace, max(min(readableBytes, uint64(t.cfg.DiskBytes/4)), bearable+bearable/2)
+	if p.overgrown.Load() {
+		most -= most / 4
+	}
+	p.overlong.Store(length >= bearable)
+	if overgrown := length >= most && p.outpaced.Load() && t.final(); p.overgrown.Swap(overgrown) != overgrown {
+		t.cfg.Logger.Info("whether the log is too long for a slow disk to take more has changed", "too_long", overgrown, "bytes", length)
+	}
 }

@@ -41,17 +41,10 @@ func TestASlowDiskPutsOffCheckpointsOnlyWhileItsLogReplaysInTime(t *testing.T) {
 	var host *replica.Host
 	process.Go(func() {
 		cfg := replica.Config{ID: 1, Dir: "/data", FS: device.Mount(process), Process: process, Transport: link{}}
-		err := replica.Bootstrap(cfg, map[replica.GroupID][]replica.NodeID{0: {1}})
-		if err == nil {
-			host, err = replica.Open(cfg)
+		if host = openAlone(t, cfg); host != nil {
+			host.Shed(true)
+			m.proposeEvery(host, 200*time.Millisecond, entry)
 		}
-		if err != nil {
-			t.Error(err)
-			return
-		}
-		host.Shed(true)
-		g := host.Start(0, func(*replica.Group) replica.Machine { return m })
-		loop.Every(context.Background(), process, 200*time.Millisecond, func() { g.Do(func() { g.Propose(make([]byte, entry)) }) })
 	})
 	world.Run(time.Minute, func() bool { return len(m.all()) >= 8 })
 	slow = true
@@ -63,6 +56,42 @@ func TestASlowDiskPutsOffCheckpointsOnlyWhileItsLogReplaysInTime(t *testing.T) {
 	if logged := (len(m.all()) - from) * entry; logged > inTime || logged < inTime/2 {
 		t.Errorf("the checkpoint came after %d MB", logged>>20)
 	}
+}
+
+// For the disk's sake alone, the log would be half the size of the state.
+func TestALargeStateKeepsNoMoreLogThanReplaysInTime(t *testing.T) {
+	const state, entry, least = 2 << 30, 1 << 20, 128 << 20
+	world, device := virtual.NewWorld(1), fake.New(1)
+	device.Capacity = 16 << 30
+	process := world.NewProcess()
+	m := &laborious{process: process}
+	var host *replica.Host
+	process.Go(func() {
+		cfg := replica.Config{ID: 1, Dir: "/data", FS: device.Mount(process), Process: process, Transport: link{}, SideBytes: func() int64 { return state }}
+		if host = openAlone(t, cfg); host != nil {
+			m.proposeEvery(host, 300*time.Millisecond, entry)
+		}
+	})
+	world.Run(time.Hour, func() bool { return len(m.all())*entry > least*9/8 || t.Failed() })
+	if host.Health().Checkpoints == 0 {
+		t.Errorf("no checkpoint was made in %d MB", len(m.all())*entry>>20)
+	}
+}
+
+// openAlone begins a group of one, or returns nil.
+func openAlone(t *testing.T, cfg replica.Config) *replica.Host {
+	err := replica.Bootstrap(cfg, map[replica.GroupID][]replica.NodeID{0: {1}})
+	host, openErr := replica.Open(cfg)
+	if err := errors.Join(err, openErr); err != nil {
+		t.Error(err)
+		return nil
+	}
+	return host
+}
+
+func (m *laborious) proposeEvery(host *replica.Host, interval time.Duration, bytes int) {
+	g := host.Start(0, func(*replica.Group) replica.Machine { return m })
+	loop.Every(context.Background(), m.process, interval, func() { g.Do(func() { g.Propose(make([]byte, bytes)) }) })
 }
 
 // Each group has 2 s of work to replay, and there is one core for it.

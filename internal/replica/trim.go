@@ -16,8 +16,6 @@ const (
 	minLogBytes  = 128 << 20
 	// minCycle keeps a busy node with little state from checkpointing all the time.
 	minCycle = 8 * time.Second
-	// retainBytes more may be kept to spare a lagging member a snapshot.
-	retainBytes = 2 << 30
 )
 
 func segmentSize(diskBytes int64) int64 { return min(max(diskBytes/128, 64<<10), 16<<20) }
@@ -57,10 +55,12 @@ func newTrimmer(h *Host) *trimmer {
 // target is how far the log may run past a checkpoint. A restart replays about
 // half of that, so it is half of the checkpoints' size. Under heavy load it
 // grows to their whole size, where they cost the disk no more than the log does.
+// But it is no more than the nodes can replay in time after a power cut.
 func (t *trimmer) target(head uint64) uint64 {
 	const relaxed = 5 // cycles
 	state, growth := uint64(t.checkpointBytes()), t.lately(head)
-	return min(max(minLogBytes, growth, state/2, min(state, relaxed*growth)), uint64(t.cfg.DiskBytes/8))
+	thrifty := min(max(state/2, min(state, relaxed*growth)), t.replayCost.inTime(soundShare))
+	return min(max(minLogBytes, growth, thrifty), uint64(t.cfg.DiskBytes/8))
 }
 
 // lately returns how much the log has been growing in a minCycle.
@@ -187,7 +187,7 @@ func (t *trimmer) prepare() {
 func (t *trimmer) release() {
 	_, head := t.log.Bounds()
 	target := t.target(head)
-	spare := min(target+retainBytes, uint64(t.cfg.DiskBytes/4))
+	spare := min(max(target, readableBytes), uint64(t.cfg.DiskBytes/4)) // for a member that lags
 	if t.log.Stats().Stalled != nil || t.fullSince.Load() != 0 || t.stoppedAt(head) != 0 {
 		spare = 0
 	}
@@ -198,7 +198,7 @@ func (t *trimmer) release() {
 		keep = min(keep, g.needs.Load(), max(g.retains.Load(), head-min(head, spare), outdated))
 		needed = min(needed, g.needs.Load())
 	}
-	t.pace.overlong.Store(head-needed >= t.bearable(target+2*t.restated()))
+	t.judgeLength(head-needed, t.bearable(target+2*t.restated()))
 	for _, id := range slices.Sorted(maps.Keys(t.resting)) {
 		s := t.resting[id]
 		if s.Dropped && (uint64(s.Newest)+target < head || uint64(s.Newest) < outdated) {

@@ -75,6 +75,8 @@ const (
 	LogFirst = 700 * time.Millisecond
 	// Replay is how long its log may take to replay after a power cut, before they wait no more.
 	Replay = 4 * time.Second
+	// ReadLog is how long a start may take to read it.
+	ReadLog = 3 * time.Second
 	// Hush is how long they wait after a change of leader, and Forbear how long a leader that needs it changes nothing.
 	Hush    = 8 * time.Second
 	Forbear = 10 * time.Second

@@ -31,6 +31,7 @@ func TestOrder(t *testing.T) {
 		{DiskSlowIfBusy, DiskStalled, "even a busy node hands over before its disk counts as stalled"},
 		{HoldAtMost + failover, Hush, "a slow disk is left to the log until the verdicts of a failover are out"},
 		{Replay + HoldAtMost, Deadline, "a verdict is in time when a slow disk's log is replayed first"},
+		{ReadLog + Replay + failover, Deadline, "and when the other nodes replay only once it has been read"},
 		{Hush, Forbear, "and its leader changes nothing meanwhile"},
 
 		{3 * Ping, Alive, "two lost pings do not make a peer dead"},

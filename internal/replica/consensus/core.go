@@ -157,6 +157,7 @@ type Core struct {
 	shedding  bool
 	slow      bool
 	full      bool
+	overgrown bool
 	spared    bool // the last heartbeat said that its leader can do without this replica
 
 	receiving  bool   // a snapshot is replacing the machine, so nothing may be applied

@@ -4,14 +4,21 @@ import "go.etcd.io/raft/v3"
 
 // A follower whose disk is full keeps its last room while the group can do without
 // it. It then counts as stalled. Once it is needed it takes entries again, since
-// they may be the very ones that free its disk.
+// they may be the very ones that free its disk. So does one whose slow disk has
+// let its log grow too long to read at a start; it then skips what it has missed.
 
 // Full says whether the node's disk is full.
 func (c *Core) Full(on bool) { c.full = on }
 
+// Overgrown says whether the node's log is that long.
+func (c *Core) Overgrown(on bool) { c.overgrown = on }
+
+// sparing says whether this replica would rather take no entries.
+func (c *Core) sparing() bool { return c.full || c.overgrown }
+
 // standsAside says whether this replica takes no entries or snapshots, to spare its disk.
 func (c *Core) standsAside() bool {
-	return c.full && c.role == raft.StateFollower && c.leader != 0 && c.spared
+	return c.sparing() && c.role == raft.StateFollower && c.leader != 0 && c.spared
 }
 
 // spares says whether this leader can commit without a follower, and without any that is full.

@@ -22,10 +22,10 @@ import (
 //     can win, it leads just long enough to pass the log on. Its machine never leads.
 
 const (
-	// skipAfter is how long commits may wait for a follower that is fetching entries. They
-	// wait for one that needs a snapshot only as long as it takes to miss the other.
-	skipAfter             = ticks(timing.Skip / TickInterval)
-	skipForSnapshotsAfter = leaseFor
+	// skipAfter is how long commits may wait for a follower that is fetching entries. For one that needs a
+	// snapshot, or has stood aside on a slow disk, they wait only as long as it takes to miss the other.
+	skipAfter         = ticks(timing.Skip / TickInterval)
+	skipHopelessAfter = leaseFor
 )
 
 // skipping is what a replica needs in order to skip, or to have another skip.
@@ -111,7 +111,7 @@ func (c *Core) backed() uint64 {
 // orderSkips tells the voters that hold up this leader's commits to skip.
 func (c *Core) orderSkips() {
 	waited := c.now - c.committedAt
-	if !c.final || waited < skipForSnapshotsAfter || c.gap != nil || c.narrow != nil {
+	if !c.final || waited < skipHopelessAfter || c.gap != nil || c.narrow != nil {
 		return
 	}
 	to := min(c.backed(), c.applied.Index)
@@ -122,9 +122,11 @@ func (c *Core) orderSkips() {
 		if id == c.opts.ID || !c.working(id) {
 			continue
 		}
-		if p := c.progress(id); p.Match < to && (p.State == tracker.StateSnapshot || waited >= skipAfter) {
+		p, peer := c.progress(id), c.peer(id)
+		hopeless := p.State == tracker.StateSnapshot || peer.full && c.now-peer.lagged < slowFor
+		if p.Match < to && (hopeless || waited >= skipAfter) {
 			end := Point{c.log.id(to), c.members}
-			c.send(id, Message{Kind: Skip, Term: c.Term, Echo: c.peer(id).fence, Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}})
+			c.send(id, Message{Kind: Skip, Term: c.Term, Echo: peer.fence, Entries: []*pb.Entry{{Data: end.AppendTo(nil)}}})
 		}
 	}
 }

@@ -283,22 +283,24 @@ func (c *Core) SnapshotSent(to NodeID, ok bool) {
 	}
 }
 
-// Retains returns the oldest record that spares some member a snapshot, if there is one.
+// Retains returns the oldest record that spares some member a snapshot, or that one would need after a skip, if there is one.
 func (c *Core) Retains() (at Position, ok bool) {
-	if c.role != raft.StateLeader {
-		return 0, false
-	}
 	l := &c.log
 	oldest := l.lastIndex()
-	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		has := max(p.Match, p.PendingSnapshot)
-		if has == 0 {
-			has = l.base.Index // not known yet
-		}
-		if has >= l.base.Index && c.now-c.peer(NodeID(id)).heard < retainEntriesFor {
-			oldest = min(oldest, has)
-		}
-	})
+	if c.final && c.mark.backed >= l.base.Index { // a follower may have to lead at any moment
+		oldest = min(oldest, c.mark.backed)
+	}
+	if c.role == raft.StateLeader {
+		c.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			has := max(p.Match, p.PendingSnapshot)
+			if has == 0 {
+				has = l.base.Index // not known yet
+			}
+			if has >= l.base.Index && c.now-c.peer(NodeID(id)).heard < retainEntriesFor {
+				oldest = min(oldest, has)
+			}
+		})
+	}
 	if oldest == l.lastIndex() {
 		return 0, false
 	}

@@ -123,7 +123,7 @@ func (c *Core) forward(r *pb.Message) {
 		if c.blank() || c.log.lastIndex() == 0 && c.promising() {
 			m.Flags |= flagBlank
 		}
-		if c.full {
+		if c.sparing() {
 			m.Flags |= flagFull
 		}
 		if c.bridges(to) {
@@ -285,7 +285,7 @@ func (c *Core) apply(m *pb.Message) {
 // needs no earlier record. It must not be called while a snapshot is being received.
 func (c *Core) Checkpoint() (Point, Position, error) {
 	c.Flush()
-	if c.deferring || c.gap != nil && c.leader != 0 && !c.full { // that gap will soon be filled
+	if c.deferring || c.gap != nil && c.leader != 0 && !c.sparing() { // that gap will soon be filled
 		return Point{}, 0, ErrDeferring
 	}
 	from, _ := c.resumes(c.Point())

@@ -74,6 +74,8 @@ func (c *Core) waitingForLog() string {
 	switch {
 	case c.halted:
 		return "discarding this replica's data, to rebuild it from the others"
+	case c.standsAside() && !c.full:
+		return "taking no entries, until this node's slow disk has shortened its log"
 	case c.standsAside():
 		return "waiting for room on this node's disk"
 	case c.stalled():

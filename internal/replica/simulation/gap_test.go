@@ -91,6 +91,30 @@ func TestNoNodeSkipsWhileOthersCommit(t *testing.T) {
 	})
 }
 
+func TestSlowDiskThatHasStoodAsideSkips(t *testing.T) {
+	gapScenario(t, func(w *world) {
+		slow, lost, _ := w.cast()
+		slow.slowDown(300 * ms)
+		slow.shedding, slow.overgrown = true, true
+		w.snapshotTakes = time.Hour
+		w.wait(3 * time.Second)
+		had := slow.status().LastIndex
+		w.wait(4 * time.Second)
+		if slow.status().LastIndex != had {
+			w.fail("node %d takes entries", slow.id)
+		}
+		if w.chance(0.5) {
+			w.compact()
+			w.wait(time.Second)
+		}
+		outages[w.IntN(len(outages))](lost)
+		w.wait(verdictLimit)
+		if w.slowestVerdict > spareLimit || w.now-w.lastAck > time.Second {
+			w.fail("late: a verdict took %v, and the last acknowledgement was at %v", w.slowestVerdict, w.lastAck)
+		}
+	})
+}
+
 // The last release can read neither the message nor the record.
 func TestNoNodeSkipsBeforeAnUpgradeIsFinal(t *testing.T) {
 	gapScenario(t, func(w *world) {

@@ -48,8 +48,8 @@ type node struct {
 	fsync        time.Duration
 	stalledUntil time.Duration
 	// crawl, if not 0, replaces fsync. The node's other groups then keep the disk busy too.
-	crawl          time.Duration
-	shedding, full bool
+	crawl                     time.Duration
+	shedding, full, overgrown bool
 	// backlogged says that the disk has no time for the machine's own files.
 	backlogged bool
 	// replayTakes is the wait for each slice of a replay.
@@ -245,6 +245,7 @@ func (l *life) tick() {
 	l.core.Shed(l.shedding)
 	l.core.Slow(l.crawl > 0)
 	l.core.Full(l.full)
+	l.core.Overgrown(l.overgrown)
 	l.core.Final(!l.unfinished)
 	l.ticks++
 	if l.ticks%consensus.HeartbeatEvery == 0 {

@@ -352,7 +352,7 @@ func (w *world) mend() {
 	w.heal()
 	for _, n := range w.nodes {
 		n.fsync, n.crawl, n.stalledUntil, n.shedding, n.full, n.backlogged = 2*ms, 0, 0, false, false, false
-		n.replayTakes = 0
+		n.replayTakes, n.overgrown = 0, false
 		n.resume()
 		n.start()
 	}
