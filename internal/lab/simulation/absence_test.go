@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+// The others have cut their logs, and its disk takes far longer than the deadline over the snapshots. No verdict may be late.
+// The survivor's disk is then lost while some gap is still open.
+func TestNodeReturnsAfterMinutesAsAnotherIsLost(t *testing.T) {
+	reshape := func(s *shape) { s.nodes, s.shards, s.logSizedFor, s.keepVote = 3, 8, 2<<20, timing.MarksLast }
+	scenario(t, 66, reshape, func(c *cluster) {
+		absent := c.anyMachine()
+		lost := c.other(absent)
+		survivor := c.machine(6 - absent.id - lost.id)
+		absent.kill()
+		c.wait(timing.RetainEntries + 10*time.Second)
+		absent.syncTime = 300 * ms
+		lost.kill()
+		absent.start()
+		c.wait(timing.Deadline + time.Second)
+		if absent.ready() {
+			c.fail("node %d has caught up already", absent.id)
+		}
+		c.withoutMajority(func() {
+			survivor.unplug()
+			survivor.restore(fake.Image{})
+		})
+	})
+}
