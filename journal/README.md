@@ -64,6 +64,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [slow-disks](slow-disks.md) | Keeping the deadline when the majority needs a slow disk, and bounding the log by its time to replay. |
 | [slack](slack.md) | Where two seconds of slack in the deadline were found. |
 | [starting-after-a-power-cut](starting-after-a-power-cut.md) | Stations wait until a starting node's shards have leaders. |
+| [sharing-a-replay](sharing-a-replay.md) | After a power cut the nodes vote at once and replay different groups first, and every log is bounded by the time to read it. |
+| [gaps-in-a-log](gaps-in-a-log.md) | A follower that is far behind skips what it missed when commits wait for it, and gets a snapshot afterwards. |
 | [full-and-blocked-replicas](full-and-blocked-replicas.md) | A full replica asks the others what it may trim, and has a spare file for rewrites. |
 | [offsets-after-loss](offsets-after-loss.md) | After an accepted loss, offsets jump past the lost ones. |
 | [splitting-a-group](splitting-a-group.md) | A split is one entry of the parent's log. The children run from memory at once, and the parent keeps what could build them again. |
@@ -152,6 +154,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [simulating-clusters](simulating-clusters.md) | Whole nodes run under a seeded scheduler. |
 | [harsher-simulation](harsher-simulation.md) | Meters take random steps, a model says what is owed, and planted bugs show what that finds. |
 | [many-seeds](many-seeds.md) | The causes of a large batch's failures, the faults that erasures showed, and how many fresh bugs the runs catch. |
+| [tests-seen-failing](tests-seen-failing.md) | Each fix whose test had never failed was taken out again, and one test proved too weak. |
 | [simulated-fleet](simulated-fleet.md) | A fleet and its log are worked out from a seed, and not stored. |
 | [simulated-payloads](simulated-payloads.md) | How simulated readings follow one another. |
 | [scoring-history](scoring-history.md) | `sim score` runs real leaders and a real pool on a virtual clock. |

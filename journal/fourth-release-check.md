@@ -4,7 +4,7 @@ This check was made from the design and the docs, by a checker who wrote none of
 Every run is listed, and each drew a new seed. No limit, timetable or workload was eased after a failure.
 
 **In 38 runs no reading was wrong, doubled or lost, and no node crashed. Six runs broke promise 4,** in three ways. Two of those have been mended, and then passed with little to spare.
-**The third remains:** when a node that has been away for three minutes returns as another is lost, verdicts took up to 29 s. The manual now states that as an exception, but the design's promise has no such exception.
+**The third remains:** when a node that has been away for three minutes returns as another is lost, verdicts took up to 29 s. The manual now states that as an exception, but the design's promise has no such exception. (It was [mended afterwards](gaps-in-a-log.md).)
 
 
 ## The promises, and what checks each

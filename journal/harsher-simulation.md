@@ -64,7 +64,7 @@ Thirteen were written once the runs were built, in consumers, intake, packs, sna
 | A session that moves to another row loses its gaps | Rows hardly ever moved | Some meters are registered first and soon removed. Caught |
 | History ages by the time of day | Clocks were stepped by days, and history lasted longer | Clocks are wrong by years. Caught |
 | A snapshot lacks the kept frames | Probably harmless here: the replica fetches what it lacks from its peers within a second | Not in the list |
-| A mark vouches for a disk whose log is older | Not known. Backups are now also taken just before the last majority, and 200 runs still missed it | Not in the list |
+| A mark vouches for a disk whose log is older | [Two checks each stop that](tests-seen-failing.md#a-planted-bug-that-went-unnoticed), and one alone was taken out | Planted in both. Caught |
 
 So a new bug of this size seemed to have about two chances in three of being caught by the default run. [A larger sample](many-seeds.md#fresh-bugs) gave one in two.
 

@@ -46,10 +46,12 @@ Each was taken out in turn (`-run 'MarkLeft|RandomMoves|EverySequence|WitnessDis
 | The roster is kept in the mark | the test of restored memory, the random moves, the sequences |
 | The leader passes its roster on | the staged test, the sequences |
 | A roster is dropped if the disk has voted since the mark | nothing at first. It needs the witness to move too, and to vote without getting an entry. That is now staged, and loses a reading |
-| A mark is proven only by entries that were stored while trusted | **nothing** |
-| In a joint change, a mark counts only if the candidate votes in the same halves | **nothing** |
+| A mark is proven only by entries that were stored while trusted | nothing at first. Now `TestHalfACatchingUpProvesNoMark`, which loses a reading |
+| In a joint change, a mark counts only if the candidate votes in the same halves | nothing at first. Now `TestNewVoterConfirmsNoMarkForTheOldVoters`, which loses a reading |
 
-The last two come from reasoning. In every run that I could think of, a roster reaches the old disk's node first, by a greeting or a pre-vote, and it gives its mark up. They stay, since nothing guarantees that order.
+The last two came from reasoning. In every run that I could think of, a roster reached the old disk's node first, by a greeting or a pre-vote, and it gave its mark up.
+The way to stage them was to leave no roster that names the other life. For the first, nine restarts push it off every list, and the old disk then fetches entries of a later term, but not all of them.
+For the second, the only voter that saw it runs the last release, and the candidate is a new voter that missed that election. Both rules are needed.
 
 `TestEverySequenceOfMoves` stands in for a model, and runs the real code. It plays every sequence of nine kinds of step (cuts, reboots, restarts, moves, a change of release), and then brings the old disk back.
 It does not enumerate the orders of messages. The default depth is 3. All 59,049 sequences of depth 5 pass (`-depth 5`).

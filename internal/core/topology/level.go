@@ -25,6 +25,7 @@ var AwaitingFinal = []string{
 	"If only a device's AppSKey changes, sync names it, but its frames are still decrypted with the old key.",
 	"Readings carry no fingerprint of their AppSKey, and what relays pass on is not decrypted.",
 	"Meters' keys are stored in the clear, and no meter can be erased.",
+	"If a node is lost just as another returns, the shards wait until that one has caught up.",
 	"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
 }
 

@@ -64,6 +64,11 @@ var bugs = []bug{
 	{"a snapshot lacks the kept frames", longerRun, []edit{{"server/hosted/image.go", "feed.Retention{Needed: im.keptState.First}", "feed.Retention{Needed: im.keptState.End}"}}},
 	{"an erasure covers later readings", longerRun, []edit{{"core/shard/erased/erased.go", "position < x.all.Readings && position < x.byEUI[record.ReadingEUI(reading)].Readings", "x.byEUI[record.ReadingEUI(reading)].Readings > 0"}}},
 
+	{"a mark vouches for a disk whose log is older", longerRun, []edit{ // either check is enough by itself
+		{"replica/consensus/mark.go", "(s.log.holds(m.Last) ||", "(true ||"},
+		{"replica/marks.go", "if stored < marked {", "if false && stored < marked {"},
+	}},
+
 	{"a replica answers too soon, and no assertion stops it", longerRun, []edit{answersEarly, withoutAssertions}},
 
 	// These are of splits.

@@ -154,8 +154,10 @@ func (w *world) storm(length time.Duration, extra ...func(*node)) {
 		}
 	}
 	eagerness := w.Float64() * 0.15
+	left := 500 // each restart has milestones of its own, so that a few runs would otherwise strike without end
 	w.onMilestone = func(n *node, _ bool) {
-		if w.chance(eagerness) {
+		if left > 0 && w.chance(eagerness) {
+			left--
 			w.after(w.spell(8*w.weather.latency), func() { strike([]*node{n, w.anyNode()}[w.IntN(2)]) })
 		}
 	}

@@ -430,14 +430,14 @@ func (l *life) SendSnapshot(to id, offer consensus.Message) {
 		r.busy = true
 		point, state := l.core.Point().AppendTo(nil), l.machine.save()
 		whole := !l.busy && l.life == l && !l.chance(4*l.weather.lost)
-		transfer, began := l.upTo(time.Second), l.now
+		transfer, began, takes := l.upTo(time.Second), l.now, l.snapshotTakes
 		var arrive func()
 		arrive = func() {
 			if l.now-began < l.snapshotTakes && l.life == l && r.life == r {
 				l.after(200*ms, arrive)
 				return
 			}
-			whole = whole && (l.life == l || l.now-began >= l.snapshotTakes)
+			whole = whole && (l.life == l || l.now-began >= takes)
 			report(whole)
 			r.do(func(*life) { r.receive(must(consensus.ParsePoint(point)), state, whole) })
 		}
