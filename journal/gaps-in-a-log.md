@@ -37,15 +37,22 @@ If the rest turns out to be damaged, the core starts again as if it had found th
 
 ## Results
 
-`benchmarks/run.sh absence` keeps a node away for 180 s in a storm. These ran on one virtual machine of 8 cores, with 2 for each node, and 48 shards. The times count from the second failure.
+`benchmarks/run.sh absence` keeps a node away for 180 s in a storm. These ran on one virtual machine of 8 cores, with 2 for each node. Each row is one run. The first two times count from the second failure.
 
-@@ABSENCE@@
+| code | meters | packets a second | shards | every shard serves | the node has caught up | slowest verdict |
+|---|---|---|---|---|---|---|
+| Before | 4M | 8,000 | 48 | 15.5 s | 16.6 s | **20.6 s** |
+| After | 40,000 | 4,000 | 48 | 2.6 s | 7.0 s | 6.7 s |
+| After | 4M | 8,000 | 48 | 2.2 s | 14.0 s | 6.3 s |
+| After | 12M | 10,000 | 12 | 2.3 s | 18.5 s | 6.2 s |
+
+No reading was wrong, doubled or lost in any of them. In the first, the load generator also ran up to 7 s late. I did not run 27M meters, or a longer absence.
 
 A first pair of runs was on a machine whose load average reached 140. Both missed the deadline, with 40 s before and 34 s after. The load generator itself stood still for seconds, so they show nothing.
 
 ## How it is checked
 
-`TestRandomGaps` has slow snapshots, nodes that keep relieving each other, and leaders whose disks are lost, with and without accepted losses. Every other random run skips too, a few hundred times in all.
+`TestRandomGaps` has slow snapshots, nodes that keep relieving each other, and leaders whose disks are lost, with and without accepted losses. The other random runs skip too. On new seeds, about 15,000 runs with 8,000 skips broke no promise.
 Staged tests cover each row of [the manual's table](../docs/replication.md#gaps). `TestNodeReturnsAfterMinutesAsAnotherIsLost` runs whole nodes, and fails on every seed without skips.
 
 | planted bug | how it shows |
@@ -56,11 +63,13 @@ Staged tests cover each row of [the manual's table](../docs/replication.md#gaps)
 | Records do not name the gap | Not at all. The log then fails to join its checkpoint, and the mark shows that the disk has lost something. Not kept |
 | Heartbeats call every commit backed | Not at all. A follower uses the number only once it leads and is whole, and by then it is true. Not kept |
 
-The tests found three mistakes of mine, none of which lost data:
+The staged test of a joint change passed at first with its rule taken out. A snapshot from the lost disk was still allowed to arrive, and healed the gap. That is mended.
+
+The tests found three mistakes of mine:
 
 - A follower that is receiving a snapshot drops entries without refusing them, so a new leader could not tell that it was behind. The leader now goes by the wait alone, and a follower that needs no skip just says so.
 - A follower hears what is backed a heartbeat late, and could have cut its log past that. Every replica now keeps the log from there.
-- In the simulation, a leader that had not loaded its machine sent it as a snapshot. The host held that back by chance, and the core now refuses.
+- In the simulation, a leader that had not loaded its machine sent it as a snapshot. Replicas then diverged. A real node would have waited for the load, but the core now refuses.
 
 ## What is left
 

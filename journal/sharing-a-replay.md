@@ -21,14 +21,24 @@ I did not time the three apart. `TestPowerCutWaitsForNoSlowReplayOfTheBestLog` n
 
 Three virtual machines of 3 cores took a storm of 19,000 reports a second, in 48 shards. The recorder's stories and clerks ran too, but no agents. Times count from when all three nodes listen.
 
-@@POWER@@
+| the disk was slow for | its log | the others' | the doors open | longest silence of a shard |
+|---|---|---|---|---|
+| 145 s | 423 MB | 225 MB | 5.3 s | 5.5 s |
+| 145 s | 554 MB | 225 and 257 MB | 3.8 s | at most 5.5 s |
+| 145 s | 533 MB | 225 and 257 MB | 4.7 s | at most 5.5 s |
+| 280 s, with the bounds below | 618 MB | 225 MB | 5.4 s | 5.7 s |
+
+The audits were clean. In the last run, the verdicts from before the cut had all come by 6.0 s. In the others they were timed only coarsely, and had come by 8 s. I did not run the earlier code on these machines.
+That last run then slowed another disk for 195 s, and killed a second node. The slowest verdict took 8.3 s.
+
+The first sound node to be ready takes over the groups of the other for a few seconds, since that one still counts as starting. This may cost a second, and is left.
 
 In one start, the slow node read its 554 MB in 1.5 s. The first leader came at 1.9 s, and the last at 3.7 s. The late ones were in the slow node's third.
 Replay took 2.0 of a sound node's first 9.4 CPU-seconds. The search's tables took 1.0, and the stations' handshakes 0.7.
 
 ## Three ways in which the log had no bound in time
 
-What is left is the reading of the log, at an assumed 200 MB/s. These machines read 360 to 690 MB/s, perhaps from their hosts' caches.
+What is left is the reading of the log, at an assumed 200 MB/s. These machines read 360 MB/s or more, perhaps from their hosts' caches.
 
 | the log of | could reach | now |
 |---|---|---|
@@ -42,7 +52,7 @@ An index at the end of each segment would let a start read almost nothing. I did
 
 ## A silence after a step of the clock
 
-One run of the independent check reported 9.8 s of silence, which began 4 s after all clocks were set back. It was the recorder's own.
+One run of the independent check reported 9.8 s of silence, which began 4 s after all clocks were set back. All the evidence says that it was the recorder's own.
 Its line of progress, which is due every 5 s, came after 12.6 s, and that hole ends within 0.3 s of the silence. The cluster refused nothing in that time, and no verdict took over 5.3 s. A shard with no leader refuses within 2 s.
 I do not know what held the recorder up. It now says for how much of a silence it did not look. In a new run, two nodes' clocks went 25 hours forward and back, and no verdict took over 5.6 s.
 
@@ -56,7 +66,7 @@ I do not know what held the recorder up. It now says for how much of a silence i
 | A leader that is deposed by a rival with a shorter log campaigns at once | at least 7 |
 | And a candidate ignores pre-votes until its ballot's time is up | 3 |
 | And a replica goes on giving way to a restarted rival with a longer log, whoever else asks | 1, by 2 ms |
-| Tried instead of the first: voters ignore pre-votes too | over 30 of the first 2,000. Many ballots are doomed, and all then wait them out |
-| Tried instead of the first: a candidate that could still win ignores a split vote | over 30, up to 13.9 s |
+| Tried instead of the first: voters ignore pre-votes too | at least 30 of the first 2,000. Many ballots are doomed, and all then wait them out |
+| Tried instead of the first: a candidate that could still win ignores a split vote | at least 30, up to 13.9 s |
 
-@@FRESH@@
+Those seeds guided the changes. Of 3,000 new ones from 9,100,000, two were late, at 8.05 and 8.2 s. So the miss is about five times rarer, and not gone. No seed of the code as built passed the promised 10 s.
