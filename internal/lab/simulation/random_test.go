@@ -3,10 +3,12 @@ package simulation
 import (
 	"flag"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"testing"
 	"time"
 
+	"fernmoor.example/reweave/internal/hugepage"
 	"fernmoor.example/reweave/internal/lab/sweep"
 )
 
@@ -120,5 +122,6 @@ func TestSameSeedGivesSameRun(t *testing.T) {
 // TestMain spends memory to save time: a run makes much garbage and keeps little.
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(300)
+	hugepage.Prefer(runtime.GOMAXPROCS(0) * 256 << 20)
 	m.Run()
 }
