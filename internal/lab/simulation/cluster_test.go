@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"runtime/debug"
 	"runtime/pprof"
 	"slices"
@@ -371,14 +372,17 @@ func (c *cluster) drain() {
 	c.await("every verdict", patience+c.backlogTime(), resolved)
 	c.excuseAtTheEnd()
 	c.sendSecondFrames()
-	c.await("every reading", patience, func() bool {
-		if !resolved() {
-			return false
-		}
-		c.excuseAtTheEnd()
-		c.excuseWhatFoundNoRoom()
-		return c.history.Pending().Readings == 0
-	})
+	// Far frames are found a few at a time, with no deadline but their three days. So only a standstill fails.
+	for owed := int64(math.MaxInt64); owed > 0; owed = c.history.Pending().Readings {
+		c.await("every reading", patience, func() bool {
+			if !resolved() {
+				return false
+			}
+			c.excuseAtTheEnd()
+			c.excuseWhatFoundNoRoom()
+			return c.history.Pending().Readings < owed
+		})
+	}
 	c.await("the subscription's last reading", patience, c.subscribedToTheEnd)
 	c.do("the operator's questions", c.inquire)
 	c.do("the feeds afresh", func() {
