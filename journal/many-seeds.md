@@ -44,6 +44,7 @@ Splits, in their first 600 seeds, showed one deadlock after a power cut. A repli
 ### False alarms of the new checks
 
 - An erased verdict may be a report's first, and a paused node can bring a second 14 s later. A report that may have been sent twice has no deadline if a verdict has gone unread since it was heard.
+- With small limits and a split, 735 far frames took over the last minute, and all came. Kept frames have no deadline but their three days, so the last wait now fails only after a minute without a reading.
 - I first required that no node with a sound disk should mend a feed, or call its log damaged. That failed 2% of overlapping runs. After a power cut, a replica misses frames that it had delivered and trimmed, until it has applied its log again. The warning about the log came after power cuts too, each time for nearly a whole segment, probably one that had been released. Those runs lost nothing up to that point, but an operator is told of damage that is none.
   Allowing only replicas without a snapshot still failed 1 run in 1,000. The check now looks at the feeds themselves, as a snapshot is installed.
 
@@ -79,6 +80,7 @@ The profile is flat, and I found no factor.
 | A stream's buffer grows with its file | A fifth of all that was allocated | 0.6% of the time |
 | A far search lists gaps only for the ways that it is trying | 4.6% | Not measured alone |
 | One run in 100, and not 3, has far searches of their full length | 5%, and the slowest runs by far | Not measured alone |
+| The heap has huge pages, now that a node's start clears none in vain | | 169, 177 and 183 CPU-seconds for the default seeds, against 182, 178 and 191, alternately |
 
 The first and third together took 64 seeds from 179 to 166 CPU-seconds, once each. A profile-guided build gave 171, and a ballast of 128 or 400 MB a core 161 and 174, so I kept neither.
 Splits, erasures and the new checks have used up the gain: a seed costs 2.6 to 3.6 s, by the machine.
