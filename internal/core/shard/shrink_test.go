@@ -39,9 +39,9 @@ func (r *rig) sweep(rounds int, eachMinute func()) {
 }
 
 // above returns a meter that is registered above rows which are free, and has yet to move down.
-func (r *rig) above(p frame.Profile, next uint32) meter {
+func (r *rig) above() meter {
 	r.register(1, 10)
-	m := newMeter(10, p, next)
+	m := newMeter(10, frame.Lean, 0)
 	r.put(m)
 	r.removeAll(10, func(uint64) bool { return true })
 	r.wait(sessions.KeepEnded)
@@ -102,7 +102,7 @@ func TestTheRowsOfAFleetThatHasRejoinedAreGivenBack(t *testing.T) {
 
 func TestAProofThatIsOnItsWayFollowsItsSession(t *testing.T) {
 	r := newRig(t)
-	m := r.above(frame.Lean, 0)
+	m := r.above()
 	r.leader.Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Bury{Bury: &control.Rows{Moves: []uint32{9}}}}))
 	report := r.heard(m, 0, 0)
 	r.admit(report)
@@ -166,7 +166,7 @@ func TestEachSessionIsListedOnceWhileRowsMove(t *testing.T) {
 
 func TestAKeptFramesProofFollowsItsSession(t *testing.T) {
 	r := newRig(t)
-	m := r.above(frame.Lean, 0)
+	m := r.above()
 	report := record.AppendReport(nil, r.heard(m, 0, 0), 1, 0)
 	r.inject(func(w *entry.Writer) {
 		w.Step(&entry.Step{Code: entry.KeepFrame, Report: report})
@@ -182,7 +182,7 @@ func TestAKeptFramesProofFollowsItsSession(t *testing.T) {
 func TestTracesOfOtherLengthsMoveToo(t *testing.T) {
 	const long = 2 * frame.DefaultReadingLen
 	r := newRig(t)
-	r.above(frame.Lean, 0)
+	r.above()
 	r.state.traces.Edit(9, long, frame.DefaultReadingLen).Push(7, readingOf(7, long))
 	r.moveAndShrink(9)
 	place, found := r.state.traces.Find(0, long)
@@ -193,7 +193,7 @@ func TestTracesOfOtherLengthsMoveToo(t *testing.T) {
 
 func TestAFarSearchsFindFollowsItsSession(t *testing.T) {
 	r := newRig(t)
-	m := r.above(frame.Lean, 0)
+	m := r.above()
 	m.session.Profile = frame.Spread
 	gather := r.gather
 	var slow *leader.Retry
