@@ -107,7 +107,11 @@ func (c *cluster) checkAccounts() {
 func (c *cluster) missedCounters() uint64 {
 	passed := c.fleetFrames
 	for _, s := range c.sessions {
-		passed += (s.top - s.first) * (1 + s.removals) // a new row may count a gap again
+		lowest := s.first
+		for _, tx := range s.inOrder { // a meter may have counted again from below its first
+			lowest = min(lowest, uint64(tx.fcnt))
+		}
+		passed += (s.top - lowest) * (1 + s.removals) // a new row may count a gap again
 	}
 	return passed - uint64(c.history.Progress().Delivered)
 }
