@@ -37,7 +37,7 @@ func (r *rig) spawn(dir string, id pki.Identity, args ...string) *localcluster.P
 // every standard frame and no other, from an agent or from the forwarder.
 func (r *rig) startAgents(dir string) (stop func()) {
 	server := semtechtest.NewNetworkServer(r)
-	r.spawn(dir, pki.Identity{Role: pki.Consumer, Name: "forwarder"}, "forward", "network-server", server.Address())
+	r.forwarder = r.spawn(dir, pki.Identity{Role: pki.Consumer, Name: "forwarder"}, "forward", "network-server", server.Address())
 	var agents []*localcluster.Process
 	var gateways []*semtechtest.Gateway
 	for i := range uint64(r.agents) {
@@ -85,6 +85,15 @@ func (r *rig) startAgents(dir string) (stop func()) {
 		<-done
 		r.checkNetworkServer(server, sent)
 	}
+}
+
+// upgradeForwarder restarts the agents' forwarder with another program, as the manual asks before a split or an erasure.
+func (r *rig) upgradeForwarder(program string) {
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	r.must(r.forwarder.Stop(ctx))
+	r.forwarder.Argv[0] = program
+	r.must(r.forwarder.Start())
 }
 
 // inDoubt reports whether the forwarder lists a standard frame's reading as in doubt.

@@ -41,11 +41,12 @@ type feeds struct {
 
 	mu                             sync.Mutex
 	readings, verdicts, subscribed client.Cursors
-	sealed                         sync.Map // the shards whose last readings the reader has had
+	sealed                         sync.Map // the children of each shard whose last readings the reader has had
 	// What came of the hand-made reports and meters.
 	verdictOf  map[reportID]*api.Verdict
 	readingsOf map[uint64][]*api.Reading
 	storyOf    map[uint64]*household
+	erased     []uint64
 }
 
 // follow runs a consumer until the feeds are stopped. It must not fail before then.
@@ -80,7 +81,7 @@ func (r *rig) startFeeds() {
 			reader.Readings(time.Now(), b)
 			r.keepHandMadeReadings(b)
 			if b.Children != nil {
-				r.sealed.Store(b.Shard, true)
+				r.sealed.Store(b.Shard, b.Children)
 			}
 			return r.advance(r.readings, b.Shard, b.NextOffset)
 		})
@@ -280,6 +281,7 @@ func (r *rig) checkFeedsOn(n *node) {
 	state, err := r.consumer.GetConsumer(r.ctx, archive)
 	r.must(err)
 	feed, name := api.NewFeedClient(n.dial(consumerIdentity)), fmt.Sprintf("afresh on node %d", n.id)
+	checkErasures := r.erasuresCheck(n)
 	var reads errgroup.Group
 	for _, unconfirmed := range state.Unconfirmed {
 		shard := unconfirmed.Shard
@@ -289,7 +291,11 @@ func (r *rig) checkFeedsOn(n *node) {
 		reads.Go(func() error {
 			reader := r.history.Reader(name)
 			reader.Resume(shard, unconfirmed.From)
-			return readFromNode(ctx, feed.ReadReadings, shard, &unconfirmed.From, reader.Readings, func(next uint64) bool { return next >= readings[shard] })
+			record := func(at time.Time, b *api.ReadingBatch) {
+				reader.Readings(at, b)
+				checkErasures(b)
+			}
+			return readFromNode(ctx, feed.ReadReadings, shard, &unconfirmed.From, record, func(next uint64) bool { return next >= readings[shard] })
 		})
 		reads.Go(func() error {
 			return r.readVerdictsFromNode(ctx, feed, name, shard, func(next uint64) bool { return next >= verdicts[shard] })

@@ -94,7 +94,7 @@ func idle[B any, P interface {
 	batch[B]
 	GetShard() uint32
 }](r *rig, open openFeed[B], record func(time.Time, *B), woken <-chan struct{}, other client.Cursors) error {
-	request, cursors := &api.ReadRequest{}, client.Cursors{}
+	request, cursors := &api.ReadRequest{FollowsSplits: true}, client.Cursors{}
 	for shard := range uint32(r.shards) {
 		request.Cursors = append(request.Cursors, &api.Cursor{Shard: shard})
 	}

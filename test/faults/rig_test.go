@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/reweave/client"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/lab/audit"
+	"fernmoor.example/reweave/internal/lab/localcluster"
 	"fernmoor.example/reweave/internal/lab/sim"
 	"fernmoor.example/reweave/internal/ops/provision"
 	"fernmoor.example/reweave/internal/pki"
@@ -86,6 +87,7 @@ type rig struct {
 	admin     *client.Client
 	nodes     []*node // by id, from 0
 	fleet     sim.Fleet
+	forwarder *localcluster.Process // to the agents' network server
 
 	load
 	feeds

@@ -29,6 +29,8 @@ var (
 	runningProgram  = flag.String("program", "", "with -cluster: also run agents and a forwarder, from this `file`")
 	runningExcuses  = flag.String("excuses", "", "with -cluster: a `file`, read at the end, of periods with no majority, as lines of two Unix times")
 	runningIdlers   = flag.Int("idlers", 0, "with -cluster, of three nodes: consumers that stop reading from the first node")
+	runningLater    = flag.String("later", "", "with -cluster and -earlier: the `file` that the forwarder runs once the upgrade is final")
+	runningErasures = flag.Bool("erase", true, "with -cluster, unless there is -postgres: erase meters too")
 	runningStalled  = flag.Duration("stalled", 0, "with -cluster, whose disks may then fill: confirm all readings after this long")
 )
 
@@ -45,6 +47,9 @@ func (r *rig) attach() {
 	r.admin, err = client.New(credential, client.Options{})
 	r.must(err)
 	r.Cleanup(r.admin.Close)
+	t, err := r.admin.Topology(r.ctx)
+	r.must(err)
+	r.shards = len(t.Shards) // a new cluster has had no split
 	r.findNodes()
 }
 
@@ -52,7 +57,7 @@ func (r *rig) attach() {
 func (r *rig) findNodes() {
 	status, err := r.admin.GetStatus(r.ctx, &api.StatusRequest{})
 	r.must(err)
-	r.shards, r.nodes = len(status.Topology.Shards), nil
+	r.nodes = nil
 	for _, member := range status.Topology.Nodes {
 		n := &node{rig: r, id: member.Id, address: member.Address, wanted: true}
 		if s := n.in(status); s != nil && s.Error == "" {
@@ -88,8 +93,14 @@ func TestRunningCluster(t *testing.T) {
 		if *targetDatabase != "" {
 			checkTargets = r.startTargets()
 		}
-		if !upgrading {
+		startOperators := func() {
 			r.addLoad(r.startClerks())
+			if *runningErasures && checkTargets == nil { // the targets must get every reading
+				r.addLoad(r.startErasing())
+			}
+		}
+		if !upgrading {
+			startOperators()
 		}
 		checkIdlers, checkSilences := r.startIdlers(r.nodes[0], *runningIdlers), r.watchSilences()
 		r.note("playing")
@@ -105,7 +116,10 @@ func TestRunningCluster(t *testing.T) {
 				upgrading = false
 				r.note("the upgrade has been made final")
 				r.addLoad(r.startLives(*runningLives))
-				r.addLoad(r.startClerks())
+				if *runningLater != "" {
+					r.upgradeForwarder(*runningLater)
+				}
+				startOperators()
 			}
 			p, waits := r.history.Progress(), r.history.Interval()
 			r.note("%d reports, %d refusals, owed %+v; worst acknowledgement %.0f ms, verdict %.0f ms; %d kinds of violation; %v",

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,7 +38,10 @@ func (r *rig) watchSilences() (check func(excused []period)) {
 	stop, stopped := make(chan struct{}), make(chan struct{})
 	r.tasks.Go(func() {
 		defer close(stopped)
-		before, since := r.readingCursors(), slices.Repeat([]time.Time{time.Now()}, r.shards)
+		before, since := r.readingCursors(), map[uint32]time.Time{}
+		for shard := range before {
+			since[shard] = time.Now()
+		}
 		for looked, last := time.Now(), false; !last; {
 			select {
 			case <-stop:
@@ -47,12 +51,18 @@ func (r *rig) watchSilences() (check func(excused []period)) {
 			case <-time.After(100 * time.Millisecond):
 			}
 			now, cursors := time.Now(), r.readingCursors()
-			for shard, offset := range cursors {
-				if offset != before[shard] || last {
+			for _, shard := range slices.Collect(maps.Keys(since)) {
+				if cursors[shard] != before[shard] || last {
 					if now.Sub(since[shard]) > time.Second {
 						silences = append(silences, silence{period{since[shard], now}, shard, now.Sub(looked)})
 					}
 					since[shard] = now
+				}
+				if children, sealed := r.sealed.Load(shard); sealed { // a child is silent from its parent's last reading on
+					for _, child := range children.([]uint32) {
+						since[child] = since[shard]
+					}
+					delete(since, shard)
 				}
 			}
 			before, looked = cursors, now
