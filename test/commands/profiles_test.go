@@ -124,10 +124,11 @@ func TestAFleetMovesToFullAndBackAndLosesNothing(t *testing.T) {
 	await.Until(s, "the network server to get each standard frame", func() bool {
 		got = nil
 		for _, u := range server.Record().Uplinks {
-			got = append(got, hex.EncodeToString(u.Data))
+			if !u.Resent { // the forwarder sends a datagram again if its PUSH_ACK takes over 300 ms
+				got = append(got, hex.EncodeToString(u.Data))
+			}
 		}
 		slices.Sort(got)
-		got = slices.Compact(got) // the forwarder sends a frame again if its PUSH_ACK takes over 300 ms
 		return len(got) >= len(a.standard)
 	})
 	if want := slices.Sorted(slices.Values(a.standard)); !slices.Equal(got, want) {

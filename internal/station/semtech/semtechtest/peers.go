@@ -122,6 +122,8 @@ func (g *Gateway) Downlink(patience time.Duration) (txpk Packet, came bool) {
 type Uplink struct {
 	Gateway uint64
 	Packet
+	// Resent says that it came before, in a datagram with the same source and token, whose PUSH_ACK must have been late.
+	Resent bool
 }
 
 // Record is what a NetworkServer has been sent.
@@ -147,13 +149,14 @@ type NetworkServer struct {
 	record   Record
 	routes   map[uint64]*net.UDPAddr
 	answered map[string]time.Time
+	pushed   map[string]bool
 	deaf     bool
 	ignored  map[uint64]bool
 }
 
 // NewNetworkServer starts a server that lasts as long as the test.
 func NewNetworkServer(t testing.TB) *NetworkServer {
-	s := &NetworkServer{conn: Listen(t), routes: map[uint64]*net.UDPAddr{}, answered: map[string]time.Time{}}
+	s := &NetworkServer{conn: Listen(t), routes: map[uint64]*net.UDPAddr{}, answered: map[string]time.Time{}, pushed: map[string]bool{}}
 	go func() {
 		for buf := make([]byte, 1<<16); ; {
 			n, from, err := s.conn.ReadFromUDP(buf)
@@ -247,7 +250,9 @@ func (s *NetworkServer) push(d []byte, gateway uint64, from *net.UDPAddr) error 
 		s.record.Statuses++
 	}
 	for _, p := range body.Rxpk {
-		s.record.Uplinks = append(s.record.Uplinks, Uplink{gateway, p})
+		pushed := from.String() + string(d[:12]) + string(p.Data)
+		s.record.Uplinks = append(s.record.Uplinks, Uplink{gateway, p, s.pushed[pushed]})
+		s.pushed[pushed] = true
 		joinOrConfirmed := p.Data[0] == 0x00 || p.Data[0] == 0x80
 		if p.Stat == 1 && joinOrConfirmed && s.routes[gateway] != nil && time.Since(s.answered[string(p.Data)]) > 200*time.Millisecond {
 			s.answered[string(p.Data)] = time.Now()
