@@ -3,6 +3,7 @@ package sweep
 
 import (
 	"flag"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,11 @@ import (
 	"time"
 )
 
-var enough = flag.Int64("failures", 3, "how many seeds of a test may fail before it stops")
+var (
+	enough = flag.Int64("failures", 3, "how many seeds of a test may fail before it stops")
+	within = flag.Duration("within", math.MaxInt64, "begin no seed after so long, so that machines of different speeds end together")
+	start  = time.Now()
+)
 
 // running has a place for each core, so that parallel tests take no more memory or CPU than one does.
 var running = make(chan struct{}, runtime.GOMAXPROCS(0))
@@ -26,7 +31,7 @@ func Seeds[Counts any](t *testing.T, first uint64, n int, run func(seed uint64) 
 		longest  time.Duration
 		workers  sync.WaitGroup
 	)
-	for seed := first; seed < first+uint64(max(n, 1)) && failures.Load() < *enough; seed++ {
+	for seed := first; seed < first+uint64(max(n, 1)) && failures.Load() < *enough && time.Since(start) < *within; seed++ {
 		running <- struct{}{}
 		workers.Go(func() {
 			defer func() { <-running }()
