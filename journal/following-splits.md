@@ -60,3 +60,27 @@ A backup is each shard's snapshot at a moment of its own. One taken from a paren
 
 It used to answer `INVALID_ARGUMENT` for a number that it did not know, which ends a reader for good. Answering `UNAVAILABLE` always would make a mistyped number wait for 30 s. It now asks the metadata group's leader, in that case only.
 
+## Twelve shards for a new cluster
+
+With splits, a cluster need not begin with all the shards that it will ever want. These are three pairs of runs, taken in turn on the same seeds, with a node killed after 5 s:
+
+    reweave sim run --profile lean --scenario storm --meters 2000000 --rate 30000 --cores-per-node 4 --duration 11s --kill-at 5s --shards N
+
+| | 12 shards | 48 shards |
+|---|---|---|
+| CPU, µs a report | 50.2, 50.8, 38.1 | 59.4, 57.6, 38.9 |
+| Most memory of a node, MB | 1,057, 1,026, 1,036 | 1,369, 1,324, 1,308 |
+| Failover, ms | 575, 481, 276 | 506, 497, 554 |
+| Recovered | 64.9% to 65.2% | The same |
+
+Nothing was refused. The player was 3 to 25 ms late at p99. Twelve cost 2% to 16% less CPU and over a fifth less memory, and failover shows no difference, so the default is four shards a node.
+
+It has a price in the limits that are set for each shard. The digests of 128 counters reach to a fleet of 24,500 meters, where they reached to 98,000, and the watch on payloads takes four times as long to go round a large fleet.
+There can be 12 shares of a feed, where there could be 48.
+
+The advice in `status`, of three shards a node and 3M sessions a shard, is a judgement and was not tuned. It keeps a shard's split near the size that was measured.
+
+## The pause, as a station sees it
+
+With three shards of 2.25M sessions, an acknowledgement first waited up to 1,439 ms. The logs of a run with one such shard put 740 ms in the entry that divides it, on one core, and 150 ms in all the rest.
+After the changes in [dividing a shard](dividing-a-shard.md) and [splitting a group](splitting-a-group.md), the same load [waited up to 653 ms](../docs/performance.md#splitting).
