@@ -17,6 +17,9 @@ A group whose longest log lay on the slow node waited for that node.
 
 I did not time the three apart. `TestPowerCutWaitsForNoSlowReplayOfTheBestLog` needs the third, and `TestGroupCommitsBeforeANodeHasLoadedItsCheckpoint` the first.
 
+One thing went wrong. A replica that an accepted loss has overruled sets its machine aside, and it could now hear of that before it had applied anything. It then set aside too little, or nothing.
+It now ignores a newer lineage until it has replayed its log.
+
 ## Results
 
 Three virtual machines of 3 cores took a storm of 19,000 reports a second, in 48 shards. The recorder's stories and clerks ran too, but no agents. Times count from when all three nodes listen.

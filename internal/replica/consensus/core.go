@@ -259,6 +259,8 @@ func (c *Core) admit(from NodeID, m *Message) bool {
 	c.Flush()
 	c.hear(from, m)
 	switch theirs, ours := Lineage(m.Term), Lineage(c.Term); {
+	case theirs > ours && (c.loading || c.Urgency() != NoReplay):
+		return false // as if it were lost: only what the machine has applied can be set aside
 	case theirs > ours:
 		c.superseded = theirs << lineageShift
 		c.Halt()

@@ -48,6 +48,36 @@ func TestReturningNodeStoresBeforeItApplies(t *testing.T) {
 	})
 }
 
+// What it has applied is all that is set aside.
+func TestOverruledReplicaReplaysItsLogFirst(t *testing.T) {
+	forSeeds(t, *seeds/30, func(seed uint64) (*world, error) {
+		w := newWorld(seed, newToy)
+		w.forced = true
+		return w, w.play(3, trio, func() {
+			w.settle()
+			overruled, b, c := w.cast()
+			w.wait(time.Second)
+			if w.chance(0.5) {
+				w.compact()
+			}
+			w.wait(time.Second)
+			overruled.crash()
+			b.crash()
+			b.start()
+			w.wait(time.Second)
+			w.force(c)
+			w.awaitAck(5 * time.Second)
+			overruled.replayTakes = 500 * ms
+			overruled.start()
+			core := overruled.life.core
+			w.await("its being overruled", 5*time.Second, core.Superseded)
+			if s := core.Status(); s.Applied < s.Commit {
+				w.fail("node %d has applied %d of its %d entries", overruled.id, s.Applied, s.Commit)
+			}
+		})
+	})
+}
+
 // The replica that is slowest to load and replay is the only one that can win, so it passes its log on.
 func TestPowerCutWaitsForNoSlowReplayOfTheBestLog(t *testing.T) {
 	scenario(t, func(w *world) {
