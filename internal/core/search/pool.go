@@ -17,13 +17,15 @@ import (
 	"fernmoor.example/reweave/internal/core/earshot"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
-	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
+	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // patience is how long expensive work waits for a sibling to make it needless.
-const patience = shard.SiblingsCome
+const patience = timing.SiblingsCome
 
 // usualBytes is as much as a pool takes for copies that are merely worth keeping.
 // Only those that still wait for a search or a sibling take it up to Config.MaxBytes.
@@ -40,9 +42,9 @@ func copyBytes(f *frame.Format) int {
 type Copy struct {
 	Shard  int
 	Number uint64
-	Report shard.Report
+	Report record.Report
 	// Request is set if this node leads the shard. Origin is the one that does.
-	Request *shard.SearchRequest
+	Request *leader.SearchRequest
 	Origin  uint32
 	// Referred are the meters here that may have sent a copy of another address.
 	Referred []infer.Sender
@@ -94,7 +96,7 @@ type Config struct {
 	// Predicts reports whether any readings have proved predictable.
 	Predicts func() bool
 	// Arrivals, if set, knows the frames delivered lately. Refer passes a copy to the shard of its Sender.
-	Arrivals *shard.Arrivals
+	Arrivals *arrivals.Table
 	Refer    func(stray *control.Stray)
 	// Level says how hard the node is driven.
 	Level func() admit.Level
@@ -188,16 +190,16 @@ func (p *Pool) Earshot() *earshot.Map { return &p.earshot }
 
 // NoiseTest returns a function, for one goroutine, that tells foreign frames
 // from damaged ones.
-func (p *Pool) NoiseTest() func(shard.Report, *frame.Layout) bool {
+func (p *Pool) NoiseTest() func(record.Report, *frame.Layout) bool {
 	solver := repair.NewSolver(p.cfg.Format)
-	return func(r shard.Report, l *frame.Layout) bool {
+	return func(r record.Report, l *frame.Layout) bool {
 		// The caller cannot wait for a new length's tables. A worker will build them.
 		equations, usual := p.equations(l, r.SF())
 		return usual && repair.Ready(equations) && solver.Noise(equations, repairCopy(r, l), p.hintsWith(p.prior.Load()))
 	}
 }
 
-func repairCopy(r shard.Report, l *frame.Layout) repair.Copy {
+func repairCopy(r record.Report, l *frame.Layout) repair.Copy {
 	return repair.Copy{Frame: r.Frame(), Marks: r.MarksIn(l), SF: r.SF(), RSSI: float32(r.RSSI()), SNR: r.SNR()}
 }
 
