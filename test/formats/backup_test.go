@@ -47,7 +47,11 @@ func TestTheStoredBackupRestores(t *testing.T) {
 			var stored api.ReadingBatch
 			s.storedAnswer(fmt.Sprint("readings-", shard), &stored)
 			end := totals.ReadingsClean + totals.ReadingsRecovered
-			if !slices.EqualFunc(s.readings(shard, end), stored.Readings[:end], func(a, b *api.Reading) bool { return proto.Equal(a, b) }) {
+			var from uint64
+			if atLevel3(golden) { // its backup left out what had been confirmed
+				from = confirmedEach
+			}
+			if !slices.EqualFunc(s.readingsFrom(shard, from, end), stored.Readings[from:end], func(a, b *api.Reading) bool { return proto.Equal(a, b) }) {
 				t.Errorf("shard %d's readings have changed", shard)
 			}
 		}

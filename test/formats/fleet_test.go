@@ -33,10 +33,12 @@ const (
 	removed        = 1 // and the one that is removed
 	// Each session has sent the counters below this one, except skipped.
 	nextCounter, skipped = 20, 4
+	// confirmedEach readings of each shard have been confirmed by each consumer.
+	confirmedEach = 10
 )
 
 // versions are the directories of golden files.
-var versions = []string{"testdata/v1", "testdata/v2", "testdata/v3"}
+var versions = []string{"testdata/v1", "testdata/v2", "testdata/v3", "testdata/v4"}
 
 func inEachVersion(t *testing.T, test func(t *testing.T, golden string)) {
 	t.Parallel()
@@ -215,8 +217,10 @@ func (s *site) totals() (all []*api.ShardTotals) {
 }
 
 // readings returns a shard's readings before an offset.
-func (s *site) readings(shard int, end uint64) (all []*api.Reading) {
-	s.check(s.admin.Replay(s.ctx, &api.Span{Shard: uint32(shard), To: end}, func(b *api.ReadingBatch) error {
+func (s *site) readings(shard int, end uint64) []*api.Reading { return s.readingsFrom(shard, 0, end) }
+
+func (s *site) readingsFrom(shard int, from, end uint64) (all []*api.Reading) {
+	s.check(s.admin.Replay(s.ctx, &api.Span{Shard: uint32(shard), From: from, To: end}, func(b *api.ReadingBatch) error {
 		all = append(all, b.Readings...)
 		return nil
 	}))

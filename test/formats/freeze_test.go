@@ -2,6 +2,7 @@ package formats
 
 import (
 	"archive/zip"
+	"bytes"
 	"compress/flate"
 	"context"
 	"crypto/rand"
@@ -42,7 +43,7 @@ func TestFreeze(t *testing.T) {
 	if err := os.Mkdir(*freezeInto, 0o755); err != nil {
 		t.Fatal(err)
 	}
-	s := startOnSmallDisk(t)
+	s := startOnSmallDisk(t, shards, 32)
 	s.check(os.WriteFile(filepath.Join(*freezeInto, "schema.txt"), []byte(schemaText()), 0o644))
 	s.check(os.WriteFile(filepath.Join(*freezeInto, "messages.jsonl"), sampleVectors(), 0o644))
 
@@ -50,8 +51,8 @@ func TestFreeze(t *testing.T) {
 	s.live(0)
 	s.tail()
 	s.fillFiles()
-	s.fillLog()
 	await.Until(s, "round 0 is resolved", func() bool { return held(s.totals()) == 0 })
+	s.checkpointAll()
 	s.reweave("backup", s.path("backup"), "--credential", s.Dir.Admin())
 	s.live(1)
 	totals := s.totals()
@@ -73,6 +74,7 @@ func TestFreeze(t *testing.T) {
 	s.spool()
 	s.archive(filepath.Join(*freezeInto, "test-cluster.zip"))
 	s.recordSnapshots(filepath.Join(*freezeInto, "snapshots.zip"))
+	freezeSplit(t, filepath.Join(*freezeInto, "split-cluster.zip"))
 }
 
 func held(totals []*api.ShardTotals) (copies uint64) {
@@ -82,11 +84,10 @@ func held(totals []*api.ShardTotals) (copies uint64) {
 	return copies
 }
 
-// startOnSmallDisk makes the cluster on 32 MB, since a node sizes its log by
-// its disk, and would otherwise write 128 MB before it trimmed any.
-func startOnSmallDisk(t *testing.T) *site {
+// startOnSmallDisk makes the cluster on so many megabytes, since a node sizes the files of its log by its disk.
+func startOnSmallDisk(t *testing.T, shards, megabytes int) *site {
 	config := localcluster.Config{Dir: t.TempDir(), Shards: shards}
-	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", config.Dir).CombinedOutput(); err != nil {
+	if out, err := exec.Command("mount", "-t", "tmpfs", "-o", fmt.Sprintf("size=%dm", megabytes), "tmpfs", config.Dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	t.Cleanup(func() { must(exec.Command("umount", config.Dir).Output()) })
@@ -99,12 +100,13 @@ func startOnSmallDisk(t *testing.T) *site {
 	return start(t, config)
 }
 
+const centuries = 250 * 365 * 24 * time.Hour
+
 // issueForCenturies signs the authority and every credential anew, so that none
 // expires while there are releases to test.
 func (s *site) issueForCenturies() {
-	const term = 250 * 365 * 24 * time.Hour
 	pair := must(tls.LoadX509KeyPair(s.Dir.Authority(), s.Dir.Authority()))
-	pair.Leaf.NotAfter = time.Now().Add(term)
+	pair.Leaf.NotAfter = time.Now().Add(centuries)
 	s.check(os.WriteFile(s.Dir.Authority(), slices.Concat(
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, pair.Leaf, pair.Leaf, pair.Leaf.PublicKey, pair.PrivateKey))}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))})), 0o600))
@@ -119,7 +121,7 @@ func (s *site) issueForCenturies() {
 		holders[s.Dir.NodeCredential(n.ID)] = pki.NodeIdentity(n.ID)
 	}
 	for path, id := range holders {
-		s.check(must(authority.Issue(id, s.Servers(), term)).Save(path))
+		s.check(must(authority.Issue(id, s.Servers(), centuries)).Save(path))
 	}
 }
 
@@ -162,7 +164,7 @@ func (s *site) live(round int) {
 	await.Until(s, "the hopeless copies are held", func() bool { return int(held(s.totals())) == len(hopeless) })
 }
 
-// leaveInDoubt lets one holder confirm ten readings a shard, and a second take over.
+// leaveInDoubt lets one holder confirm some readings of each shard, and a second take over.
 func (s *site) leaveInDoubt(name string) {
 	for holder := range 2 {
 		ctx, crash := context.WithCancel(s.ctx)
@@ -182,21 +184,25 @@ func (s *site) leaveInDoubt(name string) {
 		}
 		for _, span := range must(s.admin.GetConsumer(s.ctx, name)).Unconfirmed {
 			if holder == 0 {
-				s.check(s.admin.Confirm(s.ctx, name, client.Cursors{span.Shard: span.From + 10}))
+				s.check(s.admin.Confirm(s.ctx, name, client.Cursors{span.Shard: span.From + confirmedEach}))
 			}
 		}
 	}
 }
 
-// fillLog repeats a command that changes nothing, until every group has a checkpoint. It
-// stops as soon as it can, since an encrypted log makes the archive larger by all of its size.
-func (s *site) fillLog() {
+// checkpointAll gives the nodes new storage keys, so that they write every checkpoint
+// again and drop their logs. An encrypted log would make the archive larger by all of its size.
+func (s *site) checkpointAll() {
+	const kind = "REWEAVE STORAGE KEY"
+	begin, fresh := []byte("-----BEGIN "+kind), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: fmt.Appendf(nil, "%-32s", "TEST KEY of the storage")})
 	for _, n := range s.Nodes() {
-		count := func(pattern string) int { return len(must(filepath.Glob(filepath.Join(n.Data, pattern)))) }
-		await.Until(s, "checkpoints and sealed blocks are on disk", func() bool {
-			s.put(slices.Repeat(sessionsOf(0)[2:12], 30)...)
-			return count("replicas/checkpoints/[0-9]") == shards+1 && count("feeds/*/readings/*") > 0 && count("feeds/*/verdicts/*") > 0 &&
-				count("tombstones/*/*") >= shards
+		s.check(n.Stop(s.ctx))
+		path := s.Dir.NodeCredential(n.ID)
+		s.check(os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), begin, slices.Concat(fresh, begin), 1), 0o600))
+		before := len(must(os.ReadFile(n.Log)))
+		s.check(n.Start())
+		await.Until(s, "the old log is gone", func() bool {
+			return bytes.Contains(must(os.ReadFile(n.Log))[before:], []byte("keys of meters are encrypted"))
 		})
 	}
 }

@@ -26,7 +26,7 @@ func (s *site) filesWithKeys() (paths []string) {
 
 // The stored credentials have no storage keys, until they are renewed.
 func TestStoredKeysAreEncryptedOnceTheUpgradeIsFinalAndOutlastARenewal(t *testing.T) {
-	golden := versions[len(versions)-1]
+	golden := versions[2]
 	s := openStored(t, golden)
 	aside := filepath.Join(s.Dir.NodeData(1), "replicas", "set-aside", "group-0")
 	s.check(os.MkdirAll(filepath.Dir(aside), 0o700))

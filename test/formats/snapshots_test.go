@@ -142,7 +142,11 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
 			return err == nil && conn.Close() == nil
 		})
-		sender := s.replaceNode3()
+		protocol := "reweave-peer/1"
+		if atLevel3(golden) {
+			protocol = "reweave-peer/3"
+		}
+		sender := s.replaceNode3(protocol)
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
 			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {

@@ -36,8 +36,12 @@ func openStored(t *testing.T, golden string) *site {
 }
 
 func unpackStored(t *testing.T, golden string) (dir string) {
+	return unpack(t, filepath.Join(golden, "test-cluster.zip"))
+}
+
+func unpack(t *testing.T, path string) (dir string) {
 	dir = t.TempDir()
-	archive := must(zip.OpenReader(filepath.Join(golden, "test-cluster.zip")))
+	archive := must(zip.OpenReader(path))
 	defer archive.Close()
 	if err := os.CopyFS(dir, archive); err != nil {
 		t.Fatal(err)

@@ -114,11 +114,11 @@ type meshMessage struct {
 	body []byte
 }
 
-func (s *site) replaceNode3() *impostor {
+func (s *site) replaceNode3(protocol string) *impostor {
 	s.Node(3).Kill()
 	credential := s.credential("node3/credential.pem")
 	n := &impostor{site: s, to: map[string]net.Conn{}, inbox: make(chan meshMessage)}
-	listener := must(tls.Listen("tcp", s.Node(3).Address, credential.ServerTLS("reweave-peer/1")))
+	listener := must(tls.Listen("tcp", s.Node(3).Address, credential.ServerTLS(protocol)))
 	s.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -127,7 +127,7 @@ func (s *site) replaceNode3() *impostor {
 	}()
 	for id, node := range map[string]uint32{"1": 1, "2": 2} {
 		if s.Node(node).Running() {
-			n.to[id] = s.dial(s.Node(node).Address, credential.ClientTLS("reweave-peer/1"))
+			n.to[id] = s.dial(s.Node(node).Address, credential.ClientTLS(protocol))
 		}
 	}
 	return n
@@ -188,7 +188,7 @@ func (n *impostor) ask(group uint32, kind byte, body []byte, wanted func(reply [
 
 func TestANodeOfVersion1IsUnderstood(t *testing.T) {
 	s := openStored(t, versions[0])
-	n := s.replaceNode3()
+	n := s.replaceNode3("reweave-peer/1")
 	n.until("a replication message", func(m meshMessage) bool {
 		if m.kind == 1 && (len(m.body) < 5 || le.Uint32(m.body) > shards || m.body[4] != 1) {
 			t.Fatalf("%x does not start with a group and version 1", m.body)
