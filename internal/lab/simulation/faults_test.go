@@ -161,12 +161,16 @@ func (c *cluster) drainNode(m *machine) {
 	c.changeTopology(&api.TopologyChange{Change: &api.TopologyChange_Drain{Drain: m.id}})
 }
 
-// churn has a few meters take new keys, which reach the cluster up to a while later. The subscription may get a new holder.
+// churn has a few meters take new keys, which reach the cluster up to a while later, and others send once as they are imported. The subscription may get a new holder.
 func (c *cluster) churn(within time.Duration) {
 	if c.chance(0.3) {
 		c.subscribe()
 	}
 	for range 1 + c.IntN(8) {
 		c.rejoin(c.meters[c.IntN(len(c.meters))], c.spell(within))
+	}
+	for range c.IntN(12) { // no later frame makes up for what happens to a newcomer's only one
+		c.lastEUI++
+		c.rejoin(&meter{eui: c.lastEUI}, c.spell(400*ms))
 	}
 }
