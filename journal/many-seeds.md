@@ -10,7 +10,7 @@ No run erased a meter, corrected an AppSKey, used a second reading length, vouch
 | failure | what I had assumed | what it was | now |
 |---|---|---|---|
 | A division by zero, seed 8581763 | A beat can outlast its meter's interval | It cannot: `Check` forbids that, and passed at every entry. A replica had failed to load its rotten tables, kept the half that it had read, and surveyed that | A failed load leaves an empty state. The guard against zero is gone, since it hid one symptom of reading unchecked rows |
-| A kept frame 10.8 s late, single 6462231 | Not known | A `plain` frame found no room among the kept ones, and was kept 4 s later, after its keys had come. By then it rightly needed a second frame | It is still owed. In runs with little room for kept frames, the fleet's `plain` frames have no deadline, as was already so for other meters |
+| A kept frame 10.8 s late, single 6462231 | Not known | A `plain` frame found no room among the kept ones, and was kept 4 s later, after its keys had come. By then it rightly needed a second frame | It is still owed. In runs with little room for kept frames, the fleet's early frames have no deadline, as was already so for other meters. Another seed showed that for any profile: a frame found no room, and a paused node brought its report again 11 s later |
 | Kept frames 18 s late, single 6530538 | By design: the risk budget was empty | It was, but only because each Retry spent it on the same 300 strangers, with 200 ways to read each, and never reached the frames behind them | All frames get their near guesses before any gets the rest |
 | Verdicts late or lost after a leap | The harness's | Yes. Its reader guessed a verdict's age from a replica that could be stale, and waited for all three to refuse | The age comes from the shard's clock at the entry that wrote the verdict. Only as many reports may lack a verdict as were skipped, where before any number could |
 | A backlog outlasts the last minute | The harness's | Yes | The wait grows by what the room for waiting copies implies for the backlog that is left |
@@ -64,6 +64,8 @@ I planted two sets, each before looking at what the runs would make of it. The f
 | A holder's old stream goes on sending | Probably harmless, since its client has hung up | Missed |
 | A failed checkpoint frees the log | Probably the replica is rebuilt in silence | Missed |
 | A moved session loses its claim to kept frames; a row is freed while kept frames are owed; a frame that moves during its Retry is forgotten | Each needs three rare things at once | Missed by the default seeds |
+
+One bug of the old list, a frame that is kept just after its import and never tried, went unnoticed by 500 seeds near the end. A meter's next frame had nearly always made up for it. Newcomers now send their only frame as they are imported.
 
 Six of these stay in the list, one for each new kind of check. More would cost CI a build each.
 

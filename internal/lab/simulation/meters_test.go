@@ -179,8 +179,8 @@ func (c *cluster) rejoin(m *meter, late time.Duration) {
 		c.transmit(m)
 		loop.Sleep(c.ctx, c.clients, late)
 		c.register(m)
-		// A plain frame that finds room only after its keys have come has missed the one look that believes it by itself.
-		if c.keptBytes == 0 || m.session.Profile != frame.Plain {
+		// A frame that finds no room comes only with a later copy. A plain one that finds it only after its keys have come needs a second.
+		if c.keptBytes == 0 {
 			for _, origin := range m.early {
 				c.history.Settleable(c.wall(), origin)
 			}
