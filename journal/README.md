@@ -111,6 +111,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [parts-of-a-node](parts-of-a-node.md) | The node was divided into parts that a simulation can run. |
 | [cost-of-a-report](cost-of-a-report.md) | What a report costs from its leader to its consumer, and checkpoints of changed rows. |
 | [applying-an-entry](applying-an-entry.md) | What each change to writing and applying an entry gained, and why prefetching gained nothing. |
+| [single-cache-misses](single-cache-misses.md) | Why small tables cost more than large ones, why a sudden load was refused, and the roofline of what is left. |
 | [a-flat-profile](a-flat-profile.md) | What was left to save once no stage stood out. |
 | [winning-back-cpu](winning-back-cpu.md) | Winning back the CPU that history and packed feeds had cost. |
 | [scaling-out](scaling-out.md) | The first runs on 24 nodes. |

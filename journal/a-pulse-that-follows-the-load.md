@@ -62,7 +62,7 @@ At a lower rate on crowded cores I could see no gain, since half of its cost is 
 
 ## The roofline
 
-The shares are from `perf` on commit 431ffca, kernel included, on crowded cores. The second load is 300,000 reports a second on nodes of 2 cores, which still packed their feeds.
+[A later entry](single-cache-misses.md#the-roofline) has the present one. The shares are from `perf` on commit 431ffca, kernel included, on crowded cores. The second load is 300,000 reports a second on nodes of 2 cores, which still packed their feeds.
 The floors are µs a report for the whole cluster with warm caches, from microbenchmarks of d50e014. Faster AES has lowered those of leaders and applying by up to 0.5 together.
 
 | stage | floor at 90,000 a second | share of 24 µs | floor when saturated | share of 12 µs |

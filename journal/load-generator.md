@@ -59,3 +59,10 @@ The goal of 15 µs a report was missed: 600,000 a second needs about 13 cores.
 
 The auditor must catch a duplicate however late, so its memory grows with the run, by about 31 bytes a
 report. Thirty minutes at 90,000 a second keeps 5 GB, and the collector may double that.
+
+## A million reports a second
+
+One goroutine drew every transmission's receptions, in 2.4 µs each, so it could not pass about 1,200,000 reports a second. It now only draws the arrivals, and batches of 512 are heard on other cores, which gives the same log.
+On 20 cores the player then takes 14 to 16 µs a report. While the host was quick it was 12 to 34 ms late at p99 from 900,000 to 1,110,000 a second, and at 1,200,000 it was 350 and 416 ms late, with the nodes refusing.
+When the host is slow it is still seconds late. The auditor is 27% of it, nearly all in single cache misses, and decoding the feeds 10%.
+Auditing afterwards was not built: it would need the feeds' raw bytes, about 14 GB for a minute.
