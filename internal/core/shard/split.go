@@ -124,7 +124,7 @@ func (p *parts) divide(whole codec.Range, lower, upper *parts) {
 				func() { p.counters.Split(rows, lower.counters, upper.counters) })
 		}, func() {
 			p.traces.Split(rows, &lower.traces, &upper.traces)
-			p.kept.Split(rows, p.clock, verify.HalfOfPlain, lower.kept, upper.kept)
+			p.kept.Split(rows, p.clock, func(risk []byte) []byte { return verify.HalfOfPlain(risk, lower.hashes.Of) }, lower.kept, upper.kept)
 		})
 	}, func() {
 		p.directory.Split(whole, lower.directory, upper.directory)

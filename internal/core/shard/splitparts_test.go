@@ -260,8 +260,8 @@ func TestAChildBeginsWithHalfOfPlainsRiskAndWithItsKeys(t *testing.T) {
 	parent.offer(parent.heard(m, 0, 0))
 	f.splitAll()
 	child := f.of(m)
-	if risk, _ := child.state.kept.PlainRisk(); !bytes.Equal(risk, verify.HalfOfPlain(nil)) {
-		t.Error("a child has an opening balance of its own")
+	if risk, _ := child.state.kept.PlainRisk(); !bytes.Equal(risk, verify.HalfOfPlain(nil, child.state.Range().Of)) {
+		t.Error("a child does not begin with its part of what the parent had")
 	}
 	child.put(m)
 	readings := parent.delivered()

@@ -53,7 +53,8 @@ const (
 type plainBuckets struct {
 	risk    [groundsCount]bucket
 	work    bucket
-	unsaved []byte // the charges since AppendPlain or AppendCharges
+	opening float64 // of which reserves are a part
+	unsaved []byte  // the charges since AppendPlain or AppendCharges
 	// charged has the failed trials that are paid for: the same one is no new
 	// risk. contested has the stations that heard an unverified frame near a meter's counter.
 	charged, contested Seen
@@ -62,7 +63,7 @@ type plainBuckets struct {
 }
 
 func newPlainBuckets(now time.Duration, overflow *bucket) plainBuckets {
-	p := plainBuckets{work: newBucket(now, workOpening), matches: (*frame.Layout).Verify}
+	p := plainBuckets{opening: plainOpening, work: newBucket(now, workOpening), matches: (*frame.Layout).Verify}
 	for i := range p.risk {
 		p.risk[i] = newBucket(now, plainOpening)
 		p.risk[i].overflow = overflow
@@ -169,7 +170,7 @@ func (p *plainBuckets) guessBesideUnconfirmed(f Frame) (contested grounds) {
 	return 0
 }
 
-// reserve returns what a guess must leave in a bucket. A station that hears an unverified frame
+// reserve returns the part of its opening that a guess must leave in a bucket. A station that hears an unverified frame
 // at the address leaves more, so that however many unverified frames there are, other frames are
 // still believed. As the overdue bucket runs low, the longest jumps are the first to go.
 func reserve(which int, contested bool, ahead uint32) (part float64) {
@@ -182,7 +183,7 @@ func reserve(which int, contested bool, ahead uint32) (part float64) {
 	case contested:
 		part += 0.25
 	}
-	return part * plainOpening
+	return part
 }
 
 // payers returns those of a guess's grounds on which it may be believed. It
@@ -191,7 +192,7 @@ func (p *plainBuckets) payers(now time.Duration, f Frame, g guess, contested gro
 	stake := float64(min(len(f.Meters), mostStaked)) * micRisk
 	for which := range p.risk {
 		bit := grounds(1) << which
-		if g.grounds&bit != 0 && p.risk[which].available(now, f.Station, reserve(which, contested&bit != 0, g.fcnt-f.Meters[g.meter].Next)) >= stake {
+		if g.grounds&bit != 0 && p.risk[which].available(now, f.Station, p.opening*reserve(which, contested&bit != 0, g.fcnt-f.Meters[g.meter].Next)) >= stake {
 			all |= bit
 		}
 	}

@@ -245,3 +245,18 @@ func TestNoRestartRenewsPlainsBuckets(t *testing.T) {
 		}
 	}
 }
+
+// Plain's buckets refill over months, so a child must begin with enough.
+func TestADescendantBelievesWhatANewShardDoes(t *testing.T) {
+	for _, first := range []int{1, 3, 12, 48} {
+		b := verify.NewBudget(0, 0)
+		for of := 2 * first; of <= 384; of *= 2 {
+			b = b.Half(0, of)
+			m := meter(frame.Plain, 1, 1000)
+			m.Overdue = true
+			if r := b.Clean(0, 1, plain, bare(m, 21_000), []verify.Meter{m}); !r.OK {
+				t.Errorf("with %d shards that were %d, a meter that was long silent gives %+v", of, first, r)
+			}
+		}
+	}
+}

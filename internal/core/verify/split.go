@@ -2,16 +2,31 @@ package verify
 
 import "time"
 
-// When a shard splits, each child gets half of what its budget has saved. A copy, or a new opening balance, would add to the risk.
+// When a shard splits, each child gets half of what its budget has saved, since a copy would add to the risk.
+// Most buckets refill in minutes. Plain's take months, and with a quarter of their opening balance they
+// turn real frames away. So those are topped up, to what a cluster would have had if it had been made with so many shards.
 
-// Half returns a child's budget. This one must not be spent from afterwards.
-func (b *Budget) Half(now time.Duration) *Budget {
+// fundedShards is how many of plain's opening balances splits may bring a cluster to: see docs/risk.md.
+const fundedShards = 48
+
+// plainPart is the part of plainOpening that is due to a child, if it is one in so many of its cluster's.
+func plainPart(of int) float64 { return min(1, fundedShards/float64(of)) }
+
+// SetPart says that a shard came from a split, and has one in so many of the cluster's meters.
+// Any other shard gives 0. Plain's reserves shrink with what it was given.
+func (b *Budget) SetPart(of int) { b.plain.opening = plainOpening * plainPart(max(1, of)) }
+
+// Half returns the budget of a child that is one in so many. This one must not be spent from afterwards.
+func (b *Budget) Half(now time.Duration, of int) *Budget {
 	half := NewBudget(now, 0)
+	half.SetPart(of)
+	topUp := float64(plainOpening * (plainPart(of) - plainPart(of/2)/2)) // the conversion keeps a processor from fusing this with the sum
 	for i := range b.tagged {
 		half.tagged[i].takeHalfOf(&b.tagged[i], now)
 	}
 	for i := range b.plain.risk {
 		half.plain.risk[i].takeHalfOf(&b.plain.risk[i], now)
+		half.plain.risk[i].level += topUp
 	}
 	half.plain.work.takeHalfOf(&b.plain.work, now)
 	return half
@@ -26,12 +41,12 @@ func (p *bucket) takeHalfOf(whole *bucket, now time.Duration) {
 }
 
 // HalfOfPlain returns a child's part of what AppendPlain gave, as of the same time. Nothing
-// stands for the opening balance. The result is the same on every machine, since halving is exact.
-func HalfOfPlain(saved []byte) []byte {
+// stands for the opening balance. The result is the same on every machine.
+func HalfOfPlain(saved []byte, of int) []byte {
 	b := NewBudget(0, 0)
 	rates := b.restorePlain(saved, 0, 0)
 	for i := range b.plain.risk {
 		b.plain.risk[i].rate = rates[i]
 	}
-	return b.Half(0).AppendPlain(nil, 0)
+	return b.Half(0, of).AppendPlain(nil, 0)
 }

@@ -2,11 +2,13 @@ package verify
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 )
 
 func TestTwoChildrenHaveNoMoreRiskToSpendThanTheirParent(t *testing.T) {
+	const of = 2 * fundedShards // from where on nothing is topped up
 	balances := func(b *Budget, now time.Duration) (all []float64) {
 		for i := range b.tagged {
 			all = append(all, b.tagged[i].available(now, 7, 0))
@@ -35,10 +37,22 @@ func TestTwoChildrenHaveNoMoreRiskToSpendThanTheirParent(t *testing.T) {
 	parent.plain.enter(debit{bucket: skipped, station: 7})
 	saved = parent.AppendCharges(saved)
 
-	wantHalf("in memory", balances(parent.Half(time.Second), time.Second), balances(parent, time.Second))
-	wantHalf("as stored", restored(HalfOfPlain(saved)), restored(saved))
-	wantHalf("if nothing was stored", restored(HalfOfPlain(nil)), restored(nil))
-	if !bytes.Equal(HalfOfPlain(saved), parent.Half(time.Second).AppendPlain(nil, time.Second)) {
+	wantHalf("in memory", balances(parent.Half(time.Second, of), time.Second), balances(parent, time.Second))
+	wantHalf("as stored", restored(HalfOfPlain(saved, of)), restored(saved))
+	wantHalf("if nothing was stored", restored(HalfOfPlain(nil, of)), restored(nil))
+	if !bytes.Equal(HalfOfPlain(saved, of), parent.Half(time.Second, of).AppendPlain(nil, time.Second)) {
 		t.Error("the stored half has another income or other debts than the one in memory")
+	}
+}
+
+func TestSplitsGiveAClusterAtMostTheOpeningsOfTheFundedShards(t *testing.T) {
+	for first := 1; first <= 2*fundedShards; first++ {
+		b := NewBudget(0, 0)
+		for of := 2 * first; of < 2000; of *= 2 {
+			b = b.Half(0, of)
+			if got, want := float64(of)*b.plain.risk[expected].level/plainOpening, float64(max(first, min(of, fundedShards))); math.Abs(got-want) > 1e-9 {
+				t.Fatalf("%d shards that were %d have %v openings, want %v", of, first, got, want)
+			}
+		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 func (s *Shard) handDown(half shard.Half, child *Shard) error {
 	err := child.Reset() // a crash may have cut an earlier attempt short
 	now := s.env.Process.Now()
-	child.state, child.appliedAt, child.budget = child.attach(half.State(child.Readings, child.Verdicts)), now, s.budget.Half(now)
+	child.state, child.appliedAt = child.attach(half.State(child.Readings, child.Verdicts)), now
+	child.budget = s.budget.Half(now, child.state.Range().Of)
 	child.renumber()
 	return errors.Join(err, child.kept.Inherit(s.kept), child.tombstones.Inherit(s.env.FS, s.tombstones))
 }
