@@ -7,7 +7,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -120,8 +122,9 @@ func idle[B any, P interface {
 	cancel()
 	ctx, cancel = context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	for shard, end := range r.snapshot(other) {
-		from := cursors[shard]
+	ends := r.snapshot(other)
+	for _, shard := range slices.Sorted(maps.Keys(ends)) { // parents before their children
+		from, end := cursors[shard], ends[shard]
 		if err := readFromNode[B, P](ctx, open, shard, &from, record, func(next uint64) bool { return next >= end }); err != nil {
 			return err
 		}
