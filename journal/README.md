@@ -116,6 +116,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [winning-back-cpu](winning-back-cpu.md) | Winning back the CPU that history and packed feeds had cost. |
 | [scaling-out](scaling-out.md) | The first runs on 24 nodes. |
 | [ten-times-fernmoor](ten-times-fernmoor.md) | 270M meters on 12 nodes, with history. |
+| [twenty-four-nodes](twenty-four-nodes.md) | Lists of wanted copies and fewer writes shorten the waits on 24 nodes, whose cost still misses its target. |
 | [tools-at-ten-times](tools-at-ten-times.md) | Which tools grow faster than their input. |
 
 ## Stations, consumers and outside systems
