@@ -116,13 +116,11 @@ const (
 // Reports go first: while they queue, the search has only its share. A cheap search yields more readings
 // for its CPU than further reports do, and it is worthless once past its deadline. So that share grows with
 // its wait, up to mostShare at shareBy. In lasting overload that settles where the search just keeps up, with no swing.
-// With leastShare it still sees how late it is.
+// With leastShare it still sees how late it is. At Refuse it gets mostShare at once, or it would owe seconds of work by the time it did.
 // The share is of the CPU that the node really gets, which on a shared or throttled machine is far less than its cores.
 const (
 	leastShare, mostShare = 0.02, 0.2
 	shareBy               = 750 * time.Millisecond
-	// A storm's cheap searches take a quarter of a node. Once reports must be refused anyway, those that are taken should get them.
-	mostShareRefusing = 0.4
 )
 
 // A node is full once it has used fullAbove of its cores, and until it uses under roomBelow.
@@ -183,11 +181,10 @@ func (c Controller) Next(s Signals) (Controller, Decision) {
 	if s.LotsClosed || refusing && c.spent > burstFor*3/4 { // a passing peak closes no lot
 		d.CloseLots = c.lotsToClose(usual)
 	}
-	most := mostShare
-	if refusing {
-		most = mostShareRefusing
+	d.SearchShare = c.cores * min(max(leastShare, mostShare*float64(s.SearchWait)/float64(shareBy)), mostShare)
+	if d.Level == Refuse {
+		d.SearchShare = c.cores * mostShare
 	}
-	d.SearchShare = c.cores * min(max(leastShare, mostShare*float64(s.SearchWait)/float64(shareBy)), most)
 	d.SearchSpare, d.SearchLate = ofReports < float64(Batch) && !refusing, s.SearchWait >= searchStep
 	return c, d
 }

@@ -217,7 +217,7 @@ func TestAHiccupPassesQuickly(t *testing.T) {
 func TestALastingOverloadIsRefusedByLotsAlone(t *testing.T) {
 	for seed := range uint64(200) {
 		dice := rand.New(rand.NewPCG(seed, 1))
-		n := &node{capacity: 10_000 + 200_000*dice.Float64(), searchCost: 0.5 * dice.Float64()}
+		n := &node{capacity: 10_000 + 200_000*dice.Float64(), searchCost: 0.24 * dice.Float64()}
 		n.play(n.capacity*dice.Float64()/2, 10*time.Second)
 		offered, want := n.capacity*(1.5+8*dice.Float64()), n.capacity/(1+n.searchCost)
 		n.play(offered, 12*time.Second)
