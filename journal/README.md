@@ -93,6 +93,8 @@ An entry describes the code as it was when the entry was written. [The manual](.
 
 | entry | outcome |
 |---|---|
+| [losing-a-node-in-a-surge](losing-a-node-in-a-surge.md) | Where the milliseconds of a failover go at 90,000 packets a second, and what shortened them. |
+| [whole-transmissions](whole-transmissions.md) | In a lasting overload the nodes close some of the stations' lots, and take the other transmissions whole. |
 | [one-overload-controller](one-overload-controller.md) | One pure function sets the limit, a level and the search's share, in place of the rules in the four entries below. |
 | [admission](admission.md) | The limit on reports in flight is a time's worth of recent throughput, after two collapses. |
 | [level-past-the-limit](level-past-the-limit.md) | Why throughput swung past the limit, and the lot by which stations choose what to send. |
