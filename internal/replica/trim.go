@@ -135,7 +135,8 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	// On a full disk the log may have stopped, and a checkpoint is what lets it and the side files be trimmed.
 	overdue := oldest.needs.Load()+target <= head || oldest.needs.Load() < max(t.fullSince.Load(), t.stoppedAt(head))
 	overdue = overdue || oldest.outdated() || oldest.needs.Load() < t.log.OutdatedBefore()
-	pressing := oldest.needs.Load()+t.bearable(target) <= head
+	// One that is outdated goes first, and must not keep waiting another whose log is too long.
+	pressing := oldest.needs.Load()+t.bearable(target) <= head || oldest.outdated() && t.pace.overlong.Load()
 	putOff := func() bool { return !pressing && t.log.Slow() || t.pace.hushed.Load() }
 	if !overdue && head < t.turn+target/uint64(len(groups)) || putOff() || !loop.Try(oldest.busy) {
 		return false
