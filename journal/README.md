@@ -107,7 +107,7 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | entry | outcome |
 |---|---|
 | [pulse-and-transport](pulse-and-transport.md) | Nodes work in pulses, and stations speak a framed protocol in place of gRPC. |
-| [a-pulse-that-follows-the-load](a-pulse-that-follows-the-load.md) | The pulse lasts up to 80 ms, threads follow the load, and the roofline of what is left. |
+| [a-pulse-that-follows-the-load](a-pulse-that-follows-the-load.md) | The pulse's length and the number of threads follow the load, and the roofline of what is left. |
 | [aes-on-the-stack](aes-on-the-stack.md) | AES has assembly again, so that a key makes no garbage. |
 | [rounds](rounds.md) | Groups run in rounds, and not each on its own goroutine. |
 | [parts-of-a-node](parts-of-a-node.md) | The node was divided into parts that a simulation can run. |
