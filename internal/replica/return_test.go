@@ -91,11 +91,13 @@ func TestGroupCommitsBeforeANodeHasLoadedItsCheckpoint(t *testing.T) {
 // The second group's own mark shows nothing amiss, since that group has been idle.
 func TestNoGroupOfARestoredDiskCountsAsCurrent(t *testing.T) {
 	c := newUsualCluster(t, 2)
-	c.awaitStatus("has applied all", func(s replica.Status) bool { return s.Applied == s.LastIndex }, 3)
+	c.stop(1) // so that the entry needs node 3's answer. One that it had only applied would be in no mark.
+	c.write(1, 100)
+	c.check(2, 3)
 	restore := c.backUp(3)
 	c.await("the first group takes an entry", func() bool { return c.tryWrite(0, 1, 100) })
 	c.await("node 3 has it", func() bool { return slices.Contains(c.nodes[3].recorders[0].all(), c.next) })
-	c.stop(1, 3)
+	c.stop(3)
 	restore()
 	c.start(3)
 	c.awaitStatus("waits", waitsFor("node 3 restarted"), 3)

@@ -128,9 +128,17 @@ func (s *site) replaceNode3(protocol string) *impostor {
 	for id, node := range map[string]uint32{"1": 1, "2": 2} {
 		if s.Node(node).Running() {
 			n.to[id] = s.dial(s.Node(node).Address, credential.ClientTLS(protocol))
+			go keepOpen(n.to[id])
 		}
 	}
 	return n
+}
+
+// keepOpen answers pings unasked. A node drops a silent link, and the test may be waiting for something else.
+func keepOpen(conn net.Conn) {
+	for err := error(nil); err == nil; time.Sleep(time.Second) {
+		_, err = conn.Write([]byte{2, 0, 0, 0, 0, 1})
+	}
 }
 
 func (n *impostor) listen(conn *tls.Conn) {
