@@ -6,14 +6,21 @@ import "time"
 // Most buckets refill in minutes. Plain's take months, and with a quarter of their opening balance they
 // turn real frames away. So those are topped up, to what a cluster would have had if it had been made with so many shards.
 
-// fundedShards is how many of plain's opening balances splits may bring a cluster to: see docs/risk.md.
+// fundedShards is how many of plain's opening balances a cluster may have, however it came by its shards: see docs/risk.md.
 const fundedShards = 48
 
-// plainPart is the part of plainOpening that is due to a child, if it is one in so many of its cluster's.
+// plainPart is the part of plainOpening that is due to a shard, if it is one in so many of its cluster's.
 func plainPart(of int) float64 { return min(1, fundedShards/float64(of)) }
 
-// SetPart says that a shard came from a split, and has one in so many of the cluster's meters.
-// Any other shard gives 0. Plain's reserves shrink with what it was given.
+// Open gives a new budget the opening balance of one in so many first shards.
+func (b *Budget) Open(of int) {
+	b.SetPart(of)
+	for i := range b.plain.risk {
+		b.plain.risk[i].level = b.plain.opening
+	}
+}
+
+// SetPart says that a shard has one in so many of the cluster's meters. Plain's reserves shrink with what it was given.
 func (b *Budget) SetPart(of int) { b.plain.opening = plainOpening * plainPart(max(1, of)) }
 
 // Half returns the budget of a child that is one in so many. This one must not be spent from afterwards.
@@ -44,6 +51,7 @@ func (p *bucket) takeHalfOf(whole *bucket, now time.Duration) {
 // stands for the opening balance. The result is the same on every machine.
 func HalfOfPlain(saved []byte, of int) []byte {
 	b := NewBudget(0, 0)
+	b.Open(of / 2)
 	rates := b.restorePlain(saved, 0, 0)
 	for i := range b.plain.risk {
 		b.plain.risk[i].rate = rates[i]

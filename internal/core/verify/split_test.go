@@ -56,3 +56,16 @@ func TestSplitsGiveAClusterAtMostTheOpeningsOfTheFundedShards(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNewClusterOpensWithMoreThanTheFundedShards(t *testing.T) {
+	for _, shards := range []int{1, 12, fundedShards, 96, 1000} {
+		first, child := NewBudget(0, 0), NewBudget(0, 0)
+		first.Open(shards)
+		child.RestorePlain(HalfOfPlain(nil, 2*shards), 0, 0)
+		for count, b := range map[int]*Budget{shards: first, 2 * shards: child} {
+			if got := float64(count) * b.plain.risk[expected].level / plainOpening; math.Abs(got-float64(min(count, fundedShards))) > 1e-9 {
+				t.Errorf("%d shards, of which %d were first, have %g opening balances", count, shards, got)
+			}
+		}
+	}
+}

@@ -77,6 +77,7 @@ func newShard(h *Group) *Shard {
 	s.tables.Filling = func() bool { return env.disk.Load().Filling }
 	s.state = s.newState()
 	s.budget = verify.NewBudget(h.env.Process.Now(), 0)
+	s.budget.Open(env.firstShards())
 	s.summary.Store(&summary{})
 	s.showErasures()
 	s.mender = newMender(s)

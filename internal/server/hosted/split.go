@@ -131,3 +131,6 @@ func (set *Set) Live() []*Shard {
 func (set *Set) Fosters() bool {
 	return slices.ContainsFunc(set.Shards(), func(s *Shard) bool { return s.Replica.Fosters() })
 }
+
+// firstShards returns how many shards the cluster began with, which is also the metadata group's number.
+func (e *env) firstShards() int { return int(topology.MetadataGroup(e.Layout.Get())) }

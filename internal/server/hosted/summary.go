@@ -95,7 +95,7 @@ func (s *Shard) summarize() {
 	s.expire(now)
 	now.forgetErasures = s.spentErasures(now)
 	s.summary.Store(now)
-	s.budget.SetPart(s.state.Range().Of)
+	s.budget.SetPart(max(s.state.Range().Of, env.firstShards()))
 	s.budget.SetRate(env.Process.Now(), rate)
 	totals := s.budget.Totals()
 	env.risk.add(totals.FailedTrials-s.reported.FailedTrials, totals.Risk-s.reported.Risk)
