@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
+	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -55,6 +56,46 @@ func TestASlowDiskPutsOffCheckpointsOnlyWhileItsLogReplaysInTime(t *testing.T) {
 	}
 	if logged := (len(m.all()) - from) * entry; logged > inTime || logged < inTime/2 {
 		t.Errorf("the checkpoint came after %d MB", logged>>20)
+	}
+}
+
+// The group that is due for the new key goes first, though the other needs more of the log.
+func TestANewKeyPutsOffNoCheckpointThatTheLogNeeds(t *testing.T) {
+	const disk, entry, inTime = 256 << 20, 256 << 10, 40 << 20
+	world, device, slow := virtual.NewWorld(1), fake.New(1), false
+	device.Capacity = disk
+	device.Delay = func(op fake.Op, _ int) time.Duration {
+		if op == fake.Sync && slow {
+			return 900 * time.Millisecond
+		}
+		return 0
+	}
+	process, keys := world.NewProcess(), seal.NewKeyring([]seal.Key{{1}}, func() bool { return true }, world.Uint64)
+	m := &laborious{process: process}
+	var host *replica.Host
+	process.Go(func() {
+		cfg := replica.Config{ID: 1, Dir: "/data", FS: device.Mount(process), Process: process, Transport: link{}, Keys: keys}
+		err := replica.Bootstrap(cfg, map[replica.GroupID][]replica.NodeID{0: {1}, 1: {1}})
+		if err == nil {
+			host, err = replica.Open(cfg)
+		}
+		if err != nil {
+			t.Error(err)
+			return
+		}
+		host.Shed(true)
+		host.Start(1, func(*replica.Group) replica.Machine { return new(recorder) })
+		m.proposeEvery(host, 200*time.Millisecond, entry)
+	})
+	if !world.Run(5*time.Minute, func() bool { return host != nil && host.Health().Checkpoints == 1 }) {
+		t.Fatal("no first checkpoint was made")
+	}
+	slow = true
+	world.Run(5*time.Second, func() bool { return false })
+	keys.Use([]seal.Key{{2}, {1}})
+	world.Run(5*time.Minute, func() bool { return host.Health().Checkpoints > 1 })
+	if logged := len(m.all()) * entry; logged > inTime {
+		t.Errorf("the second checkpoint came after %d MB", logged>>20)
 	}
 }
 
