@@ -86,3 +86,18 @@ The profile is flat, and I found no factor.
 
 The first and third together took 64 seeds from 179 to 166 CPU-seconds, once each. A profile-guided build gave 171, and a ballast of 128 or 400 MB a core 161 and 174, so I kept neither.
 Splits, erasures and the new checks have used up the gain: a seed costs 2.6 to 3.6 s, by the machine.
+
+## What 51,832 new seeds found
+
+Smaller batches on the way, about 20,000 seeds in all, found one more fault. A node whose disk was slow while its keys were changed took no entries for good: the group that was due for the new key went first, was not pressing, and so was put off, while another held the log.
+No sync then showed that the disk was fast again. It is mended, and `TestANewKeyPutsOffNoCheckpointThatTheLogNeeds` fails without that.
+
+Commit 09e6d40 then ran 51,832 seeds of both kinds, from 30000000 and from 30596000 in steps of 4,000, as a profile-guided build on 184 cores for 13 minutes. **Of those 103,861 runs, 5 failed.** None gave a wrong or doubled reading, or lost one that had been delivered. None of the five is mended.
+
+| seed | failure and cause | whose fault | how sure |
+|---|---|---|---|
+| Overlapping 30654176 | **Two kept frames are never found,** and would expire. Their meter had changed its profile and was imported again 430 counters behind them, at an address that it shares. Two far searches there ended with no match, and none began again | The product's | They are still missing after 7 minutes. Why the searches failed is not known. The meter's counter may have moved while they ran |
+| Overlapping 30598242 | At a crowded address, after three splits, 66 kept frames stand still for over a minute | The product's delay, which no promise bounds | All come if the run waits up to 7 minutes. That a starved risk budget doubled the pause between Retries is a guess |
+| Overlapping 30673021 | A node calls itself slow for good, and sends readers to the others. A leap fell within a write that a full disk had stalled, so one sync took eight days, and a quiet cluster has too few to bring the average down | The harness's leap. But a real disk that is full for hours would look slow for a while too | The average was 610 s, 7 s later |
+| Single 30677553 | A frame is delivered though its meter was erased. Its station sent it again, and it was kept after the erasure, so it is new data | The harness's, which decides what is covered before the call | Proved by a trace |
+| Single 30657661 | A confirmed reading that had aged out is given as erased, just after a restart, where the model expects a refusal | The harness's | It lay below what was needed. That the floor of a forgotten erasure did it is inferred |
