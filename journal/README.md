@@ -182,3 +182,4 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [the-last-measurements](the-last-measurements.md) | The last measurements of d50e014. |
 | [third-release-check](third-release-check.md) | The independent check of d50e014, from what its clients saw. |
 | [fourth-release-check](fourth-release-check.md) | Every promise, and the independent check of it on separate machines. |
+| [fifth-release-check](fifth-release-check.md) | That check again, with splits. It found that a split starved `plain` frames, so children are now topped up. |
