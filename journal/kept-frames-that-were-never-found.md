@@ -37,6 +37,12 @@ The search in a profile that the meter neither sends nor is registered with stop
 | No such limit | Simplest, but a stranger's frame took four times as long. Behind 40 of them, a real pair that had come within 9 s no longer did. |
 | The limit only ahead of a known counter | Chosen. Behind it, only counters that are still open are tried, and a settled meter has few. For a meter with no counter the search goes a million ahead, which adds a fifth to its cost. |
 
+## The meter moved on while the search ran
+
+[A batch of 50,000 seeds](many-seeds.md) left two frames unfound in one run. The search takes the likely ways first and the remote ones afterwards, and guesses outward from the meter's counter. It read both afresh at each step.
+So if the meter was heard in its new profile during the first stage, that way was no longer remote in the second, and got the rest of neither. A counter that moved could likewise put the frame among the guesses that were over.
+A search now begins again, with a Retry, when its ways, their odds or their counters have changed by much. The unit test and that seed both failed before, and pass.
+
 ## What is left
 
 While the far bucket is under half full, a lone far frame still waits for a second. Promise 1 leaves no choice. A meter that jumps by more than 16,000 counters and changes to an unregistered profile at the same time is found once its profile is registered.

@@ -96,7 +96,7 @@ Commit 09e6d40 then ran 51,832 seeds of both kinds, from 30000000 and from 30596
 
 | seed | failure and cause | whose fault | how sure |
 |---|---|---|---|
-| Overlapping 30654176 | **Two kept frames are never found,** and would expire. Their meter had changed its profile and was imported again 430 counters behind them, at an address that it shares. Two far searches there ended with no match, and none began again | The product's | They are still missing after 7 minutes. Why the searches failed is not known. The meter's counter may have moved while they ran |
+| Overlapping 30654176 | **Two kept frames are never found,** and would expire. Their meter had changed its profile and was imported again 430 counters behind them, at an address that it shares. Two far searches there ended with no match, and none began again | The product's | [Mended afterwards](kept-frames-that-were-never-found.md#the-meter-moved-on-while-the-search-ran): a search missed them if its meter moved on while it ran |
 | Overlapping 30598242 | At a crowded address, after three splits, 66 kept frames stand still for over a minute | The product's delay, which no promise bounds | All come if the run waits up to 7 minutes. That a starved risk budget doubled the pause between Retries is a guess |
 | Overlapping 30673021 | A node calls itself slow for good, and sends readers to the others. A leap fell within a write that a full disk had stalled, so one sync took eight days, and a quiet cluster has too few to bring the average down | The harness's leap. But a real disk that is full for hours would look slow for a while too | The average was 610 s, 7 s later |
 | Single 30677553 | A frame is delivered though its meter was erased. Its station sent it again, and it was kept after the erasure, so it is new data | The harness's, which decides what is covered before the call | Proved by a trace |

@@ -136,3 +136,25 @@ func TestFramesInAnotherProfileAreFoundForAMeterWithNoCounter(t *testing.T) {
 	r.run(time.Minute)
 	r.wantCounters(listed, 100_000, 100_001)
 }
+
+// A search takes the likely ways first, and guesses from the meter's counter. Both may change while it runs.
+func TestFarFramesAreFoundThoughTheirMeterMovesOnDuringTheSearch(t *testing.T) {
+	for _, next := range []uint32{1, 4950} {
+		r, listed, sending := newRig(t), newMeter(1, frame.Lean, 0), newMeter(1, frame.Spread, 0)
+		r.leader.RetryRate = 1000
+		r.put(listed)
+		r.offer(r.heard(sending, 5000, 0))
+		r.offer(r.heard(sending, 5001, 0))
+		r.run(4 * time.Second)
+		r.wantCounters(listed)
+		want := []uint32{1, 5000, 5001}
+		r.offer(r.heard(sending, 1, 0))
+		if next > 1 {
+			r.offer(r.heard(sending, next, 0))
+			want = []uint32{1, next, 5000, 5001}
+		}
+		r.leader.RetryRate = 60_000
+		r.run(time.Minute)
+		r.wantCounters(listed, want...)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/admit"
+	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/verify"
@@ -32,6 +33,16 @@ type farFrame struct {
 	report record.Report
 	name   uint64
 	cause  searchCause
+	// basis is what basisOf gave at its last step, if it has made one.
+	basis uint64
+}
+
+// basisOf sums up what a search's guesses start from: the ways of reading a frame, their odds, and roughly their counters. It is never 0.
+func basisOf(meters []verify.Meter) (sum uint64) {
+	for _, m := range meters {
+		sum += codec.Mix(uint64(m.Next/verify.Behind)<<16 | uint64(m.Session.Profile)<<8 | uint64(m.Odds))
+	}
+	return sum | 1
 }
 
 // searchCause says why a frame is searched.
@@ -236,6 +247,13 @@ func (k *retries) stepFarSearch(now time.Duration, one *farSearch) (trials int) 
 	one.turns++
 	layout, name := k.layoutOf(f.report), f.name
 	meters := k.keptMetersAt(layout, one.addr)
+	if basis := basisOf(meters); basis != f.basis {
+		if f.basis != 0 { // the frame may now lie among the guesses that are over, or in the Window, which only a Retry tries
+			f.FarSearch = verify.FarSearch{}
+			k.markDue(one.addr, kept.Changed)
+		}
+		f.basis = basis
+	}
 	f.MostWraps = k.limits.FarWraps
 	var result verify.Result
 	var paid bool
