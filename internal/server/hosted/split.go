@@ -133,4 +133,4 @@ func (set *Set) Fosters() bool {
 }
 
 // firstShards returns how many shards the cluster began with, which is also the metadata group's number.
-func (e *env) firstShards() int { return int(topology.MetadataGroup(e.Layout.Get())) }
+func (e *env) firstShards() int { return topology.MetadataGroup(e.Layout.Get()) }
