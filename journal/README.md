@@ -183,3 +183,4 @@ An entry describes the code as it was when the entry was written. [The manual](.
 | [third-release-check](third-release-check.md) | The independent check of d50e014, from what its clients saw. |
 | [fourth-release-check](fourth-release-check.md) | Every promise, and the independent check of it on separate machines. |
 | [fifth-release-check](fifth-release-check.md) | That check again, with splits. It found that a split starved `plain` frames, so children are now topped up. |
+| [the-main-job-compared](the-main-job-compared.md) | Against d50e014, the main job takes a fifth less CPU and fails over in half the time, with the same recovery. |

@@ -101,3 +101,5 @@ Commit 09e6d40 then ran 51,832 seeds of both kinds, from 30000000 and from 30596
 | Overlapping 30673021 | A node calls itself slow for good, and sends readers to the others. A leap fell within a write that a full disk had stalled, so one sync took eight days, and a quiet cluster has too few to bring the average down | The harness's leap. But a real disk that is full for hours would look slow for a while too | The average was 610 s, 7 s later |
 | Single 30677553 | A frame is delivered though its meter was erased. Its station sent it again, and it was kept after the erasure, so it is new data | The harness's, which decides what is covered before the call | Proved by a trace |
 | Single 30657661 | A confirmed reading that had aged out is given as erased, just after a restart, where the model expects a refusal | The harness's | It lay below what was needed. That the floor of a forgotten erasure did it is inferred |
+
+After two later mends, bd53c60 ran 900 new seeds from 41000000. One run failed: in single-fault seed 41000495, 14 readings had not come a minute after the load. It fails alike on 09e6d40, and its cause has not been traced.
