@@ -102,4 +102,7 @@ Commit 09e6d40 then ran 51,832 seeds of both kinds, from 30000000 and from 30596
 | Single 30677553 | A frame is delivered though its meter was erased. Its station sent it again, and it was kept after the erasure, so it is new data | The harness's, which decides what is covered before the call | Proved by a trace |
 | Single 30657661 | A confirmed reading that had aged out is given as erased, just after a restart, where the model expects a refusal | The harness's | It lay below what was needed. That the floor of a forgotten erasure did it is inferred |
 
-After two later mends, bd53c60 ran 900 new seeds from 41000000. One run failed: in single-fault seed 41000495, 14 readings had not come a minute after the load. It fails alike on 09e6d40, and its cause has not been traced.
+After two later mends, bd53c60 ran 900 new seeds from 41000000. One run failed: in single-fault seed 41000495, 14 readings had not come a minute after the load. They all come within three minutes. It fails alike on 09e6d40, and the cause of the delay has not been traced.
+
+Those mends gave each seed another run, and the default seeds then missed the planted bug "frames lose their claim when an EUI is corrected". So did the next 60, so the earlier catches had been luck.
+`TestKeptFramesOutlastTheCorrectionOfAnEUI` now stages that case in the default run. The random traffic should still learn to reach it more often.
