@@ -104,5 +104,5 @@ Commit 09e6d40 then ran 51,832 seeds of both kinds, from 30000000 and from 30596
 
 After two later mends, bd53c60 ran 900 new seeds from 41000000. One run failed: in single-fault seed 41000495, 14 readings had not come a minute after the load. They all come within three minutes. It fails alike on 09e6d40, and the cause of the delay has not been traced.
 
-Those mends gave each seed another run, and the default seeds then missed the planted bug "frames lose their claim when an EUI is corrected". So did the next 60, so the earlier catches had been luck.
-`TestKeptFramesOutlastTheCorrectionOfAnEUI` now stages that case in the default run. The random traffic should still learn to reach it more often.
+Those mends gave each seed another run, and the default seeds then missed the planted bug "frames lose their claim when an EUI is corrected". About one seed in 100 catches it, so the earlier catches had been luck. CI now requires 500 seeds to catch it, which is a weaker demand.
+`TestKeptFramesOutlastTheCorrectionOfAnEUI` also stages that case in the default run. The random traffic should still learn to reach it more often.

@@ -37,7 +37,7 @@ var bugs = []bug{
 
 	// These were faults of a release.
 	{"frames lose their claim when a second import overtakes their retry", randomRun, []edit{{"core/shard/leader/retry.go", "k.legacyProlong(pop(&r.frames).addr)", "r.vacant = append(r.vacant, pop(&r.frames).addr)"}}},
-	{"frames lose their claim when an EUI is corrected", "TestKeptFramesOutlastTheCorrectionOfAnEUI", []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
+	{"frames lose their claim when an EUI is corrected", longerRun, []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
 	{"a frame that meets its meter's removal is not kept", randomRun, []edit{{"core/shard/deliver.go", "if d.final() && !d.sessions.At(o.Session).Usable() {", "if false {"}}},
 	{"a mark counts though its node has since lived elsewhere", randomRun, []edit{
 		{"replica/consensus/roster.go", "\t\tr.add(a)\n", "_ = a\n"}, // a replica knows only the lives that it has heard for itself
@@ -87,6 +87,7 @@ var bugs = []bug{
 	{"a parent that is sealed again begins its children again", "TestAcceptedLossOfASealedShardSparesItsChildren -seeds 1000", []edit{{"server/steering/split.go", "GetLastIndex() > 0", "GetLastIndex() > 1<<60"}}},
 
 	// These need a staged scenario, or check more than the promises.
+	{"a staged correction of an EUI loses its frames", "TestKeptFramesOutlastTheCorrectionOfAnEUI", []edit{{"core/shard/counters/join.go", "s.join(r, s.copyOf(other),", "delete(s.keptOnly, other)\ns.join(r, s.copyOf(other),"}}},
 	{"a group that asks for a vote is not started", "TestPowerCutAndOneNewDisk", []edit{{"server/steering/place.go", "!belongs && !wanted ||", "!belongs ||"}}},
 	{"a blocked replica's status never expires", "TestReplicaBlocksInItsFeed", []edit{{"replica/group.go", "if expired &&", "if false && expired &&"}}},
 	{"a full follower never learns what is confirmed", "TestStalledConsumerFillsOneDisk", []edit{{"server/hosted/upkeep.go", "s.learnConfirmed(ctx)", "_ = s"}}},
