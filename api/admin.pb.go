@@ -87,7 +87,8 @@ type Meter struct {
 	// If unspecified, the meter keeps its profile and usual header; a new meter
 	// takes the header given here, and is plain.
 	Profile Profile `protobuf:"varint,5,opt,name=profile,proto3,enum=reweave.v1.Profile" json:"profile,omitempty"`
-	// The lowest counter to deliver: the last one used, plus 1.
+	// The last counter used, plus 1. For a new meter it is the lowest counter to deliver.
+	// A known meter's new session has its lower counters open too.
 	NextFcnt uint32 `protobuf:"varint,6,opt,name=next_fcnt,json=nextFcnt,proto3" json:"next_fcnt,omitempty"`
 	// The meter's usual header, which its frames may leave out.
 	Fport     uint32 `protobuf:"varint,7,opt,name=fport,proto3" json:"fport,omitempty"`
@@ -111,7 +112,7 @@ type Meter struct {
 	Pending bool `protobuf:"varint,14,opt,name=pending,proto3" json:"pending,omitempty"`
 	// Refuse it if exactly one of its two keys differs from the current session's, as
 	// while an operator changes them in turn. If that is the AppSKey, the session is also
-	// suspended, until it is put again or replaced. Put it without this to confirm the change.
+	// suspended, until it is put again, or replaced by one with that AppSKey. Put it without this to confirm the change.
 	KeysChangeTogether bool `protobuf:"varint,15,opt,name=keys_change_together,json=keysChangeTogether,proto3" json:"keys_change_together,omitempty"`
 	// The seconds from one reading to the next, by which missing ones are counted. With 0, none is
 	// expected. If absent, the meter keeps its interval, and a new one has none.
@@ -468,7 +469,7 @@ type PutMetersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Added   uint32                 `protobuf:"varint,1,opt,name=added,proto3" json:"added,omitempty"`
 	Rekeyed uint32                 `protobuf:"varint,2,opt,name=rekeyed,proto3" json:"rekeyed,omitempty"`
-	// The meter's current or pending session already.
+	// The meter's current or pending session already, or a replaced one whose settings were changed.
 	Known uint32 `protobuf:"varint,3,opt,name=known,proto3" json:"known,omitempty"`
 	// A session that a later one has replaced, as when an old join event comes
 	// twice. Nothing was changed. To go back to it, remove the meter first.
@@ -903,8 +904,12 @@ type SessionInfo struct {
 	Suspended bool `protobuf:"varint,15,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// The profile of its latest readings, which shows whether new firmware has reached
 	// it. Unspecified until the session's first reading at format level 3.
-	Sends         Profile `protobuf:"varint,20,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
-	IntervalS     uint32  `protobuf:"varint,30,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
+	Sends     Profile `protobuf:"varint,20,opt,name=sends,proto3,enum=reweave.v1.Profile" json:"sends,omitempty"`
+	IntervalS uint32  `protobuf:"varint,30,opt,name=interval_s,json=intervalS,proto3" json:"interval_s,omitempty"`
+	// It has been replaced, and has had new readings since.
+	StillHeard bool `protobuf:"varint,40,opt,name=still_heard,json=stillHeard,proto3" json:"still_heard,omitempty"`
+	// The day of its last reading, counted from 1970, or 0 if it has had none.
+	LastDay       uint32 `protobuf:"varint,41,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1059,20 @@ func (x *SessionInfo) GetSends() Profile {
 func (x *SessionInfo) GetIntervalS() uint32 {
 	if x != nil {
 		return x.IntervalS
+	}
+	return 0
+}
+
+func (x *SessionInfo) GetStillHeard() bool {
+	if x != nil {
+		return x.StillHeard
+	}
+	return false
+}
+
+func (x *SessionInfo) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
 	}
 	return 0
 }
@@ -3439,7 +3458,7 @@ const file_admin_proto_rawDesc = "" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\"Y\n" +
 	"\tMeterInfo\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x123\n" +
-	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\xd2\x04\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.reweave.v1.SessionInfoR\bsessions\"\x8e\x05\n" +
 	"\vSessionInfo\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x14\n" +
@@ -3459,7 +3478,10 @@ const file_admin_proto_rawDesc = "" +
 	"\tsuspended\x18\x0f \x01(\bR\tsuspended\x12)\n" +
 	"\x05sends\x18\x14 \x01(\x0e2\x13.reweave.v1.ProfileR\x05sends\x12\x1d\n" +
 	"\n" +
-	"interval_s\x18\x1e \x01(\rR\tintervalS\"W\n" +
+	"interval_s\x18\x1e \x01(\rR\tintervalS\x12\x1f\n" +
+	"\vstill_heard\x18( \x01(\bR\n" +
+	"stillHeard\x12\x19\n" +
+	"\blast_day\x18) \x01(\rR\alastDay\"W\n" +
 	"\x0eExplainRequest\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x12\n" +
 	"\x04fcnt\x18\x02 \x01(\rR\x04fcnt\x12\x18\n" +

@@ -761,6 +761,25 @@ func (m *SessionInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastDay != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDay))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.StillHeard {
+		i--
+		if m.StillHeard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IntervalS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntervalS))
 		i--
@@ -3404,6 +3423,12 @@ func (m *SessionInfo) SizeVT() (n int) {
 	}
 	if m.IntervalS != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntervalS))
+	}
+	if m.StillHeard {
+		n += 3
+	}
+	if m.LastDay != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastDay))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6217,6 +6242,45 @@ func (m *SessionInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IntervalS |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StillHeard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StillHeard = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDay", wireType)
+			}
+			m.LastDay = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastDay |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -90,6 +90,8 @@ type Command struct {
 	//	*Command_Put
 	//	*Command_Supersede
 	//	*Command_Suspend
+	//	*Command_SupersedeSuspended
+	//	*Command_Configure
 	//	*Command_End
 	//	*Command_Describe
 	//	*Command_Bury
@@ -225,6 +227,24 @@ func (x *Command) GetSuspend() *SessionRefs {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Suspend); ok {
 			return x.Suspend
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSupersedeSuspended() *SessionRefs {
+	if x != nil {
+		if x, ok := x.Op.(*Command_SupersedeSuspended); ok {
+			return x.SupersedeSuspended
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfigure() *Configure {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Configure); ok {
+			return x.Configure
 		}
 	}
 	return nil
@@ -472,6 +492,16 @@ type Command_Suspend struct {
 	Suspend *SessionRefs `protobuf:"bytes,80,opt,name=suspend,proto3,oneof"`
 }
 
+type Command_SupersedeSuspended struct {
+	// Fourth level only. It is supersede, and ends a suspension that the successor's AppSKey explains.
+	SupersedeSuspended *SessionRefs `protobuf:"bytes,81,opt,name=supersede_suspended,json=supersedeSuspended,proto3,oneof"`
+}
+
+type Command_Configure struct {
+	// Fourth level only.
+	Configure *Configure `protobuf:"bytes,82,opt,name=configure,proto3,oneof"`
+}
+
 type Command_End struct {
 	End *SessionRefs `protobuf:"bytes,6,opt,name=end,proto3,oneof"`
 }
@@ -579,6 +609,10 @@ func (*Command_Put) isCommand_Op() {}
 func (*Command_Supersede) isCommand_Op() {}
 
 func (*Command_Suspend) isCommand_Op() {}
+
+func (*Command_SupersedeSuspended) isCommand_Op() {}
+
+func (*Command_Configure) isCommand_Op() {}
 
 func (*Command_End) isCommand_Op() {}
 
@@ -832,9 +866,11 @@ type SessionRef struct {
 	// The low 31 bits of the session's id.
 	ShortId uint32 `protobuf:"fixed32,3,opt,name=short_id,json=shortId,proto3" json:"short_id,omitempty"`
 	// enrol, list: it stands beside the meter's current session.
-	Pending       bool `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pending bool `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`
+	// suspend: that of the AppSKey which the network server has instead. supersede_suspended: that of the successor's.
+	AppSKeyFingerprint []byte `protobuf:"bytes,5,opt,name=app_s_key_fingerprint,json=appSKeyFingerprint,proto3" json:"app_s_key_fingerprint,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SessionRef) Reset() {
@@ -893,6 +929,13 @@ func (x *SessionRef) GetPending() bool {
 		return x.Pending
 	}
 	return false
+}
+
+func (x *SessionRef) GetAppSKeyFingerprint() []byte {
+	if x != nil {
+		return x.AppSKeyFingerprint
+	}
+	return nil
 }
 
 type SessionRefs struct {
@@ -1027,6 +1070,137 @@ func (x *Put) GetSetInterval() []bool {
 	return nil
 }
 
+// Configure changes some settings of live sessions, whose keys the caller does not have.
+type Configure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*SettingsChange      `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Configure) Reset() {
+	*x = Configure{}
+	mi := &file_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configure) ProtoMessage() {}
+
+func (x *Configure) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configure.ProtoReflect.Descriptor instead.
+func (*Configure) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Configure) GetChanges() []*SettingsChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type SettingsChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ref   *SessionRef            `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	// It has no keys.
+	Settings *api.Meter `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Which of them apply. The header goes with the profile and the other formats.
+	Header        bool `protobuf:"varint,3,opt,name=header,proto3" json:"header,omitempty"`
+	Type          bool `protobuf:"varint,4,opt,name=type,proto3" json:"type,omitempty"`
+	Length        bool `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	Interval      bool `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingsChange) Reset() {
+	*x = SettingsChange{}
+	mi := &file_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingsChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingsChange) ProtoMessage() {}
+
+func (x *SettingsChange) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
+func (*SettingsChange) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SettingsChange) GetRef() *SessionRef {
+	if x != nil {
+		return x.Ref
+	}
+	return nil
+}
+
+func (x *SettingsChange) GetSettings() *api.Meter {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *SettingsChange) GetHeader() bool {
+	if x != nil {
+		return x.Header
+	}
+	return false
+}
+
+func (x *SettingsChange) GetType() bool {
+	if x != nil {
+		return x.Type
+	}
+	return false
+}
+
+func (x *SettingsChange) GetLength() bool {
+	if x != nil {
+		return x.Length
+	}
+	return false
+}
+
+func (x *SettingsChange) GetInterval() bool {
+	if x != nil {
+		return x.Interval
+	}
+	return false
+}
+
 // AppKeyChange says that a live session was given another AppSKey.
 type AppKeyChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1040,7 +1214,7 @@ type AppKeyChange struct {
 
 func (x *AppKeyChange) Reset() {
 	*x = AppKeyChange{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1226,7 @@ func (x *AppKeyChange) String() string {
 func (*AppKeyChange) ProtoMessage() {}
 
 func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1239,7 @@ func (x *AppKeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppKeyChange.ProtoReflect.Descriptor instead.
 func (*AppKeyChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppKeyChange) GetRef() *SessionRef {
@@ -1107,7 +1281,7 @@ type Erase struct {
 
 func (x *Erase) Reset() {
 	*x = Erase{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1293,7 @@ func (x *Erase) String() string {
 func (*Erase) ProtoMessage() {}
 
 func (x *Erase) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1306,7 @@ func (x *Erase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erase.ProtoReflect.Descriptor instead.
 func (*Erase) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Erase) GetDevEuis() []uint64 {
@@ -1160,7 +1334,7 @@ type Aged struct {
 
 func (x *Aged) Reset() {
 	*x = Aged{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1346,7 @@ func (x *Aged) String() string {
 func (*Aged) ProtoMessage() {}
 
 func (x *Aged) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1359,7 @@ func (x *Aged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aged.ProtoReflect.Descriptor instead.
 func (*Aged) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Aged) GetReadings() uint64 {
@@ -1219,7 +1393,7 @@ type Rows struct {
 
 func (x *Rows) Reset() {
 	*x = Rows{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1405,7 @@ func (x *Rows) String() string {
 func (*Rows) ProtoMessage() {}
 
 func (x *Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1418,7 @@ func (x *Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rows.ProtoReflect.Descriptor instead.
 func (*Rows) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Rows) GetRows() []uint32 {
@@ -1294,7 +1468,7 @@ type Exhumed struct {
 
 func (x *Exhumed) Reset() {
 	*x = Exhumed{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1480,7 @@ func (x *Exhumed) String() string {
 func (*Exhumed) ProtoMessage() {}
 
 func (x *Exhumed) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1493,7 @@ func (x *Exhumed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exhumed.ProtoReflect.Descriptor instead.
 func (*Exhumed) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Exhumed) GetSpills() uint64 {
@@ -1345,7 +1519,7 @@ type Meters struct {
 
 func (x *Meters) Reset() {
 	*x = Meters{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1531,7 @@ func (x *Meters) String() string {
 func (*Meters) ProtoMessage() {}
 
 func (x *Meters) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1544,7 @@ func (x *Meters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meters.ProtoReflect.Descriptor instead.
 func (*Meters) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Meters) GetDevEuis() []uint64 {
@@ -1390,7 +1564,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1576,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1589,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Position) GetName() string {
@@ -1446,7 +1620,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1632,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1645,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Claim) GetName() string {
@@ -1513,7 +1687,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1699,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1712,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Release) GetName() string {
@@ -1576,7 +1750,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1762,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1775,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Advance) GetName() string {
@@ -1649,7 +1823,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1835,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1848,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Settle) GetName() string {
@@ -1731,7 +1905,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1917,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1930,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -1897,7 +2071,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xa0\f\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xb3\r\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -1906,7 +2080,9 @@ const file_command_proto_rawDesc = "" +
 	"\x06forget\x18= \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x06forget\x12+\n" +
 	"\x03put\x18\x04 \x01(\v2\x17.reweave.control.v1.PutH\x00R\x03put\x12?\n" +
 	"\tsupersede\x18\x05 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\tsupersede\x12;\n" +
-	"\asuspend\x18P \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\asuspend\x123\n" +
+	"\asuspend\x18P \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\asuspend\x12R\n" +
+	"\x13supersede_suspended\x18Q \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x12supersedeSuspended\x12=\n" +
+	"\tconfigure\x18R \x01(\v2\x1d.reweave.control.v1.ConfigureH\x00R\tconfigure\x123\n" +
 	"\x03end\x18\x06 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x03end\x12=\n" +
 	"\bdescribe\x18\a \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\bdescribe\x12.\n" +
 	"\x04bury\x18\x1f \x01(\v2\x18.reweave.control.v1.RowsH\x00R\x04bury\x12\x1c\n" +
@@ -1948,13 +2124,14 @@ const file_command_proto_rawDesc = "" +
 	"\x06clocks\x18\x01 \x03(\v2&.reweave.control.v1.Ticket.ClocksEntryR\x06clocks\x1a9\n" +
 	"\vClocksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"u\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa8\x01\n" +
 	"\n" +
 	"SessionRef\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x19\n" +
 	"\bshort_id\x18\x03 \x01(\aR\ashortId\x12\x18\n" +
-	"\apending\x18\x04 \x01(\bR\apending\"A\n" +
+	"\apending\x18\x04 \x01(\bR\apending\x121\n" +
+	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\"A\n" +
 	"\vSessionRefs\x122\n" +
 	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"\xd2\x01\n" +
 	"\x03Put\x12)\n" +
@@ -1964,7 +2141,16 @@ const file_command_proto_rawDesc = "" +
 	"\vkeep_length\x18\x04 \x03(\bR\n" +
 	"keepLength\x12\x1a\n" +
 	"\breplaces\x18\x05 \x03(\bR\breplaces\x12!\n" +
-	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\"\xac\x01\n" +
+	"\fset_interval\x18\x1e \x03(\bR\vsetInterval\"I\n" +
+	"\tConfigure\x12<\n" +
+	"\achanges\x18\x01 \x03(\v2\".reweave.control.v1.SettingsChangeR\achanges\"\xd1\x01\n" +
+	"\x0eSettingsChange\x120\n" +
+	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12-\n" +
+	"\bsettings\x18\x02 \x01(\v2\x11.reweave.v1.MeterR\bsettings\x12\x16\n" +
+	"\x06header\x18\x03 \x01(\bR\x06header\x12\x12\n" +
+	"\x04type\x18\x04 \x01(\bR\x04type\x12\x16\n" +
+	"\x06length\x18\x05 \x01(\bR\x06length\x12\x1a\n" +
+	"\binterval\x18\x06 \x01(\bR\binterval\"\xac\x01\n" +
 	"\fAppKeyChange\x120\n" +
 	"\x03ref\x18\x01 \x01(\v2\x1e.reweave.control.v1.SessionRefR\x03ref\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12'\n" +
@@ -2053,7 +2239,7 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_command_proto_goTypes = []any{
 	(Standing)(0),              // 0: reweave.control.v1.Standing
 	(*Command)(nil),            // 1: reweave.control.v1.Command
@@ -2064,75 +2250,82 @@ var file_command_proto_goTypes = []any{
 	(*SessionRef)(nil),         // 6: reweave.control.v1.SessionRef
 	(*SessionRefs)(nil),        // 7: reweave.control.v1.SessionRefs
 	(*Put)(nil),                // 8: reweave.control.v1.Put
-	(*AppKeyChange)(nil),       // 9: reweave.control.v1.AppKeyChange
-	(*Erase)(nil),              // 10: reweave.control.v1.Erase
-	(*Aged)(nil),               // 11: reweave.control.v1.Aged
-	(*Rows)(nil),               // 12: reweave.control.v1.Rows
-	(*Exhumed)(nil),            // 13: reweave.control.v1.Exhumed
-	(*Meters)(nil),             // 14: reweave.control.v1.Meters
-	(*Position)(nil),           // 15: reweave.control.v1.Position
-	(*Claim)(nil),              // 16: reweave.control.v1.Claim
-	(*Release)(nil),            // 17: reweave.control.v1.Release
-	(*Advance)(nil),            // 18: reweave.control.v1.Advance
-	(*Settle)(nil),             // 19: reweave.control.v1.Settle
-	(*Result)(nil),             // 20: reweave.control.v1.Result
-	nil,                        // 21: reweave.control.v1.Ticket.ClocksEntry
-	(*api.TopologyChange)(nil), // 22: reweave.v1.TopologyChange
-	(*api.Node)(nil),           // 23: reweave.v1.Node
-	(*api.HashRange)(nil),      // 24: reweave.v1.HashRange
-	(*api.Meter)(nil),          // 25: reweave.v1.Meter
-	(*api.Span)(nil),           // 26: reweave.v1.Span
-	(*api.SessionInfo)(nil),    // 27: reweave.v1.SessionInfo
-	(*api.Topology)(nil),       // 28: reweave.v1.Topology
-	(*api.KeyConflict)(nil),    // 29: reweave.v1.KeyConflict
+	(*Configure)(nil),          // 9: reweave.control.v1.Configure
+	(*SettingsChange)(nil),     // 10: reweave.control.v1.SettingsChange
+	(*AppKeyChange)(nil),       // 11: reweave.control.v1.AppKeyChange
+	(*Erase)(nil),              // 12: reweave.control.v1.Erase
+	(*Aged)(nil),               // 13: reweave.control.v1.Aged
+	(*Rows)(nil),               // 14: reweave.control.v1.Rows
+	(*Exhumed)(nil),            // 15: reweave.control.v1.Exhumed
+	(*Meters)(nil),             // 16: reweave.control.v1.Meters
+	(*Position)(nil),           // 17: reweave.control.v1.Position
+	(*Claim)(nil),              // 18: reweave.control.v1.Claim
+	(*Release)(nil),            // 19: reweave.control.v1.Release
+	(*Advance)(nil),            // 20: reweave.control.v1.Advance
+	(*Settle)(nil),             // 21: reweave.control.v1.Settle
+	(*Result)(nil),             // 22: reweave.control.v1.Result
+	nil,                        // 23: reweave.control.v1.Ticket.ClocksEntry
+	(*api.TopologyChange)(nil), // 24: reweave.v1.TopologyChange
+	(*api.Node)(nil),           // 25: reweave.v1.Node
+	(*api.HashRange)(nil),      // 26: reweave.v1.HashRange
+	(*api.Meter)(nil),          // 27: reweave.v1.Meter
+	(*api.Span)(nil),           // 28: reweave.v1.Span
+	(*api.SessionInfo)(nil),    // 29: reweave.v1.SessionInfo
+	(*api.Topology)(nil),       // 30: reweave.v1.Topology
+	(*api.KeyConflict)(nil),    // 31: reweave.v1.KeyConflict
 }
 var file_command_proto_depIdxs = []int32{
 	7,  // 0: reweave.control.v1.Command.enrol:type_name -> reweave.control.v1.SessionRefs
-	14, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
-	14, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
+	16, // 1: reweave.control.v1.Command.strike:type_name -> reweave.control.v1.Meters
+	16, // 2: reweave.control.v1.Command.list:type_name -> reweave.control.v1.Meters
 	7,  // 3: reweave.control.v1.Command.unlist:type_name -> reweave.control.v1.SessionRefs
 	7,  // 4: reweave.control.v1.Command.forget:type_name -> reweave.control.v1.SessionRefs
 	8,  // 5: reweave.control.v1.Command.put:type_name -> reweave.control.v1.Put
 	7,  // 6: reweave.control.v1.Command.supersede:type_name -> reweave.control.v1.SessionRefs
 	7,  // 7: reweave.control.v1.Command.suspend:type_name -> reweave.control.v1.SessionRefs
-	7,  // 8: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
-	7,  // 9: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
-	12, // 10: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
-	15, // 11: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
-	16, // 12: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
-	18, // 13: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
-	19, // 14: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
-	17, // 15: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
-	10, // 16: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
-	3,  // 17: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
-	11, // 18: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
-	22, // 19: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
-	23, // 20: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
-	4,  // 21: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
-	2,  // 22: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
-	5,  // 23: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
-	13, // 24: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
-	24, // 25: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
-	21, // 26: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
-	6,  // 27: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
-	25, // 28: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
-	6,  // 29: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
-	6,  // 30: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
-	26, // 31: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
-	0,  // 32: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
-	6,  // 33: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
-	27, // 34: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
-	26, // 35: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
-	28, // 36: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
-	29, // 37: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
-	6,  // 38: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
-	6,  // 39: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
-	9,  // 40: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	7,  // 8: reweave.control.v1.Command.supersede_suspended:type_name -> reweave.control.v1.SessionRefs
+	9,  // 9: reweave.control.v1.Command.configure:type_name -> reweave.control.v1.Configure
+	7,  // 10: reweave.control.v1.Command.end:type_name -> reweave.control.v1.SessionRefs
+	7,  // 11: reweave.control.v1.Command.describe:type_name -> reweave.control.v1.SessionRefs
+	14, // 12: reweave.control.v1.Command.bury:type_name -> reweave.control.v1.Rows
+	17, // 13: reweave.control.v1.Command.confirm:type_name -> reweave.control.v1.Position
+	18, // 14: reweave.control.v1.Command.claim:type_name -> reweave.control.v1.Claim
+	20, // 15: reweave.control.v1.Command.advance:type_name -> reweave.control.v1.Advance
+	21, // 16: reweave.control.v1.Command.settle:type_name -> reweave.control.v1.Settle
+	19, // 17: reweave.control.v1.Command.release:type_name -> reweave.control.v1.Release
+	12, // 18: reweave.control.v1.Command.erase:type_name -> reweave.control.v1.Erase
+	3,  // 19: reweave.control.v1.Command.split:type_name -> reweave.control.v1.Split
+	13, // 20: reweave.control.v1.Command.forget_erasures:type_name -> reweave.control.v1.Aged
+	24, // 21: reweave.control.v1.Command.change:type_name -> reweave.v1.TopologyChange
+	25, // 22: reweave.control.v1.Command.mark:type_name -> reweave.v1.Node
+	4,  // 23: reweave.control.v1.Command.add_lengths:type_name -> reweave.control.v1.Lengths
+	2,  // 24: reweave.control.v1.Command.sealed:type_name -> reweave.control.v1.Sealed
+	5,  // 25: reweave.control.v1.Command.ticket:type_name -> reweave.control.v1.Ticket
+	15, // 26: reweave.control.v1.Command.exhumed:type_name -> reweave.control.v1.Exhumed
+	26, // 27: reweave.control.v1.Split.range:type_name -> reweave.v1.HashRange
+	23, // 28: reweave.control.v1.Ticket.clocks:type_name -> reweave.control.v1.Ticket.ClocksEntry
+	6,  // 29: reweave.control.v1.SessionRefs.refs:type_name -> reweave.control.v1.SessionRef
+	27, // 30: reweave.control.v1.Put.meters:type_name -> reweave.v1.Meter
+	10, // 31: reweave.control.v1.Configure.changes:type_name -> reweave.control.v1.SettingsChange
+	6,  // 32: reweave.control.v1.SettingsChange.ref:type_name -> reweave.control.v1.SessionRef
+	27, // 33: reweave.control.v1.SettingsChange.settings:type_name -> reweave.v1.Meter
+	6,  // 34: reweave.control.v1.AppKeyChange.ref:type_name -> reweave.control.v1.SessionRef
+	6,  // 35: reweave.control.v1.Erase.sessions:type_name -> reweave.control.v1.SessionRef
+	28, // 36: reweave.control.v1.Settle.spans:type_name -> reweave.v1.Span
+	0,  // 37: reweave.control.v1.Result.standings:type_name -> reweave.control.v1.Standing
+	6,  // 38: reweave.control.v1.Result.refs:type_name -> reweave.control.v1.SessionRef
+	29, // 39: reweave.control.v1.Result.sessions:type_name -> reweave.v1.SessionInfo
+	28, // 40: reweave.control.v1.Result.in_doubt:type_name -> reweave.v1.Span
+	30, // 41: reweave.control.v1.Result.topology:type_name -> reweave.v1.Topology
+	31, // 42: reweave.control.v1.Result.conflicts:type_name -> reweave.v1.KeyConflict
+	6,  // 43: reweave.control.v1.Result.outdated:type_name -> reweave.control.v1.SessionRef
+	6,  // 44: reweave.control.v1.Result.beside:type_name -> reweave.control.v1.SessionRef
+	11, // 45: reweave.control.v1.Result.app_key_changes:type_name -> reweave.control.v1.AppKeyChange
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2149,6 +2342,8 @@ func file_command_proto_init() {
 		(*Command_Put)(nil),
 		(*Command_Supersede)(nil),
 		(*Command_Suspend)(nil),
+		(*Command_SupersedeSuspended)(nil),
+		(*Command_Configure)(nil),
 		(*Command_End)(nil),
 		(*Command_Describe)(nil),
 		(*Command_Bury)(nil),
@@ -2170,14 +2365,14 @@ func file_command_proto_init() {
 		(*Command_AddLengths)(nil),
 		(*Command_Sealed)(nil),
 	}
-	file_command_proto_msgTypes[15].OneofWrappers = []any{}
+	file_command_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
