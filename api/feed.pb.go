@@ -401,6 +401,9 @@ type ReadRequest struct {
 	WithTypes bool `protobuf:"varint,6,opt,name=with_types,json=withTypes,proto3" json:"with_types,omitempty"`
 	// The caller goes on into the children that a batch names.
 	FollowsSplits bool `protobuf:"varint,7,opt,name=follows_splits,json=followsSplits,proto3" json:"follows_splits,omitempty"`
+	// Ask each shard's leader for the end first, and give no end_offset before it.
+	// A replica's own end may be a second behind.
+	LeadersEnd    bool `protobuf:"varint,8,opt,name=leaders_end,json=leadersEnd,proto3" json:"leaders_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +483,13 @@ func (x *ReadRequest) GetWithTypes() bool {
 func (x *ReadRequest) GetFollowsSplits() bool {
 	if x != nil {
 		return x.FollowsSplits
+	}
+	return false
+}
+
+func (x *ReadRequest) GetLeadersEnd() bool {
+	if x != nil {
+		return x.LeadersEnd
 	}
 	return false
 }
@@ -1115,19 +1125,101 @@ func (x *Verdict) GetErased() bool {
 	return false
 }
 
+type GetConsumerTicketRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetConsumerTicketRequest) Reset() {
+	*x = GetConsumerTicketRequest{}
+	mi := &file_feed_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetConsumerTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetConsumerTicketRequest) ProtoMessage() {}
+
+func (x *GetConsumerTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetConsumerTicketRequest.ProtoReflect.Descriptor instead.
+func (*GetConsumerTicketRequest) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{9}
+}
+
+type ConsumerTicket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Good for any number of calls, on any node, until one fails with ABORTED.
+	Ticket        []byte `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConsumerTicket) Reset() {
+	*x = ConsumerTicket{}
+	mi := &file_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConsumerTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConsumerTicket) ProtoMessage() {}
+
+func (x *ConsumerTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConsumerTicket.ProtoReflect.Descriptor instead.
+func (*ConsumerTicket) Descriptor() ([]byte, []int) {
+	return file_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ConsumerTicket) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type ConsumerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// For Register and GetConsumer: leave out the shards that have no leader,
-	// rather than fail. A new name is not yet registered in those.
-	Partial       bool `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	// rather than fail. A new name is registered only when every shard has one.
+	Partial       bool   `protobuf:"varint,2,opt,name=partial,proto3" json:"partial,omitempty"`
+	Ticket        []byte `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsumerRequest) Reset() {
 	*x = ConsumerRequest{}
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1231,7 @@ func (x *ConsumerRequest) String() string {
 func (*ConsumerRequest) ProtoMessage() {}
 
 func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[9]
+	mi := &file_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1244,7 @@ func (x *ConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{9}
+	return file_feed_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConsumerRequest) GetName() string {
@@ -1169,6 +1261,13 @@ func (x *ConsumerRequest) GetPartial() bool {
 	return false
 }
 
+func (x *ConsumerRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type Consumer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1177,14 +1276,20 @@ type Consumer struct {
 	InDoubt     []*Span `protobuf:"bytes,3,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// From Register only: higher than any that it returned before this call began,
 	// unless shards were left out. A lower one is fenced.
-	Holder        uint64 `protobuf:"fixed64,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder uint64 `protobuf:"fixed64,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	// A call of Register or Unregister failed part way, so some shards may keep
+	// nothing for this name. Repeat that call.
+	Incomplete bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// It has confirmed nothing since it was registered. Never set for a name that
+	// was registered before the cluster reached format level 4.
+	Unused        bool `protobuf:"varint,6,opt,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Consumer) Reset() {
 	*x = Consumer{}
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1301,7 @@ func (x *Consumer) String() string {
 func (*Consumer) ProtoMessage() {}
 
 func (x *Consumer) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[10]
+	mi := &file_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1314,7 @@ func (x *Consumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumer.ProtoReflect.Descriptor instead.
 func (*Consumer) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{10}
+	return file_feed_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Consumer) GetName() string {
@@ -1240,17 +1345,32 @@ func (x *Consumer) GetHolder() uint64 {
 	return 0
 }
 
+func (x *Consumer) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+func (x *Consumer) GetUnused() bool {
+	if x != nil {
+		return x.Unused
+	}
+	return false
+}
+
 type ConfirmRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cursors       []*Cursor              `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
 	*x = ConfirmRequest{}
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1382,7 @@ func (x *ConfirmRequest) String() string {
 func (*ConfirmRequest) ProtoMessage() {}
 
 func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[11]
+	mi := &file_feed_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1395,7 @@ func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{11}
+	return file_feed_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConfirmRequest) GetName() string {
@@ -1292,6 +1412,13 @@ func (x *ConfirmRequest) GetCursors() []*Cursor {
 	return nil
 }
 
+func (x *ConfirmRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type ConfirmResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1300,7 +1427,7 @@ type ConfirmResponse struct {
 
 func (x *ConfirmResponse) Reset() {
 	*x = ConfirmResponse{}
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1439,7 @@ func (x *ConfirmResponse) String() string {
 func (*ConfirmResponse) ProtoMessage() {}
 
 func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[12]
+	mi := &file_feed_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1452,7 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{12}
+	return file_feed_proto_rawDescGZIP(), []int{14}
 }
 
 type SubscribeRequest struct {
@@ -1344,13 +1471,17 @@ type SubscribeRequest struct {
 	Stopping bool `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	// The caller takes the children that a batch names, under the same holder number.
 	FollowsSplits bool `protobuf:"varint,6,opt,name=follows_splits,json=followsSplits,proto3" json:"follows_splits,omitempty"`
+	// With resume: the holder still answers for all that it was sent, and fetches
+	// with Replay what was lost on the way. From format level 4 on, that stays
+	// unconfirmed and does not become in doubt.
+	Keeps         bool `protobuf:"varint,7,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1493,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[13]
+	mi := &file_feed_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1506,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{13}
+	return file_feed_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -1420,6 +1551,13 @@ func (x *SubscribeRequest) GetFollowsSplits() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetKeeps() bool {
+	if x != nil {
+		return x.Keeps
+	}
+	return false
+}
+
 type ReplayRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -1429,7 +1567,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1579,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[14]
+	mi := &file_feed_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1592,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{14}
+	return file_feed_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplayRequest) GetSpan() *Span {
@@ -1468,13 +1606,14 @@ type SettleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	Ticket        []byte                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1625,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[15]
+	mi := &file_feed_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1638,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{15}
+	return file_feed_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SettleRequest) GetName() string {
@@ -1516,6 +1655,13 @@ func (x *SettleRequest) GetSpans() []*Span {
 	return nil
 }
 
+func (x *SettleRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
 type SettleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1524,7 +1670,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1682,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[16]
+	mi := &file_feed_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1695,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{16}
+	return file_feed_proto_rawDescGZIP(), []int{18}
 }
 
 type ReleaseRequest struct {
@@ -1563,7 +1709,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1721,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[17]
+	mi := &file_feed_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1734,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{17}
+	return file_feed_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseRequest) GetName() string {
@@ -1620,7 +1766,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1778,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feed_proto_msgTypes[18]
+	mi := &file_feed_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1791,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_feed_proto_rawDescGZIP(), []int{18}
+	return file_feed_proto_rawDescGZIP(), []int{20}
 }
 
 var File_feed_proto protoreflect.FileDescriptor
@@ -1663,7 +1809,7 @@ const file_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xaf\x02\n" +
+	"\x03gap\x18\x04 \x01(\x04R\x03gap\"\xd0\x02\n" +
 	"\vReadRequest\x12,\n" +
 	"\acursors\x18\x01 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12,\n" +
 	"\x12shards_from_oldest\x18\x02 \x03(\rR\x10shardsFromOldest\x12,\n" +
@@ -1672,7 +1818,9 @@ const file_feed_proto_rawDesc = "" +
 	"\bstations\x18\x05 \x03(\x06R\bstations\x12\x1d\n" +
 	"\n" +
 	"with_types\x18\x06 \x01(\bR\twithTypes\x12%\n" +
-	"\x0efollows_splits\x18\a \x01(\bR\rfollowsSplits\"\xa4\x02\n" +
+	"\x0efollows_splits\x18\a \x01(\bR\rfollowsSplits\x12\x1f\n" +
+	"\vleaders_end\x18\b \x01(\bR\n" +
+	"leadersEnd\"\xa4\x02\n" +
 	"\fReadingBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
 	"\breadings\x18\x02 \x03(\v2\x13.reweave.v1.ReadingR\breadings\x12\x1f\n" +
@@ -1744,31 +1892,42 @@ const file_feed_proto_rawDesc = "" +
 	"phyPayload\x12 \n" +
 	"\ftime_unix_ms\x18\v \x01(\x03R\n" +
 	"timeUnixMs\x12\x16\n" +
-	"\x06erased\x18\x14 \x01(\bR\x06erased\"?\n" +
+	"\x06erased\x18\x14 \x01(\bR\x06erased\"\x1a\n" +
+	"\x18GetConsumerTicketRequest\"(\n" +
+	"\x0eConsumerTicket\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"W\n" +
 	"\x0fConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\apartial\x18\x02 \x01(\bR\apartial\"\x97\x01\n" +
+	"\apartial\x18\x02 \x01(\bR\apartial\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\xcf\x01\n" +
 	"\bConsumer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
 	"\vunconfirmed\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\vunconfirmed\x12+\n" +
 	"\bin_doubt\x18\x03 \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\x12\x16\n" +
-	"\x06holder\x18\x04 \x01(\x06R\x06holder\"R\n" +
+	"\x06holder\x18\x04 \x01(\x06R\x06holder\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\x12\x16\n" +
+	"\x06unused\x18\x06 \x01(\bR\x06unused\"j\n" +
 	"\x0eConfirmRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\"\x11\n" +
-	"\x0fConfirmResponse\"\xc1\x01\n" +
+	"\acursors\x18\x02 \x03(\v2\x12.reweave.v1.CursorR\acursors\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x11\n" +
+	"\x0fConfirmResponse\"\xd7\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x12\n" +
 	"\x04take\x18\x03 \x03(\rR\x04take\x12*\n" +
 	"\x06resume\x18\x04 \x03(\v2\x12.reweave.v1.CursorR\x06resume\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
-	"\x0efollows_splits\x18\x06 \x01(\bR\rfollowsSplits\"5\n" +
+	"\x0efollows_splits\x18\x06 \x01(\bR\rfollowsSplits\x12\x14\n" +
+	"\x05keeps\x18\a \x01(\bR\x05keeps\"5\n" +
 	"\rReplayRequest\x12$\n" +
-	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\"K\n" +
+	"\x04span\x18\x01 \x01(\v2\x10.reweave.v1.SpanR\x04span\"c\n" +
 	"\rSettleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\x10\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\fR\x06ticket\"\x10\n" +
 	"\x0eSettleResponse\"j\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1801,11 +1960,12 @@ const file_feed_proto_rawDesc = "" +
 	"\x12REASON_SHARED_KEYS\x10\n" +
 	"\x12\x16\n" +
 	"\x12REASON_UNCONFIRMED\x10\v\x12\x17\n" +
-	"\x13REASON_KEY_IN_DOUBT\x10\f2\xe8\x05\n" +
+	"\x13REASON_KEY_IN_DOUBT\x10\f2\xbf\x06\n" +
 	"\x04Feed\x12C\n" +
 	"\vGetTopology\x12\x1e.reweave.v1.GetTopologyRequest\x1a\x14.reweave.v1.Topology\x12C\n" +
 	"\fReadReadings\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.ReadingBatch0\x01\x12C\n" +
-	"\fReadVerdicts\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.VerdictBatch0\x01\x12=\n" +
+	"\fReadVerdicts\x12\x17.reweave.v1.ReadRequest\x1a\x18.reweave.v1.VerdictBatch0\x01\x12U\n" +
+	"\x11GetConsumerTicket\x12$.reweave.v1.GetConsumerTicketRequest\x1a\x1a.reweave.v1.ConsumerTicket\x12=\n" +
 	"\bRegister\x12\x1b.reweave.v1.ConsumerRequest\x1a\x14.reweave.v1.Consumer\x12?\n" +
 	"\n" +
 	"Unregister\x12\x1b.reweave.v1.ConsumerRequest\x1a\x14.reweave.v1.Consumer\x12@\n" +
@@ -1829,32 +1989,34 @@ func file_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_feed_proto_goTypes = []any{
-	(Profile)(0),               // 0: reweave.v1.Profile
-	(Outcome)(0),               // 1: reweave.v1.Outcome
-	(Reason)(0),                // 2: reweave.v1.Reason
-	(*GetTopologyRequest)(nil), // 3: reweave.v1.GetTopologyRequest
-	(*Cursor)(nil),             // 4: reweave.v1.Cursor
-	(*Span)(nil),               // 5: reweave.v1.Span
-	(*ReadRequest)(nil),        // 6: reweave.v1.ReadRequest
-	(*ReadingBatch)(nil),       // 7: reweave.v1.ReadingBatch
-	(*Reading)(nil),            // 8: reweave.v1.Reading
-	(*Reception)(nil),          // 9: reweave.v1.Reception
-	(*VerdictBatch)(nil),       // 10: reweave.v1.VerdictBatch
-	(*Verdict)(nil),            // 11: reweave.v1.Verdict
-	(*ConsumerRequest)(nil),    // 12: reweave.v1.ConsumerRequest
-	(*Consumer)(nil),           // 13: reweave.v1.Consumer
-	(*ConfirmRequest)(nil),     // 14: reweave.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),    // 15: reweave.v1.ConfirmResponse
-	(*SubscribeRequest)(nil),   // 16: reweave.v1.SubscribeRequest
-	(*ReplayRequest)(nil),      // 17: reweave.v1.ReplayRequest
-	(*SettleRequest)(nil),      // 18: reweave.v1.SettleRequest
-	(*SettleResponse)(nil),     // 19: reweave.v1.SettleResponse
-	(*ReleaseRequest)(nil),     // 20: reweave.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),    // 21: reweave.v1.ReleaseResponse
-	(*Report)(nil),             // 22: reweave.v1.Report
-	(*Topology)(nil),           // 23: reweave.v1.Topology
+	(Profile)(0),                     // 0: reweave.v1.Profile
+	(Outcome)(0),                     // 1: reweave.v1.Outcome
+	(Reason)(0),                      // 2: reweave.v1.Reason
+	(*GetTopologyRequest)(nil),       // 3: reweave.v1.GetTopologyRequest
+	(*Cursor)(nil),                   // 4: reweave.v1.Cursor
+	(*Span)(nil),                     // 5: reweave.v1.Span
+	(*ReadRequest)(nil),              // 6: reweave.v1.ReadRequest
+	(*ReadingBatch)(nil),             // 7: reweave.v1.ReadingBatch
+	(*Reading)(nil),                  // 8: reweave.v1.Reading
+	(*Reception)(nil),                // 9: reweave.v1.Reception
+	(*VerdictBatch)(nil),             // 10: reweave.v1.VerdictBatch
+	(*Verdict)(nil),                  // 11: reweave.v1.Verdict
+	(*GetConsumerTicketRequest)(nil), // 12: reweave.v1.GetConsumerTicketRequest
+	(*ConsumerTicket)(nil),           // 13: reweave.v1.ConsumerTicket
+	(*ConsumerRequest)(nil),          // 14: reweave.v1.ConsumerRequest
+	(*Consumer)(nil),                 // 15: reweave.v1.Consumer
+	(*ConfirmRequest)(nil),           // 16: reweave.v1.ConfirmRequest
+	(*ConfirmResponse)(nil),          // 17: reweave.v1.ConfirmResponse
+	(*SubscribeRequest)(nil),         // 18: reweave.v1.SubscribeRequest
+	(*ReplayRequest)(nil),            // 19: reweave.v1.ReplayRequest
+	(*SettleRequest)(nil),            // 20: reweave.v1.SettleRequest
+	(*SettleResponse)(nil),           // 21: reweave.v1.SettleResponse
+	(*ReleaseRequest)(nil),           // 22: reweave.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 23: reweave.v1.ReleaseResponse
+	(*Report)(nil),                   // 24: reweave.v1.Report
+	(*Topology)(nil),                 // 25: reweave.v1.Topology
 }
 var file_feed_proto_depIdxs = []int32{
 	4,  // 0: reweave.v1.ReadRequest.cursors:type_name -> reweave.v1.Cursor
@@ -1862,9 +2024,9 @@ var file_feed_proto_depIdxs = []int32{
 	5,  // 2: reweave.v1.ReadingBatch.in_doubt:type_name -> reweave.v1.Span
 	0,  // 3: reweave.v1.Reading.profile:type_name -> reweave.v1.Profile
 	9,  // 4: reweave.v1.Reading.receptions:type_name -> reweave.v1.Reception
-	22, // 5: reweave.v1.Reception.report:type_name -> reweave.v1.Report
+	24, // 5: reweave.v1.Reception.report:type_name -> reweave.v1.Report
 	11, // 6: reweave.v1.VerdictBatch.verdicts:type_name -> reweave.v1.Verdict
-	22, // 7: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
+	24, // 7: reweave.v1.Verdict.report:type_name -> reweave.v1.Report
 	1,  // 8: reweave.v1.Verdict.outcome:type_name -> reweave.v1.Outcome
 	2,  // 9: reweave.v1.Verdict.reason:type_name -> reweave.v1.Reason
 	5,  // 10: reweave.v1.Consumer.unconfirmed:type_name -> reweave.v1.Span
@@ -1877,27 +2039,29 @@ var file_feed_proto_depIdxs = []int32{
 	3,  // 17: reweave.v1.Feed.GetTopology:input_type -> reweave.v1.GetTopologyRequest
 	6,  // 18: reweave.v1.Feed.ReadReadings:input_type -> reweave.v1.ReadRequest
 	6,  // 19: reweave.v1.Feed.ReadVerdicts:input_type -> reweave.v1.ReadRequest
-	12, // 20: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
-	12, // 21: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
-	12, // 22: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
-	14, // 23: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
-	16, // 24: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
-	17, // 25: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
-	18, // 26: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
-	20, // 27: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
-	23, // 28: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
-	7,  // 29: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
-	10, // 30: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
-	13, // 31: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
-	13, // 32: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
-	13, // 33: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
-	15, // 34: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
-	7,  // 35: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
-	7,  // 36: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
-	19, // 37: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
-	21, // 38: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
+	12, // 20: reweave.v1.Feed.GetConsumerTicket:input_type -> reweave.v1.GetConsumerTicketRequest
+	14, // 21: reweave.v1.Feed.Register:input_type -> reweave.v1.ConsumerRequest
+	14, // 22: reweave.v1.Feed.Unregister:input_type -> reweave.v1.ConsumerRequest
+	14, // 23: reweave.v1.Feed.GetConsumer:input_type -> reweave.v1.ConsumerRequest
+	16, // 24: reweave.v1.Feed.Confirm:input_type -> reweave.v1.ConfirmRequest
+	18, // 25: reweave.v1.Feed.Subscribe:input_type -> reweave.v1.SubscribeRequest
+	19, // 26: reweave.v1.Feed.Replay:input_type -> reweave.v1.ReplayRequest
+	20, // 27: reweave.v1.Feed.Settle:input_type -> reweave.v1.SettleRequest
+	22, // 28: reweave.v1.Feed.Release:input_type -> reweave.v1.ReleaseRequest
+	25, // 29: reweave.v1.Feed.GetTopology:output_type -> reweave.v1.Topology
+	7,  // 30: reweave.v1.Feed.ReadReadings:output_type -> reweave.v1.ReadingBatch
+	10, // 31: reweave.v1.Feed.ReadVerdicts:output_type -> reweave.v1.VerdictBatch
+	13, // 32: reweave.v1.Feed.GetConsumerTicket:output_type -> reweave.v1.ConsumerTicket
+	15, // 33: reweave.v1.Feed.Register:output_type -> reweave.v1.Consumer
+	15, // 34: reweave.v1.Feed.Unregister:output_type -> reweave.v1.Consumer
+	15, // 35: reweave.v1.Feed.GetConsumer:output_type -> reweave.v1.Consumer
+	17, // 36: reweave.v1.Feed.Confirm:output_type -> reweave.v1.ConfirmResponse
+	7,  // 37: reweave.v1.Feed.Subscribe:output_type -> reweave.v1.ReadingBatch
+	7,  // 38: reweave.v1.Feed.Replay:output_type -> reweave.v1.ReadingBatch
+	21, // 39: reweave.v1.Feed.Settle:output_type -> reweave.v1.SettleResponse
+	23, // 40: reweave.v1.Feed.Release:output_type -> reweave.v1.ReleaseResponse
+	29, // [29:41] is the sub-list for method output_type
+	17, // [17:29] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1917,7 +2081,7 @@ func file_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feed_proto_rawDesc), len(file_feed_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

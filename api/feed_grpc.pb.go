@@ -19,17 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Feed_GetTopology_FullMethodName  = "/reweave.v1.Feed/GetTopology"
-	Feed_ReadReadings_FullMethodName = "/reweave.v1.Feed/ReadReadings"
-	Feed_ReadVerdicts_FullMethodName = "/reweave.v1.Feed/ReadVerdicts"
-	Feed_Register_FullMethodName     = "/reweave.v1.Feed/Register"
-	Feed_Unregister_FullMethodName   = "/reweave.v1.Feed/Unregister"
-	Feed_GetConsumer_FullMethodName  = "/reweave.v1.Feed/GetConsumer"
-	Feed_Confirm_FullMethodName      = "/reweave.v1.Feed/Confirm"
-	Feed_Subscribe_FullMethodName    = "/reweave.v1.Feed/Subscribe"
-	Feed_Replay_FullMethodName       = "/reweave.v1.Feed/Replay"
-	Feed_Settle_FullMethodName       = "/reweave.v1.Feed/Settle"
-	Feed_Release_FullMethodName      = "/reweave.v1.Feed/Release"
+	Feed_GetTopology_FullMethodName       = "/reweave.v1.Feed/GetTopology"
+	Feed_ReadReadings_FullMethodName      = "/reweave.v1.Feed/ReadReadings"
+	Feed_ReadVerdicts_FullMethodName      = "/reweave.v1.Feed/ReadVerdicts"
+	Feed_GetConsumerTicket_FullMethodName = "/reweave.v1.Feed/GetConsumerTicket"
+	Feed_Register_FullMethodName          = "/reweave.v1.Feed/Register"
+	Feed_Unregister_FullMethodName        = "/reweave.v1.Feed/Unregister"
+	Feed_GetConsumer_FullMethodName       = "/reweave.v1.Feed/GetConsumer"
+	Feed_Confirm_FullMethodName           = "/reweave.v1.Feed/Confirm"
+	Feed_Subscribe_FullMethodName         = "/reweave.v1.Feed/Subscribe"
+	Feed_Replay_FullMethodName            = "/reweave.v1.Feed/Replay"
+	Feed_Settle_FullMethodName            = "/reweave.v1.Feed/Settle"
+	Feed_Release_FullMethodName           = "/reweave.v1.Feed/Release"
 )
 
 // FeedClient is the client API for Feed service.
@@ -59,6 +60,12 @@ type FeedClient interface {
 	// Each shard's first batch comes at once, and may be empty.
 	ReadReadings(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadingBatch], error)
 	ReadVerdicts(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[VerdictBatch], error)
+	// GetConsumerTicket dates the calls of Register, Unregister, Confirm and Settle
+	// that follow. One that is held up until a later call has removed its name, or for
+	// Unregister has registered it, changes nothing more and fails with ABORTED.
+	// So does any call after a change of leader: repeat it with a new ticket.
+	// A call without one is dated when a shard's leader reads it, which may be late.
+	GetConsumerTicket(ctx context.Context, in *GetConsumerTicketRequest, opts ...grpc.CallOption) (*ConsumerTicket, error)
 	// Register makes retention wait for a consumer. A new one starts at the
 	// oldest reading that some registered consumer has yet to confirm. It also
 	// gives out a holder number for Subscribe.
@@ -139,6 +146,16 @@ func (c *feedClient) ReadVerdicts(ctx context.Context, in *ReadRequest, opts ...
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_ReadVerdictsClient = grpc.ServerStreamingClient[VerdictBatch]
+
+func (c *feedClient) GetConsumerTicket(ctx context.Context, in *GetConsumerTicketRequest, opts ...grpc.CallOption) (*ConsumerTicket, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConsumerTicket)
+	err := c.cc.Invoke(ctx, Feed_GetConsumerTicket_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *feedClient) Register(ctx context.Context, in *ConsumerRequest, opts ...grpc.CallOption) (*Consumer, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -265,6 +282,12 @@ type FeedServer interface {
 	// Each shard's first batch comes at once, and may be empty.
 	ReadReadings(*ReadRequest, grpc.ServerStreamingServer[ReadingBatch]) error
 	ReadVerdicts(*ReadRequest, grpc.ServerStreamingServer[VerdictBatch]) error
+	// GetConsumerTicket dates the calls of Register, Unregister, Confirm and Settle
+	// that follow. One that is held up until a later call has removed its name, or for
+	// Unregister has registered it, changes nothing more and fails with ABORTED.
+	// So does any call after a change of leader: repeat it with a new ticket.
+	// A call without one is dated when a shard's leader reads it, which may be late.
+	GetConsumerTicket(context.Context, *GetConsumerTicketRequest) (*ConsumerTicket, error)
 	// Register makes retention wait for a consumer. A new one starts at the
 	// oldest reading that some registered consumer has yet to confirm. It also
 	// gives out a holder number for Subscribe.
@@ -306,6 +329,9 @@ func (UnimplementedFeedServer) ReadReadings(*ReadRequest, grpc.ServerStreamingSe
 }
 func (UnimplementedFeedServer) ReadVerdicts(*ReadRequest, grpc.ServerStreamingServer[VerdictBatch]) error {
 	return status.Error(codes.Unimplemented, "method ReadVerdicts not implemented")
+}
+func (UnimplementedFeedServer) GetConsumerTicket(context.Context, *GetConsumerTicketRequest) (*ConsumerTicket, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetConsumerTicket not implemented")
 }
 func (UnimplementedFeedServer) Register(context.Context, *ConsumerRequest) (*Consumer, error) {
 	return nil, status.Error(codes.Unimplemented, "method Register not implemented")
@@ -391,6 +417,24 @@ func _Feed_ReadVerdicts_Handler(srv interface{}, stream grpc.ServerStream) error
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Feed_ReadVerdictsServer = grpc.ServerStreamingServer[VerdictBatch]
+
+func _Feed_GetConsumerTicket_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetConsumerTicketRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedServer).GetConsumerTicket(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feed_GetConsumerTicket_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedServer).GetConsumerTicket(ctx, req.(*GetConsumerTicketRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Feed_Register_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ConsumerRequest)
@@ -532,6 +576,10 @@ var Feed_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTopology",
 			Handler:    _Feed_GetTopology_Handler,
+		},
+		{
+			MethodName: "GetConsumerTicket",
+			Handler:    _Feed_GetConsumerTicket_Handler,
 		},
 		{
 			MethodName: "Register",
