@@ -1043,11 +1043,11 @@ type Candidates struct {
 	Candidates []*Candidate           `protobuf:"bytes,1,rep,name=candidates,proto3" json:"candidates,omitempty"`
 	// The stored form of the reports that they were built from, oldest first.
 	Reports []byte `protobuf:"bytes,2,opt,name=reports,proto3" json:"reports,omitempty"`
-	// Where they were built with a meter's history: its address, and the reading that was expected.
-	ExpectedFrom  uint32 `protobuf:"fixed32,3,opt,name=expected_from,json=expectedFrom,proto3" json:"expected_from,omitempty"`
-	Expected      []byte `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Where they were built with a meter's history: its session, and the reading that was expected.
+	ExpectedSession uint64 `protobuf:"fixed64,5,opt,name=expected_session,json=expectedSession,proto3" json:"expected_session,omitempty"`
+	Expected        []byte `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Candidates) Reset() {
@@ -1094,9 +1094,9 @@ func (x *Candidates) GetReports() []byte {
 	return nil
 }
 
-func (x *Candidates) GetExpectedFrom() uint32 {
+func (x *Candidates) GetExpectedSession() uint64 {
 	if x != nil {
-		return x.ExpectedFrom
+		return x.ExpectedSession
 	}
 	return 0
 }
@@ -1162,9 +1162,11 @@ func (x *Candidate) GetLikely() bool {
 
 // Resolution tells a shard's leader which transmission some held copies are of.
 type Resolution struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Held          []uint64               `protobuf:"varint,1,rep,packed,name=held,proto3" json:"held,omitempty"`
-	Finding       []byte                 `protobuf:"bytes,2,opt,name=finding,proto3" json:"finding,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Held    []uint64               `protobuf:"varint,1,rep,packed,name=held,proto3" json:"held,omitempty"`
+	Finding []byte                 `protobuf:"bytes,2,opt,name=finding,proto3" json:"finding,omitempty"`
+	// In the answer to a referral: the damaged frame, which the meter's own leader has found to be a copy.
+	Vouched       []byte `protobuf:"bytes,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1211,13 @@ func (x *Resolution) GetHeld() []uint64 {
 func (x *Resolution) GetFinding() []byte {
 	if x != nil {
 		return x.Finding
+	}
+	return nil
+}
+
+func (x *Resolution) GetVouched() []byte {
+	if x != nil {
+		return x.Vouched
 	}
 	return nil
 }
@@ -1522,22 +1531,23 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Lead\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\xa6\x01\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"\xb2\x01\n" +
 	"\n" +
 	"Candidates\x12=\n" +
 	"\n" +
 	"candidates\x18\x01 \x03(\v2\x1d.reweave.control.v1.CandidateR\n" +
 	"candidates\x12\x18\n" +
-	"\areports\x18\x02 \x01(\fR\areports\x12#\n" +
-	"\rexpected_from\x18\x03 \x01(\aR\fexpectedFrom\x12\x1a\n" +
-	"\bexpected\x18\x04 \x01(\fR\bexpected\"9\n" +
+	"\areports\x18\x02 \x01(\fR\areports\x12)\n" +
+	"\x10expected_session\x18\x05 \x01(\x06R\x0fexpectedSession\x12\x1a\n" +
+	"\bexpected\x18\x04 \x01(\fR\bexpectedJ\x04\b\x03\x10\x04\"9\n" +
 	"\tCandidate\x12\x14\n" +
 	"\x05frame\x18\x01 \x01(\fR\x05frame\x12\x16\n" +
-	"\x06likely\x18\x02 \x01(\bR\x06likely\":\n" +
+	"\x06likely\x18\x02 \x01(\bR\x06likely\"T\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\x04R\x04held\x12\x18\n" +
-	"\afinding\x18\x02 \x01(\fR\afinding\"a\n" +
+	"\afinding\x18\x02 \x01(\fR\afinding\x12\x18\n" +
+	"\avouched\x18\x03 \x01(\fR\avouched\"a\n" +
 	"\x05Stray\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x16\n" +

@@ -949,18 +949,18 @@ func (m *Candidates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedSession != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExpectedSession))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.Expected) > 0 {
 		i -= len(m.Expected)
 		copy(dAtA[i:], m.Expected)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Expected)))
 		i--
 		dAtA[i] = 0x22
-	}
-	if m.ExpectedFrom != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ExpectedFrom))
-		i--
-		dAtA[i] = 0x1d
 	}
 	if len(m.Reports) > 0 {
 		i -= len(m.Reports)
@@ -1063,6 +1063,13 @@ func (m *Resolution) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Vouched) > 0 {
+		i -= len(m.Vouched)
+		copy(dAtA[i:], m.Vouched)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Vouched)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.Finding) > 0 {
 		i -= len(m.Finding)
@@ -1688,12 +1695,12 @@ func (m *Candidates) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ExpectedFrom != 0 {
-		n += 5
-	}
 	l = len(m.Expected)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectedSession != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1730,6 +1737,10 @@ func (m *Resolution) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	l = len(m.Finding)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Vouched)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3941,16 +3952,6 @@ func (m *Candidates) UnmarshalVT(dAtA []byte) error {
 				m.Reports = []byte{}
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedFrom", wireType)
-			}
-			m.ExpectedFrom = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ExpectedFrom = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expected", wireType)
@@ -3985,6 +3986,16 @@ func (m *Candidates) UnmarshalVT(dAtA []byte) error {
 				m.Expected = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedSession", wireType)
+			}
+			m.ExpectedSession = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpectedSession = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4249,6 +4260,40 @@ func (m *Resolution) UnmarshalVT(dAtA []byte) error {
 			m.Finding = append(m.Finding[:0], dAtA[iNdEx:postIndex]...)
 			if m.Finding == nil {
 				m.Finding = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vouched = append(m.Vouched[:0], dAtA[iNdEx:postIndex]...)
+			if m.Vouched == nil {
+				m.Vouched = []byte{}
 			}
 			iNdEx = postIndex
 		default:

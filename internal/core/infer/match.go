@@ -9,12 +9,13 @@ import (
 // Sender is a meter that may have sent a frame, in one of its formats. A meter
 // that sends on port 0 or 226 encrypts with its network key, and cannot be one.
 type Sender struct {
-	Layout *frame.Layout // of any profile but plain
-	Addr   frame.DevAddr
-	Next   uint32 // one more than the highest counter delivered or imported
-	AppKey frame.Key
-	Trace  history.Trace  // which must not change while the Sender or a Match of it is in use
-	Model  *history.Model // for that trace; nil if it cannot be predicted
+	Layout  *frame.Layout // of any profile but plain
+	Session uint64
+	Addr    frame.DevAddr
+	Next    uint32 // one more than the highest counter delivered or imported
+	AppKey  frame.Key
+	Trace   history.Trace  // which must not change while the Sender or a Match of it is in use
+	Model   *history.Model // for that trace; nil if it cannot be predicted
 }
 
 // Match is the likeliest sender and counter of a transmission. The zero value is

@@ -41,7 +41,7 @@ func (t *task) noteSenders(g *group, hurried bool) {
 	for _, c := range g.copies {
 		for _, s := range c.senders() {
 			if !slices.ContainsFunc(t.senders, func(other infer.Sender) bool {
-				return other.Addr == s.Addr && other.AppKey == s.AppKey && other.Layout == s.Layout
+				return other.Session == s.Session && other.Addr == s.Addr && other.AppKey == s.AppKey && other.Layout == s.Layout
 			}) {
 				t.senders = append(t.senders, s)
 			}

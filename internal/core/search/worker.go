@@ -157,7 +157,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	}
 	if len(w.waiting) > 0 {
 		if w.match.Found() {
-			w.request.ExpectedFrom, w.request.Expected = uint32(w.match.Addr), w.searcher.Expected()
+			w.request.ExpectedSession, w.request.Expected = w.match.Session, w.searcher.Expected()
 		}
 		sources := make([]serial, len(w.voters))
 		for i, c := range w.voters {

@@ -188,7 +188,7 @@ func (w *medley) transmit() {
 		if broken && w.chance(2) {
 			candidates := &control.Candidates{Reports: stored, Candidates: []*control.Candidate{{Frame: data, Likely: true}}}
 			if w.chance(2) {
-				candidates.Expected, candidates.ExpectedFrom = readingOf(fcnt, format.ReadingLen()), m.DevAddr
+				candidates.Expected, candidates.ExpectedSession = readingOf(fcnt, format.ReadingLen()), record.SessionID(m.Meter)
 			}
 			w.send(request{candidates: candidates})
 		}

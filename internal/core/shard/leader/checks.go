@@ -256,8 +256,9 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 			continue
 		}
 		if result := c.Budget.Candidate(now, newest.Station(), layout, candidate.Frame, meters, candidate.Likely, i); result.OK {
+			// A prediction is its meter's data, and the search may have taken another at the address for the sender.
 			expected := request.Expected
-			if len(expected) > frame.MaxReadingLen || uint64(request.ExpectedFrom) != c.addrs[i] {
+			if len(expected) > frame.MaxReadingLen || request.ExpectedSession != c.shard.Sessions.At(c.proof(result).Session).ID() {
 				expected = nil
 			}
 			c.log.Recovered(c.proof(result), candidate.Frame, request.Reports, expected)

@@ -43,7 +43,7 @@ func (s *searches) sendersAt(addr frame.NwkAddr, size int) []infer.Sender {
 		var space [sessions.MostWays]*frame.Layout
 		for _, layout := range s.shard.Sessions.Ways().AppendLayouts(space[:0], m, size) {
 			if trace, model := s.historyOf(r, m, layout.ReadingLen()); model != nil {
-				senders = append(senders, infer.Sender{Layout: layout, Addr: m.Addr(), Next: m.Next(), AppKey: m.AppSKey(), Trace: trace, Model: model})
+				senders = append(senders, infer.Sender{Layout: layout, Session: m.ID(), Addr: m.Addr(), Next: m.Next(), AppKey: m.AppSKey(), Trace: trace, Model: model})
 				bytes += len(trace)
 			}
 		}
