@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -60,8 +61,8 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		if err := backup.CheckReplaceable(c.File, opener, authority.Cluster()); err != nil {
 			return err
 		}
-		file, err := c.take(ctx, admin, key, authority)
-		for ; errors.Is(err, backup.ErrSplit); file, err = c.take(ctx, admin, key, authority) {
+		file, holed, err := c.take(ctx, admin, key, authority)
+		for ; errors.Is(err, backup.ErrSplit); file, holed, err = c.take(ctx, admin, key, authority) {
 			say("A shard was split meanwhile, so the backup begins again.")
 			time.Sleep(time.Second) // for the topology to say so
 		}
@@ -69,6 +70,12 @@ func (c *backupCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("no backup was made: %w", err)
 		}
 		defer file.Cleanup() //nolint:errcheck // it has nothing to do after a success
+		if len(holed) > 0 {
+			fmt.Printf("Warning: the backup lacks some readings or kept frames of the shards %v, which are damaged on every replica. It restores all the rest.\n", holed)
+			if err := c.keepEarlier(); err != nil {
+				return fmt.Errorf("no backup was made: %w", err)
+			}
+		}
 		if err := errors.Join(file.CloseAtomicallyReplace(), vfs.Sync(vfs.System, filepath.Dir(c.File))); err != nil {
 			return err
 		}
@@ -77,26 +84,39 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	})
 }
 
-// take writes a backup beside the file, once no split is under way.
-func (c *backupCmd) take(ctx context.Context, admin *client.Client, key age.Recipient, authority *pki.Authority) (*renameio.PendingFile, error) {
+// keepEarlier moves aside the file that is about to be replaced, since it may have the last copy of what is damaged.
+func (c *backupCmd) keepEarlier() error {
+	earlier, err := os.Stat(c.File)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	name := c.File + earlier.ModTime().UTC().Format(".20060102T150405.000Z")
+	fmt.Printf("The earlier backup may have them, so it is kept as %s.\n", name)
+	return os.Rename(c.File, name)
+}
+
+// take writes a backup beside the file, once no split is under way. It lists the shards that have holes.
+func (c *backupCmd) take(ctx context.Context, admin *client.Client, key age.Recipient, authority *pki.Authority) (_ *renameio.PendingFile, holed []uint32, _ error) {
 	top, err := admin.Topology(ctx)
 	for ; err == nil && provision.Splitting(top) != nil; top, err = admin.Topology(ctx) {
 		say("Waiting for the splits that are under way.")
 		if err := (provision.Operator{Admin: admin}).AwaitSplits(ctx, provision.Splitting(top), nil); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	file, err := renameio.NewPendingFile(c.File, renameio.WithTempDir(filepath.Dir(c.File)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err := backup.Take(ctx, file, key, authority, top); err != nil {
-		return nil, errors.Join(err, file.Cleanup())
+	if err := backup.Take(ctx, file, key, authority, top, func(number uint32) { holed = append(holed, number) }); err != nil {
+		return nil, nil, errors.Join(err, file.Cleanup())
 	}
-	return file, nil
+	return file, holed, nil
 }
 
 type restoreCmd struct {

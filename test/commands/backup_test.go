@@ -27,8 +27,14 @@ import (
 const withPassphrase = " REWEAVE_PASSPHRASE=only-for-these-tests"
 
 // serveRestored starts the nodes that were restored to the directory "new", in the lost ones' places.
-func (s *site) serveRestored() (nodes []*localcluster.Process) {
-	dir := provision.Dir(filepath.Join(s.work, "new"))
+func (s *site) serveRestored() []*localcluster.Process {
+	nodes := s.startRestored("new")
+	s.awaitHealthy()
+	return nodes
+}
+
+func (s *site) startRestored(name string) (nodes []*localcluster.Process) {
+	dir := provision.Dir(filepath.Join(s.work, name))
 	for i, lost := range s.Nodes() {
 		id := uint32(101 + i)
 		p := &localcluster.Process{Log: dir.Node(id) + ".log",
@@ -42,7 +48,6 @@ func (s *site) serveRestored() (nodes []*localcluster.Process) {
 		})
 		nodes = append(nodes, p)
 	}
-	s.awaitHealthy()
 	return nodes
 }
 

@@ -196,7 +196,7 @@ func TestABackupOutlastsSplits(t *testing.T) {
 	s.transmit(station, 0, fleet...)
 	before := must(s.admin.Topology(s.ctx))
 	s.run("cluster split 0 1")
-	if err := backup.Take(s.ctx, io.Discard, must(age.GenerateHybridIdentity()).Recipient(), s.Authority, before); !errors.Is(err, backup.ErrSplit) {
+	if err := backup.Take(s.ctx, io.Discard, must(age.GenerateHybridIdentity()).Recipient(), s.Authority, before, nil); !errors.Is(err, backup.ErrSplit) {
 		t.Errorf("a backup that would lack the children's meters: %v", err)
 	}
 	s.transmit(station, 1, fleet...)

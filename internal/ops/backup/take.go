@@ -37,7 +37,8 @@ const (
 var ErrSplit = errors.New("a shard was split meanwhile")
 
 // Take writes a backup of a running cluster. Each shard is copied from its leader, at a moment of its own.
-func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki.Authority, top *api.Topology) error {
+// It tells holed of each shard that lacks some records, because they are damaged on every replica.
+func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki.Authority, top *api.Topology, holed func(shard uint32)) error {
 	nodes, err := connect(authority, top)
 	defer func() {
 		for _, conn := range nodes {
@@ -63,7 +64,7 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	for _, number := range shards.All() {
 		// During a move, or if its usual leader is down, any node may lead it.
 		order := append([]uint32{top.Shards[number].Nodes[0]}, slices.Sorted(maps.Keys(nodes))...)
-		if err := copyShard(ctx, w, nodes, order, &control.ExportRequest{Shard: uint32(number), Sealed: shards.Sealed(number)}); status.Code(err) == codes.Aborted {
+		if err := copyShard(ctx, w, nodes, order, &control.ExportRequest{Shard: uint32(number), Sealed: shards.Sealed(number)}, holed); status.Code(err) == codes.Aborted {
 			return ErrSplit
 		} else if err != nil {
 			return fmt.Errorf("shard %d: %w", number, err)
@@ -106,11 +107,11 @@ func connect(authority *pki.Authority, top *api.Topology) (map[uint32]*grpc.Clie
 	return nodes, nil
 }
 
-func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn, order []uint32, request *control.ExportRequest) error {
+func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn, order []uint32, request *control.ExportRequest, holed func(uint32)) error {
 	for giveUp := time.Now().Add(leaderPatience); ; time.Sleep(200 * time.Millisecond) {
 		var refusals error
 		for _, id := range order {
-			began, err := export(ctx, w, control.NewBackupClient(nodes[id]), request)
+			began, err := export(ctx, w, control.NewBackupClient(nodes[id]), request, holed)
 			switch code := status.Code(err); {
 			case began || code != codes.Unavailable:
 				return err
@@ -124,7 +125,7 @@ func copyShard(ctx context.Context, w *writer, nodes map[uint32]*grpc.ClientConn
 }
 
 // export reports whether it wrote anything.
-func export(ctx context.Context, w *writer, node control.BackupClient, request *control.ExportRequest) (began bool, err error) {
+func export(ctx context.Context, w *writer, node control.BackupClient, request *control.ExportRequest, holed func(uint32)) (began bool, err error) {
 	stream, err := node.Export(ctx, request)
 	if err != nil {
 		return false, err
@@ -132,6 +133,9 @@ func export(ctx context.Context, w *writer, node control.BackupClient, request *
 	for ; ; began = true {
 		chunk, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
+			if stream.Trailer().Get(control.ExportHasHoles) != nil {
+				holed(request.Shard)
+			}
 			return true, w.write(&control.Chunk{})
 		} else if err != nil {
 			return began, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"fernmoor.example/reweave/internal/control"
@@ -14,7 +15,7 @@ import (
 
 const (
 	chunkBytes = 256 << 10
-	// exportPatience ends an export that is not read, since it keeps its shard from a checkpoint.
+	// exportPatience ends an export that neither reads nor sends, since it keeps its shard from a checkpoint.
 	exportPatience = 30 * time.Second
 )
 
@@ -28,27 +29,31 @@ func (b BackupService) Export(r *control.ExportRequest, stream control.Backup_Ex
 		return status.Errorf(codes.Unavailable, "node %d does not lead shard %d, or lacks some of its readings", b.ID, r.Shard)
 	}
 	out, done := &chunkSender{stream: stream}, make(chan struct{})
+	var whole bool
 	var failed error
 	b.Process.Go(func() {
 		defer close(done)
-		failed = s.Export(stream.Context(), bufio.NewWriterSize(out, chunkBytes))
+		whole, failed = s.Export(stream.Context(), bufio.NewWriterSize(out, chunkBytes), func() { out.steps.Add(1) })
 	})
 	// Only the end of this call ends a Send that waits.
-	for sent := uint64(0); !b.Process.Wait(stream.Context(), done, exportPatience); {
-		if out.sent.Load() == sent {
+	for steps := uint64(0); !b.Process.Wait(stream.Context(), done, exportPatience); {
+		if out.steps.Load() == steps {
 			return status.Errorf(codes.Unavailable, "the export of shard %d has stalled", r.Shard)
 		}
-		sent = out.sent.Load()
+		steps = out.steps.Load()
 	}
 	if !r.Sealed && s.Children() != nil {
 		return errJustSplit(codes.Aborted, r.Shard)
+	}
+	if failed == nil && !whole {
+		stream.SetTrailer(metadata.Pairs(control.ExportHasHoles, "yes"))
 	}
 	return failed
 }
 
 type chunkSender struct {
 	stream control.Backup_ExportServer
-	sent   atomic.Uint64
+	steps  atomic.Uint64 // chunks sent, and blocks read
 }
 
 func (c *chunkSender) Write(p []byte) (int, error) {
@@ -56,7 +61,7 @@ func (c *chunkSender) Write(p []byte) (int, error) {
 		if err := c.stream.Send(&control.Chunk{Data: part}); err != nil {
 			return 0, err
 		}
-		c.sent.Add(1)
+		c.steps.Add(1)
 	}
 	return len(p), nil
 }

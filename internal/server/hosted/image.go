@@ -1,8 +1,6 @@
 package hosted
 
 import (
-	"bufio"
-	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -12,7 +10,6 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/kept"
-	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/store/archive"
@@ -229,32 +226,4 @@ func (s *Shard) Reset() error {
 	s.showChildren()
 	defer s.renumber()
 	return errors.Join(s.Readings.Reset(), s.Verdicts.Reset(), s.kept.Reset(), s.tables.Reset(), s.tombstones.Reset())
-}
-
-// Exportable reports whether this replica is sure to have all that was acknowledged.
-func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.mender.readings.lacking() }
-
-// Export writes a snapshot for a backup. It has no verdict, and of the other feeds only what is still needed.
-func (s *Shard) Export(ctx context.Context, w *bufio.Writer) error {
-	capture := func() replica.Image { return s.imageWith(s.state.CaptureForBackup()) }
-	if err := s.Replica.Copy(ctx, capture, func(im replica.Image) error { return im.(*shardImage).export(w) }); err != nil {
-		return err
-	}
-	return w.Flush()
-}
-
-// export leaves out the ages, which an older release would refuse to restore.
-func (im *shardImage) export(w io.Writer) error {
-	withhold := func(position uint64, reading []byte) []byte {
-		if im.erased.HasReading(position, reading) {
-			return record.ErasedReading
-		}
-		return reading
-	}
-	return inOrder(
-		func() error { return im.readings.Export(w, im.needed, withhold) },
-		func() error { return im.verdicts.Export(w, math.MaxUint64, nil) },
-		func() error { return im.state.Write(w) },
-		onlyIf(im.hasKept, func() error { return im.kept.Export(w, im.keptState.First, nil) }),
-		onlyIf(im.hasArchived, func() error { return im.tombstones.Send(w, 0) }))
 }

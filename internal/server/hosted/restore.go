@@ -2,6 +2,7 @@ package hosted
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/layout"
+	"fernmoor.example/reweave/internal/store/feed"
 	"fernmoor.example/reweave/internal/store/seal"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -87,6 +89,13 @@ func (r RestoredShard) State() *shard.State { return r.s.state }
 
 // Send writes a snapshot for another node's Receive.
 func (r RestoredShard) Send(w io.Writer) error {
+	// A backup's holes are in no other replica, and a feed passes on only damage that it has tried to mend.
+	nowhere := func(uint64, int) ([]byte, error) { return nil, feed.ErrCorrupt }
+	for _, f := range []*feed.Feed{r.s.Readings, r.s.kept} {
+		if err := f.Mend(nowhere); err != nil && !errors.Is(err, feed.ErrCorrupt) {
+			return err
+		}
+	}
 	image := r.s.Capture()
 	defer image.Release(false)
 	return image.Send(w, nil)

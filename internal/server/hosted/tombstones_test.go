@@ -27,7 +27,7 @@ func TestABackupHasTheArchive(t *testing.T) {
 		return lost.shard.tombstones.Batches() == 1
 	})
 	var backup bytes.Buffer
-	lost.check(lost.shard.Export(t.Context(), bufio.NewWriter(&backup)))
+	must(lost.shard.Export(t.Context(), bufio.NewWriter(&backup), func() {}))
 
 	top, cfg = loneCluster(t)
 	restorer := must(NewRestorer(cfg, top))

@@ -3,31 +3,43 @@ package feed
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 )
 
+// Excerpt says what an Export takes of a feed, and where it turns if the feed is damaged.
+type Excerpt struct {
+	// From is the offset of the first record.
+	From uint64
+	// Edit, unless it is nil, returns what stands in for a record, which may be no longer.
+	Edit func(offset uint64, record []byte) []byte
+	// Fetch must fail with ErrCorrupt only if it is sure that no replica has the first block.
+	Fetch Fetch
+	// Progress is called for each block that is read, since the first pass writes nothing.
+	Progress func()
+}
+
 // Export is Send for a feed that begins anew, with no record before an offset. The rest keep
 // their offsets. Their blocks are cut again and numbered from 0, so the copy is no replica of this feed.
-// edit, unless it is nil, returns what stands in for a record, which may be no longer.
-func (im Image) Export(w io.Writer, from uint64, edit func(offset uint64, record []byte) []byte) error {
+// It reports whether the copy is whole, which it is unless some block is damaged on every replica.
+func (im Image) Export(w io.Writer, e Excerpt) (whole bool, err error) {
 	f := im.feed
 	if err := f.awaitWritten(im.sealed); err != nil {
-		return err
+		return false, err
 	}
 	defer f.holdTrim()()
 	// The count of blocks is sent before them, so they are cut twice.
 	var cut Image
-	var err error
-	cut.open, err = im.recut(from, edit, func(block) error { cut.sealed++; return nil })
+	cut.open, _, err = im.recut(e, func(block) error { cut.sealed++; return nil })
 	if err != nil {
-		return err
+		return false, err
 	}
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(cut.head(), 0)); err != nil {
-		return err
+		return false, err
 	}
 	left := cut.sealed
-	open, err := im.recut(from, edit, func(b block) error {
+	open, whole, err := im.recut(e, func(b block) error {
 		left--
 		_, err := w.Write(b)
 		return err
@@ -35,13 +47,35 @@ func (im Image) Export(w io.Writer, from uint64, edit func(offset uint64, record
 	if err == nil && (left != 0 || !slices.Equal(open, cut.open)) {
 		err = errors.New("the feed was damaged or mended while it was being copied")
 	}
-	return err
+	return whole, err
 }
 
-// recut gives emit the sealed blocks that appending the records from an offset on would make, and
-// returns the open one. Damage that no replica could mend is given as a block of zeros, as in Send.
-func (im Image) recut(from uint64, edit func(uint64, []byte) []byte, emit func(block) error) (open block, err error) {
-	f, reader := im.feed, im.feed.NewReader()
+// errLost is for a block that no replica has.
+var errLost = errors.New("the block is lost")
+
+// soundBlock takes a damaged block from another replica. It does not wait for Mend, whose
+// failure may only mean that this disk takes no writes, or that a peer did not answer.
+func (e Excerpt) soundBlock(reader *Reader, number uint64) (block, error) {
+	e.Progress()
+	b, err := reader.block(number)
+	if !errors.Is(err, ErrCorrupt) {
+		return b, err
+	}
+	switch b, err = e.Fetch(number, 1); {
+	case errors.Is(err, ErrCorrupt):
+		return nil, errLost
+	case err != nil:
+		return nil, fmt.Errorf("block %d of a feed is damaged, and cannot be fetched: %w", number, err)
+	case len(b) != blockBytes:
+		return nil, fmt.Errorf("%w: %d bytes came in place of a block", ErrCorrupt, len(b))
+	}
+	return b, b.check()
+}
+
+// recut gives emit the sealed blocks that appending the records of an excerpt would make, and
+// returns the open one. A block that is lost is given as zeros, as in Send.
+func (im Image) recut(e Excerpt, emit func(block) error) (open block, whole bool, err error) {
+	reader, whole := im.feed.NewReader(), true
 	var filling block // nil at the start, and after damage
 	seal := func() error {
 		full := filling
@@ -52,31 +86,31 @@ func (im Image) recut(from uint64, edit func(uint64, []byte) []byte, emit func(b
 		return emit(full.seal())
 	}
 	buf := openBlock(nil, 0)
-	for number := im.blockOf(reader, from); number <= im.sealed; number++ {
+	for number := im.blockOf(reader, e.From); number <= im.sealed; number++ {
 		b := im.open
 		if number < im.sealed {
-			b, err = reader.block(number)
+			b, err = e.soundBlock(reader, number)
 		}
-		if errors.Is(err, ErrCorrupt) && f.resistsMending(number) {
-			err = errors.Join(seal(), emit(make(block, blockBytes)))
+		if errors.Is(err, errLost) {
+			whole, err = false, errors.Join(seal(), emit(make(block, blockBytes)))
 			if err == nil {
 				continue
 			}
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		wanted := b.records().from(min(max(from, b.first()), b.end()))
+		wanted := b.records().from(min(max(e.From, b.first()), b.end()))
 		if filling == nil {
 			filling = openBlock(buf, wanted.First)
 		}
 		for offset, record := range wanted.All() {
-			if edit != nil {
-				record = edit(offset, record)
+			if e.Edit != nil {
+				record = e.Edit(offset, record)
 			}
 			if len(filling)+2+len(record) > blockBytes {
 				if err := seal(); err != nil {
-					return nil, err
+					return nil, false, err
 				}
 				filling = openBlock(buf, offset)
 			}
@@ -84,7 +118,7 @@ func (im Image) recut(from uint64, edit func(uint64, []byte) []byte, emit func(b
 			filling.setCount(filling.count() + 1)
 		}
 	}
-	return filling, nil
+	return filling, whole, nil
 }
 
 // blockOf returns the first block of the image that may have a record from an offset on.

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"testing"
 
@@ -18,7 +19,8 @@ func TestAnExportHasNoRecordBeforeItsOffsetAndMakesASoundFeed(t *testing.T) {
 			fill(f, random.IntN(250))
 			for _, from := range []uint64{0, random.Uint64N(f.End() + 1), f.End(), f.End() + 1} {
 				var wire bytes.Buffer
-				must(t, f.Capture().Export(&wire, from, nil))
+				_, err := f.Capture().Export(&wire, Excerpt{From: from, Progress: func() {}})
+				must(t, err)
 				from = min(from, f.End())
 				for offset := uint64(1); offset < from; offset++ {
 					if r := record(offset); len(r) > 16 && bytes.Contains(wire.Bytes(), r) {
@@ -49,37 +51,52 @@ func TestAnExportHasNoRecordBeforeItsOffsetAndMakesASoundFeed(t *testing.T) {
 	}
 }
 
-func TestAnExportKeepsDamageOnlyIfItIsNeededAndNobodyCanMendIt(t *testing.T) {
-	whole := replicaIn(t, t.TempDir(), func(files) {})
-	lost, err := whole.NewReader().block(whole.written / 2)
+func TestAnExportKeepsDamageOnlyIfItIsNeededAndNoReplicaHasTheBlock(t *testing.T) {
+	sound := replicaIn(t, t.TempDir(), func(files) {})
+	lost, err := sound.NewReader().block(sound.written / 2)
 	must(t, err)
-	f := replicaIn(t, t.TempDir(), func(d files) { spoilBlock(t, d, whole.written/2) })
-	restore := func(from uint64) (*Feed, error) {
+	f := replicaIn(t, t.TempDir(), func(d files) { spoilBlock(t, d, sound.written/2) })
+	restore := func(from uint64, fetch Fetch, wantWhole bool) *Feed {
 		var wire bytes.Buffer
-		if err := f.Capture().Export(&wire, from, nil); err != nil {
-			return nil, err
+		if whole, err := f.Capture().Export(&wire, Excerpt{From: from, Fetch: fetch, Progress: func() {}}); err != nil || whole != wantWhole {
+			t.Fatalf("an export from %d is whole: %v, %v", from, whole, err)
 		}
 		restored := New(t.TempDir(), Options{})
 		install, err := restored.Receive(&wire)
 		must(t, err)
 		install()
-		return restored, nil
+		return restored
 	}
-	restored, err := restore(lost.end())
-	must(t, err)
-	expect(t, restored, lost.end(), someSegments)
-	if _, err := restore(3); !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("before any attempt to mend it: %v", err)
-	}
+	silent := func(uint64, int) ([]byte, error) { return nil, errors.New("no answer") }
+	expect(t, restore(lost.end(), silent, true), lost.end(), someSegments)
 
-	if f.Mend(New(t.TempDir(), Options{}).Blocks) == nil {
+	// That mending has failed says nothing of the other replicas.
+	if f.Mend(silent) == nil {
 		t.Fatal("it was mended from nothing")
 	}
-	restored, err = restore(3)
-	must(t, err)
+	if _, err := f.Capture().Export(io.Discard, Excerpt{From: 3, Fetch: silent, Progress: func() {}}); err == nil {
+		t.Fatal("a block was given up though no other replica had answered")
+	}
+	expect(t, restore(3, sound.Blocks, true), 3, someSegments)
+
+	restored := restore(3, f.Blocks, false)
 	if _, err := restored.NewReader().Read(lost.first()); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("a lost record gave %v", err)
 	}
 	expect(t, restored, 3, lost.first())
 	expect(t, restored, lost.end(), someSegments)
+}
+
+func TestAnExportShowsProgressBeforeItWritesAnything(t *testing.T) {
+	f := replicaIn(t, t.TempDir(), func(files) {})
+	var wire bytes.Buffer
+	var early uint64
+	_, err := f.Capture().Export(&wire, Excerpt{Progress: func() {
+		if wire.Len() == 0 {
+			early++
+		}
+	}})
+	if err != nil || early < f.written {
+		t.Errorf("%d signs of progress while %d blocks were counted, %v", early, f.written, err)
+	}
 }

@@ -1,0 +1,46 @@
+package commands_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/ops/tail"
+)
+
+func TestABackupOfLostReadingsRestoresTheRestAndKeepsTheEarlierFile(t *testing.T) {
+	s := newSite(t)
+	const readings = 12000 // enough for the first blocks to leave memory
+	m := s.register(1)[0]
+	s.run("consumers register billing")
+	number, paths := s.fillFeed(m, readings)
+	s.run("backup site.backup" + withPassphrase)
+	for _, path := range paths {
+		s.check(os.WriteFile(path, nil, 0o600))
+	}
+	s.run("backup site.backup"+withPassphrase, "damaged on every replica", "kept as")
+	if kept := must(filepath.Glob(filepath.Join(s.work, "site.backup.2*"))); len(kept) != 1 {
+		t.Errorf("the earlier backup is kept as %v", kept)
+	}
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	s.run("restore site.backup new --accept-repeats"+withPassphrase, "1 session")
+	s.startRestored("new")
+	var named []string
+	await.Until(s, "an alert to name the lost readings", func() bool {
+		named = regexp.MustCompile(`readings (\S+), .*consumers skip`).FindStringSubmatch(s.alerts())
+		return named != nil
+	})
+	next := must(tail.ParseSpan(named[1])).To
+	s.check(s.admin.Replay(s.ctx, &api.Span{Shard: number, From: next, To: readings}, func(b *api.ReadingBatch) error {
+		next += uint64(len(b.Readings))
+		return nil
+	}))
+	if next != readings {
+		t.Errorf("the readings after the hole end at %d", next)
+	}
+}
