@@ -113,7 +113,9 @@ type Command struct {
 	//	*Command_AddLengths
 	//	*Command_Sealed
 	Op isCommand_Op `protobuf_oneof:"op"`
-	// On the steps of a call that changes meters. Only the leader reads it.
+	// On register, from the fourth level on: other shards may yet lack the name.
+	Provisional bool `protobuf:"varint,140,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// On the steps of a call that changes meters or consumers. Only the leader reads it.
 	Ticket *Ticket `protobuf:"bytes,18,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// On the same: the time of the call. A shard has no calendar, and needs one to say which readings are overdue.
 	UnixMs int64 `protobuf:"varint,90,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
@@ -428,6 +430,13 @@ func (x *Command) GetSealed() *Sealed {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 func (x *Command) GetTicket() *Ticket {
@@ -1613,7 +1622,9 @@ type Claim struct {
 	// Random for each Subscribe call. Only that stream may advance.
 	Stream uint64 `protobuf:"fixed64,3,opt,name=stream,proto3" json:"stream,omitempty"`
 	// Set on a reconnection, which must not take the shard from another holder.
-	Handled       *uint64 `protobuf:"varint,4,opt,name=handled,proto3,oneof" json:"handled,omitempty"`
+	Handled *uint64 `protobuf:"varint,4,opt,name=handled,proto3,oneof" json:"handled,omitempty"`
+	// On a reconnection, from the fourth level on: nothing becomes in doubt.
+	Keeps         bool `protobuf:"varint,5,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1674,6 +1685,13 @@ func (x *Claim) GetHandled() uint64 {
 		return *x.Handled
 	}
 	return 0
+}
+
+func (x *Claim) GetKeeps() bool {
+	if x != nil {
+		return x.Keeps
+	}
+	return false
 }
 
 type Release struct {
@@ -1887,6 +1905,10 @@ type Result struct {
 	VerdictsEnd uint64        `protobuf:"varint,12,opt,name=verdicts_end,json=verdictsEnd,proto3" json:"verdicts_end,omitempty"`
 	// register: a holder number, whose low bits are for the caller to fill.
 	Holder uint64 `protobuf:"fixed64,13,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The consumer's last register was provisional.
+	Provisional bool `protobuf:"varint,140,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The consumer has confirmed nothing.
+	Unused bool `protobuf:"varint,141,opt,name=unused,proto3" json:"unused,omitempty"`
 	// How many of the offsets from confirmed to end name no reading.
 	Gap uint64 `protobuf:"varint,14,opt,name=gap,proto3" json:"gap,omitempty"`
 	// put: the sessions that were left out because another meter has their address and network key.
@@ -2024,6 +2046,20 @@ func (x *Result) GetHolder() uint64 {
 	return 0
 }
 
+func (x *Result) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *Result) GetUnused() bool {
+	if x != nil {
+		return x.Unused
+	}
+	return false
+}
+
 func (x *Result) GetGap() uint64 {
 	if x != nil {
 		return x.Gap
@@ -2071,7 +2107,7 @@ var File_command_proto protoreflect.FileDescriptor
 const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\x12reweave.control.v1\x1a\vadmin.proto\x1a\n" +
-	"feed.proto\x1a\x0etopology.proto\"\xb3\r\n" +
+	"feed.proto\x1a\x0etopology.proto\"\xd6\r\n" +
 	"\aCommand\x127\n" +
 	"\x05enrol\x18\x01 \x01(\v2\x1f.reweave.control.v1.SessionRefsH\x00R\x05enrol\x124\n" +
 	"\x06strike\x18\x02 \x01(\v2\x1a.reweave.control.v1.MetersH\x00R\x06strike\x120\n" +
@@ -2106,7 +2142,8 @@ const file_command_proto_rawDesc = "" +
 	"\x05raise\x18\x13 \x01(\rH\x00R\x05raise\x12>\n" +
 	"\vadd_lengths\x18( \x01(\v2\x1b.reweave.control.v1.LengthsH\x00R\n" +
 	"addLengths\x124\n" +
-	"\x06sealed\x18) \x01(\v2\x1a.reweave.control.v1.SealedH\x00R\x06sealed\x122\n" +
+	"\x06sealed\x18) \x01(\v2\x1a.reweave.control.v1.SealedH\x00R\x06sealed\x12!\n" +
+	"\vprovisional\x18\x8c\x01 \x01(\bR\vprovisional\x122\n" +
 	"\x06ticket\x18\x12 \x01(\v2\x1a.reweave.control.v1.TicketR\x06ticket\x12\x17\n" +
 	"\aunix_ms\x18Z \x01(\x03R\x06unixMs\x125\n" +
 	"\aexhumed\x18< \x01(\v2\x1b.reweave.control.v1.ExhumedR\aexhumedB\x04\n" +
@@ -2177,12 +2214,13 @@ const file_command_proto_rawDesc = "" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\"6\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"v\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x8c\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\x06R\x06holder\x12\x16\n" +
 	"\x06stream\x18\x03 \x01(\x06R\x06stream\x12\x1d\n" +
-	"\ahandled\x18\x04 \x01(\x04H\x00R\ahandled\x88\x01\x01B\n" +
+	"\ahandled\x18\x04 \x01(\x04H\x00R\ahandled\x88\x01\x01\x12\x14\n" +
+	"\x05keeps\x18\x05 \x01(\bR\x05keepsB\n" +
 	"\n" +
 	"\b_handled\"I\n" +
 	"\aRelease\x12\x12\n" +
@@ -2197,7 +2235,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\"D\n" +
 	"\x06Settle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xf0\x05\n" +
+	"\x05spans\x18\x02 \x03(\v2\x10.reweave.v1.SpanR\x05spans\"\xac\x06\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12:\n" +
@@ -2212,7 +2250,9 @@ const file_command_proto_rawDesc = "" +
 	" \x03(\v2\x10.reweave.v1.SpanR\ainDoubt\x120\n" +
 	"\btopology\x18\v \x01(\v2\x14.reweave.v1.TopologyR\btopology\x12!\n" +
 	"\fverdicts_end\x18\f \x01(\x04R\vverdictsEnd\x12\x16\n" +
-	"\x06holder\x18\r \x01(\x06R\x06holder\x12\x10\n" +
+	"\x06holder\x18\r \x01(\x06R\x06holder\x12!\n" +
+	"\vprovisional\x18\x8c\x01 \x01(\bR\vprovisional\x12\x17\n" +
+	"\x06unused\x18\x8d\x01 \x01(\bR\x06unused\x12\x10\n" +
 	"\x03gap\x18\x0e \x01(\x04R\x03gap\x125\n" +
 	"\tconflicts\x18\x1e \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x12:\n" +
 	"\boutdated\x18\x1f \x03(\v2\x1e.reweave.control.v1.SessionRefR\boutdated\x126\n" +
