@@ -25,13 +25,13 @@ func (c *finalizeCmd) Run(ctx context.Context) error {
 			fmt.Printf("The cluster has already taken up the formats of level %d.\n", level)
 			return nil
 		}
-		// The node that takes the call checks this too, but one of the last release would not understand it.
+		// The node that takes the call checks this too, but there is no call without --yes.
 		if err := topology.CheckRaise(cluster, topology.Level); err != nil {
 			return err
 		}
 		if !c.Yes {
 			fmt.Println("Every node is upgraded. Making that final ends these:")
-			for _, waiting := range topology.AwaitingFinal {
+			for _, waiting := range topology.AwaitingFinal(topology.LevelOf(cluster.Topology)) {
 				fmt.Println("  " + waiting)
 			}
 			return errors.New("nothing was done. No node can go back to the earlier release afterwards, and this cannot be undone. To go ahead, add --yes")

@@ -1,29 +1,26 @@
 #!/usr/bin/env bash
 # Checks that this tree and an earlier commit make the same of a shard's logs, byte for byte: feeds,
 # archives, images, checkpoints and table files. Each tree's whole test suite writes logs, at the first
-# and second levels. The earlier commit replays them all, and this tree must agree with it.
+# three levels. The earlier commit replays them all, and this tree must agree with it.
 #
 #     experiments/shardlogs/run.sh [COMMIT] [MEDLEYS]
 set -euo pipefail
-root=$(git rev-parse --show-toplevel) commit=${1:-d50e014} medleys=${2:-200}
+root=$(git rev-parse --show-toplevel) commit=${1:-94be405} medleys=${2:-200}
 work=${WORK:-$(mktemp -d)} shard=internal/core/shard
 [ -n "${WORK:-}" ] || trap 'rm -rf "$work"' EXIT
 mkdir -p "$work"/{earlier,this,logs-earlier,logs-this}
 git -C "$root" archive "$commit" | tar -x -C "$work/earlier"
 git -C "$root" ls-files -z --cached --others --exclude-standard | tar -c -C "$root" --null --ignore-failed-read -T - 2>/dev/null | tar -x -C "$work/this"
 cp "$root/$shard/replay_test.go" "$work/earlier/$shard"
-grep -q ArchiveInto "$work/earlier/$shard/state.go" || sed -i s/ArchiveInto/SpillInto/ "$work/earlier/$shard/replay_test.go" # its name then
-[ -d "$work/earlier/internal/store/tablefile" ] || sed -i 's/tablefile\.File/ledger.Ledger/g; s/tablefile/ledger/g' "$work/earlier/$shard/replay_test.go"
 
 for tree in earlier this; do
   cd "$work/$tree/$shard"
   cp "$root/experiments/shardlogs/record_test.go.txt" record_test.go
   sed -i 's/^func (r \*rig) start() \*rig {$/&\n\tnoteRig(r)/' rig_test.go
-  # No upgrade becomes final, and no limit is shrunk. Tests that need either then fail, which does no harm here.
-  sed -i '/leader\.Finalize()/d; /SetLimits(/d' rig_test.go replicas_test.go
-  # Those of the profile full are left out, since the registry refuses it until then.
+  # No shard passes the third level, and no limit is shrunk. Tests that need either then fail, which does no harm here.
+  sed -i 's/return entry\.Fourth$/return entry.Third/; /SetLimits(/d' rig_test.go replicas_test.go
   go test -c -o "$work/$tree.test"
-  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz|Full|Profile|HeardToSend' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
+  LOGS=$work/logs-$tree "$work/$tree.test" -test.skip 'LogsOfEarlier|Fuzz' -medleys "$medleys" >"$work/$tree.out" 2>&1 || true
 done
 
 for tree in earlier this; do

@@ -51,7 +51,7 @@ type Config struct {
 	Wanted func(GroupID)
 	// Lost gives the node's verdict on a peer. Without it, a group waits timing.Patience for any that falls silent.
 	Lost func(NodeID) bool
-	// Final, if set, says whether every node runs this release for good. Until then no replica skips entries.
+	// Final, if set, says whether the cluster has reached the third level of formats. Until then no replica skips entries.
 	Final func() bool
 	// Keys encrypt the log and the checkpoints. They may be nil.
 	Keys *seal.Keyring

@@ -36,7 +36,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 	defer services.Stop()
 	defer s.gate.sweep(true)
 
-	config := s.Credential.ServerTLS(api.StationProtocol, currentMesh, mesh.Protocol, node.SnapshotProtocol, "h2")
+	config := s.Credential.ServerTLS(api.StationProtocol, mesh.Protocol, lastMesh, node.SnapshotProtocol, "h2")
 	config.DynamicRecordSizingDisabled = true
 	config.GetConfigForClient = newHandshakeLimiter(s.node.Load().Mustered()).pass
 	handshakes, complaint := make(chan struct{}, maxHandshakes), &rate.Sometimes{Interval: time.Minute}
@@ -87,7 +87,7 @@ func (s *server) serveConn(ctx context.Context, w watched, conn *tls.Conn, calls
 		} else {
 			s.node.Load().Intake().ServeFramed(ctx, id.StationEUI(), conn, w.Socket)
 		}
-	case currentMesh, mesh.Protocol, node.SnapshotProtocol:
+	case mesh.Protocol, lastMesh, node.SnapshotProtocol:
 		if err := s.gate.check(id, cert, control.Peer_ServiceDesc.ServiceName); err != nil {
 			return err
 		}

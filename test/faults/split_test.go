@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"flag"
 	"os"
 	"strings"
 	"testing"
@@ -101,17 +102,19 @@ func TestGrowing(t *testing.T) {
 	})
 }
 
-// TestTheLastReleasesReadersMissNoSplitInSilence runs its program against nodes of this release.
-func TestTheLastReleasesReadersMissNoSplitInSilence(t *testing.T) {
-	if *earlierProgram == "" {
-		t.Skip("needs -earlier")
+var programBeforeSplits = flag.String("before-splits", "", "the program of d50e014, which knows no splits, as an absolute `path`")
+
+// TestReadersThatKnowNoSplitsMissNoneInSilence runs such a program against nodes of this release.
+func TestReadersThatKnowNoSplitsMissNoneInSilence(t *testing.T) {
+	if *programBeforeSplits == "" {
+		t.Skip("needs -before-splits")
 	}
 	run(t, setup{shards: 4, rate: 300}, func(r *rig) {
 		dir, present := t.TempDir(), r.program
 		readers := map[string][]string{
 			"cursors": {"tail", "--cursors", dir + "/place.json"}, "audit": {"tail", "--audit"}, "named": {"tail", "--subscription", "named"},
 		}
-		r.program = *earlierProgram
+		r.program = *programBeforeSplits
 		defer func() { r.program = present }()
 		for name, args := range readers {
 			p := r.spawn(dir, pki.Identity{Role: pki.Consumer, Name: name}, args...)

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -63,15 +64,21 @@ func (r *rig) finalize() {
 	}
 }
 
-// goBackTooLate starts the last release in a final cluster, on a node's own directory and then on an empty one.
-func (r *rig) goBackTooLate() {
-	n := r.shuffled()[0]
+// goBackTooLate starts the last release in a final cluster: on a node's own directory, on an empty one, and on a copy from before.
+func (r *rig) goBackTooLate(n *node, before string) {
 	n.stop()
-	said, err := exec.Command(*earlierProgram, "serve", "--credential", r.dir.NodeCredential(n.id), "--data", n.data()).CombinedOutput()
-	if err == nil || !bytes.Contains(said, []byte("has format version")) || bytes.Contains(said, []byte("panic")) {
-		r.Errorf("on an upgraded directory the last release said: %s", said)
+	for _, prepare := range []func(){func() {}, n.wipeDisk} {
+		prepare()
+		ctx, cancel := context.WithTimeout(r.ctx, patience)
+		argv := slices.Clone(n.process.Argv)
+		argv[slices.Index(argv, "serve")-1] = *earlierProgram
+		said, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput()
+		if err == nil || ctx.Err() != nil || !bytes.Contains(said, []byte("this release is too old for its cluster")) || bytes.Contains(said, []byte("panic")) {
+			r.Errorf("in a final cluster the last release said: %s", said)
+		}
+		cancel()
 	}
-	n.wipeDisk()
+	n.restoreDisk(before)
 	n.install(*earlierProgram)
 	n.start()
 	r.await("the status names the node that is too old", patience, func() bool {
@@ -116,10 +123,12 @@ func TestUpgrade(t *testing.T) {
 				r.rollOut(*earlierProgram, func(*rig) {})
 				between(r)
 				r.rollOut(os.Getenv(binaryVariable), func(*rig) {})
+				straggler := r.shuffled()[0]
+				before := straggler.copyDisk()
 				r.finalize()
 				r.addLoad(r.startLives(mixed.lives))
 				time.Sleep(audit.Deadline)
-				r.goBackTooLate()
+				r.goBackTooLate(straggler, before)
 				r.rebuildAll()
 			})
 		})

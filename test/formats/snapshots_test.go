@@ -75,7 +75,7 @@ func (s *site) recordSnapshots(path string) {
 			streams[le.Uint32(sent.Bytes()[8:])] = sent.Bytes()
 		}
 	}
-	listener := must(tls.Listen("tcp", wiped.Address, s.nodeCredential(3).ServerTLS(snapshotProtocol, "reweave-peer/3", "h2")))
+	listener := must(tls.Listen("tcp", wiped.Address, s.nodeCredential(3).ServerTLS(snapshotProtocol, "reweave-peer/4", "h2")))
 	defer listener.Close()
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
@@ -142,11 +142,7 @@ func TestTheStoredSnapshotsAreInstalled(t *testing.T) {
 			conn, err := net.Dial("tcp", s.Node(1).Address)
 			return err == nil && conn.Close() == nil
 		})
-		protocol := "reweave-peer/1"
-		if atLevel3(golden) {
-			protocol = "reweave-peer/3"
-		}
-		sender := s.replaceNode3(protocol)
+		sender := s.replaceNode3("reweave-peer/3")
 		for group, stored := range s.storedTotals() {
 			stream := must(fs.ReadFile(streams, fmt.Sprint(group)))
 			sender.until("node 1 to take a snapshot", func(m meshMessage) bool {

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // name is a control.SessionRef that can be compared.
@@ -46,14 +47,14 @@ func (g Registry) check(meters []*api.Meter) error {
 	return nil
 }
 
-// checkLevel refuses the settings that the last release cannot store, while a node may go back to it.
+// checkLevel refuses the settings that the cluster's level of formats cannot store.
 func (g Registry) checkLevel(ctx context.Context, meters []*api.Meter) error {
 	const reason = "meter %s: %s needs the upgrade to be final: run 'reweave cluster finalize' first"
 	for _, m := range meters {
 		if m.Profile == api.Profile_PROFILE_FULL {
-			return g.requireFinal(ctx, reason, frame.EUI64(m.DevEui), "the profile full")
+			return g.requireLevel(ctx, topology.Third, reason, frame.EUI64(m.DevEui), "the profile full")
 		} else if m.GetIntervalS() > 0 {
-			return g.requireFinal(ctx, reason, frame.EUI64(m.DevEui), "an interval")
+			return g.requireLevel(ctx, topology.Third, reason, frame.EUI64(m.DevEui), "an interval")
 		}
 	}
 	return nil

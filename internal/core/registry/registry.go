@@ -23,21 +23,21 @@ import (
 // Registry serves the meter calls of the admin API. It keeps no state.
 type Registry struct {
 	Shards control.Shards
-	// Final, if set, says whether the cluster's last upgrade is final. It is asked only about calls that need that.
-	Final func(context.Context) (bool, error)
+	// Reached, if set, says whether the cluster has taken up a level of formats. It is asked only about calls that need that.
+	Reached func(ctx context.Context, level uint32) (bool, error)
 	// AddLengths, if set, is told of meters' reading lengths before they are stored.
 	AddLengths func(context.Context, []uint32) error
 	// OnAppKeyChange, if set, is told of each live session that is given another AppSKey, even by a call that then fails.
 	OnAppKeyChange func(*control.AppKeyChange)
 }
 
-// requireFinal refuses a call, for the reason given, unless the upgrade is final.
-func (g Registry) requireFinal(ctx context.Context, format string, args ...any) error {
-	if g.Final == nil {
+// requireLevel refuses a call, for the reason given, unless the cluster has taken up a level.
+func (g Registry) requireLevel(ctx context.Context, level uint32, format string, args ...any) error {
+	if g.Reached == nil {
 		return nil
 	}
-	final, err := g.Final(ctx)
-	if err == nil && !final {
+	reached, err := g.Reached(ctx, level)
+	if err == nil && !reached {
 		return status.Errorf(codes.FailedPrecondition, format, args...)
 	}
 	return err

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/store/archive"
 )
 
@@ -39,7 +40,7 @@ func newCluster(shards int) (*cluster, Registry) {
 		c.orders = append(c.orders, NewOrder(1, 0))
 		c.archives = append(c.archives, archive.New(nil, ""))
 		state.ArchiveInto(c.archives[len(c.archives)-1])
-		c.leaders[len(c.leaders)-1].Finalize()
+		c.leaders[len(c.leaders)-1].Raise(topology.Level)
 	}
 	return c, Registry{Shards: control.Shards{Map: shardmap.Even(shards), Execute: c.execute}}
 }

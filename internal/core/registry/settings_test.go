@@ -89,7 +89,7 @@ func TestFullIsRefusedUntilTheUpgradeIsFinal(t *testing.T) {
 	_, g := newCluster(2)
 	meters := []*api.Meter{joined(1, 1), with(joined(2, 1), &api.Meter{Profile: api.Profile_PROFILE_FULL})}
 	final := false
-	g.Final = func(context.Context) (bool, error) { return final, nil }
+	g.Reached = func(context.Context, uint32) (bool, error) { return final, nil }
 	if _, err := put(t, g, meters...); status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "cluster finalize") || len(sessionsOf(t, g, 1)) > 0 {
 		t.Fatalf("before the upgrade is final: %v", err)
 	}

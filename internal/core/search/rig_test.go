@@ -22,6 +22,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/core/verify"
 	"fernmoor.example/reweave/internal/loop"
 )
@@ -86,7 +87,7 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 			r.leaders[number] = shard.NewLeader(state, 0, 0, leader.Settings{
 				Budget: verify.NewBudget(0, 2500), MaxHeld: 1 << 16, RecentBytes: 1 << 16, Noise: r.pools[leaderOf(number)].NoiseTest(),
 			})
-			r.leaders[number].Finalize()
+			r.leaders[number].Raise(topology.Level)
 		}
 		test(t, r)
 		stop()

@@ -22,14 +22,14 @@ func (d *delivery) decrypt(keys *frame.Session, fcnt uint32) (u frame.Uplink, fi
 	// Before the third level a relay's frame takes the AppSKey, which is wrong. But that is
 	// what the last release stores, and replicas must store the same bytes. They are never served.
 	port := u.Header.Port
-	if port == frame.RelayPort && !d.final() {
+	if port == frame.RelayPort && !d.third() {
 		port = 1
 	}
 	stream := keys.KeyStream(port)
 	d.payload = append(d.payload[:0], u.Payload...)
 	stream.XOR(d.payload, fcnt)
 	u.Payload = d.payload
-	if !d.final() {
+	if !d.third() {
 		return u, nil
 	}
 	d.fingerprint = frame.Fingerprint{}
@@ -58,7 +58,7 @@ func (l *lifecycle) appendAppKeyChange(changes []*control.AppKeyChange, r table.
 		return changes
 	}
 	l.garbled.Forget(m.ID())
-	if l.final() {
+	if l.third() {
 		l.totals.AppKeyChanges++
 		l.traces.Forget(r) // or repair would expect more of the same garbage
 	}

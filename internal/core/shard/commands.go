@@ -34,11 +34,11 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Supersede:
 		return l.supersede(op.Supersede.GetRefs())
 	case *control.Command_Suspend:
-		if l.final() {
+		if l.third() {
 			return l.suspend(op.Suspend.GetRefs())
 		}
 	case *control.Command_Erase:
-		if l.final() {
+		if l.third() {
 			return l.erase(op.Erase)
 		}
 		return errNotFinal

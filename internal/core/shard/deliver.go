@@ -58,7 +58,7 @@ func (d *delivery) clean(p entry.Proof, r record.Report, h *held.Copy) error {
 	if err != nil {
 		return err
 	}
-	if d.final() && !d.sessions.At(o.Session).Usable() {
+	if d.third() && !d.sessions.At(o.Session).Usable() {
 		addr := o.layout.Addr(o.data)
 		d.kept.Add(addr, r, d.clock)
 		d.kept.TryAgain(kept.Due(addr) | kept.Changed) // another session may have its keys by now
@@ -146,7 +146,7 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 	switch {
 	case receipt.First():
 		return receipt, api.Reason_REASON_UNSPECIFIED
-	case !d.final():
+	case !d.third():
 		return receipt, legacy{d.parts}.whyNot(o)
 	}
 	return receipt, d.counters.WhyNot(o.Session, &o.Frame)
@@ -155,7 +155,7 @@ func (d *delivery) take(o *offer, m record.Session) (counters.Receipt, api.Reaso
 // appendReading is for a frame that has just got its counter, and whose standard form is in d.phy.
 func (d *delivery) appendReading(o *offer, m record.Session, keys *frame.Session) {
 	fcnt, profile := o.Frame.FCnt, o.layout.SentBy(keys).Profile()
-	if d.final() && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
+	if d.third() && fcnt+1 == m.Next() { // a backlog says nothing of today's firmware
 		was := m.Sending()
 		// Kept frames in the new profile have had only the few guesses of an unlikely one.
 		if d.sessions.NoteProfile(o.Session, profile); profile != was && d.sessions.At(o.Session).Sending() != was {

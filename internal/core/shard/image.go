@@ -40,10 +40,13 @@ const (
 	firstLevelForked
 	secondLevel
 	thirdLevel
+	fourthLevel
 )
 
 func (p *parts) variant() variant {
 	switch {
+	case p.level == entry.Fourth:
+		return fourthLevel
 	case p.level == entry.Third:
 		return thirdLevel
 	case p.level == entry.Second:
@@ -59,7 +62,7 @@ func (p *parts) tables() table.Tables {
 	if p.level == entry.First {
 		return first
 	}
-	if p.final() {
+	if p.third() {
 		first = append(first, p.accounts.Schedule.Beats())
 	}
 	return slices.Concat(first, p.counters.Tables(), table.Tables{p.tombstones.Table()}, p.accounts.Tables(), p.traces.Tables())
@@ -95,9 +98,13 @@ func (p *parts) appendHead(head []byte, v variant) []byte {
 	for _, part := range p.headParts() {
 		head = part.append(head)
 	}
-	if v == thirdLevel {
+	if v >= thirdLevel {
 		head = p.accounts.Schedule.AppendHead(p.sessions.AppendIntervals(head))
-		return p.appendSplit(p.erased.AppendHead(p.appendRange(codec.AppendFields(head, p.thirdLevelFields()...))))
+		head = p.erased.AppendHead(p.appendRange(codec.AppendFields(head, p.thirdLevelFields()...)))
+		for _, part := range p.fourthLevelParts(v) {
+			head = part.append(head)
+		}
+		return p.appendSplit(head)
 	}
 	if p.tombstones.Batches > 0 {
 		head = codec.AppendWords(head, p.tombstones.Batches)
@@ -124,6 +131,14 @@ func (p *parts) headParts() []headPart {
 	}
 }
 
+// fourthLevelParts come before the split's part, which is known only by there being bytes left.
+func (p *parts) fourthLevelParts(v variant) []headPart {
+	if v < fourthLevel {
+		return nil
+	}
+	return []headPart{}
+}
+
 func (p *parts) readHead(c *codec.Cursor, v variant) error {
 	p.clock = time.Duration(c.U64())
 	c.Words(p.fields(v)...)
@@ -139,12 +154,15 @@ func (p *parts) readHead(c *codec.Cursor, v variant) error {
 	for _, part := range p.headParts() {
 		part.read(c)
 	}
-	if v == thirdLevel {
+	if v >= thirdLevel {
 		p.sessions.ReadIntervals(c)
 		p.accounts.Schedule.ReadHead(c)
 		c.Words(p.thirdLevelFields()...)
 		p.readRange(c)
 		p.erased = erased.ReadHead(c)
+		for _, part := range p.fourthLevelParts(v) {
+			part.read(c)
+		}
 		p.readSplit(c)
 	} else if len(c.Data) > 0 {
 		p.tombstones.Batches = c.U64()
@@ -219,10 +237,10 @@ func (s *State) Load(r io.Reader, from table.File) error {
 		return err
 	}
 	v, whole := variant(start[0]-1)&^1, start[0]%2 == wholeVersion
-	if v > thirdLevel || !whole && from == nil {
+	if v > fourthLevel || !whole && from == nil {
 		return fmt.Errorf("%w: a shard's state has format version %d", errors.ErrUnsupported, start[0])
 	}
-	s.raiseTo(map[variant]entry.Level{secondLevel: entry.Second, thirdLevel: entry.Third}[v])
+	s.raiseTo(map[variant]entry.Level{secondLevel: entry.Second, thirdLevel: entry.Third, fourthLevel: entry.Fourth}[v])
 	var head bytes.Buffer
 	if _, err := io.CopyN(&head, r, int64(binary.LittleEndian.Uint32(start[1:]))); err != nil {
 		return err

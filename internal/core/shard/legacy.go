@@ -12,11 +12,11 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/table"
 )
 
-// This file is frozen. It has the rules of the first and second levels where they are not today's, and
+// This file is frozen. It has the rules of the earlier levels where they are not today's, and
 // a log of those levels must be applied by them for ever. So are the files of the same name in the packages
 // below, and only such a file may call what they export. TestLogsOfEarlierLevelsGiveWhatTheirReleaseGave holds them to it.
 //
-// Until an upgrade is final, the second level's rules are also those in force.
+// Until an upgrade is final, the rules of the cluster's own level are also those in force.
 
 // legacy has those rules.
 type legacy struct{ *parts }
@@ -41,6 +41,9 @@ func (p *parts) raiseTo(level entry.Level) {
 		p.counters.Legacy().Upgrade(p.kept.End(), p.clock+kept.AtMost)
 		p.kept.LegacyUpgrade()
 		p.accounts.LegacyUpgrade()
+	}
+	if p.level == entry.Third && level > entry.Third {
+		p.level = entry.Fourth
 	}
 }
 
@@ -100,7 +103,7 @@ func (l legacy) openToKept(r table.Row) {
 }
 
 func (l legacy) prolong(s *entry.Step) {
-	if !l.final() {
+	if !l.third() {
 		l.counters.Legacy().Prolong(l.sessions.Present(s.Proof.Session), l.clock+kept.For)
 	}
 }

@@ -83,7 +83,7 @@ func (l *lifecycle) freeRows(work *control.Rows) *control.Result {
 		if int64(r) >= int64(l.sessions.Rows()) || !sessions.MayBeFreed(l.sessions.At(r), l.clock+time.Duration(work.Early)) {
 			continue
 		}
-		if !l.final() || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
+		if !l.third() || l.counters.OpenToKeptBelow(r) == 0 { // a tombstone would close those
 			l.counters.Free(r)
 			l.sessions.Free(r, l.tombstones)
 		}

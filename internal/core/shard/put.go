@@ -49,7 +49,7 @@ func (l *lifecycle) put(put *control.Put, archived *sessions.Tombstones) *contro
 		table.WarmAhead(l.sessions.Table(), put.Meters, i, func(m *api.Meter) uint64 { return uint64(m.DevAddr) })
 		p := l.pastOf(m, archived)
 		keep := sessions.Keeps{Header: p.live && flagged(put.KeepSettings, i), Type: p.live && flagged(put.KeepType, i), Length: p.live && flagged(put.KeepLength, i)}
-		keep.Interval = !l.final() || p.live && !flagged(put.SetInterval, i)
+		keep.Interval = !l.third() || p.live && !flagged(put.SetInterval, i)
 		switch {
 		case l.level == entry.First:
 			legacy{l.parts}.put(m, &p, keep)
@@ -98,7 +98,7 @@ func (l *lifecycle) putOne(m *api.Meter, p *past, keep sessions.Keeps, result *c
 	}
 	l.start(r, m, kind, keep.Header)
 	if p.isNew() && l.kept.Counts().Waiting > 0 {
-		if l.final() {
+		if l.third() {
 			l.counters.OpenToKept(r, l.kept.End(), l.clock+kept.AtMost)
 		} else {
 			legacy{l.parts}.openToKept(r)
@@ -123,11 +123,11 @@ func (l *lifecycle) joinPast(r table.Row, p *past) {
 	for _, other := range p.endedOthers {
 		l.join(r, other)
 	}
-	if !l.final() {
+	if !l.third() {
 		legacy{l.parts}.closeBelow(r, p)
 	}
 	for _, t := range []sessions.Tombstone{p.archived, p.recent} {
-		if t != nil && l.final() {
+		if t != nil && l.third() {
 			l.counters.CloseBelow(r, t.Next(), t.LastUsed(), l.clock)
 		}
 	}
@@ -137,7 +137,7 @@ func (l *lifecycle) joinPast(r table.Row, p *past) {
 }
 
 func (p *parts) join(r, other table.Row) {
-	if p.final() {
+	if p.third() {
 		p.counters.Join(r, other, p.kept.End(), p.clock)
 	} else {
 		legacy{p}.join(r, other)

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/kept"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/stats"
@@ -16,8 +17,8 @@ import (
 // Clock returns the shard's own time at its last entry.
 func (s *State) Clock() time.Duration { return s.clock }
 
-// Final reports whether the shard has reached the third level of formats.
-func (s *State) Final() bool { return s.final() }
+// Level returns the level of formats that the shard has reached.
+func (s *State) Level() entry.Level { return s.level }
 
 // Totals returns the shard's counts.
 func (s *State) Totals() *api.ShardTotals {

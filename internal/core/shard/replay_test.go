@@ -89,7 +89,7 @@ var (
 	hashesInto = flag.Bool("write-hashes", false, "write each log's hashes, rather than check them")
 )
 
-// Each file NAME.log has entries of the first and second levels, each after its length (4), and NAME.hashes what release 2 made of them.
+// Each file NAME.log has entries of earlier levels, each after its length (4), and NAME.hashes what the release that wrote them made of them.
 func TestLogsOfEarlierLevelsGiveWhatTheirReleaseGave(t *testing.T) {
 	names, _ := filepath.Glob(filepath.Join(*logsIn, "*.log"))
 	if len(names) == 0 {

@@ -242,8 +242,11 @@ func (w *medley) step() {
 			w.unapplied = nil
 			w.upgrade()
 		} else if w.secondLevel {
-			w.secondLevel = false
-			w.leader.Finalize()
+			w.secondLevel, w.thirdLevel = false, w.random.IntN(2) == 0
+			w.leader.Raise(w.newest())
+		} else if w.thirdLevel {
+			w.thirdLevel = false
+			w.leader.Raise(w.newest())
 		}
 	case n < 95:
 		w.sendSnapshot()
@@ -320,7 +323,7 @@ func newMedley(t testing.TB, seed uint64) *medley {
 		limits = Limits{UsualGaps: 2, MostGaps: 6, GapsOfOneSession: 3, Digests: 16, LatestDigests: 8, StretchFrames: 2, MostGathered: 8, MostResolved: 3, MostFarFrames: 8, EntryBytes: 300}
 	}
 	w := &medley{
-		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
+		rig: (&rig{t: t, limits: limits, firstLevel: seed%3 == 0, secondLevel: seed%3 < 2, thirdLevel: seed%6 == 5, archiveAt: uint32(seed % 2), spare: int(seed / 2 % 2)}).start(), random: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(),
 		steady: new(follower).reset(limits), restarted: new(follower).reset(limits),
 		registered: map[[3]uint64]meter{}, counters: map[frame.Key]uint32{}, keys: map[uint64]frame.Key{}, names: 2,
 	}

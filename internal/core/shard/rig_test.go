@@ -52,6 +52,7 @@ type rig struct {
 	ample              bool          // it keeps any frame, can pay for any trial and sweeps all rows at once, so that no address depends on another
 	firstLevel         bool          // its leaders' entries are turned into those of the first level
 	secondLevel        bool          // its leaders are not told that the upgrade is final
+	thirdLevel         bool          // or only of the one to the third level
 	written            *entry.Reader // of the leader's entries, at the first level
 }
 
@@ -62,6 +63,14 @@ func newSecondLevelRig(t rapid.TB) *rig { return (&rig{t: t, secondLevel: true})
 
 // newFirstLevelRig is a shard whose log the first release wrote.
 func newFirstLevelRig(t rapid.TB) *rig { return (&rig{t: t, firstLevel: true}).start() }
+
+// newest is the level to which a leader raises the shard.
+func (r *rig) newest() entry.Level {
+	if r.thirdLevel {
+		return entry.Third
+	}
+	return entry.Fourth
+}
 
 func (r *rig) start() *rig {
 	r.archive = archive.New(nil, "")
@@ -105,7 +114,7 @@ func (r *rig) lead() {
 	if r.firstLevel {
 		r.leader.KeptRoom, r.written = 0, entry.NewReader()
 	} else if !r.secondLevel {
-		r.leader.Finalize()
+		r.leader.Raise(r.newest())
 		r.commit()
 	}
 }

@@ -78,7 +78,7 @@ const mostParts = 1 << 24
 func (p *parts) split(asked *control.Split) *control.Result {
 	whole := codec.Range{Part: int(asked.GetRange().GetPart()), Of: int(asked.GetRange().GetOf())}
 	switch {
-	case !p.final():
+	case !p.third():
 		return errNotFinal
 	case !isRange(whole) || len(asked.GetChildren()) != 2 || p.hashes.Of > 0 && p.hashes != whole:
 		return control.Failure(codes.InvalidArgument, "a split needs two children, and the shard's own range")

@@ -100,9 +100,10 @@ func (p *parts) isOpen(r table.Row, fcnt uint32) bool {
 	return int(r) < p.sessions.Rows() && p.counters.State(r, fcnt) == counters.Open
 }
 
-// final reports whether the shard is at the third level. Until it is, entries must be
-// applied, and images and feeds written, exactly as the last release does: see legacy.go.
-func (p *parts) final() bool { return p.level >= entry.Third }
+// third and fourth report whether the shard has reached those levels. Below each, entries must be
+// applied, and images and feeds written, exactly as the release before it does: see legacy.go.
+func (p *parts) third() bool  { return p.level >= entry.Third }
+func (p *parts) fourth() bool { return p.level >= entry.Fourth }
 
 // Limits are the sizes at which a shard begins to drop, split or put off something. A zero
 // stands for the usual one. A simulation shrinks them, so that rare paths become common.

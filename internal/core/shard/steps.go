@@ -74,7 +74,7 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 	switch {
 	case err != nil:
 		return err
-	case !d.final():
+	case !d.third():
 		legacy{d.parts}.deliverKept(d, &o, s.Number)
 	case d.kept.Waits(s.Number) && d.erased.HasKept(d.sessions.At(o.Session).EUI(), s.Number):
 		d.kept.Erase(s.Number)
@@ -91,7 +91,7 @@ func (d *delivery) deliverKept(s *entry.Step, layout *frame.Layout) error {
 
 func (d *delivery) tried(before uint64) {
 	d.kept.Tried(before)
-	if d.final() {
+	if d.third() {
 		d.counters.CloseToKeptAt(d.clock)
 	} else {
 		legacy{d.parts}.closeToKept()
@@ -102,7 +102,7 @@ func (d *delivery) tried(before uint64) {
 // surveyed closes counters to kept frames, at each address whose frames have all gone. The leader
 // only lists those that waited there, since it cannot know what became of its own offers.
 func (d *delivery) surveyed(s *entry.Step) error {
-	if !d.final() {
+	if !d.third() {
 		return codec.ErrMalformed
 	}
 	return entry.EachSurvey(s.Data, func(addr frame.DevAddr, offsets []uint64) {

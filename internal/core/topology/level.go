@@ -1,39 +1,47 @@
 package topology
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
 )
 
+// The levels of formats that a cluster may have. Whatever needs one names it, since
+// a cluster stays at its level, under later releases too, until its operator raises it.
 const (
-	// Level is the newest level of formats that this release knows. A cluster takes it up
-	// when its operator makes the upgrade final, and no earlier release can follow it then.
-	Level = 3
-	// LastLevel is that of the last release. This one writes nothing older, and while
-	// an upgrade is not final it stores and sends nothing newer.
-	LastLevel = 2
+	Second = 2 + iota
+	Third
+	Fourth
+
+	// Level is the newest that this release knows. A cluster takes it up when
+	// its operator makes the upgrade final, and no earlier release can follow it then.
+	Level = Fourth
+	// LastLevel is the newest that the last release knows.
+	LastLevel = Third
 )
 
-// AwaitingFinal lists, for operators, what works only at Level.
-var AwaitingFinal = []string{
-	"The profile full cannot be used, and a meter that sends lean is not read while it is registered as spread, or the other way round.",
-	"Frames that are kept for late keys can still be lost when imports overlap, an EUI is corrected or a meter is removed.",
-	"If only a device's AppSKey changes, sync names it, but its frames are still decrypted with the old key.",
-	"Readings carry no fingerprint of their AppSKey, and what relays pass on is not decrypted.",
-	"Meters' keys are stored in the clear, and no meter can be erased.",
-	"If a node is lost just as another returns, the shards wait until that one has caught up.",
-	"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
+// lackedBelow lists, for operators, what is wrong below each level.
+var lackedBelow = [Level + 1][]string{
+	Third: {
+		"The profile full cannot be used, and a meter that sends lean is not read while it is registered as spread, or the other way round.",
+		"Frames that are kept for late keys can still be lost when imports overlap, an EUI is corrected or a meter is removed.",
+		"If only a device's AppSKey changes, sync names it, but its frames are still decrypted with the old key.",
+		"Readings carry no fingerprint of their AppSKey, and what relays pass on is not decrypted.",
+		"Meters' keys are stored in the clear, and no meter can be erased.",
+		"If a node is lost just as another returns, the shards wait until that one has caught up.",
+		"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
+	},
+	Fourth: {},
 }
 
-// LevelOf returns the level of formats that a cluster writes.
-func LevelOf(t *api.Topology) uint32 { return max(t.GetLevel(), LastLevel) }
+// AwaitingFinal lists what is wrong in a cluster of some level until its upgrade is final.
+func AwaitingFinal(level uint32) []string { return slices.Concat(lackedBelow[min(level, Level)+1:]...) }
 
-// LevelRead returns the newest level that a node reads. The last release does not say.
-func LevelRead(node *api.NodeStatus) uint32 { return cmp.Or(node.Level, LastLevel) }
+// LevelOf returns the level of formats that a cluster writes. No release since the second level writes the first.
+func LevelOf(t *api.Topology) uint32 { return max(t.GetLevel(), Second) }
 
 // CheckLevel says why this release cannot serve a cluster of some level, if it cannot.
 func CheckLevel(level uint32) error {
@@ -61,8 +69,8 @@ func CheckRaise(cluster *api.ClusterStatus, level uint32) error {
 		switch {
 		case node.Error != "":
 			return fmt.Errorf("node %d does not answer, so its release is unknown: start it, or replace it", node.Id)
-		case LevelRead(node) < level:
-			return fmt.Errorf("node %d reads formats only up to level %d: upgrade it first", node.Id, LevelRead(node))
+		case node.Level < level:
+			return fmt.Errorf("node %d reads formats only up to level %d: upgrade it first", node.Id, node.Level)
 		}
 	}
 	return nil

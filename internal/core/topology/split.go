@@ -36,7 +36,7 @@ var ErrSplitNotFinal = errors.New("shards can be split only once the upgrade is 
 
 // split gives each of some shards two pending children, on its own nodes.
 func split(t *api.Topology, numbers []uint32) error {
-	if t.Level < Level {
+	if t.Level < Third {
 		return ErrSplitNotFinal
 	}
 	if len(numbers) == 0 {

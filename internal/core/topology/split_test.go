@@ -107,7 +107,7 @@ func TestSplitsThatAreRefusedOrRepeated(t *testing.T) {
 			t.Errorf("splitting %v: %v", shards, err)
 		}
 	}
-	top.Level = LastLevel
+	top.Level = Second
 	if _, err := Apply(top, splitOf(0)); err == nil || !strings.Contains(err.Error(), "finalize") {
 		t.Errorf("before the upgrade is final: %v", err)
 	}

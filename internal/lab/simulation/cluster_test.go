@@ -89,8 +89,8 @@ type cluster struct {
 	leapt, leaptAt, auditAhead time.Duration
 	// rotations counts how often the nodes have been given new storage keys.
 	rotations byte
-	// final says that every shard is sure to be at the newest level.
-	final, finalizing bool
+	// third and final say that every shard is sure to have reached the third level, and the newest.
+	third, final, finalizing bool
 
 	// All clients are tasks of one process, which lives until ctx ends.
 	clients                *host
@@ -256,7 +256,7 @@ func (c *cluster) settle() {
 	// A node may not know yet what has just been done to it.
 	c.wait(500 * ms)
 	c.await("a cluster in which every node is ready", patience, c.settled)
-	c.final = c.topology().Level == topology.Level
+	c.third, c.final = c.topology().Level >= topology.Third, c.topology().Level == topology.Level
 }
 
 // run starts the cluster and its load, plays a script, and returns what went wrong.
@@ -327,7 +327,7 @@ func (c *cluster) begin() {
 	for i := range uint64(c.fleetSize) {
 		c.meters = append(c.meters, &meter{eui: i + 1, session: c.newSession()})
 	}
-	if c.level == 0 { // so that the nodes know the size of such frames, and keep those of other meters
+	if c.level != topology.Second { // so that the nodes know the size of such frames, and keep those of other meters
 		c.meters[0].session.Profile = frame.Full
 	}
 	c.do("the fleet and its consumers", func() {

@@ -268,7 +268,7 @@ func (k *cohort) importTwins(some []*resident) {
 // mixKeys is what sync may read while an operator changes the keys in turn. No frame may be decrypted with the new one.
 func (k *cohort) mixKeys(some []*resident) {
 	some = slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return !r.listedRightly() || r.row.Pending }) // only a current session is compared
-	request, wasFinal := &api.PutMetersRequest{}, k.final
+	request, wasFinal := &api.PutMetersRequest{}, k.third
 	for _, r := range some {
 		row := listing(r.eui, r.Session)
 		row.AppSKey, row.NextFcnt, row.KeysChangeTogether = k.randomBytes(16), r.row.NextFcnt, true
@@ -288,7 +288,7 @@ func (k *cohort) mixKeys(some []*resident) {
 // changeProfile needs no import, from level 3 on.
 func (k *cohort) changeProfile(some []*resident) {
 	for _, r := range some {
-		if k.final && r.Profile != frame.Plain {
+		if k.third && r.Profile != frame.Plain {
 			r.Profile, r.reflashed = k.anyProfile(1), true
 			k.postpone(r.session)
 		}
@@ -308,7 +308,7 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 			if row.CounterUnknown = unknown && r.first == 0; row.CounterUnknown {
 				row.NextFcnt = 0
 			}
-			if k.final && k.chance(0.3) {
+			if k.third && k.chance(0.3) {
 				row.IntervalS = new(pick(k.cluster, 60, 900, uint32(86400)))
 			}
 			edit(row)
@@ -345,7 +345,7 @@ func (k *cohort) remove(some []*resident) {
 
 // removeBy goes round a call that removes those of some meters that are listed. It ends their replaced sessions too, for good.
 func (k *cohort) removeBy(some []*resident, call func()) {
-	some, wasFinal := slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row == nil }), k.final
+	some, wasFinal := slices.DeleteFunc(slices.Clone(some), func(r *resident) bool { return r.row == nil }), k.third
 	for _, r := range some {
 		k.beforeRemoval(r.session)
 		for _, old := range r.replaced {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/shard/leader"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 func (c *cluster) chance(p float64) bool { return c.Float64() < p }
@@ -84,7 +85,12 @@ func (c *cluster) vary() (warmUp time.Duration) {
 	c.predictable, c.compareEvery = c.chance(0.1), 16
 	c.nextFault = drawFrom(c, faults, func(fault) float64 { return 1 })
 
-	sometimes(c, 0.2, &c.level, 2)
+	// A cluster may start at either level that the last release leaves it at.
+	if odds := c.Float64(); odds < 0.2 {
+		c.level = topology.Second
+	} else if odds < 0.35 {
+		c.level = topology.Third
+	}
 	// With so short a log, checkpoints come every few seconds, and a replica that has been away needs a snapshot.
 	sometimes(c, 0.7, &c.logSizedFor, 128<<10<<c.IntN(4))
 	sometimes(c, 0.5, &c.recentBytes, c.shards*c.about(4<<10, 256<<10))

@@ -36,7 +36,7 @@ func newErasures() erasures {
 // erase covers each EUI that a meter may have been listed under. The meter may be imported again.
 func (k *cohort) erase(some []*resident) {
 	some = slices.DeleteFunc(slices.Clone(some[:min(len(some), k.about(1, 16))]), func(r *resident) bool { return r.row == nil && len(r.replaced) > 0 })
-	if !k.final || len(some) == 0 {
+	if !k.third || len(some) == 0 {
 		return
 	}
 	request, covered := &api.RemoveMetersRequest{}, map[*transmission]int{}

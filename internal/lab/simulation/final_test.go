@@ -14,7 +14,7 @@ import (
 
 // A client gives up on a refusal, and tries another node after an answer that this one cannot tell.
 func TestNodeWithAnOldTopologyDoesNotCallAnUpgradeUnfinished(t *testing.T) {
-	scenario(t, 33, func(s *shape) { s.nodes, s.shards, s.level = 3, 1, topology.LastLevel }, func(c *cluster) {
+	scenario(t, 33, func(s *shape) { s.nodes, s.shards, s.level = 3, 1, topology.Second }, func(c *cluster) {
 		m := c.anyMachine()
 		backup := m.disk.Copy()
 		c.do("the end of the upgrade", c.finalize)

@@ -48,7 +48,7 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 	if err != nil {
 		return err
 	}
-	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top, HasDays: top.Level > topology.LastLevel}
+	head := &control.BackupHead{TakenUnix: time.Now().Unix(), Topology: top, HasDays: top.Level >= topology.Third}
 	head.Authority, err = authority.MarshalText()
 	if err != nil {
 		return err

@@ -152,7 +152,7 @@ func nodeOf(s *api.NodeStatus, top *api.Topology) Node {
 		n.State = "not ready"
 	}
 	if s.Error == "" {
-		n.Level = topology.LevelRead(s)
+		n.Level = s.Level
 	}
 	if s.CertificateExpiresUnix != 0 {
 		n.CertificateExpires = time.Unix(s.CertificateExpiresUnix, 0).UTC()

@@ -8,7 +8,7 @@ import (
 )
 
 func TestStatusFollowsAnUpgrade(t *testing.T) {
-	const last, this = 0, topology.Level // the last release names no level
+	const last, this = topology.LastLevel, topology.Level
 	for _, c := range []struct {
 		cluster          uint32
 		nodes            [3]uint32
@@ -17,7 +17,7 @@ func TestStatusFollowsAnUpgrade(t *testing.T) {
 	}{
 		{topology.LastLevel, [3]uint32{last, last, last}, Healthy, Healthy, "healthy"},
 		{topology.LastLevel, [3]uint32{last, this, last}, Degraded, Healthy, "still runs on nodes 1, 3"},
-		{topology.LastLevel, [3]uint32{last, this, last}, Degraded, Healthy, topology.AwaitingFinal[0]},
+		{topology.Second, [3]uint32{last, this, last}, Degraded, Healthy, topology.AwaitingFinal(topology.Second)[0]},
 		{topology.LastLevel, [3]uint32{this, this, this}, Degraded, Healthy, "reweave cluster finalize"},
 		{this, [3]uint32{this, this, this}, Healthy, Healthy, "healthy"},
 	} {

@@ -35,7 +35,7 @@ func (o Operator) Split(ctx context.Context, numbers []uint32) ([]uint32, error)
 		numbers = shardmap.Numbers(shardmap.Of(t).Live())
 	}
 	// An earlier release would take the change for an empty one.
-	if t.Level <= topology.LastLevel {
+	if t.Level < topology.Third {
 		return nil, topology.ErrSplitNotFinal
 	}
 	_, err = o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Split{Split: &api.Split{Shards: numbers}}})

@@ -15,7 +15,7 @@ import (
 // EraseMeters implements api.AdminServer.
 func (s Service) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (*api.RemoveMetersResponse, error) {
 	response, err := underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.RemoveMetersResponse, error) {
-		g.Final = s.final
+		g.Reached = s.reached
 		return g.EraseMeters(ctx, r)
 	})
 	if err != nil {

@@ -7,10 +7,10 @@ import (
 	"fernmoor.example/reweave/internal/core/topology"
 )
 
-// final says whether the cluster's last upgrade is final. This node's topology may be old, as after a
+// reached says whether the cluster has taken up a level of formats. This node's topology may be old, as after a
 // restore, so only the metadata group can say no. Every release answers a change of nothing with its topology.
-func (s Service) final(ctx context.Context) (bool, error) {
-	if !s.Layout.Final() {
+func (s Service) reached(ctx context.Context, level uint32) (bool, error) {
+	if s.Layout.Level() < level {
 		nothing := &control.Command{Op: &control.Command_AddLengths{AddLengths: &control.Lengths{}}}
 		result, err := s.Router.Execute(ctx, topology.MetadataGroup(s.Layout.Get()), nothing)
 		if err != nil {
@@ -18,5 +18,5 @@ func (s Service) final(ctx context.Context) (bool, error) {
 		}
 		s.Layout.Adopt(result.Topology)
 	}
-	return s.Layout.Final(), nil
+	return s.Layout.Level() >= level, nil
 }

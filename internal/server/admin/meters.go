@@ -27,7 +27,7 @@ func (s Service) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.P
 		return nil, err
 	}
 	return underTicket(ctx, s, r.Ticket, func(g registry.Registry) (*api.PutMetersResponse, error) {
-		g.AddLengths, g.Final = s.addLengths, s.final
+		g.AddLengths, g.Reached = s.addLengths, s.reached
 		g.OnAppKeyChange = s.logAppKeyChange
 		return g.PutMeters(ctx, r)
 	})

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/space"
+	"fernmoor.example/reweave/internal/core/topology"
 )
 
 // checkSplit refuses a change that splits shards, if now is no time for that.
@@ -16,7 +17,7 @@ func (s Service) checkSplit(ctx context.Context, change *api.TopologyChange) err
 	if change.GetSplit() == nil {
 		return nil
 	}
-	if final, err := s.final(ctx); !final { // the metadata group refuses that
+	if final, err := s.reached(ctx, topology.Third); !final { // the metadata group refuses that
 		return err
 	}
 	if err := space.CheckSplit(s.clusterStatus(ctx, &api.StatusRequest{}), change.GetSplit().Shards); err != nil {

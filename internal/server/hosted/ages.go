@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 )
 
@@ -120,7 +121,7 @@ func (s *Shard) halfDay(clock time.Duration) time.Duration {
 
 // endSegments follows an entry, and takes the clock of the one before.
 func (s *Shard) endSegments(before time.Duration) {
-	if s.halfDay(before) != s.halfDay(s.state.Clock()) && s.state.Final() {
+	if s.halfDay(before) != s.halfDay(s.state.Clock()) && s.state.Level() >= topology.Third {
 		s.Readings.EndSegment()
 		s.Verdicts.EndSegment()
 		s.kept.EndSegment()

@@ -26,7 +26,7 @@ func Bootstrap(p loop.Process, files vfs.FS, dir string, id uint32, genesis *api
 }
 
 func keyringFor(top *api.Topology, keys []seal.Key, p loop.Process) *seal.Keyring {
-	return seal.NewKeyring(keys, func() bool { return top.Level >= topology.Level }, p.Uint64)
+	return seal.NewKeyring(keys, func() bool { return top.Level >= topology.Third }, p.Uint64)
 }
 
 // bootstrap begins the metadata group, and the shards if asked to.

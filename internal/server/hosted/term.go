@@ -11,10 +11,12 @@ import (
 	"fernmoor.example/reweave/internal/core/registry"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/sessions"
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/replica/consensus"
 	"fernmoor.example/reweave/internal/server/intake"
@@ -66,12 +68,8 @@ func (t *term) end() {
 	}
 }
 
-// followLevel tells the leader once the upgrade is final.
-func (t *term) followLevel() {
-	if t.env.Layout.Final() {
-		t.leader.Finalize()
-	}
-}
+// followLevel tells the leader the cluster's level.
+func (t *term) followLevel() { t.leader.Raise(entry.Level(min(t.env.Layout.Level(), topology.Level))) }
 
 func (t *term) serve(r routing.Request) {
 	t.followLevel()

@@ -41,7 +41,7 @@ type Layout struct {
 }
 
 func versionOf(top *api.Topology) byte {
-	if top.Level <= topology.LastLevel {
+	if top.Level < topology.Third {
 		return 1
 	}
 	return byte(top.Level)
@@ -198,9 +198,14 @@ func (l *Layout) Servers() []string {
 	return addresses
 }
 
-// Final reports whether the cluster has taken up this release's formats. Until then, whatever
-// this node stores or sends must be readable by the release before, to which any node may go back.
-func (l *Layout) Final() bool { return l.Get().Level >= topology.Level }
+// Level returns the level of formats that the cluster has taken up. This node must
+// store and send nothing newer, since any node may go back to a release that reads no more.
+func (l *Layout) Level() uint32 { return topology.LevelOf(l.Get()) }
+
+// Reached returns a function that reports whether the cluster has taken up a level.
+func (l *Layout) Reached(level uint32) func() bool {
+	return func() bool { return l.Level() >= level }
+}
 
 // Rewrite changes the topology on this node alone, and takes the result only once it is stored.
 func (l *Layout) Rewrite(change func(*api.Topology) (*api.Topology, error)) (*api.Topology, error) {

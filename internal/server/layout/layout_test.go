@@ -57,7 +57,7 @@ func TestTheTopologyFileIsWholeAndOursOrIsNotUsed(t *testing.T) {
 
 func TestTheLastReleaseCanOpenADirectoryOnlyUntilTheUpgradeIsFinal(t *testing.T) {
 	cfg := Config{FS: vfs.System, Dir: t.TempDir(), Node: 1}
-	for level, want := range map[uint32]byte{0: 1, topology.LastLevel: 1, topology.Level: topology.Level} {
+	for level, want := range map[uint32]byte{0: 1, topology.Second: 1, topology.Third: 3, topology.Fourth: 4} {
 		l, err := Create(cfg, &api.Topology{Level: level})
 		if err != nil {
 			t.Fatal(err)

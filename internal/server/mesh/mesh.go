@@ -34,7 +34,7 @@ import (
 )
 
 // Protocol is the ALPN name of a mesh connection.
-const Protocol = "reweave-peer/1"
+const Protocol = "reweave-peer/4"
 
 // maxQueued bytes may wait for one peer.
 const maxQueued = 64 << 20

@@ -4,11 +4,12 @@ import (
 	"context"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/seal"
 )
 
-// openKeyring returns the node's storage keys, which encrypt nothing while it may go back to the last release.
+// openKeyring returns the node's storage keys, which encrypt nothing below the third level.
 //
 // The task keeps them up with the credential. One that was issued anew, and not renewed, may lack the key
 // that the data is under, so the data must move to its key before the node next starts.
@@ -16,7 +17,7 @@ func (n *Node) openKeyring() (_ *seal.Keyring, follow func(context.Context)) {
 	if n.StorageKeys == nil {
 		return nil, func(context.Context) {}
 	}
-	keys := seal.NewKeyring(n.StorageKeys(), n.layout.Final, n.Process.Uint64)
+	keys := seal.NewKeyring(n.StorageKeys(), n.layout.Reached(topology.Third), n.Process.Uint64)
 	return keys, func(ctx context.Context) {
 		loop.Every(ctx, n.Process, time.Second, func() { keys.Use(n.StorageKeys()) })
 	}

@@ -41,7 +41,7 @@ var le = binary.LittleEndian
 //
 // A cluster is upgraded one node at a time, and every replica must give the same feeds for the same
 // log. So each entry names a level, and the first of a higher one raises the shard for good. A leader
-// writes the second, which the last release applies in the same way, until the upgrade is final.
+// writes its cluster's level, which the last release applies in the same way until the upgrade is final.
 type Level uint8
 
 // The levels.
@@ -49,11 +49,12 @@ const (
 	First Level = iota + 1
 	Second
 	Third
+	Fourth
 )
 
 // An entry's version says its level. A fork is an entry of its own: | version (1) | base (8) |.
 const (
-	firstVersion, forkVersion, secondVersion, thirdVersion = 1, 2, 3, 4
+	firstVersion, forkVersion, secondVersion, thirdVersion, fourthVersion = 1, 2, 3, 4, 5
 
 	headerBytes = 9
 )

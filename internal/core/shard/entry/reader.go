@@ -55,8 +55,10 @@ func (r *Reader) Open(entry []byte) (Header, error) {
 	case secondVersion:
 	case thirdVersion:
 		h.Level = Third
+	case fourthVersion:
+		h.Level = Fourth
 	default:
-		return h, fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, thirdVersion)
+		return h, fmt.Errorf("a log entry has format version %d, and this release reads up to %d", version, fourthVersion)
 	}
 	r.ops.Data, r.phrases, r.reports = c.Large(), r.frames.newReader(&c), r.headers.newReader(&c)
 	if r.phrases.failed {

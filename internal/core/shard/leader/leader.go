@@ -131,11 +131,11 @@ func New(shard View, log *entry.Reader, appliedAt, now time.Duration, settings S
 	return l
 }
 
-// Finalize says that no node will go back to the last release. All entries that
-// Flush returns from now on are of the third level, and there is one even if the shard is idle.
-func (l *Leader) Finalize() {
-	if !l.final() {
-		l.finalizing = true
+// Raise says that the cluster has taken up a level. All entries that Flush returns
+// from now on are at least of that level, and there is one even if the shard is idle.
+func (l *Leader) Raise(level entry.Level) {
+	if level > l.level() {
+		l.raisedTo = level
 		l.nudge()
 	}
 }
@@ -229,11 +229,7 @@ func (l *Leader) Full() int { return l.log.Closed() }
 
 // Flush returns the next entry, or nil if there is none. Call it until then.
 func (l *Leader) Flush(now time.Duration) []byte {
-	level := entry.Second
-	if l.final() {
-		level = entry.Third
-	}
-	next := l.log.Flush(level, now+l.skew)
+	next := l.log.Flush(l.level(), now+l.skew)
 	switch {
 	case next == nil:
 	case l.log.Empty(): // it is the last, so all that waits is stored with it

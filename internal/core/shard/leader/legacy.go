@@ -12,7 +12,7 @@ import (
 // a corrected setting may yet prove them.
 func (k *retries) legacyProlong(addr frame.DevAddr) {
 	for r := range k.shard.Sessions.Find(addr) {
-		if !k.final() && k.shard.Counters.LegacyNeedsProlonging(r) {
+		if !k.third() && k.shard.Counters.LegacyNeedsProlonging(r) {
 			k.step(entry.Step{Code: entry.LegacyProlong, Proof: entry.Proof{Session: r}})
 		}
 	}

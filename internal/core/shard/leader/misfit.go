@@ -105,7 +105,7 @@ func (c *checks) isUnsure(r record.Report) bool {
 		return true
 	}
 	layout := c.layoutOf(r)
-	return c.shard.Level() == entry.Third && r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT &&
+	return c.shard.Level() >= entry.Third && r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT &&
 		(layout == nil || layout.Profile() == frame.Strong && !layout.Intact(r.Frame()))
 }
 

@@ -259,7 +259,7 @@ func (k *retries) conclude(r *Retry, result *verify.Resolution) {
 		}
 		k.step(entry.Step{Code: entry.DeliverFrame, Number: f.offset, Proof: p, Report: f.report})
 		// One whose counter is forgotten gets its verdict, and goes on waiting. It must not call for another round.
-		if !k.final() || k.shard.Counters.State(p.Session, p.FCnt) != counters.Forgotten {
+		if !k.third() || k.shard.Counters.State(p.Session, p.FCnt) != counters.Forgotten {
 			progress, plain = true, plain || k.layoutOf(f.report).Profile() == frame.Plain
 		}
 	}
@@ -316,7 +316,7 @@ func (k *retries) searchUnknown(r *Retry, result *verify.Resolution) {
 
 // isOpenToKept reports whether the shard should hear that no frame waits at an address.
 func (k *retries) isOpenToKept(addr frame.DevAddr) bool {
-	if !k.final() {
+	if !k.third() {
 		return false
 	}
 	for r := range k.shard.Sessions.Find(addr) {

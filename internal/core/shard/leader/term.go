@@ -26,8 +26,8 @@ type term struct {
 	shard  View
 	limits Limits
 	skew   time.Duration // the shard's clock less the node's
-	// finalizing is set once the upgrade is final, which the log may have yet to say.
-	finalizing bool
+	// raisedTo is the cluster's level, which the log may have yet to say.
+	raisedTo entry.Level
 
 	log      *entry.Writer
 	out      Output
@@ -54,8 +54,10 @@ type term struct {
 	warmed byte     // keeps the compiler from dropping the reads that only warm the cache
 }
 
-// final reports whether what is written now is applied at the third level.
-func (t *term) final() bool { return t.finalizing || t.shard.Level() == entry.Third }
+// level is the one at which what is written now is applied.
+func (t *term) level() entry.Level { return max(entry.Second, t.raisedTo, t.shard.Level()) }
+
+func (t *term) third() bool { return t.level() >= entry.Third }
 
 // nudge writes an operation that does nothing, so that an idle shard gets an entry, and its clock moves.
 func (t *term) nudge() { t.log.GiveUp(0) }
