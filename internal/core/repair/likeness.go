@@ -12,30 +12,22 @@ import (
 // only by chance, apart from their headers. Copies of one transmission agree far
 // more: bursts leave whole bytes alone, and scattered errors leave most bits.
 
-// Similar reports whether two frames, of any profile, are worth searching
-// together. Unrelated frames pass less than once in a million, which wastes a little
-// time. That is too often for anything that is shown to a user: see CopyOf.
+// Similar reports whether two frames, of any profile, seem to be of one transmission. Frames with
+// random bytes pass less than once in a million, but equal FOpts or equal damage pass too. So it
+// must decide nothing that the tag does not judge afterwards: see Original.HasCopy.
 func Similar(a, b []byte) bool {
-	header := max(frame.PlainHeaderLen(a), frame.PlainHeaderLen(b))
-	return loosely.alike(a, b, header)
+	return loosely.alike(a, b, max(frame.PlainHeaderLen(a), frame.PlainHeaderLen(b)), len(a)-1)
 }
 
-// CopyOf reports whether heard is certainly a copy of a verified frame, so that
-// it may share its verdict. An unrelated frame passes less than once in 10^15, even from
-// the same address.
-func CopyOf(l *frame.Layout, heard, verified []byte) bool {
-	header := 4 // the NwkAddr
-	if l.Profile() == frame.Plain {
-		header = frame.PlainHeaderLen(verified)
-	}
-	return certainly.alike(heard, verified, header)
-}
+// WorthJoining is Similar for the search, which has no plain frames. The address
+// counts too, since it may be all that two short copies have in common.
+func WorthJoining(a, b []byte) bool { return loosely.alike(a, b, 0, len(a)) }
 
 // A likeness has, for each number of bytes compared, the fewest equal bytes and
 // the fewest equal bits that are not put down to chance.
 type likeness [frame.MaxSize + 1]struct{ bytes, bits uint16 }
 
-var loosely, certainly = newLikeness(1e-6), newLikeness(1e-15)
+var loosely = newLikeness(1e-6)
 
 func newLikeness(chance float64) *likeness {
 	var l likeness
@@ -62,14 +54,13 @@ func fewestBeyond(chance float64, n int, p float64) uint16 {
 	return uint16(k + 1)
 }
 
-// alike compares two frames after their header. It leaves out the last byte
-// too, where lean and strong frames have the address prefix.
-func (l *likeness) alike(a, b []byte, header int) bool {
+// alike compares some bytes of two frames.
+func (l *likeness) alike(a, b []byte, from, to int) bool {
 	if len(a) != len(b) || len(a) == 0 || len(a) > frame.MaxSize {
 		return false
 	}
 	var n, equalBytes, equalBits uint16
-	for i := header; i < len(a)-1; i++ {
+	for i := from; i < to; i++ {
 		n, equalBits = n+1, equalBits+uint16(bits.OnesCount8(^(a[i]^b[i])))
 		if a[i] == b[i] {
 			equalBytes++

@@ -19,7 +19,7 @@ func exactTail(n, k, outOf int64) float64 {
 }
 
 func TestLikenessThresholdsAreTheLowestThatChanceAllows(t *testing.T) {
-	for chance, l := range map[float64]*likeness{1e-6: loosely, 1e-15: certainly} {
+	for chance, l := range map[float64]*likeness{1e-6: loosely, 1e-15: newLikeness(1e-15)} {
 		for _, n := range []int64{0, 1, 3, 6, 7, 11, 20, 45, 50, 59, 100, 250} {
 			for _, c := range []struct{ events, least, outOf int64 }{{n, int64(l[n].bytes), 256}, {8 * n, int64(l[n].bits), 2}} {
 				if at, below := exactTail(c.events, c.least, c.outOf), exactTail(c.events, c.least-1, c.outOf); at > chance/2 || below <= chance/2 {

@@ -13,8 +13,8 @@ import (
 
 const maxEchoes = 64
 
-// group is the copies that seem to be of one transmission. A wrong grouping
-// wastes time and nothing else, since the tag judges every candidate.
+// group is the copies that seem to be of one transmission. A wrong grouping wastes time and nothing
+// else: the tag judges every candidate, and a copy leaves a group that is mixed, or whose finding does not explain it.
 type group struct {
 	copies  []*Copy      // oldest first
 	finding []byte       // once a candidate has held
@@ -22,6 +22,8 @@ type group struct {
 
 	news  bool // it has gained a fresh copy since its last Full search
 	fulls uint8
+	// regrouped says that its copies have left another group, and had no Quick search since.
+	regrouped bool
 	// prior is that of its last Quick search. Full must use the same, since it
 	// leaves out what Quick would find with it.
 	prior *repair.DamagePrior
@@ -89,21 +91,31 @@ func (g *group) drop(c *Copy) {
 // search if there is anything new to go on. p.mu must be held.
 func (p *Pool) place(c *Copy, now time.Duration) {
 	var g *group
-	news := false
-	for _, other := range p.index.add(c) {
-		if other.group == g || !repair.Similar(other.Report.Frame(), c.Report.Frame()) {
+	news, links := false, p.index.add(c)
+	// Those at its own address go first, so that no stranger takes their room.
+	slices.SortStableFunc(links, func(a, b *Copy) int { return c.strangeness(a) - c.strangeness(b) })
+	for _, other := range links {
+		if other.group == g || !repair.WorthJoining(other.Report.Frame(), c.Report.Frame()) {
 			continue
 		}
-		p.settled(other.group) // which may give it another
+		p.settled(other) // which may give it another group
 		theirs := other.group
 		switch {
-		case theirs == g || p.mayBeRival(c, theirs.finding):
+		case theirs == g:
+		case theirs.finding != nil && !p.explains(theirs.finding, c):
+			if other.addr != c.addr { // or its own leader has just looked
+				p.referTo(theirs.finding, c)
+			}
+		case theirs.finding != nil:
+			if g != nil {
+				p.settle(g, theirs.finding)
+			}
+			g = theirs
+		case g != nil && g.finding != nil:
+			p.settle(theirs, g.finding)
+		case other.addr != c.addr && addresses(c, g, theirs) > mostAddresses:
 		case g == nil:
 			g = theirs
-		case g.finding != nil:
-			p.settle(theirs, g.finding)
-		case theirs.finding != nil:
-			p.settle(g, theirs.finding)
 		default:
 			for _, moved := range theirs.copies {
 				news = g.take(moved) || news
@@ -120,52 +132,71 @@ func (p *Pool) place(c *Copy, now time.Duration) {
 		p.resolve([]*Copy{c}, g.finding)
 	} else if g.take(c) || news {
 		g.news = true
-		p.schedule.add(g, quickLane, now)
+		if c.referred && len(g.copies) == 1 {
+			p.schedule.add(g, blindLane, now)
+		} else {
+			p.schedule.add(g, quickLane, now)
+		}
+		if g.mixed() {
+			p.mixed.push(now+togetherFor, c)
+		}
 	}
 }
 
-// settled reports whether a group's transmission is known. If one shard has
-// just found it, this is where the copies in other shards are told.
-func (p *Pool) settled(g *group) bool {
-	if found := g.known(); found != nil {
-		p.settle(g, found)
+// settled reports whether a copy's transmission is known. If one shard has just
+// found that of its group, this is where the copies in other shards are told.
+func (p *Pool) settled(c *Copy) bool {
+	if found := c.group.known(); found != nil {
+		p.settle(c.group, found)
 	}
-	return g.finding != nil
+	return c.group.finding != nil
 }
 
-// settle ends a group's search, and tells its copies' shards. Those that
-// may be of another reading make up a new group, whose search goes on.
+// settle ends the search for the copies of a group that a finding explains, and tells their shards. The
+// others make up a new group, whose search goes on unless the meter's own leader knows them for copies.
 func (p *Pool) settle(g *group, finding []byte) {
 	if g.finding != nil {
 		return
 	}
-	var rivals *group
-	g.finding, g.copies = finding, slices.DeleteFunc(g.copies, func(c *Copy) bool {
-		if !p.mayBeRival(c, finding) {
-			return false
+	var ended, rest []*Copy
+	for _, c := range g.copies {
+		if c.finding() != nil || p.explains(finding, c) {
+			ended = append(ended, c)
+			continue
 		}
-		if rivals == nil {
-			rivals = &group{news: true}
+		p.referTo(finding, c)
+		if c.source {
+			ended = append(ended, c)
+		} else {
+			rest = append(rest, c)
 		}
-		rivals.take(c)
-		return true
-	})
-	p.resolve(g.copies, finding)
-	if rivals != nil {
-		p.schedule.add(rivals, quickLane, p.now())
+	}
+	if len(ended) == 0 {
+		return
+	}
+	g.finding, g.copies = finding, ended
+	p.resolve(ended, finding)
+	if len(rest) > 0 {
+		p.regroup(rest, 0, blindLane)
 	}
 }
 
-// mayBeRival reports whether a copy may be of another reading with the counter of a finding, if there
-// is one. A verdict names a reading only for its copies, and a shard believes what the search tells it.
-// One from which the frame was rebuilt is beyond doubt, however much of its tag it lost.
-func (p *Pool) mayBeRival(c *Copy, finding []byte) bool {
-	if finding == nil || c.source || c.finding() != nil {
-		return false
+// regroup makes a new group of copies that have left another, and queues its search.
+func (p *Pool) regroup(copies []*Copy, fulls uint8, l lane) {
+	g := &group{news: true, regrouped: true, fulls: fulls}
+	for _, c := range copies {
+		g.take(c)
 	}
+	p.schedule.add(g, l, p.now())
+	if g.mixed() {
+		p.mixed.push(p.now()+togetherFor, copies[0])
+	}
+}
+
+// explains reports whether a copy's bytes alone show it to be of a finding. Its shard asks the same again.
+func (p *Pool) explains(finding []byte, c *Copy) bool {
 	f, err := record.ParseFinding(finding)
-	layout, heard := c.Report.Layout(p.cfg.Format), c.Report.Frame()
-	return err == nil && len(heard) == len(f.Frame) && repair.MayBeRival(layout, heard, f.Frame, true)
+	return err == nil && repair.CopyOf(c.Report.Layout(p.cfg.Format), c.Report.Frame(), f.Frame)
 }
 
 func (p *Pool) resolve(copies []*Copy, finding []byte) {

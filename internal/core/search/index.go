@@ -29,16 +29,19 @@ type sweep struct {
 
 // sweeps are in the order in which they make room, from the least loss.
 var sweeps = [...]sweep{
-	// The longest wait lets a retransmission meet the copies of the first try.
+	// The longest wait lets a retransmission meet the copies of the first try, which may be lone strays here.
+	{30 * time.Second, timing.Hold, unsearched},
 	{30 * time.Second, 10 * time.Second, always},
 	// The rest are kept for the uplinks' lag, or until nearly all siblings have come.
 	{timing.UplinkLag + 500*time.Millisecond, patience, func(c *Copy) bool { return c.group.known() != nil || c.foreign() && !c.group.worthSearching() }},
 	// Nobody tells a gatherer when a stray is explained, and most are.
-	{timing.Hold, 1500 * time.Millisecond, func(c *Copy) bool { return !c.group.worthSearching() }},
+	{30 * time.Second, 1500 * time.Millisecond, unsearched},
 	{30 * time.Second, 0, always},
 }
 
 func always(*Copy) bool { return true }
+
+func unsearched(c *Copy) bool { return !c.group.worthSearching() }
 
 // A serial names a copy in the index, without keeping it in memory.
 type serial uint32
@@ -151,9 +154,10 @@ func (x *index) add(c *Copy) []*Copy {
 func (x *index) point(c *Copy, visit func(last *Copy)) {
 	const tags = 1 << (32 - ringBits)
 	// The cells are all read before any is used, so that their misses overlap.
-	var space [frame.MaxSize / bandBytes]int64
+	var space [frame.MaxSize/bandBytes + 1]int64
 	hashes := space[:0]
-	for at, data := 0, c.Report.Frame(); at+bandBytes <= len(data); at += bandBytes {
+	for next, data := 0, c.Report.Frame(); next < len(data) && len(data) >= bandBytes; next += bandBytes {
+		at := min(next, len(data)-bandBytes) // the last chunk of a short frame may have no aligned band
 		hash := codec.Spread(uint64(binary.LittleEndian.Uint32(data[at:]))<<32|uint64(at), int64(len(x.cells))*tags)
 		hashes, x.warmed = append(hashes, hash), x.warmed+x.cells[hash/tags]
 	}

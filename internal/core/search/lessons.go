@@ -39,8 +39,8 @@ func (l *lessons) consider(c *Copy, now time.Duration) {
 // learn updates the damage prior from the lessons that are due. p.mu must be held.
 func (p *Pool) learn(solver *repair.Solver, now time.Duration) {
 	for c := range p.lessons.due(now, &p.index) {
-		if known := c.group.known(); known != nil {
-			if f, err := record.ParseFinding(known); err == nil {
+		if p.settled(c) {
+			if f, err := record.ParseFinding(c.group.finding); err == nil {
 				prior, l := *p.prior.Load(), c.Report.Layout(p.cfg.Format)
 				if equations, usual := p.equations(l, c.Report.SF()); usual {
 					solver.Learn(&prior, equations, c.forRepair(l), f.Frame)

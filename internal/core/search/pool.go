@@ -52,14 +52,17 @@ type Copy struct {
 	arrived time.Duration
 	group   *group
 	serial  serial
-	sentTo  uint32 // the node that has it as a stray; no node is 0
+	addr    frame.NwkAddr // that it shows
+	// referredTo is the address whose leader was last asked about it, if it is referred.
+	referredTo frame.NwkAddr
+	sentTo     uint32 // the node that has it as a stray; no node is 0
 	// A copy with a vote is searched. One without is a report sent again, or one
 	// too many, and only shares the verdict. A fresh one brought new bytes.
 	votes, fresh bool
 	unmatched    bool // it has yet to be compared with history
 	soughtAfar   bool
-	source       bool  // a frame whose tag holds was rebuilt from it
-	claimed      bool  // by a frame that was delivered from another address
+	source       bool // a frame whose tag holds was rebuilt from it, more than from any other
+	referred     bool
 	queued       uint8 // a bit for each lane in which it stands for its group
 }
 
@@ -126,11 +129,11 @@ type Pool struct {
 	findings []finding
 	roused   bool // a worker has been woken for these arrivals
 
-	mu       sync.Mutex
-	index    index
-	schedule schedule
-	strays   queue
-	lessons  lessons
+	mu            sync.Mutex
+	index         index
+	schedule      schedule
+	strays, mixed queue
+	lessons       lessons
 }
 
 // finding is a shard's word that one of a group's candidates held.
@@ -148,8 +151,8 @@ func New(cfg Config) *Pool {
 	p.index = newIndex(cfg.MaxBytes/copyBytes(cfg.Format), cfg.Dropped)
 	places := len(p.index.ring) / 4
 	p.schedule.init(cfg, &p.index, places)
-	p.strays, p.lessons.queue = newQueue(places), newQueue(lessonPlaces)
-	p.fixedBytes = p.index.bytes() + ((int(laneCount)+1)*places+lessonPlaces)*placeBytes
+	p.strays, p.mixed, p.lessons.queue = newQueue(places), newQueue(places), newQueue(lessonPlaces)
+	p.fixedBytes = p.index.bytes() + ((int(laneCount)+2)*places+lessonPlaces)*placeBytes
 	p.SetLongest(cfg.Format)
 	p.addresses.Store(&repair.Hints{})
 	p.prior.Store(&repair.DamagePrior{})
@@ -215,8 +218,9 @@ func (c *Copy) forRepair(l *frame.Layout) repair.Copy {
 // receipts. If CPU allows, it starts at once on a stray, which has waited for one already, and in a large
 // cluster, whose receipts wait for the slowest of many leaders.
 func (p *Pool) Add(c *Copy) {
-	if c.Request != nil && p.claim(c) {
-		return
+	c.addr = c.Report.Layout(p.cfg.Format).NwkAddr(c.Report.Frame())
+	if c.Request != nil {
+		p.claim(c)
 	}
 	p.inboxMu.Lock()
 	defer p.inboxMu.Unlock()
@@ -265,11 +269,7 @@ func (p *Pool) readInbox(now time.Duration) {
 	p.arrivals, p.findings, p.roused = nil, nil, false
 	p.inboxMu.Unlock()
 	for _, f := range findings {
-		for _, t := range f.sources {
-			if c := p.index.at(t); c != nil {
-				c.source = true
-			}
-		}
+		p.noteSource(f)
 		for _, t := range f.sources { // their own shards may have parted them meanwhile
 			if c := p.index.at(t); c != nil {
 				p.settle(c.group, f.encoded)
@@ -301,6 +301,21 @@ func (p *Pool) readInbox(now time.Duration) {
 	}
 	if p.index.count != before {
 		p.copies.Add(int64(p.index.count - before))
+	}
+}
+
+// noteSource marks the copy that has most of a finding's tag. Searching that again would only find the same, without end.
+func (p *Pool) noteSource(f finding) {
+	found, err := record.ParseFinding(f.encoded)
+	var best *Copy
+	for _, t := range f.sources {
+		c := p.index.at(t)
+		if c != nil && err == nil && (best == nil || repair.TagEvidence(c.Report.Frame(), found.Frame) > repair.TagEvidence(best.Report.Frame(), found.Frame)) {
+			best = c
+		}
+	}
+	if best != nil {
+		best.source = true
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/reweave/internal/core/history"
 	"fernmoor.example/reweave/internal/core/infer"
 	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/record"
 )
 
 // A group is first compared with the history of the meters at the addresses that
@@ -25,15 +26,31 @@ func (c *Copy) senders() []infer.Sender {
 	return c.Referred
 }
 
-// claim refers a copy whose transmission has been delivered to the shard that did so, which
-// will explain it. It reports whether it has, and so whether a search is needless.
+// claim refers a copy to the shard that seems to have delivered its transmission, and reports whether
+// that is news. It is only a hint, so the copy waits a little for the answer, and then goes on like any other.
 func (p *Pool) claim(c *Copy) bool {
-	if addr, ok := p.cfg.Arrivals.Sender(c.Report.Layout(p.cfg.Format), c.Report.Frame()); ok {
-		stray := c.stray()
-		stray.Sender, c.claimed = uint32(addr), true
-		p.cfg.Refer(stray)
+	addr, ok := p.cfg.Arrivals.Sender(c.Report.Layout(p.cfg.Format), c.Report.Frame())
+	return ok && p.refer(c, addr)
+}
+
+// referTo leaves a copy that a finding may explain to the meter's leader, which knows more than the bytes.
+func (p *Pool) referTo(finding []byte, c *Copy) {
+	if f, err := record.ParseFinding(finding); err == nil {
+		if l, intact := p.cfg.Lengths().Identify(f.Frame); intact {
+			p.refer(c, l.NwkAddr(f.Frame))
+		}
 	}
-	return c.claimed
+}
+
+// refer asks the leader of an address about a copy, unless that has been asked already.
+func (p *Pool) refer(c *Copy, addr frame.NwkAddr) bool {
+	if c.referred && addr == c.referredTo {
+		return false
+	}
+	stray := c.stray()
+	stray.Sender, c.referred, c.referredTo = uint32(addr), true, addr
+	p.cfg.Refer(stray)
+	return true
 }
 
 // noteSenders copies out what identify needs of a group. The pool's lock must be held.

@@ -120,7 +120,7 @@ func (r *rig) locked(f func()) {
 
 func (r *rig) config(node uint32) search.Config {
 	return search.Config{
-		Format: format, Shards: shardmap.Even(shards).Fixed, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Level: func() admit.Level { return admit.Level(r.level.Load()) },
+		Format: format, Shards: shardmap.Even(shards).Fixed, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Refer: r.refer, Level: func() admit.Level { return admit.Level(r.level.Load()) },
 		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load, SeekElsewhere: func(*control.Stray) {},
 		Partial: r.large.Load, Advertise: func(*control.Stray) { r.advertised.Add(1) },
 		Gatherer: func(uint64) (to uint32) {
@@ -182,9 +182,19 @@ func (r *rig) resolve(number int, resolution *control.Resolution) {
 	defer r.mu.Unlock()
 	f, _ := record.ParseFinding(resolution.Finding)
 	for _, held := range resolution.Held {
-		r.leaders[number].Resolve(held, &f)
+		r.leaders[number].Resolve(held, &f, nil)
 	}
 	r.commit(number)
+}
+
+func (r *rig) refer(s *control.Stray) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	addr, report := frame.NwkAddr(s.Sender), record.Report(s.Report)
+	if f, _ := r.leaders[record.OfAddr(addr, shards)].Consider(addr, report); f != nil {
+		r.leaders[s.Shard].Resolve(s.Held, f, report.Frame())
+		r.commit(int(s.Shard))
+	}
 }
 
 // wait lets time pass, with the pulses that a node gives its pool.
@@ -208,6 +218,8 @@ func (r *rig) random(n int) []byte {
 // sendFrom registers a meter, and returns its first frame.
 func (r *rig) sendFrom(p frame.Profile, addr frame.DevAddr) []byte {
 	s := &frame.Session{Addr: addr, NwkSKey: frame.Key(r.random(16)), Profile: p, Usual: frame.Header{Port: 1}}
+	s.AppSKey = s.NwkSKey
+	s.AppSKey[0]++
 	data, _, _ := format.Encode(nil, s, frame.Uplink{Header: s.Usual, Payload: r.random(format.ReadingLen())})
 	r.mu.Lock()
 	defer r.mu.Unlock()

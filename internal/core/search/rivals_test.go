@@ -42,9 +42,6 @@ func TestTheSearchDoesNotNameAnotherReadingOfTheCounter(t *testing.T) {
 					r.recovered(t, first, a)
 
 					heard := r.garble(second, 25, 26)
-					if !repair.MayBeRival(layoutOf(heard), heard, first, true) {
-						continue // no test of bytes could tell
-					}
 					doubted++
 					b := r.hear(1, heard)
 					r.wait(30 * time.Millisecond)
@@ -70,7 +67,7 @@ func TestACopyFromWhichAFrameWasRebuiltHasItsVerdict(t *testing.T) {
 		for doubted := 0; doubted < 10; {
 			sent := r.send(frame.Lean)
 			tagless := r.garble(r.garble(sent, 10, 12), len(sent)-12, len(sent)-1)
-			if !repair.MayBeRival(layoutOf(sent), tagless, sent, true) {
+			if repair.CopyOf(layoutOf(sent), tagless, sent) {
 				continue
 			}
 			doubted++

@@ -19,7 +19,7 @@ type lane int
 
 const (
 	quickLane lane = iota
-	// blindLane has the Quick searches that were put off, since history knew no sender.
+	// blindLane has the Quick searches that were put off, since history knew no sender or the copy may be explained.
 	// A referral makes most of them needless, and the rest seldom succeed.
 	blindLane
 	goodLane  // Full searches that succeed often
@@ -133,8 +133,8 @@ func (s *schedule) lag(l lane, now time.Duration) time.Duration {
 	return 0
 }
 
-// next returns the most pressing search that is due.
-func (s *schedule) next(now time.Duration) (job, bool) {
+// next returns the most pressing search that is due. settled may take a copy out of a group whose finding is another's.
+func (s *schedule) next(now time.Duration, settled func(*Copy) bool) (job, bool) {
 	for l := range laneCount {
 		effort := lanes[l].effort
 		for t, late, ok := s.queues[l].peek(now); ok; t, late, ok = s.queues[l].peek(now) {
@@ -143,15 +143,17 @@ func (s *schedule) next(now time.Duration) (job, bool) {
 				s.queues[l].drop(s.index)
 				continue
 			}
+			settled(c)
 			// An early search that is late is in another lane too.
 			g := c.group
-			wanted := g.worthSearching() && (effort == repair.Quick || g.news && g.fulls < maxFulls) &&
+			wanted := g.worthSearching() && (effort == repair.Quick || g.news && !g.regrouped && g.fulls < maxFulls) &&
 				(l < soonLane || late < patience)
 			s.queues[l].drop(s.index)
 			c.queued &^= 1 << l
 			if wanted && late > lanes[l].maxLate {
 				s.cfg.Dropped()
 			} else if wanted {
+				g.regrouped = false
 				if effort == repair.Full {
 					g.fulls, g.news = g.fulls+1, false
 					if s.cfg.Level() == admit.Calm && slices.ContainsFunc(g.copies, (*Copy).spare) {

@@ -135,9 +135,10 @@ func TestACleanCopyEndsTheSearchAndExplainsMisaddressedCopies(t *testing.T) {
 		for astray == nil || leaderOf(shardOf(l, astray)) != leaderOf(shardOf(l, sent)) {
 			astray = r.garble(sent, 0, 25)
 		}
-		home, other := r.hear(1, r.garble(sent, 5, 25)), r.hear(2, astray)
+		r.hear(1, r.garble(sent, 5, 25))
+		other := r.hear(2, astray)
 		r.wait(10 * time.Millisecond)
-		home.Explain(&record.Finding{Frame: sent})
+		r.hear(3, sent)
 		r.wait(timing.Hold)
 		if r.searches["full"] > 0 || r.strays > 2 || !slices.Equal(other.verdict, sent) {
 			t.Errorf("searches %v, %d strays, verdict %x", r.searches, r.strays, other.verdict)

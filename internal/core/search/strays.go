@@ -23,7 +23,7 @@ func channelOf(r record.Report) uint64 {
 }
 
 // travels reports whether this node sends a copy on as a stray.
-func (c *Copy) travels() bool { return c.Request != nil && !c.Request.Foreign && !c.claimed }
+func (c *Copy) travels() bool { return c.Request != nil && !c.Request.Foreign }
 
 func (c *Copy) stray() *control.Stray {
 	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}
@@ -53,7 +53,11 @@ func (p *Pool) sendEarly(g *group) {
 // One that is behind waits as long here, or it would send every copy unsearched.
 func (p *Pool) sendStrays(now time.Duration) {
 	for c := range p.strays.due(now-p.Wait(), &p.index) {
-		if !p.settled(c.group) && now-c.arrived <= timing.Hold && !p.claim(c) {
+		switch {
+		case p.settled(c) || now-c.arrived > timing.Hold:
+		case p.claim(c):
+			p.strays.push(now+patience, c)
+		default:
 			if c.fresh && !c.soughtAfar && !c.group.certain() {
 				c.soughtAfar = true
 				p.cfg.SeekElsewhere(c.stray())

@@ -88,9 +88,10 @@ func (w *Worker) exchange() {
 	w.readInbox(now)
 	w.wait.Store(int64(max(w.schedule.lag(quickLane, now), w.hand.lag(now))))
 	w.sendStrays(now)
+	w.partMixed(now)
 	w.learn(w.solver, now)
 	for w.hand.left() == 0 || w.hand.left() < handSize && w.schedule.lag(quickLane, now) > takeMoreAfter {
-		j, ok := w.schedule.next(now)
+		j, ok := w.schedule.next(now, w.settled)
 		w.searching.Store(ok && j.lane == quickLane)
 		if !ok {
 			return

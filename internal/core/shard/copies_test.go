@@ -1,12 +1,16 @@
 package shard
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
+	"fernmoor.example/reweave/internal/core/timing"
 )
 
 // neighbour returns another meter at m's address.
@@ -31,5 +35,69 @@ func TestAReadingHasOnlyAPredictionOfItsOwnSession(t *testing.T) {
 		if got := r.delivered()[fcnt].ExpectedPayload; len(got) > 0 != (predicted.DevEui == m.DevEui) {
 			t.Errorf("with a prediction for meter %d, the reading has %x", predicted.DevEui, got)
 		}
+	}
+}
+
+// offerAt stores a report that a station heard at some time.
+func (r *rig) offerAt(station uint64, at time.Duration, report *api.Report) *api.Report {
+	r.reports++
+	report.Id = r.reports
+	r.leader.Admit(r.now, mustTake, record.KindOf(frame.Default(), frame.Lengths{frame.DefaultReadingLen}, report).AppendReport(nil, report, station, at.Milliseconds()))
+	r.commit()
+	return report
+}
+
+// tagless returns a lean report whose tag and checks are lost.
+func tagless(report *api.Report) *api.Report {
+	clear(report.Frame[42:])
+	return report
+}
+
+// Bytes cannot tell a copy that has lost its tag from another frame with the same key stream.
+func TestACopyWithNoTagSharesAVerdictOnlyIfNoOtherFrameCanHaveItsCiphertext(t *testing.T) {
+	for name, c := range map[string]struct {
+		station   uint64
+		after     time.Duration
+		frequency uint32
+		batchKey  bool
+		want      api.Outcome
+	}{
+		"on the air with the reading":        {station: 2, after: 300 * time.Millisecond, want: api.Outcome_OUTCOME_RECOVERED},
+		"when the meter may have restarted":  {station: 2, after: 3 * time.Second, want: api.Outcome_OUTCOME_UNRECOVERABLE},
+		"from the station that heard it":     {station: 1, want: api.Outcome_OUTCOME_UNRECOVERABLE},
+		"on another channel":                 {station: 2, frequency: 200_000, want: api.Outcome_OUTCOME_UNRECOVERABLE},
+		"beside a meter of the same AppSKey": {station: 2, batchKey: true, want: api.Outcome_OUTCOME_UNRECOVERABLE},
+	} {
+		r, m := newRig(t), newMeter(1, frame.Lean, 0)
+		other := m.neighbour()
+		if c.batchKey {
+			other.AppSKey = m.AppSKey
+		}
+		r.put(m)
+		r.put(other)
+		r.offerAt(1, 0, r.heard(m, 0, 0))
+		report := tagless(r.heard(m, 0, 0))
+		report.FrequencyHz = c.frequency
+		r.offerAt(c.station, c.after, report)
+		r.wait(timing.HoldAtMost)
+		if v := r.verdictOf(report); v.GetOutcome() != c.want {
+			t.Errorf("%s: got %v", name, v)
+		}
+	}
+}
+
+func TestAReadingNamesOnlyItsOwnCopiesAsReceptions(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	other := m.neighbour()
+	r.put(m)
+	r.put(other)
+	stranger, own := r.offerAt(1, 0, tagless(r.heard(other, 0, 0))), r.offerAt(2, 0, damaged(r.heard(m, 0, 0)))
+	r.leader.Try(r.now, leader.Nobody, &control.Candidates{
+		Candidates: []*control.Candidate{{Frame: r.heard(m, 0, 0).Frame}}, Reports: slices.Concat(r.searches[0].Report, r.searches[1].Report),
+	})
+	r.wait(0)
+	r.wait(timing.HoldAtMost)
+	if got := r.delivered()[0].Receptions; len(got) != 1 || got[0].Report.Id != own.Id || r.verdictOf(stranger).DevEui != 0 {
+		t.Errorf("the reading has the receptions %v, and the stranger's verdict is %v", got, r.verdictOf(stranger))
 	}
 }

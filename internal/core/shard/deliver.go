@@ -112,7 +112,7 @@ func (d *delivery) deliver(o *offer) (record.Finding, counters.Receipt) {
 	if !receipt.First() {
 		f.Repeat = confirmed
 	}
-	d.events.Verified(m.Addr().NwkAddr(), &f, confirmed, receipt.First())
+	d.events.Verified(m.Addr().NwkAddr(), &f, leader.Sent{Profile: o.layout.SentBy(&keys).Profile(), PHY: d.phy, Reports: o.reports}, confirmed, receipt.First())
 	if o.Rebuilt { // the search keeps this finding for later copies, a retransmission's among them
 		f.Repeat = confirmed
 	}

@@ -64,8 +64,8 @@ func TestALostTailIsNotTakenForAFrameThatItsMeterHasPassed(t *testing.T) {
 			r.offer(r.heard(m, fcnt, 0))
 		}
 		latest, passed := cut(92), cut(90)
-		r.offer(latest)
-		r.offer(passed)
+		r.offerFrom(2, latest)
+		r.offerFrom(2, passed)
 		r.wait(timing.HoldAtMost)
 		if a, b := r.verdictOf(latest), r.verdictOf(passed); a.Fcnt != 92 || b.Reason != api.Reason_REASON_TOO_DAMAGED {
 			t.Errorf("%v: %v, and %v", profile, a, b)
@@ -146,7 +146,7 @@ func TestMinutesLaterOnlyAWholeTagShowsACopy(t *testing.T) {
 	for _, want := range []api.Outcome{api.Outcome_OUTCOME_RECOVERED, api.Outcome_OUTCOME_UNRECOVERABLE} {
 		report := r.heard(m, 0, 0)
 		clear(report.Frame[40:]) // which hides whatever a new reading would change
-		r.offer(report)
+		r.offerAt(2, r.now, report)
 		r.wait(time.Minute)
 		if r.verdictOf(report).GetOutcome() != want {
 			t.Errorf("got %v, want %v", r.verdictOf(report), want)

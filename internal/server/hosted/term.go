@@ -180,7 +180,7 @@ func (t *term) resolve(body []byte) {
 	if heard.UnmarshalVT(body) == nil {
 		if finding, err := record.ParseFinding(heard.Finding); err == nil {
 			for _, number := range heard.Held {
-				t.leader.Resolve(number, &finding)
+				t.leader.Resolve(number, &finding, heard.Vouched)
 			}
 		}
 	}
@@ -196,6 +196,7 @@ func (t *term) consider(from uint32, body []byte) {
 		finding, senders := t.leader.Consider(frame.NwkAddr(stray.Sender), report)
 		if finding != nil {
 			t.told.Held, t.told.Finding = append(t.told.Held[:0], stray.Held), finding.Append(t.told.Finding[:0])
+			t.told.Vouched = report.Frame()
 			t.env.Router.Resolve(int(stray.Shard), &t.told)
 		} else if len(senders) > 0 {
 			t.env.Pool.Add(&search.Copy{Shard: int(stray.Shard), Number: stray.Held, Report: report, Origin: from, Referred: senders})

@@ -50,7 +50,6 @@ const admitAtOnce = 2 * table.WarmBatch
 
 // admit writes an operation for each report that it does not refuse.
 func (c *checks) admit(now time.Duration, reports []byte) (refused []Refused, count int) {
-	c.recent.age(now)
 	c.room.Age(now)
 	var space [admitAtOnce]shown
 	batch := space[:0]
@@ -130,7 +129,7 @@ func (c *checks) sort(s *shown) api.RefusalReason {
 		return api.RefusalReason_REFUSAL_REASON_SHARD_UNAVAILABLE
 	}
 	c.room.Charge(r.Station())
-	if f, ok := c.sibling(nwkAddr, layout, data); ok {
+	if f, ok := c.sibling(nwkAddr, r); ok {
 		c.log.Judged(r, &f)
 		return taken
 	}
@@ -231,12 +230,16 @@ func (c *checks) unverified(r record.Report, reason api.Reason, next entry.Follo
 	}
 }
 
+func lastOf(reports []byte) (last record.Report) {
+	for r := range record.Reports(reports) {
+		last = r
+	}
+	return last
+}
+
 // try writes the first candidate whose tag holds, if there is one.
 func (c *checks) try(now time.Duration, request *control.Candidates) bool {
-	var newest record.Report
-	for r := range record.Reports(request.Reports) {
-		newest = r
-	}
+	newest := lastOf(request.Reports)
 	c.addrs, c.lows = c.addrs[:0], c.lows[:0]
 	for i, candidate := range request.Candidates {
 		layout := record.RebuiltLayout(c.shard.Format, candidate.Frame, request.Reports)
@@ -257,12 +260,15 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 		}
 		if result := c.Budget.Candidate(now, newest.Station(), layout, candidate.Frame, meters, candidate.Likely, i); result.OK {
 			// A prediction is its meter's data, and the search may have taken another at the address for the sender.
-			expected := request.Expected
-			if len(expected) > frame.MaxReadingLen || request.ExpectedSession != c.shard.Sessions.At(c.proof(result).Session).ID() {
+			expected, m := request.Expected, c.shard.Sessions.At(c.proof(result).Session)
+			if len(expected) > frame.MaxReadingLen || request.ExpectedSession != m.ID() {
 				expected = nil
 			}
-			c.log.Recovered(c.proof(result), candidate.Frame, request.Reports, expected)
-			c.heardAt(c.proof(result).Session, newest.Station())
+			keys := meters[result.Meter].Session
+			sent := Sent{Profile: layout.SentBy(keys).Profile(), PHY: layout.AppendPHYPayload(nil, candidate.Frame, keys, result.FCnt)}
+			sources := c.sourcesOf(sent.original(candidate.Frame), m, request.Reports)
+			c.log.Recovered(c.proof(result), candidate.Frame, sources, expected)
+			c.heardAt(c.proof(result).Session, lastOf(sources).Station())
 			c.passOnHearings()
 			return true
 		}

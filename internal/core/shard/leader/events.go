@@ -19,7 +19,7 @@ type Events struct {
 type eventKind uint8
 
 const (
-	eventVerified  eventKind = iota // addr, finding, confirmed, delivered
+	eventVerified  eventKind = iota // addr, finding, seen, confirmed, delivered
 	eventRecovered                  // finding
 	eventHeld                       // held
 	eventReleased                   // held
@@ -35,6 +35,7 @@ type event struct {
 	held      *held.Copy
 	result    *control.Result
 	finding   record.Finding
+	seen      sighting
 	confirmed []byte
 }
 
@@ -49,9 +50,9 @@ func (e *Events) Reset() {
 }
 
 // Verified says that a tag has held. confirmed is the standard form of the frame, if its meter waits for an acknowledgement.
-func (e *Events) Verified(addr frame.NwkAddr, f *record.Finding, confirmed []byte, delivered bool) {
+func (e *Events) Verified(addr frame.NwkAddr, f *record.Finding, sent Sent, confirmed []byte, delivered bool) {
 	if e != nil {
-		e.list = append(e.list, event{kind: eventVerified, addr: addr, finding: e.copyFinding(f), confirmed: e.copyOf(confirmed), delivered: delivered})
+		e.list = append(e.list, event{kind: eventVerified, addr: addr, finding: e.copyFinding(f), seen: sent.sighting(f.Frame), confirmed: e.copyOf(confirmed), delivered: delivered})
 	}
 }
 

@@ -185,8 +185,11 @@ func (l *Leader) Inquire(command []byte) *sessions.Inquiry {
 // Execute runs an encoded control.Command.
 func (l *Leader) Execute(id RequestID, command []byte) { l.execute(id, command) }
 
-// Resolve gives a held copy the verdict of the transmission that it is of, and ends its search.
-func (l *Leader) Resolve(number uint64, f *record.Finding) { l.searches.found(number, f) }
+// Resolve gives a held copy the verdict of the transmission that it is of, and ends its search. Unless
+// the copy is the frame that the meter's leader has vouched for in Consider, its own bytes must show that.
+func (l *Leader) Resolve(number uint64, f *record.Finding, vouched []byte) {
+	l.searches.found(number, f, vouched)
+}
 
 // Consider is for a copy that another shard holds, and that may be from a meter
 // at addr although it shows another address. It returns the copy's finding if
@@ -196,7 +199,7 @@ func (l *Leader) Consider(addr frame.NwkAddr, r record.Report) (*record.Finding,
 	if layout == nil || layout.Profile() == frame.Plain {
 		return nil, nil
 	}
-	if f, ok := l.sibling(addr, layout, r.Frame()); ok {
+	if f, ok := l.sibling(addr, r); ok {
 		return &f, nil
 	}
 	return nil, l.searches.sendersAt(addr, len(r.Frame()))
@@ -269,7 +272,7 @@ func (l *Leader) Applied(events *Events) {
 func (l *Leader) hear(e *event) {
 	switch e.kind {
 	case eventVerified:
-		l.searches.verified(e.addr, e.finding, e.confirmed, e.delivered)
+		l.searches.verified(e.addr, e.finding, &e.seen, e.confirmed, e.delivered)
 	case eventRecovered:
 		l.answer(Answer{To: pop(&l.recoveries), Finding: e.finding.Append(nil)})
 	case eventHeld:

@@ -16,7 +16,7 @@ func TestRecentNeverReturnsAnOverwrittenFinding(t *testing.T) {
 		for i := range uint32(400) {
 			data := bytes.Repeat(le.AppendUint32(nil, i), rapid.IntRange(1, 60).Draw(t, "words"))
 			frames = append(frames, data)
-			memory.add(frame.NwkAddr(i%50), &record.Finding{FCnt: i, Frame: data})
+			memory.add(frame.NwkAddr(i%50), &record.Finding{FCnt: i, Frame: data}, &sighting{sources: data[:i%2*4]})
 			asked := rapid.Uint32Range(0, i).Draw(t, "asked")
 			f, ok := memory.match(frame.NwkAddr(asked%50), frames[asked])
 			if ok && f.FCnt != asked || !ok && asked == i {
@@ -32,7 +32,7 @@ func TestEventsUseTheirMemoryAgain(t *testing.T) {
 	if allocations := testing.AllocsPerRun(10, func() {
 		e.Reset()
 		for range 1000 {
-			e.Verified(0, f, nil, true)
+			e.Verified(0, f, Sent{}, nil, true)
 		}
 	}); allocations > 0 {
 		t.Errorf("an entry takes %v allocations", allocations)

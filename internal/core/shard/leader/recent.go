@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard/codec"
 	"fernmoor.example/reweave/internal/core/shard/record"
-	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/hugepage"
 )
 
@@ -19,23 +17,20 @@ var le = binary.LittleEndian
 // are further copies of one of them, and get their verdict from here with no
 // tag check, no search and no visit to the meter table. It has a fixed size.
 type recent struct {
-	// The ring holds findings, each after the position of the one before at its
-	// address (8). Positions count every byte ever written, from 1.
+	// The ring holds findings, each between the position of the one before at its
+	// address (8) and its sighting. Positions count every byte ever written, from 1.
 	ring []byte
 	end  uint64
 	// A cell holds an address above the position of its newest finding. An
 	// address may be in any cell of its bucket.
 	cells []uint64
-	// Findings from position `lately` on are seconds old. mark was the end at markedAt.
-	lately, mark uint64
-	markedAt     time.Duration
 }
 
 const (
 	bucketCells   = 4
 	positionBits  = 64 - (32 - frame.PrefixBits)
 	positionMask  = 1<<positionBits - 1
-	maxRemembered = 8 + 23 + 2*frame.MaxSize
+	maxRemembered = 8 + 23 + 2*frame.MaxSize + maxSighting
 )
 
 func newRecent(bytes int) recent {
@@ -82,7 +77,7 @@ func (r *recent) cell(addr frame.NwkAddr) (cell *uint64, found bool) {
 	return cell, false
 }
 
-func (r *recent) add(addr frame.NwkAddr, f *record.Finding) {
+func (r *recent) add(addr frame.NwkAddr, f *record.Finding, seen *sighting) {
 	size := uint64(len(r.ring))
 	if r.end > positionMask-size {
 		*r = newRecent(len(r.ring))
@@ -96,39 +91,28 @@ func (r *recent) add(addr frame.NwkAddr, f *record.Finding) {
 		before = *cell & positionMask
 	}
 	*cell = uint64(addr)<<positionBits | r.end
-	r.end += uint64(len(f.Append(le.AppendUint64(r.ring[r.end%size:][:0], before))))
+	r.end += uint64(len(seen.append(f.Append(le.AppendUint64(r.ring[r.end%size:][:0], before)))))
 }
 
 // match returns the newest finding at an address that has just some frame. It is valid until the next add.
 func (r *recent) match(addr frame.NwkAddr, data []byte) (record.Finding, bool) {
-	return r.matchAged(addr, func(verified []byte, _ bool) bool { return bytes.Equal(verified, data) })
+	return r.find(addr, func(f record.Finding, _ sighting) bool { return bytes.Equal(f.Frame, data) })
 }
 
-// markEvery is longer than a transmission's copies are apart.
-const markEvery = timing.Hold
-
-// age tells the time.
-func (r *recent) age(now time.Duration) {
-	switch since := now - r.markedAt; {
-	case since >= 4*markEvery:
-		r.lately, r.mark, r.markedAt = r.end, r.end, now
-	case since >= markEvery:
-		r.lately, r.mark, r.markedAt = r.mark, r.end, now
-	}
-}
-
-// matchAged is match for a frame that passes a test. It tells the test whether a frame was verified in the last seconds, and is its session's latest.
-func (r *recent) matchAged(addr frame.NwkAddr, test func(verified []byte, lately bool) bool) (record.Finding, bool) {
+// find is match for a frame that passes a test.
+func (r *recent) find(addr frame.NwkAddr, test func(record.Finding, sighting) bool) (record.Finding, bool) {
 	const depth = 32 // bounds the cost at a crowded address
 	cell, found := r.cell(addr)
 	size := uint64(len(r.ring))
 	var space [4]record.Finding
 	newer := space[:0]
 	for at, left := *cell&positionMask, depth; found && at != 0 && r.end-at <= size && left > 0; left-- {
-		c, lately := codec.Cursor{Data: r.ring[at%size:]}, at >= r.lately
+		c := codec.Cursor{Data: r.ring[at%size:]}
 		at = c.U64()
 		f := record.NextFinding(&c)
-		if test(f.Frame, lately && !slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session })) {
+		seen := nextSighting(&c)
+		seen.passed = slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session && other.FCnt != f.FCnt })
+		if test(f, seen) {
 			if len(f.Repeat) > 0 && slices.ContainsFunc(newer, func(other record.Finding) bool { return other.Session == f.Session && other.FCnt > f.FCnt }) {
 				f.Repeat = nil // its meter has moved on
 			}

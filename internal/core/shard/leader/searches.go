@@ -70,7 +70,7 @@ func (s *searches) watch(h *held.Copy) {
 	s.holding--
 	layout, data := s.layoutOf(h.Report), h.Report.Frame()
 	addr := layout.NwkAddr(data)
-	if f, ok := s.sibling(addr, layout, data); ok && s.isOf(h, &f) {
+	if f, ok := s.recent.find(addr, func(f record.Finding, seen sighting) bool { return s.isOf(h, addr, &f, &seen) }); ok {
 		s.resolve(h, &f)
 		return
 	}
@@ -88,30 +88,30 @@ func (s *searches) watch(h *held.Copy) {
 
 // verified explains the copies that wait for a frame, and remembers it for
 // those to come. For them, a confirmed frame's standard form is a repeat.
-func (s *searches) verified(addr frame.NwkAddr, f record.Finding, confirmed []byte, delivered bool) {
+func (s *searches) verified(addr frame.NwkAddr, f record.Finding, seen *sighting, confirmed []byte, delivered bool) {
 	for r := *s.requests.chain(addr); r != nil; r = r.next {
-		if r.addr != addr || r.Finding() != nil || r.Intact() && !s.isOf(r.Copy, &f) {
-			continue
-		}
-		if isCopy(s.layoutOf(r.Report), r.Report.Frame(), f.Frame, true) {
+		if r.addr == addr && r.Finding() == nil && s.isOf(r.Copy, addr, &f, seen) {
 			r.Explain(&f)
 			s.resolve(r.Copy, &f)
 		}
 	}
-	if !delivered {
+	if !delivered && len(seen.sources) == 0 {
 		if _, known := s.recent.match(addr, f.Frame); known {
 			return
 		}
 	}
 	f.Repeat = confirmed
-	s.recent.add(addr, &f)
+	s.recent.add(addr, &f, seen)
 }
 
-// found takes the search's word on a copy. Only the search knows which copies a frame was
-// rebuilt from, so it is the one that leaves out those which may be of another reading.
-func (s *searches) found(number uint64, f *record.Finding) {
+// found is for a frame that may have been verified in another shard.
+func (s *searches) found(number uint64, f *record.Finding, vouched []byte) {
 	h := s.shard.Held.Get(number)
-	if h == nil || !s.isOf(h, f) {
+	if h == nil {
+		return
+	}
+	heard := h.Report.Frame()
+	if h.Intact() && !bytes.Equal(heard, f.Frame) || !bytes.Equal(heard, vouched) && !repair.CopyOf(s.layoutOf(h.Report), heard, f.Frame) {
 		return
 	}
 	if r := *s.requests.link(s.addrOf(h), h); r != nil {
@@ -127,11 +127,11 @@ func (s *searches) addrOf(h *held.Copy) frame.NwkAddr {
 	return s.layoutOf(h.Report).NwkAddr(h.Report.Frame())
 }
 
-func (s *searches) isOf(h *held.Copy, f *record.Finding) bool {
+func (s *searches) isOf(h *held.Copy, addr frame.NwkAddr, f *record.Finding, seen *sighting) bool {
 	if h.Intact() {
 		return bytes.Equal(h.Report.Frame(), f.Frame)
 	}
-	return repair.CopyOf(s.layoutOf(h.Report), h.Report.Frame(), f.Frame)
+	return s.isCopy(h.Report, addr, f, seen)
 }
 
 func (s *searches) released(h *held.Copy) {

@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/earshot"
-	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/counters"
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/held"
@@ -99,16 +98,6 @@ func (t *term) step(s entry.Step) {
 }
 
 func (t *term) layoutOf(r record.Report) *frame.Layout { return r.Layout(t.shard.Format) }
-
-// sibling returns the finding for the recent frame at an address that data is a copy of.
-func (t *term) sibling(addr frame.NwkAddr, layout *frame.Layout, data []byte) (record.Finding, bool) {
-	return t.recent.matchAged(addr, func(verified []byte, lately bool) bool { return isCopy(layout, data, verified, lately) })
-}
-
-// isCopy reports whether a damaged copy may share a verified frame's verdict.
-func isCopy(layout *frame.Layout, heard, verified []byte, lately bool) bool {
-	return repair.CopyOf(layout, heard, verified) && !repair.MayBeRival(layout, heard, verified, lately)
-}
 
 // warmMeters reads the sessions at some addresses, under every prefix in use.
 func (t *term) warmMeters(count int, addr func(int) frame.NwkAddr) {

@@ -161,7 +161,7 @@ func (n *node) visit(addr frame.NwkAddr) { n.register(n.meters.visit(addr, n.his
 
 func (n *node) stored(r *api.Report, station uint64) (record.Report, *replica) {
 	kind := record.KindOf(n.meters.fleet.Format, n.meters.lengths, r)
-	return kind.AppendReport(nil, r, station, 0), n.shards[codec.Spread(kind.Key(r), len(n.shards))]
+	return kind.AppendReport(nil, r, station, n.now.Milliseconds()), n.shards[codec.Spread(kind.Key(r), len(n.shards))]
 }
 
 func (n *node) admit(r *api.Report, station uint64) {
@@ -252,7 +252,7 @@ func (n *node) sendResolution(number int, resolution *control.Resolution) {
 	n.requests = append(n.requests, func() {
 		finding := must(record.ParseFinding(resolution.Finding))
 		for _, held := range resolution.Held {
-			n.shards[number].leader.Resolve(held, &finding)
+			n.shards[number].leader.Resolve(held, &finding, nil)
 		}
 	})
 }
@@ -273,7 +273,7 @@ func (n *node) sendReferral(stray *control.Stray) {
 		n.visit(addr)
 		finding, senders := n.shardAt(addr).leader.Consider(addr, c.Report)
 		if finding != nil {
-			n.shards[c.Shard].leader.Resolve(c.Number, finding)
+			n.shards[c.Shard].leader.Resolve(c.Number, finding, c.Report.Frame())
 		} else if len(senders) > 0 {
 			c.Referred = senders
 			n.pool.Add(c)

@@ -1,0 +1,214 @@
+package repair
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+	"sync"
+
+	"fernmoor.example/reweave/frame"
+)
+
+// A verdict has no tag to judge it, so it names a transmission only on the evidence of the copy's bytes.
+// Evidence is in bits: a frame whose counted bits are independent of the original's has e of it with a
+// chance of at most 2^-e, whatever its damage. So what counts is only what another transmission cannot share.
+//
+// The address, header and FOpts never count. The tag always does, with the checks that depend on it. The
+// ciphertext counts only beside them: two meters may have one key stream, and so may two readings of a meter that restarts.
+const (
+	// certain is passed by chance less than once in 10^15 times.
+	certain = 50
+	// ownTag tells a reading from another with its key stream, of which only a restart gives any. A whole MIC has it.
+	ownTag = 28
+	// usedInRepair is enough for a copy that was searched for the frame, shows its address, and was on the air with it.
+	usedInRepair = 24
+	// oneBurst is the most that a burst costs, to lie just over the tag.
+	oneBurst = 14
+)
+
+// Original is a frame whose tag has held.
+type Original struct {
+	Frame   []byte
+	Profile frame.Profile
+	// PayloadLen is that of its ciphertext, which in a full frame the port and FOpts may follow.
+	PayloadLen int
+}
+
+// Circumstances are what is known of a damaged frame beside its bytes. The zero value knows nothing.
+type Circumstances struct {
+	// OwnKeyStream, if set, reports whether no other session can have the original's key stream.
+	OwnKeyStream func() bool
+	// Together says that it was on the air with the original, so that its meter cannot have sent another.
+	Together bool
+	// Searched says that it is one of the copies from which the search built the original.
+	Searched bool
+}
+
+// HasCopy reports whether heard is a copy of o, so that it may share its verdict. Nothing else decides that.
+func (o Original) HasCopy(heard []byte, c Circumstances) bool {
+	if bytes.Equal(heard, o.Frame) || len(heard) != len(o.Frame) {
+		return len(heard) == len(o.Frame)
+	}
+	tag := o.TagEvidence(heard)
+	if tag >= certain {
+		return true
+	}
+	if c.OwnKeyStream == nil || tag < ownTag && !c.Together {
+		return false
+	}
+	var cipher, both bitMask
+	o.markCipher(&cipher)
+	o.markTag(&both)
+	for i := range heard {
+		both[i] |= cipher[i]
+	}
+	all, least := evidence(heard, o.Frame, &both), float32(certain)
+	if c.Searched && c.Together && o.layout().NwkAddr(heard) == o.layout().NwkAddr(o.Frame) {
+		least = usedInRepair
+	}
+	// Damage may hide the tag. But one that differs amid whole ciphertext is another frame's.
+	return all >= least && (tag >= ownTag || all >= evidence(heard, o.Frame, &cipher)-oneBurst) && c.OwnKeyStream()
+}
+
+// CopyOf is HasCopy for one who has no session: heard must be a copy whichever profile verified is in.
+// l says only whether that is plain, whose MIC is too short to do without the ciphertext.
+func CopyOf(l *frame.Layout, heard, verified []byte) bool {
+	if l.Profile() == frame.Plain {
+		o := Original{Frame: verified, Profile: frame.Plain}
+		return o.HasCopy(heard, Circumstances{OwnKeyStream: func() bool { return true }})
+	}
+	profiles := profilesOf(verified)
+	for _, p := range profiles {
+		if !(Original{Frame: verified, Profile: p}).HasCopy(heard, Circumstances{}) {
+			return false
+		}
+	}
+	return len(profiles) > 0
+}
+
+// TagEvidence is Original.TagEvidence in the profile that gives the least. verified must not be plain.
+func TagEvidence(heard, verified []byte) float32 {
+	least := float32(math.MaxFloat32)
+	for _, p := range profilesOf(verified) {
+		least = min(least, Original{Frame: verified, Profile: p}.TagEvidence(heard))
+	}
+	return least
+}
+
+var strongOnly, leanCoded = []frame.Profile{frame.Strong}, []frame.Profile{frame.Lean, frame.Spread, frame.Full}
+
+// profilesOf returns those that an intact frame may be in, unless it is plain.
+func profilesOf(data []byte) []frame.Profile {
+	if l := frame.LayoutOf(frame.Strong, len(data)); l != nil && l.Intact(data) {
+		return strongOnly
+	}
+	if frame.LayoutOf(frame.Lean, len(data)) == nil {
+		return nil
+	}
+	return leanCoded
+}
+
+// TagEvidence returns how much of o's tag, and of the checks that depend on it, heard shows.
+func (o Original) TagEvidence(heard []byte) float32 {
+	if len(heard) != len(o.Frame) {
+		return -math.MaxFloat32
+	}
+	if o.Profile != frame.Plain {
+		return evidence(heard, o.Frame, &fieldsOf(o.layout()).tag)
+	}
+	var mic bitMask
+	o.markTag(&mic)
+	return evidence(heard, o.Frame, &mic)
+}
+
+// layout is for any profile. That of a full frame takes all of its cargo for the reading.
+func (o Original) layout() *frame.Layout {
+	switch o.Profile {
+	case frame.Plain:
+		return frame.Default().Layout(frame.Plain)
+	case frame.Full:
+		return frame.LayoutOf(frame.Lean, len(o.Frame)).SentBy(&frame.Session{Profile: frame.Full})
+	default:
+		return frame.LayoutOf(o.Profile, len(o.Frame))
+	}
+}
+
+// A bitMask has the bits of a frame that count.
+type bitMask [frame.MaxSize]byte
+
+const micBytes = 4
+
+func (m *bitMask) fill(from, to int) {
+	for i := max(0, from); i < to; i++ {
+		m[i] = 0xff
+	}
+}
+
+func (o Original) markTag(m *bitMask) {
+	if o.Profile == frame.Plain {
+		m.fill(len(o.Frame)-micBytes, len(o.Frame))
+	} else {
+		*m = fieldsOf(o.layout()).tag
+	}
+}
+
+func (o Original) markCipher(m *bitMask) {
+	if o.Profile == frame.Plain {
+		m.fill(frame.PlainHeaderLen(o.Frame), len(o.Frame)-micBytes)
+		return
+	}
+	l := o.layout()
+	if *m = fieldsOf(l).cipher; o.PayloadLen < l.ReadingLen() {
+		end := l.ReadingBit(8 * o.PayloadLen)
+		m[end/8] &= 1<<(end%8) - 1
+		clear(m[end/8+1:])
+	}
+}
+
+// fields are a layout's bits that count.
+type fields struct{ tag, cipher bitMask }
+
+var fieldsByLayout sync.Map
+
+func fieldsOf(l *frame.Layout) *fields {
+	if f, ok := fieldsByLayout.Load(l); ok {
+		return f.(*fields)
+	}
+	f, inTag := new(fields), l.Profile() == frame.Spread || l.Profile() == frame.Full
+	for i := range 8 * (l.Size() - 1) { // the last byte has the address prefix
+		// In lean and strong, a chunk check that comes before the tag does not depend on it.
+		field := l.Field(i)
+		if inTag = inTag || field == frame.FieldTag; field == frame.FieldReading {
+			f.cipher[i/8] |= 1 << (i % 8)
+		} else if inTag && field >= frame.FieldTag {
+			f.tag[i/8] |= 1 << (i % 8)
+		}
+	}
+	fieldsByLayout.Store(l, f)
+	return f
+}
+
+// evidence returns the log of how much likelier two frames' differences are as damage than as chance.
+// Damage is taken to come in stretches of whole, noisy and garbled bytes. It scores the best division into
+// those. That is less than the sum over all, whose mean under chance is 1, and so Markov's inequality bounds it.
+func evidence(a, b []byte, counts *bitMask) float32 {
+	// These are the logs of probabilities, rounded down, and those of bits are relative to chance.
+	const (
+		stay, change             = -0.044, -6.06  // 0.97, and 0.015 for each other kind
+		wholeEqual, wholeFlipped = 0.994, -7      // one bit in 256 is flipped
+		noisyEqual, noisyFlipped = 0.736, -1.5850 // one in 6
+	)
+	whole, noisy, garbled := float32(-1), float32(-3), float32(-1.42)
+	best := whole
+	for i := range a {
+		if counts[i] == 0 {
+			continue
+		}
+		flipped := float32(bits.OnesCount8((a[i] ^ b[i]) & counts[i]))
+		equal := float32(bits.OnesCount8(counts[i])) - flipped
+		whole, noisy = whole+equal*wholeEqual+flipped*wholeFlipped, noisy+equal*noisyEqual+flipped*noisyFlipped
+		best = max(whole, noisy, garbled)
+		whole, noisy, garbled = max(whole+stay, best+change), max(noisy+stay, best+change), max(garbled+stay, best+change)
+	}
+	return best
+}

@@ -1,0 +1,132 @@
+package leader
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
+	"fernmoor.example/reweave/internal/core/shard/codec"
+	"fernmoor.example/reweave/internal/core/shard/record"
+)
+
+// Package repair decides whether a damaged frame is a copy of a verified one. This file tells it the
+// circumstances, which only the meter's own leader knows. Anyone else has to go by the tag alone.
+
+// An occasion is where and when a frame was heard.
+type occasion struct{ unixMs, channel, station uint32 }
+
+func occasionOf(r record.Report) occasion {
+	const raster = 50_000 // Hz; stations round a frequency differently
+	return occasion{uint32(r.UnixMs()), (r.Frequency()+raster/2)/raster<<4 | uint32(r.SF()), uint32(r.Station() ^ r.Station()>>32)}
+}
+
+// together reports whether two receptions were of one time on the air. A station hears that once, and a
+// meter listens for a second before it sends again. A late report or a wrong clock only leaves a copy in doubt.
+func (o occasion) together(other occasion) bool {
+	const withinMs = 1000
+	apart := int32(o.unixMs - other.unixMs)
+	return o.channel == other.channel && o.station != other.station && apart > -withinMs && apart < withinMs
+}
+
+// A sighting is what a leader knows of a verified frame beside its finding.
+type sighting struct {
+	occasion
+	profile    frame.Profile
+	payloadLen uint8
+	// sources has the hashes (8) of the copies that it was rebuilt from, if they lack much of its tag.
+	sources []byte
+	// passed says that its meter has been heard again since, whatever the clocks say. It is not stored.
+	passed bool
+}
+
+const maxSighting = 15 + 8*repair.MaxCopies
+
+func (s *sighting) append(dst []byte) []byte {
+	dst = le.AppendUint32(le.AppendUint32(le.AppendUint32(dst, s.unixMs), s.channel), s.station)
+	return codec.AppendSmall(append(dst, byte(s.profile), s.payloadLen), s.sources)
+}
+
+func nextSighting(c *codec.Cursor) sighting {
+	return sighting{occasion{c.U32(), c.U32(), c.U32()}, frame.Profile(c.U8()), c.U8(), c.Small(), false}
+}
+
+// Sent is how a verified frame came.
+type Sent struct {
+	Profile frame.Profile
+	// PHY is its standard form.
+	PHY []byte
+	// Reports are its clean copy, or those that it was rebuilt from.
+	Reports []byte
+}
+
+func (s Sent) original(data []byte) repair.Original {
+	return repair.Original{Frame: data, Profile: s.Profile, PayloadLen: max(0, len(s.PHY)-frame.PlainHeaderLen(s.PHY)-record.MICBytes)}
+}
+
+func (s Sent) sighting(data []byte) sighting {
+	o := s.original(data)
+	seen := sighting{profile: o.Profile, payloadLen: uint8(o.PayloadLen)}
+	for r := range record.Reports(s.Reports) {
+		if seen.occasion == (occasion{}) {
+			seen.occasion = occasionOf(r)
+		}
+		if len(seen.sources) < 8*repair.MaxCopies && !o.HasCopy(r.Frame(), repair.Circumstances{}) {
+			seen.sources = le.AppendUint64(seen.sources, xxhash.Sum64(r.Frame()))
+		}
+	}
+	return seen
+}
+
+// isCopy reports whether a damaged report may share the verdict of a frame that was verified at an address.
+func (t *term) isCopy(r record.Report, addr frame.NwkAddr, f *record.Finding, seen *sighting) bool {
+	for source := range slices.Chunk(seen.sources, 8) {
+		if le.Uint64(source) == xxhash.Sum64(r.Frame()) {
+			return true
+		}
+	}
+	o := repair.Original{Frame: f.Frame, Profile: seen.profile, PayloadLen: int(seen.payloadLen)}
+	return o.HasCopy(r.Frame(), repair.Circumstances{
+		OwnKeyStream: func() bool { return t.hasOwnKeyStream(addr, f.Session) }, Together: !seen.passed && seen.together(occasionOf(r)),
+	})
+}
+
+// sibling returns the finding for the recent frame at an address that a damaged report is a copy of.
+func (t *term) sibling(addr frame.NwkAddr, r record.Report) (record.Finding, bool) {
+	return t.recent.find(addr, func(f record.Finding, seen sighting) bool { return t.isCopy(r, addr, &f, &seen) })
+}
+
+// hasOwnKeyStream reports whether a session is the only one with its address and AppSKey.
+func (t *term) hasOwnKeyStream(addr frame.NwkAddr, session uint64) bool {
+	for row := range t.shard.Sessions.FindNwkAddr(addr) {
+		if m := t.shard.Sessions.At(row); m.ID() == session {
+			for other := range t.shard.Sessions.Find(m.Addr()) {
+				if other != row && t.shard.Sessions.At(other).AppSKey() == m.AppSKey() {
+					return false
+				}
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// sourcesOf returns those of the searched reports that are copies of a frame which was rebuilt for a
+// session. The search may have grouped others with them. The one with most of the tag is where that came from.
+func (t *term) sourcesOf(o repair.Original, m record.Session, searched []byte) (sources []byte) {
+	var best record.Report
+	for r := range record.Reports(searched) {
+		if best == nil || o.TagEvidence(r.Frame()) > o.TagEvidence(best.Frame()) {
+			best = r
+		}
+	}
+	c := repair.Circumstances{OwnKeyStream: func() bool { return t.hasOwnKeyStream(m.Addr().NwkAddr(), m.ID()) }, Searched: true}
+	for r := range record.Reports(searched) {
+		if c.Together = occasionOf(best).together(occasionOf(r)); bytes.Equal(r.Frame(), best.Frame()) || o.HasCopy(r.Frame(), c) {
+			sources = append(sources, r...)
+		}
+	}
+	return sources
+}
