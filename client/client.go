@@ -44,6 +44,9 @@ type Options struct {
 	// OnRetry, if set, is told of each failure that the client will get round.
 	// It may be called from several goroutines at once.
 	OnRetry func(err error)
+	// OnStall, if set, is told every 10 s of each shard whose feed no node
+	// serves, with a node's reason. It too may be called from several goroutines.
+	OnStall func(err error)
 }
 
 // Client reads a cluster's feeds and administers it, as far as its credential

@@ -323,3 +323,70 @@ func FuzzShare(f *testing.F) {
 		}
 	})
 }
+
+// faultyFeed is a node whose streams fail, where fault says so.
+type faultyFeed struct {
+	*fakeFeed
+	node  int
+	fault func(node int) error
+}
+
+func (f faultyFeed) ReadReadings(r *api.ReadRequest, stream api.Feed_ReadReadingsServer) error {
+	if err := f.fault(f.node); err != nil {
+		return err
+	}
+	return f.fakeFeed.ReadReadings(r, stream)
+}
+
+// readDespite reads the first batch of shard 0. The nodes are counted from 0, in the order of its placement.
+func readDespite(t *testing.T, options Options, fault func(node int) error) {
+	t.Parallel()
+	f := new(fakeFeed)
+	var members []*api.Node
+	for id := range uint32(3) {
+		f.nodes = append(f.nodes, newFakeNode(t))
+		members = append(members, &api.Node{Id: id + 1, Address: f.nodes[id].address()})
+	}
+	f.topology = must(topology.Genesis(members, 1, 40))
+	for place, id := range f.topology.Shards[0].Nodes {
+		f.nodes[id-1].serveGRPC(func(s *grpc.Server) { api.RegisterFeedServer(s, faultyFeed{f, place, fault}) })
+	}
+	c := must(New(credentialFor("consumer:c", f.nodes...), options))
+	defer c.Close()
+	if err := c.ReadReadings(deadline(t), ReadOptions{}, func(*api.ReadingBatch) error { return errEnough }); !errors.Is(err, errEnough) {
+		t.Error(err)
+	}
+}
+
+func TestAReaderLeavesANodeThatIsSlowToFail(t *testing.T) {
+	readDespite(t, Options{}, func(node int) error {
+		if node > 0 {
+			return nil
+		}
+		time.Sleep(2*silenceLimit + 100*time.Millisecond)
+		return status.Error(codes.Unavailable, "input/output error")
+	})
+}
+
+func TestAReaderWaitsForTheNodeThatStillHasItsCursor(t *testing.T) {
+	var asked atomic.Int32
+	readDespite(t, Options{}, func(node int) error {
+		switch {
+		case node == 0:
+			return status.Error(codes.OutOfRange, "no longer kept")
+		case asked.Add(1) < 5:
+			return status.Error(codes.Unavailable, "an election")
+		}
+		return nil
+	})
+}
+
+func TestAReaderSaysWhyNoNodeServesIt(t *testing.T) {
+	var told atomic.Bool
+	readDespite(t, Options{OnStall: func(err error) { told.Store(strings.Contains(err.Error(), "a block is damaged")) }}, func(int) error {
+		if told.Load() {
+			return nil
+		}
+		return status.Error(codes.Unavailable, "a block is damaged")
+	})
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"fernmoor.example/reweave/internal/core/topology"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -38,35 +40,47 @@ type stream[Batch any] struct {
 	roams bool
 }
 
-const roamEvery = 10 * time.Second
+const (
+	roamEvery = 10 * time.Second
+	// stalledAfter is longer than a failover.
+	stalledAfter = 10 * time.Second
+)
 
 var errElsewhere = status.Error(codes.Unavailable, "the stream goes on at another node")
 
 // follow runs until take or ctx ends it, or a node refuses for good.
 func (s stream[Batch]) follow(ctx context.Context, c *Client) error {
+	servedAt, toldAt := time.Now(), time.Now()
 	for failures := 0; ; failures++ {
-		var expired error // replicas trim at their own pace, so another may still have the cursor
-		for _, server := range c.holders(s.shard) {
+		var expired []error // replicas trim at their own pace, so another may still have the cursor
+		var failed error    // the likeliest holder's
+		servers := c.holders(s.shard)
+		for _, server := range servers {
 			var stop error
 			began := time.Now()
-			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error { return s.read(ctx, c, ch, &stop) })
+			err := c.on(ctx, server, func(ctx context.Context, ch *channel) error { return s.read(ctx, c, ch, &stop, &servedAt) })
 			if stop != nil {
 				return stop
 			}
 			if status.Code(err) == codes.OutOfRange {
-				expired = err
+				expired = append(expired, err)
 				continue
 			}
 			if !c.retries(err) {
 				return fmt.Errorf("shard %d: %w", s.shard, err)
 			}
-			if time.Since(began) > 2*silenceLimit {
+			if failed = cmp.Or(failed, err); servedAt.Sub(began) > 2*silenceLimit {
 				failures, expired = -1, nil // it was served, so choose afresh
 				break
 			}
 		}
-		if expired != nil {
-			return expired
+		stalled := time.Since(servedAt) > stalledAfter
+		if len(expired) >= min(topology.Replicas, max(len(servers), 1)) || len(expired) > 0 && stalled {
+			return expired[0]
+		}
+		if stalled && time.Since(toldAt) > stalledAfter && c.options.OnStall != nil {
+			toldAt = time.Now()
+			c.options.OnStall(fmt.Errorf("no node has served shard %d for %v: %w", s.shard, time.Since(servedAt).Round(time.Second), failed))
 		}
 		if failures >= 0 {
 			sleep(ctx, backoff(failures, 250*time.Millisecond))
@@ -76,7 +90,7 @@ func (s stream[Batch]) follow(ctx context.Context, c *Client) error {
 
 // read keeps take's error apart from the node's, since a handler's own
 // UNAVAILABLE must not be retried.
-func (s stream[Batch]) read(ctx context.Context, c *Client, ch *channel, stop *error) error {
+func (s stream[Batch]) read(ctx context.Context, c *Client, ch *channel, stop *error, servedAt *time.Time) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	batches, err := s.open(ctx, ch)
@@ -91,6 +105,7 @@ func (s stream[Batch]) read(ctx context.Context, c *Client, ch *channel, stop *e
 			return err
 		}
 		*stop = s.take(b)
+		*servedAt = time.Now()
 		if *stop != nil {
 			return nil
 		}

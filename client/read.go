@@ -59,18 +59,21 @@ type ReadOptions struct {
 //
 // When a shard has been split, its last batch names its children, and their readings
 // come after its own. So each meter's readings stay in order. Keep the parent's cursor too.
+// A reader that begins after the split may get a child's first, empty batch sooner.
 //
 // It returns when ctx ends, handle fails, or a node refuses for good, as with
 // OUT_OF_RANGE for a cursor that is no longer kept. It confirms nothing.
 func (c *Client) ReadReadings(ctx context.Context, options ReadOptions, handle func(*api.ReadingBatch) error) error {
-	return read(ctx, c, options, api.FeedClient.ReadReadings, readingsExtent, handle)
+	return read(ctx, c, options, feedOf[api.ReadingBatch]{api.FeedClient.ReadReadings, readingsExtent, func(shard uint32, at uint64) *api.ReadingBatch {
+		return &api.ReadingBatch{Shard: shard, NextOffset: at, EndOffset: at}
+	}}, handle)
 }
 
 // ReadVerdicts is ReadReadings for the audit feed.
 func (c *Client) ReadVerdicts(ctx context.Context, options ReadOptions, handle func(*api.VerdictBatch) error) error {
-	return read(ctx, c, options, api.FeedClient.ReadVerdicts, func(b *api.VerdictBatch) extent {
-		return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Verdicts), b.Sealed, b.Children}
-	}, handle)
+	return read(ctx, c, options, feedOf[api.VerdictBatch]{api.FeedClient.ReadVerdicts, verdictsExtent, func(shard uint32, at uint64) *api.VerdictBatch {
+		return &api.VerdictBatch{Shard: shard, NextOffset: at, EndOffset: at}
+	}}, handle)
 }
 
 // extent is where a batch lies in its feed.
@@ -84,6 +87,10 @@ type extent struct {
 
 func readingsExtent(b *api.ReadingBatch) extent {
 	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Readings), b.Sealed, b.Children}
+}
+
+func verdictsExtent(b *api.VerdictBatch) extent {
+	return extent{b.Shard, b.NextOffset, b.EndOffset, len(b.Verdicts), b.Sealed, b.Children}
 }
 
 func (e extent) first() uint64 { return e.next - uint64(e.records) }
@@ -110,7 +117,12 @@ func (p *position) advance(e extent) (bool, error) {
 	return true, nil
 }
 
-type readCall[Batch any] func(api.FeedClient, context.Context, *api.ReadRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error)
+// feedOf is what differs between the two feeds.
+type feedOf[Batch any] struct {
+	open   func(api.FeedClient, context.Context, *api.ReadRequest, ...grpc.CallOption) (grpc.ServerStreamingClient[Batch], error)
+	locate func(*Batch) extent
+	empty  func(shard uint32, at uint64) *Batch
+}
 
 // errUndone ends a walk whose child has gone, or has lost records. A restored backup may have undone the split that
 // made it, and then its parent has new records, even if a later split has given the same numbers again.
@@ -120,18 +132,17 @@ var errUndone = errors.New("a split may have been undone")
 type reader[Batch any] struct {
 	*Client
 	ReadOptions // with cursors of its own, under mu
-	open        readCall[Batch]
-	locate      func(*Batch) extent
-	handle      func(*Batch) error
-	mu          sync.Mutex
-	failed      atomic.Pointer[error] // the handler's first, which no other shard's may hide
+	feedOf[Batch]
+	handle func(*Batch) error
+	mu     sync.Mutex
+	failed atomic.Pointer[error] // the handler's first, which no other shard's may hide
 }
 
-func read[Batch any](ctx context.Context, c *Client, options ReadOptions, open readCall[Batch], locate func(*Batch) extent, handle func(*Batch) error) error {
+func read[Batch any](ctx context.Context, c *Client, options ReadOptions, feed feedOf[Batch], handle func(*Batch) error) error {
 	if !options.Concurrent {
 		handle = oneAtATime(handle)
 	}
-	r := &reader[Batch]{Client: c, ReadOptions: options, open: open, locate: locate, handle: handle}
+	r := &reader[Batch]{Client: c, ReadOptions: options, feedOf: feed, handle: handle}
 	r.Cursors = Cursors{}
 	maps.Copy(r.Cursors, options.Cursors) // the handler may be updating the original
 	for {
@@ -147,25 +158,26 @@ func read[Batch any](ctx context.Context, c *Client, options ReadOptions, open r
 }
 
 func (r *reader[Batch]) walk(ctx context.Context) error {
-	cursors := maps.Clone(r.Cursors)
-	shards, err := r.shardMap(ctx, slices.Collect(maps.Keys(cursors))...)
+	shards, err := r.shardMap(ctx, slices.AppendSeq(slices.Clone(r.Shards), maps.Keys(r.Cursors))...)
 	if err != nil {
 		return err
 	}
-	first := r.Shards
+	first := withoutDescendants(shards, r.Shards)
 	if len(first) == 0 {
 		if first, err = r.Share.firstShards(shards); err != nil {
 			return err
 		}
 	}
 	w := &walk{read: func(ctx context.Context, l *leg) error {
-		next, known := cursors[l.shard]
-		if !known && cursors.anyBelow(shards, int(l.shard)) { // the reader began after this shard had ended
-			l.placed = false
-			return l.handOver(shardmap.Numbers(shards.Children(int(l.shard))))
+		r.mu.Lock()
+		next, known := r.Cursors[l.shard]
+		known = known || l.placed
+		over := !known && r.Cursors.anyBelow(shards, int(l.shard)) // the reader began after this shard had ended
+		r.mu.Unlock()
+		if over {
+			return l.handOverFirst(shardmap.Numbers(shards.Children(int(l.shard))), func() error { return nil })
 		}
-		l.placed = l.placed || known
-		at := &position{shard: l.shard, next: next, known: l.placed, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0}
+		at := &position{shard: l.shard, next: next, known: known, sparse: r.ConfirmedRepeatsOnly || len(r.Stations) > 0}
 		return r.follow(ctx, l, at, int(l.shard) >= shards.First())
 	}}
 	ctx, result := w.untilCaughtUp(ctx, r.ToEnd)
@@ -183,18 +195,23 @@ func (r *reader[Batch]) follow(ctx context.Context, l *leg, at *position, isChil
 			return r.open(api.NewFeedClient(ch), ctx, r.request(at))
 		},
 		take: func(b *Batch) error {
-			e := r.locate(b)
+			e, unplaced := r.locate(b), !at.known
 			switch {
-			case !at.known && r.Start == Newest && len(e.children) > 0 && e.records == 0:
+			case unplaced && len(e.children) > 0 && e.records == 0:
 				return l.handOverFirst(e.children, func() error { return r.show(b, e) })
 			case isChild && at.begun && api.Jumps(at.next, e.next):
 				return errUndone
 			}
-			l.placed = l.placed || r.Start == Newest
-			if news, err := at.advance(e); !news {
+			news, err := at.advance(e)
+			switch {
+			case !news:
 				return err
+			case unplaced && e.sealed && r.Start == Oldest:
+				err = r.showFirst(ctx, b, e)
+			default:
+				err = r.show(b, e)
 			}
-			if err := r.show(b, e); err != nil {
+			if err != nil {
 				return err
 			}
 			return l.passed(e)
@@ -219,6 +236,7 @@ func (r *reader[Batch]) show(b *Batch, e extent) error {
 
 func (o *ReadOptions) request(at *position) *api.ReadRequest {
 	request := &api.ReadRequest{ConfirmedRepeatsOnly: o.ConfirmedRepeatsOnly, Stations: o.Stations, WithTypes: o.WithTypes, FollowsSplits: true}
+	request.LeadersEnd = o.ToEnd && !at.begun
 	switch {
 	case at.known:
 		request.Cursors = []*api.Cursor{{Shard: at.shard, Offset: at.next}}

@@ -86,13 +86,14 @@ type walk struct {
 	ctx    context.Context
 	legs   *errgroup.Group
 	behind atomic.Int64 // legs that have yet to catch up
+	taken  sync.Map     // the shards that have a leg
 }
 
 // A leg is one shard of a walk.
 type leg struct {
 	walk  *walk
 	shard uint32
-	// placed means that the reader has had all before some place in this shard or its ancestors, and must miss nothing after it.
+	// placed means that the reader comes from the shard's parent, and must miss nothing of it.
 	placed   bool
 	goal     *uint64
 	sealed   bool // which a replay does not say
@@ -121,6 +122,10 @@ func (w *walk) run(ctx context.Context, shards []uint32) error {
 }
 
 func (w *walk) begin(shards []uint32, placed bool) (legs []*leg) {
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool {
+		_, taken := w.taken.LoadOrStore(shard, true)
+		return taken
+	})
 	w.behind.Add(int64(len(shards)))
 	for _, shard := range shards {
 		l := &leg{walk: w, shard: shard, placed: placed, begun: make(chan struct{}), caughtUp: sync.OnceFunc(func() {
@@ -144,41 +149,18 @@ func unlessComplete(err error) error {
 // passed follows each batch that has been handled, and returns errComplete after the shard's last.
 func (l *leg) passed(e extent) error {
 	if l.goal == nil {
-		// A reader that begins in a shard which is sealed already has no place in time, and begins its children afresh too.
-		l.goal, l.placed = &e.end, l.placed || !e.sealed
+		l.goal = &e.end
 		close(l.begun)
 	}
 	if len(e.children) > 0 {
-		return l.handOver(e.children)
+		l.walk.begin(e.children, true)
+		l.caughtUp()
+		return errComplete
 	}
 	if l.sealed = l.sealed || e.sealed; e.next >= *l.goal && !l.sealed {
 		l.caughtUp()
 	}
 	return nil
-}
-
-func (l *leg) handOver(children []uint32) error {
-	l.walk.begin(children, l.placed)
-	l.caughtUp()
-	return errComplete
-}
-
-// handOverFirst is for a reader that begins at the end of a sealed shard. It needs that cursor too, to confirm
-// it. But stored alone it would stand for all of the children, so they begin before show gives it.
-func (l *leg) handOverFirst(children []uint32, show func() error) error {
-	for _, child := range l.walk.begin(children, false) {
-		select {
-		case <-child.begun:
-		case <-l.walk.ctx.Done():
-			return l.walk.ctx.Err()
-		}
-	}
-	if err := show(); err != nil {
-		return err
-	}
-	close(l.begun)
-	l.caughtUp()
-	return errComplete
 }
 
 // untilCaughtUp makes a walk end the context that it returns. result turns the error which that causes into nil.

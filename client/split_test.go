@@ -32,6 +32,9 @@ type splitFeed struct {
 	// sealsLate hides that a shard is sealed until its last batch, as if it were split while it is read.
 	sealsLate bool
 	batches   atomic.Int32
+	// expired is how many more of each shard's readings are gone. With emptied, a sealed shard has none left.
+	expired atomic.Uint64
+	emptied bool
 	// restored, once set, serves in its place.
 	restored atomic.Pointer[func(*api.Cursor, api.Feed_ReadReadingsServer) error]
 
@@ -100,14 +103,18 @@ func (f *splitFeed) ReadReadings(r *api.ReadRequest, stream api.Feed_ReadReading
 		return status.Error(codes.FailedPrecondition, "it would miss the children")
 	case f.restored.Load() != nil:
 		return (*f.restored.Load())(r.Cursors[0], stream)
+	case len(r.Cursors) > 0 && (f.emptied || f.expired.Load() > 0) && r.Cursors[0].Shard > 1 && r.Cursors[0].Offset < splitOldest+f.expired.Load():
+		return status.Error(codes.OutOfRange, "no longer kept")
 	case len(r.Cursors) > 0:
 		return f.serve(stream, r.Cursors[0].Shard, r.Cursors[0].Offset, false)
+	case f.emptied && childrenOf[r.ShardsFromOldest[0]] != nil:
+		return f.serve(stream, r.ShardsFromOldest[0], splitEnd, false)
 	case len(r.ShardsFromNewest) > 0 && f.sealsLate:
 		return f.serve(stream, r.ShardsFromNewest[0], splitEnd-6, false)
 	case len(r.ShardsFromNewest) > 0:
 		return f.serve(stream, r.ShardsFromNewest[0], splitEnd, false)
 	}
-	return f.serve(stream, r.ShardsFromOldest[0], splitOldest, false)
+	return f.serve(stream, r.ShardsFromOldest[0], splitOldest+f.expired.Load(), false)
 }
 
 func (f *splitFeed) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeServer) error {
@@ -143,16 +150,22 @@ type descent struct {
 	t           *testing.T
 	mu          sync.Mutex
 	began, next Cursors
+	read        map[uint32]bool // some readings have come
 	newest      bool
 }
 
-func newDescent(t *testing.T) *descent { return &descent{t: t, began: Cursors{}, next: Cursors{}} }
+func newDescent(t *testing.T) *descent {
+	return &descent{t: t, began: Cursors{}, next: Cursors{}, read: map[uint32]bool{}}
+}
 
 func (d *descent) take(b *api.ReadingBatch) error {
 	time.Sleep(time.Millisecond) // so that a child which did not wait would overtake
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	first := b.NextOffset - uint64(len(b.Readings))
+	if len(b.Readings) > 0 {
+		d.read[b.Shard] = true
+	}
 	next, begun := d.next[b.Shard]
 	atEnd := !begun && first == splitEnd && d.newest // its children must then have their cursors before it has
 	if !begun {
@@ -162,7 +175,7 @@ func (d *descent) take(b *api.ReadingBatch) error {
 	}
 	d.next[b.Shard] = b.NextOffset
 	for _, child := range childrenOf[b.Shard] {
-		if _, begun := d.next[child]; begun != atEnd {
+		if _, begun := d.next[child]; atEnd && !begun || !atEnd && d.read[child] {
 			d.t.Errorf("shard %d came before its parent: %t", child, begun)
 		}
 	}
@@ -189,6 +202,7 @@ func TestAReaderFinishesAParentAndThenReadsItsChildren(t *testing.T) {
 		"the newest, and then split": {ReadOptions{Start: Newest}, true, Cursors{0: 24, 1: 24, 3: 0, 4: 0, 5: 0, 6: 0}},
 		"the share that was split":   {ReadOptions{Share: Share{0, 2}}, false, Cursors{0: 3, 3: 3, 4: 3, 5: 3, 6: 3}},
 		"the other share":            {ReadOptions{Share: Share{1, 2}}, false, Cursors{1: 3}},
+		"a parent and its children":  {ReadOptions{Shards: []uint32{5, 4, 6, 4}}, false, Cursors{4: 3, 5: 3, 6: 3}},
 		"one child":                  {ReadOptions{Shards: []uint32{4}}, false, Cursors{4: 3, 5: 3, 6: 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -251,7 +265,7 @@ func TestAReaderGoesBackToAParentThatARestoreHasOpenedAgain(t *testing.T) {
 func TestAFailedLastBatchKeepsTheChildrenBack(t *testing.T) {
 	_, c := newSplitFeed(t, false)
 	err := c.ReadReadings(deadline(t), ReadOptions{Concurrent: true, ToEnd: true}, func(b *api.ReadingBatch) error {
-		if b.Shard > 1 {
+		if b.Shard > 1 && len(b.Readings) > 0 {
 			t.Errorf("shard %d was read", b.Shard)
 		} else if b.Children != nil {
 			return errEnough
@@ -268,5 +282,38 @@ func TestASpanIsInTheShareOfItsOldestAncestor(t *testing.T) {
 	mine := must(c.InShare(deadline(t), Share{0, 2}, []*api.Span{{Shard: 1}, {Shard: 3}, {Shard: 5}}))
 	if len(mine) != 2 || mine[0].Shard != 3 || mine[1].Shard != 5 {
 		t.Errorf("got %v", mine)
+	}
+}
+
+func TestAChildsReadingsDoNotExpireInSilenceWhileItsParentIsRead(t *testing.T) {
+	f, c := newSplitFeed(t, false)
+	err := c.ReadReadings(deadline(t), ReadOptions{Share: Share{0, 2}, ToEnd: true}, func(*api.ReadingBatch) error {
+		f.expired.Store(6)
+		return nil
+	})
+	if status.Code(err) != codes.OutOfRange {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFirstRunLongAfterASplitMayEndAtAnyBatch(t *testing.T) {
+	f, c := newSplitFeed(t, false)
+	f.emptied = true
+	cursors, readings := Cursors{}, 0
+	for batches, err := 1, errEnough; err != nil; batches++ { // each run gets a batch further
+		left := batches
+		err = c.ReadReadings(deadline(t), ReadOptions{Cursors: cursors, Share: Share{0, 2}, ToEnd: true}, func(b *api.ReadingBatch) error {
+			if left--; left < 0 {
+				return errEnough
+			}
+			cursors[b.Shard], readings = b.NextOffset, readings+len(b.Readings)
+			return nil
+		})
+		if err != nil && !errors.Is(err, errEnough) {
+			t.Fatalf("from %v: %v", cursors, err)
+		}
+	}
+	if want := 3 * (splitEnd - splitOldest); readings != want {
+		t.Errorf("%d readings came, not %d", readings, want)
 	}
 }

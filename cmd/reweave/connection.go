@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"time"
 
 	"fernmoor.example/reweave/client"
@@ -23,7 +25,9 @@ func (c *connection) clientWith(patience time.Duration) (*client.Client, error) 
 	if err != nil {
 		return nil, err
 	}
-	return client.New(credential, client.Options{Servers: c.Server, Patience: patience})
+	return client.New(credential, client.Options{Servers: c.Server, Patience: patience, OnStall: func(err error) {
+		fmt.Fprintln(os.Stderr, "waiting:", err)
+	}})
 }
 
 // with runs use on a client of its own.

@@ -38,7 +38,7 @@ func (s *site) served(n *localcluster.Node) (all []byte) {
 		defer cancel()
 		all = nil
 		for shard := range uint32(6) {
-			request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}}
+			request := &api.ReadRequest{ShardsFromOldest: []uint32{shard}, FollowsSplits: true}
 			readings, err := firstBatch(feed.ReadReadings(ctx, request)) // the first batch holds all of so short a feed
 			verdicts, verdictsErr := firstBatch(feed.ReadVerdicts(ctx, request))
 			if err != nil || verdictsErr != nil || readings.NextOffset < readings.EndOffset || verdicts.NextOffset < verdicts.EndOffset {

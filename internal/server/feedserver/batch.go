@@ -93,15 +93,19 @@ func (f *follower) sendBatch(out *sharedStream, limit uint64, due bool) (sent bo
 	if err := f.check(); err != nil { // after the end is read, which emptying the feed sets back
 		return false, err
 	}
+	if err := f.checkUnderstood(); err != nil { // after the batch is filled, so that it has no erased record
+		return false, err
+	}
 	if f.offset < end {
 		children = nil
 	} else if sealed && !f.followsSplits {
 		return false, errMissesSplits
 	}
+	end, sealed = max(end, f.offset, f.leadersEnd), sealed || f.leadersSealed && !f.replay
 	if f.feed == f.Verdicts {
-		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Sealed: sealed, Children: children}
+		b.rest = &api.VerdictBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children}
 	} else {
-		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: max(end, f.offset), Sealed: sealed, Children: children, Replay: f.replay, Types: types}
+		b.rest = &api.ReadingBatch{Shard: uint32(f.number), NextOffset: f.offset, EndOffset: end, Sealed: sealed, Children: children, Replay: f.replay, Types: types}
 	}
 	f.atOldest = false
 	began := f.server.now()
@@ -126,6 +130,11 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	b.records, b.shard, b.from, b.to = b.records[:0], uint32(f.number), 0, 0
 	for runs := 0; runs < batchRuns && len(b.records) < size; runs++ {
 		run, err := f.take(limit)
+		withheld := f.erasures() // after the read, so that it is no older
+		if err == nil && run.First < run.End && run.First < f.floor(withheld) {
+			f.offset = run.First
+			err = f.notKept()
+		}
 		if f.atOldest && status.Code(err) == codes.OutOfRange { // it was trimmed just now, so the batch begins again
 			if err := f.seekOldest(); err != nil {
 				return err
@@ -141,9 +150,9 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 		}
 		b.to = run.End
 		if f.feed == f.Verdicts {
-			b.records, err = f.appendVerdicts(b.records, run)
+			b.records, err = f.appendVerdicts(b.records, run, withheld)
 		} else {
-			b.records, err = f.appendReadings(b.records, run)
+			b.records, err = f.appendReadings(b.records, run, withheld)
 		}
 		if err != nil {
 			return status.Error(codes.Internal, err.Error())
@@ -152,17 +161,14 @@ func (f *follower) fill(b *batch, size int, limit uint64) error {
 	return nil
 }
 
-// erasedIn returns the erasures, and by how much a run's offsets are ahead of its positions.
-func (f *follower) erasedIn(run feed.Run) (_ *erased.List, skipped uint64) {
-	if f.Erased == nil {
-		return new(erased.List), 0
-	}
+// skippedBefore returns by how much a run's offsets are ahead of its positions.
+func (f *follower) skippedBefore(run feed.Run) uint64 {
 	position, _ := f.feed.Forks().Position(run.First) // a record has it
-	return f.Erased(), run.First - position
+	return run.First - position
 }
 
-func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error) {
-	withheld, skipped := f.erasedIn(run)
+func (f *follower) appendReadings(dst []byte, run feed.Run, withheld *erased.List) (_ []byte, err error) {
+	skipped := f.skippedBefore(run)
 	for offset, stored := range run.All() {
 		if withheld.HasReading(offset-skipped, stored) {
 			stored = record.ErasedReading
@@ -181,8 +187,8 @@ func (f *follower) appendReadings(dst []byte, run feed.Run) (_ []byte, err error
 	return dst, err
 }
 
-func (f *follower) appendVerdicts(dst []byte, run feed.Run) ([]byte, error) {
-	withheld, skipped := f.erasedIn(run)
+func (f *follower) appendVerdicts(dst []byte, run feed.Run, withheld *erased.List) ([]byte, error) {
+	skipped := f.skippedBefore(run)
 	for offset, stored := range run.All() {
 		if !f.stations.has(record.VerdictStation(stored)) {
 			continue

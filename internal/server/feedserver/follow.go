@@ -38,7 +38,10 @@ type follower struct {
 	inTouchAt   time.Duration
 	largeUntil  time.Duration
 	withTypes   bool
-	origins     []record.Origin // of the batch that is being filled, if withTypes
+	// The leader has said that the feed reaches leadersEnd, and perhaps that it ends there.
+	leadersEnd    uint64
+	leadersSealed bool
+	origins       []record.Origin // of the batch that is being filled, if withTypes
 }
 
 func (s *Server) newFollower(number uint32, verdicts bool) (*follower, error) {
@@ -75,16 +78,24 @@ func (f *follower) seek(ctx context.Context, offset uint64) error {
 	if offset <= f.feed.End() {
 		return nil
 	}
+	if err := f.askLeader(ctx); err != nil {
+		return err
+	}
+	if offset > f.leadersEnd {
+		return status.Errorf(codes.OutOfRange, "offset %d is past the end of shard %d, %d", offset, f.number, f.leadersEnd)
+	}
+	return nil
+}
+
+// askLeader learns where the feed ends, through the log, so that no answer is stale.
+func (f *follower) askLeader(ctx context.Context) error {
 	ends, err := f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Ends{Ends: true}})
 	if err != nil {
 		return err
 	}
-	end := ends.End
+	f.leadersEnd, f.leadersSealed = ends.End, len(ends.Children) > 0
 	if f.feed == f.Verdicts {
-		end = ends.VerdictsEnd
-	}
-	if offset > end {
-		return status.Errorf(codes.OutOfRange, "offset %d is past the end of shard %d, %d", offset, f.number, end)
+		f.leadersEnd = ends.VerdictsEnd
 	}
 	return nil
 }
@@ -98,7 +109,7 @@ func (f *follower) seekOldest() (err error) {
 	if err != nil {
 		return status.Error(codes.Unavailable, err.Error())
 	}
-	f.atOldest = true
+	f.offset, f.atOldest = max(f.offset, f.floor(f.erasures())), true
 	return f.checkComplete()
 }
 
@@ -153,8 +164,8 @@ func (f *follower) pump(ctx context.Context, limit func() uint64, out *sharedStr
 		if err := f.check(); err != nil {
 			return err
 		}
-		if !f.followsSplits && f.server.hasSplit() {
-			return errMissesSplits
+		if err := f.checkUnderstood(); err != nil {
+			return err
 		}
 		began := f.offset
 		for end := min(limit(), f.feed.End()); ; {

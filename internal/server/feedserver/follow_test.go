@@ -1,6 +1,7 @@
 package feedserver
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -14,6 +15,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/erased"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/lab/simulation/virtual"
@@ -198,4 +200,55 @@ func TestStreamsThatAreFarBehindTakeTurns(t *testing.T) {
 
 func evenShards(n int) func() control.Shards {
 	return func() control.Shards { return control.Shards{Map: shardmap.Even(n)} }
+}
+
+// serving returns a server with one shard of ten readings, whose leader has twelve.
+func serving(t *testing.T, erasures *erased.List) *Server {
+	records := feed.New(t.TempDir(), feed.Options{})
+	t.Cleanup(func() { records.Close() })
+	for range 10 {
+		records.Append(record.ErasedReading)
+	}
+	records.Publish()
+	shards := control.Shards{Map: shardmap.Even(1), Execute: func(context.Context, int, *control.Command) (*control.Result, error) {
+		return &control.Result{End: 12}, nil
+	}}
+	return New(Config{Shards: func() control.Shards { return shards }, Replica: func(uint32) (*Replica, error) {
+		return &Replica{Readings: records.Numbered(), InTouch: func() bool { return true }, Replaced: func() bool { return false },
+			Erased: func() *erased.List { return erasures }}, nil
+	}})
+}
+
+// firstBatch is a stream that ends with its first batch.
+type firstBatch struct{ batchesSent }
+
+func (*firstBatch) Context() context.Context { return context.Background() }
+
+func (s *firstBatch) SendMsg(m any) error { return cmp.Or(s.batchesSent.SendMsg(m), io.EOF) }
+
+func TestAReplicaThatIsBehindGivesTheLeadersEnd(t *testing.T) {
+	var sent firstBatch
+	err := serving(t, new(erased.List)).read(&api.ReadRequest{ShardsFromOldest: []uint32{0}, FollowsSplits: true, LeadersEnd: true}, &sent, false)
+	if !slices.Equal(sent.ends, []uint64{12}) {
+		t.Errorf("it gave the ends %v, and %v", sent.ends, err)
+	}
+}
+
+func TestRecordsBelowAForgottenErasureAreNotCalledErased(t *testing.T) {
+	s := serving(t, &erased.List{Floors: erased.Ends{Readings: 4}})
+	var sent firstBatch
+	if err := s.read(&api.ReadRequest{Cursors: []*api.Cursor{{Offset: 3}}, FollowsSplits: true}, &sent, false); status.Code(err) != codes.OutOfRange {
+		t.Errorf("a cursor below the floor gave %v", err)
+	}
+	if err := s.read(&api.ReadRequest{ShardsFromOldest: []uint32{0}, FollowsSplits: true}, &sent, false); !slices.Equal(sent.from, []uint64{4}) {
+		t.Errorf("the batches began at %v: %v", sent.from, err)
+	}
+}
+
+func TestAReaderFromBeforeErasuresIsStoppedByOne(t *testing.T) {
+	s := serving(t, new(erased.List).With([]uint64{7}, nil, erased.Ends{Readings: 10}, 0))
+	var sent firstBatch
+	if err := s.read(&api.ReadRequest{ShardsFromOldest: []uint32{0}}, &sent, false); status.Code(err) != codes.FailedPrecondition || len(sent.from) > 0 {
+		t.Errorf("it was sent %d batches, and %v", len(sent.from), err)
+	}
 }

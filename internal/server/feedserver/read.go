@@ -46,6 +46,11 @@ func (s *Server) read(request *api.ReadRequest, stream grpc.ServerStream, verdic
 	out := s.share(stream)
 	return starts.run(stream.Context(), s, verdicts, request.FollowsSplits, func(ctx context.Context, f *follower) error {
 		f.stations, f.repeatsOnly, f.withTypes = stations, request.ConfirmedRepeatsOnly, request.WithTypes
+		if request.LeadersEnd {
+			if err := f.askLeader(ctx); err != nil {
+				return err
+			}
+		}
 		return f.pump(ctx, noLimit, out)
 	})
 }
@@ -120,6 +125,9 @@ func (t shardTasks) run(ctx context.Context, s *Server, verdicts, followsSplits 
 			return err
 		}
 		followers[task.number].followsSplits = followsSplits
+		if err := followers[task.number].checkUnderstood(); err != nil { // before a claim, which may put readings in doubt
+			return err
+		}
 	}
 	tasks, ctx := loop.WithGroup(ctx, s.cfg.Process)
 	for _, task := range t {
