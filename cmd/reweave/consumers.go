@@ -135,7 +135,7 @@ func (c *consumersReplayCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		printer := &tail.Printer{Out: os.Stdout}
+		printer := &tail.Printer{Out: os.Stdout, Relayed: true} // or --settle would drop what the holder may have wanted
 		for _, span := range spans {
 			err = cluster.Replay(ctx, span, printer.Readings)
 			if err == nil && c.Settle {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/client"
@@ -31,6 +33,13 @@ func (c *tailCmd) Run(ctx context.Context) error {
 	credential, err := c.credential()
 	if err != nil {
 		return err
+	}
+	// By default either signal would end the process before it has saved its place.
+	signal.Ignore(syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
 	}
 	options := tail.Options{
 		Audit: c.Audit, Relayed: c.Relayed, Share: c.Share, Follow: c.Follow, Subscription: c.Subscription,

@@ -114,4 +114,6 @@ func TestARelayedFrameIsNotPrintedAsTheRelaysReading(t *testing.T) {
 		}
 	}
 	s.run(fmt.Sprintf("explain %016x 0", relay.eui), "another device's uplink")
+	s.run("consumers register relays")
+	s.run(fmt.Sprintf("consumers replay relays %d:0-2 --settle", s.delivered(1)[0].Shard), `"relayed":true`)
 }
