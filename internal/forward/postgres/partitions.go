@@ -73,7 +73,7 @@ func (c *connection) addPartitions(ctx context.Context, batches []*api.ReadingBa
 		}
 		for _, batch := range batches {
 			for _, r := range batch.Readings {
-				if gap, found := gapAt(time.UnixMilli(r.TimeUnixMs), partitions); found {
+				if gap, found := gapAt(time.UnixMilli(r.TimeUnixMs), partitions); found && !r.Erased { // which has no time, and gets no row
 					if err := c.addPartition(ctx, tx, gap); err != nil {
 						return err
 					}

@@ -155,8 +155,13 @@ func isMissing(ctx context.Context, tx pgx.Tx, table pgx.Identifier) (missing bo
 	return missing, err
 }
 
+// lockCursors reads them in a statement of its own. One that has waited for
+// a lock does not see the rows that the lock's holder added, such as a child's.
 func (t *Table) lockCursors(ctx context.Context, tx pgx.Tx) (client.Cursors, error) {
-	rows, _ := tx.Query(ctx, "SELECT shard, next_offset FROM "+t.cursors.Sanitize()+" ORDER BY shard FOR UPDATE") // ForEachRow has the error
+	if _, err := tx.Exec(ctx, "SELECT FROM "+t.cursors.Sanitize()+" ORDER BY shard FOR UPDATE"); err != nil {
+		return nil, err
+	}
+	rows, _ := tx.Query(ctx, "SELECT shard, next_offset FROM "+t.cursors.Sanitize()) // ForEachRow has the error
 	stored := client.Cursors{}
 	var shard uint32
 	var offset uint64
