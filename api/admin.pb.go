@@ -116,7 +116,15 @@ type Meter struct {
 	KeysChangeTogether bool `protobuf:"varint,15,opt,name=keys_change_together,json=keysChangeTogether,proto3" json:"keys_change_together,omitempty"`
 	// The seconds from one reading to the next, by which missing ones are counted. With 0, none is
 	// expected. If absent, the meter keeps its interval, and a new one has none.
-	IntervalS     *uint32 `protobuf:"varint,30,opt,name=interval_s,json=intervalS,proto3,oneof" json:"interval_s,omitempty"`
+	IntervalS *uint32 `protobuf:"varint,30,opt,name=interval_s,json=intervalS,proto3,oneof" json:"interval_s,omitempty"`
+	// With a profile: each of these settings applies only to a new meter, and a known one keeps its own.
+	KeepFport        bool `protobuf:"varint,50,opt,name=keep_fport,json=keepFport,proto3" json:"keep_fport,omitempty"`
+	KeepConfirmed    bool `protobuf:"varint,51,opt,name=keep_confirmed,json=keepConfirmed,proto3" json:"keep_confirmed,omitempty"`
+	KeepAdr          bool `protobuf:"varint,52,opt,name=keep_adr,json=keepAdr,proto3" json:"keep_adr,omitempty"`
+	KeepOtherFormats bool `protobuf:"varint,53,opt,name=keep_other_formats,json=keepOtherFormats,proto3" json:"keep_other_formats,omitempty"`
+	// Its network server uses this session, as it may another meter's with the same address and network key.
+	// Such a pair is a conflict, but from format level 4 on both are stored, and neither delivers until one is removed.
+	InUse         bool `protobuf:"varint,54,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,15 +271,53 @@ func (x *Meter) GetIntervalS() uint32 {
 	return 0
 }
 
+func (x *Meter) GetKeepFport() bool {
+	if x != nil {
+		return x.KeepFport
+	}
+	return false
+}
+
+func (x *Meter) GetKeepConfirmed() bool {
+	if x != nil {
+		return x.KeepConfirmed
+	}
+	return false
+}
+
+func (x *Meter) GetKeepAdr() bool {
+	if x != nil {
+		return x.KeepAdr
+	}
+	return false
+}
+
+func (x *Meter) GetKeepOtherFormats() bool {
+	if x != nil {
+		return x.KeepOtherFormats
+	}
+	return false
+}
+
+func (x *Meter) GetInUse() bool {
+	if x != nil {
+		return x.InUse
+	}
+	return false
+}
+
 // UplinkFormat is a header and a length, which a meter's frames may leave out.
 type UplinkFormat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadingBytes  uint32                 `protobuf:"varint,1,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
-	Fport         uint32                 `protobuf:"varint,2,opt,name=fport,proto3" json:"fport,omitempty"`
-	Confirmed     bool                   `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Adr           bool                   `protobuf:"varint,4,opt,name=adr,proto3" json:"adr,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ReadingBytes uint32                 `protobuf:"varint,1,opt,name=reading_bytes,json=readingBytes,proto3" json:"reading_bytes,omitempty"`
+	Fport        uint32                 `protobuf:"varint,2,opt,name=fport,proto3" json:"fport,omitempty"`
+	Confirmed    bool                   `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Adr          bool                   `protobuf:"varint,4,opt,name=adr,proto3" json:"adr,omitempty"`
+	// In a Meter: the flag is that of the usual header, whichever the meter turns out to have.
+	UsualConfirmed bool `protobuf:"varint,5,opt,name=usual_confirmed,json=usualConfirmed,proto3" json:"usual_confirmed,omitempty"`
+	UsualAdr       bool `protobuf:"varint,6,opt,name=usual_adr,json=usualAdr,proto3" json:"usual_adr,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UplinkFormat) Reset() {
@@ -328,6 +374,20 @@ func (x *UplinkFormat) GetConfirmed() bool {
 func (x *UplinkFormat) GetAdr() bool {
 	if x != nil {
 		return x.Adr
+	}
+	return false
+}
+
+func (x *UplinkFormat) GetUsualConfirmed() bool {
+	if x != nil {
+		return x.UsualConfirmed
+	}
+	return false
+}
+
+func (x *UplinkFormat) GetUsualAdr() bool {
+	if x != nil {
+		return x.UsualAdr
 	}
 	return false
 }
@@ -482,9 +542,11 @@ type PutMetersResponse struct {
 	// storing the rest, and has its response in the status's details.
 	Conflicts []*KeyConflict `protobuf:"bytes,15,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Meters that were refused under keys_change_together. They do not fail the call.
-	MixedKeys     []*MixedKeys `protobuf:"bytes,16,rep,name=mixed_keys,json=mixedKeys,proto3" json:"mixed_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MixedKeys []*MixedKeys `protobuf:"bytes,16,rep,name=mixed_keys,json=mixedKeys,proto3" json:"mixed_keys,omitempty"`
+	// The meters of the sessions that are counted as superseded.
+	SupersededDevEuis []uint64 `protobuf:"fixed64,50,rep,packed,name=superseded_dev_euis,json=supersededDevEuis,proto3" json:"superseded_dev_euis,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PutMetersResponse) Reset() {
@@ -569,6 +631,13 @@ func (x *PutMetersResponse) GetConflicts() []*KeyConflict {
 func (x *PutMetersResponse) GetMixedKeys() []*MixedKeys {
 	if x != nil {
 		return x.MixedKeys
+	}
+	return nil
+}
+
+func (x *PutMetersResponse) GetSupersededDevEuis() []uint64 {
+	if x != nil {
+		return x.SupersededDevEuis
 	}
 	return nil
 }
@@ -689,9 +758,11 @@ func (x *KeyConflict) GetOtherDevEui() uint64 {
 }
 
 type RemoveMetersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DevEuis       []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
-	Ticket        []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	DevEuis []uint64               `protobuf:"fixed64,1,rep,packed,name=dev_euis,json=devEuis,proto3" json:"dev_euis,omitempty"`
+	Ticket  []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// From format level 4 on, the meters' settings stay until they are removed without this. A put with in_use takes them up.
+	KeepSettings  bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +809,13 @@ func (x *RemoveMetersRequest) GetTicket() []byte {
 		return x.Ticket
 	}
 	return nil
+}
+
+func (x *RemoveMetersRequest) GetKeepSettings() bool {
+	if x != nil {
+		return x.KeepSettings
+	}
+	return false
 }
 
 type RemoveMetersResponse struct {
@@ -3396,7 +3474,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vadmin.proto\x12\n" +
 	"reweave.v1\x1a\n" +
 	"feed.proto\x1a\n" +
-	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xb3\x04\n" +
+	"keys.proto\x1a\freport.proto\x1a\rstation.proto\x1a\x0etopology.proto\"\xd9\x05\n" +
 	"\x05Meter\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x1a\n" +
@@ -3415,20 +3493,28 @@ const file_admin_proto_rawDesc = "" +
 	"\apending\x18\x0e \x01(\bR\apending\x120\n" +
 	"\x14keys_change_together\x18\x0f \x01(\bR\x12keysChangeTogether\x12\"\n" +
 	"\n" +
-	"interval_s\x18\x1e \x01(\rH\x01R\tintervalS\x88\x01\x01B\a\n" +
+	"interval_s\x18\x1e \x01(\rH\x01R\tintervalS\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"keep_fport\x182 \x01(\bR\tkeepFport\x12%\n" +
+	"\x0ekeep_confirmed\x183 \x01(\bR\rkeepConfirmed\x12\x19\n" +
+	"\bkeep_adr\x184 \x01(\bR\akeepAdr\x12,\n" +
+	"\x12keep_other_formats\x185 \x01(\bR\x10keepOtherFormats\x12\x15\n" +
+	"\x06in_use\x186 \x01(\bR\x05inUseB\a\n" +
 	"\x05_typeB\r\n" +
-	"\v_interval_s\"y\n" +
+	"\v_interval_s\"\xbf\x01\n" +
 	"\fUplinkFormat\x12#\n" +
 	"\rreading_bytes\x18\x01 \x01(\rR\freadingBytes\x12\x14\n" +
 	"\x05fport\x18\x02 \x01(\rR\x05fport\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\x12\x10\n" +
-	"\x03adr\x18\x04 \x01(\bR\x03adr\"\x12\n" +
+	"\x03adr\x18\x04 \x01(\bR\x03adr\x12'\n" +
+	"\x0fusual_confirmed\x18\x05 \x01(\bR\x0eusualConfirmed\x12\x1b\n" +
+	"\tusual_adr\x18\x06 \x01(\bR\busualAdr\"\x12\n" +
 	"\x10GetTicketRequest\" \n" +
 	"\x06Ticket\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"U\n" +
 	"\x10PutMetersRequest\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xaa\x02\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"\xda\x02\n" +
 	"\x11PutMetersResponse\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\rR\x05added\x12\x18\n" +
 	"\arekeyed\x18\x02 \x01(\rR\arekeyed\x12\x14\n" +
@@ -3440,7 +3526,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x10app_keys_changed\x18\x14 \x01(\rR\x0eappKeysChanged\x125\n" +
 	"\tconflicts\x18\x0f \x03(\v2\x17.reweave.v1.KeyConflictR\tconflicts\x124\n" +
 	"\n" +
-	"mixed_keys\x18\x10 \x03(\v2\x15.reweave.v1.MixedKeysR\tmixedKeys\"G\n" +
+	"mixed_keys\x18\x10 \x03(\v2\x15.reweave.v1.MixedKeysR\tmixedKeys\x12.\n" +
+	"\x13superseded_dev_euis\x182 \x03(\x06R\x11supersededDevEuis\"G\n" +
 	"\tMixedKeys\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12!\n" +
 	"\rnew_app_s_key\x18\x02 \x01(\bR\n" +
@@ -3448,10 +3535,11 @@ const file_admin_proto_rawDesc = "" +
 	"\vKeyConflict\x12\x17\n" +
 	"\adev_eui\x18\x01 \x01(\x06R\x06devEui\x12\x19\n" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\"\n" +
-	"\rother_dev_eui\x18\x03 \x01(\x06R\votherDevEui\"H\n" +
+	"\rother_dev_eui\x18\x03 \x01(\x06R\votherDevEui\"m\n" +
 	"\x13RemoveMetersRequest\x12\x19\n" +
 	"\bdev_euis\x18\x01 \x03(\x06R\adevEuis\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\fR\x06ticket\"0\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12#\n" +
+	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\"0\n" +
 	"\x14RemoveMetersResponse\x12\x18\n" +
 	"\aremoved\x18\x01 \x01(\rR\aremoved\"*\n" +
 	"\x0fGetMeterRequest\x12\x17\n" +

@@ -948,8 +948,10 @@ func (x *SessionRef) GetAppSKeyFingerprint() []byte {
 }
 
 type SessionRefs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refs          []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Refs  []*SessionRef          `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	// end: the rows of the current sessions stay, with their settings, until an end without this. Fourth level only.
+	KeepSettings  bool `protobuf:"varint,2,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +991,13 @@ func (x *SessionRefs) GetRefs() []*SessionRef {
 		return x.Refs
 	}
 	return nil
+}
+
+func (x *SessionRefs) GetKeepSettings() bool {
+	if x != nil {
+		return x.KeepSettings
+	}
+	return false
 }
 
 type Put struct {
@@ -2168,9 +2177,10 @@ const file_command_proto_rawDesc = "" +
 	"\bdev_addr\x18\x02 \x01(\aR\adevAddr\x12\x19\n" +
 	"\bshort_id\x18\x03 \x01(\aR\ashortId\x12\x18\n" +
 	"\apending\x18\x04 \x01(\bR\apending\x121\n" +
-	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\"A\n" +
+	"\x15app_s_key_fingerprint\x18\x05 \x01(\fR\x12appSKeyFingerprint\"f\n" +
 	"\vSessionRefs\x122\n" +
-	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\"\xd2\x01\n" +
+	"\x04refs\x18\x01 \x03(\v2\x1e.reweave.control.v1.SessionRefR\x04refs\x12#\n" +
+	"\rkeep_settings\x18\x02 \x01(\bR\fkeepSettings\"\xd2\x01\n" +
 	"\x03Put\x12)\n" +
 	"\x06meters\x18\x01 \x03(\v2\x11.reweave.v1.MeterR\x06meters\x12#\n" +
 	"\rkeep_settings\x18\x02 \x03(\bR\fkeepSettings\x12\x1b\n" +
