@@ -65,6 +65,8 @@ func (h *Host) launch(g *Group, run func()) {
 // was started, its machine is Reset. Drop must not be called from a group's
 // goroutine, nor at the same time as another Start or Drop of the same group.
 func (h *Host) Drop(id GroupID) error {
+	h.dropping.Add(1)
+	defer h.dropping.Add(-1)
 	g := h.running()[id]
 	if g != nil {
 		g.stop()

@@ -103,6 +103,7 @@ type Host struct {
 	slow      atomic.Bool   // the disk, as of the last tick
 	fullSince atomic.Uint64 // the log's head when the disk became full, or 0
 	short     atomic.Bool
+	dropping  atomic.Int32  // groups whose files are being deleted
 	taken     atomic.Int64  // bytes of records and snapshots
 	syncDue   atomic.Bool   // at the end of this round
 	oldest    atomic.Uint64 // the lowest position that the log keeps
@@ -164,7 +165,8 @@ func Open(cfg Config) (*Host, error) {
 	h.every(consensus.TickInterval, t.checkpoint)
 	h.every(consensus.TickInterval, t.release)
 	h.every(retryInterval, t.prepare)
-	h.every(renewEvery, t.renew)
+	_, opened := h.log.Bounds()
+	h.tasks.Go(func() { h.renew(opened) })
 	h.every(retryInterval, newResealer(h).look)
 	return h, nil
 }

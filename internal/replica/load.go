@@ -62,13 +62,16 @@ func (g *Group) readPoint(f vfs.File) (*openedCheckpoint, error) {
 	return c, nil
 }
 
-// giveUp takes a checkpoint that cannot be read for damaged, and returns nil. If it is sound, it stops the node instead.
+// giveUp takes a checkpoint that fails its checks, or lacks a file, for damaged, and returns nil. The replica then drops its
+// log. If the checkpoint may be sound, it stops the node instead, and changes nothing: the same cause may have hit every replica.
 func (g *Group) giveUp(why error) error {
 	switch path := g.host.checkpointPath(g.id); {
 	case errors.Is(why, seal.ErrNoKey):
 		why = fmt.Errorf("%s: %w", path, why)
 	case errors.Is(why, errors.ErrUnsupported):
 		why = fmt.Errorf("%s was written by another release: %w", path, why)
+	case vfs.Refused(why):
+		why = fmt.Errorf("cannot load %s, and nothing has been changed: %w", path, why)
 	default:
 		g.logger.Error("the checkpoint is unusable; rebuilding this replica from the others", "error", why)
 		g.spoilt = true

@@ -41,8 +41,8 @@ type Machine interface {
 	Capture() Image
 	// Load reads what Image.Save wrote, at start. An error means a corrupt
 	// disk: the group rejoins, and calls Reset once it has something to apply.
-	// But one that wraps errors.ErrUnsupported means another release's format:
-	// nothing is erased, and Host.Failed reports it. A group that has no checkpoint
+	// But one that wraps errors.ErrUnsupported means another release's format, and one that is vfs.Refused
+	// shows no damage. Nothing is erased then, and Host.Failed reports it. A group that has no checkpoint
 	// yet calls Reset instead of Load, and replays its log from the start.
 	Load(r io.Reader) error
 	// Have describes what this replica holds already, for the sender's Image.Send.

@@ -22,7 +22,23 @@ func (h hasty) Wait(ctx context.Context, c <-chan struct{}, timeout time.Duratio
 	return h.Process.Wait(ctx, c, timeout)
 }
 
-func TestAQuietLogDoesNotKeepItsEntriesForGood(t *testing.T) {
+func TestAQuietLogDoesNotKeepItsEntriesForGood(t *testing.T) { testRenewal(t, hasty{loop.System}) }
+
+// returning is a process that starts hours after the last one, and will not live for another hour.
+type returning struct{ loop.Process }
+
+func (r returning) Wall() time.Time { return r.Process.Wall().Add(3 * time.Hour) }
+
+func (r returning) Wait(ctx context.Context, c <-chan struct{}, timeout time.Duration) bool {
+	if timeout == time.Minute {
+		timeout = 300 * time.Millisecond
+	}
+	return r.Process.Wait(ctx, c, timeout)
+}
+
+func TestRestartsDoNotPutOffTheRenewalOfTheLog(t *testing.T) { testRenewal(t, returning{loop.System}) }
+
+func testRenewal(t *testing.T, restarted loop.Process) {
 	t.Parallel()
 	c := newCluster(t, 2, 64<<20, 1, 2, 3)
 	const marker = 0x7265_7765_6176_6521
@@ -43,7 +59,7 @@ func TestAQuietLogDoesNotKeepItsEntriesForGood(t *testing.T) {
 		t.Fatal("the test cannot find an entry in the log")
 	}
 	c.stop(1)
-	c.process = hasty{loop.System}
+	c.process = restarted
 	c.start(1)
 	c.await("the entry has left the log", func() bool { return !inLog() })
 	c.write(3, 100)

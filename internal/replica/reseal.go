@@ -43,7 +43,7 @@ func (r *resealer) look() {
 		r.cfg.Logger.Info("encrypting the stored keys of meters")
 	}
 	waits := func(g *Group) bool { return !g.loaded.Load() || g.outdated() }
-	if !r.unchecked || r.log.OutdatedBefore() != 0 || slices.ContainsFunc(r.inOrder(), waits) {
+	if !r.unchecked || r.log.HasOutdated() || slices.ContainsFunc(r.inOrder(), waits) || r.dropping.Load() > 0 {
 		return
 	}
 	if err := r.resealSetAside(); err != nil {

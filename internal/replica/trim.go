@@ -37,8 +37,6 @@ type trimmer struct {
 	// turn is where the log's head stood at the last checkpoint.
 	turn    uint64
 	failing bool
-	// renewedAt is where it stood at the last call of renew, which owns it.
-	renewedAt uint64
 
 	cycle sync.Mutex
 	// growth is how much the log grew in the last whole minCycle.
@@ -155,16 +153,28 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	return false
 }
 
-// renewEvery bounds how long a quiet node's log and checkpoints hold what has expired elsewhere, to twice as long.
-const renewEvery = 3 * time.Hour
+const (
+	// renewEvery bounds how long a quiet node's log and checkpoints hold what has expired elsewhere:
+	// to twice as long within one process, and once more across restarts.
+	renewEvery = 2 * time.Hour
+	// renewAfter lets the members catch up from one another's logs after a start.
+	renewAfter = time.Minute
+)
 
-// renew replaces a log that still has something from before the last call.
-func (t *trimmer) renew() {
-	oldest, head := t.log.Bounds()
-	if oldest < t.renewedAt {
-		t.log.Outdate()
+// renew replaces the log whenever it still has something from before the last look, or from before a position at the first.
+// That comes by the age of the log's files, so that restarts do not put it off. A time in the future counts as an age too.
+func (h *Host) renew(before uint64) {
+	wait := renewEvery
+	if written := h.log.OldestWrite(); !written.IsZero() {
+		wait = max(renewAfter, renewEvery-h.cfg.Process.Wall().Sub(written).Abs())
 	}
-	t.renewedAt = head
+	for ; loop.Sleep(h.ctx, h.cfg.Process, wait); wait = renewEvery {
+		oldest, head := h.log.Bounds()
+		if oldest < before {
+			h.log.Outdate()
+		}
+		before = head
+	}
 }
 
 // prepare keeps spare segments ready, unless the log is all but idle, or the disk is full.

@@ -105,7 +105,7 @@ var bugs = []bug{
 	{"a snapshot lacks its tombstones", "TestArchiveMovesWithItsShard", []edit{{"store/archive/image.go", "im.wanted(lacked)", "im.wanted(nil)"}}},
 	{"a damaged archive counts as empty", "TestLeadersArchiveRots", []edit{{"store/archive/archive.go", "return c.err", "c.run.damaged.Store(false)\n\treturn nil"}}},
 	{"no room is held for a copy of the tables", "TestAnotherProgramTakesTheLastByte", []edit{{"server/hosted/upkeep.go", "Hold(env.copyBytes.Load(),", "Hold(0,"}}},
-	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "s.file.SyncData()", "error(nil)"}}},
+	{"the log is not synced", "TestOverlappingFaults", []edit{{"replica/wal/write.go", "mustSync(s.file)", ""}}},
 }
 
 var answersEarly = edit{"replica/consensus/ready.go", "c.held[n].after < end", "c.held[n].after <= end"}

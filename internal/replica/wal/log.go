@@ -31,6 +31,9 @@ type Log struct {
 	beginClose context.CancelFunc
 	closed     chan struct{}
 	durable    atomic.Uint64
+	deleting   loop.Lock
+
+	oldestWrite time.Time
 
 	mu     sync.Mutex
 	queued batch
@@ -40,6 +43,7 @@ type Log struct {
 	lastBatch   uint64    // its size
 	segments    []segment // oldest first
 	spares      []vfs.File
+	surplus     []vfs.File    // oldest first, until they are durably deleted
 	writing     time.Duration // when the batch being written was begun, or zero
 	stats       Stats
 	stretch
@@ -76,7 +80,7 @@ type Stats struct {
 	UnsyncedFor time.Duration
 	// UnsyncedBytes may not have reached the file system yet.
 	UnsyncedBytes uint64
-	// FsyncLatency is a moving average over the last few dozen batches.
+	// FsyncLatency is a moving average over the last few dozen batches, or the last few probes.
 	FsyncLatency time.Duration
 	Fsyncs       uint64
 	WriteErrors  uint64
@@ -223,19 +227,25 @@ func (l *Log) outdatedBefore() uint64 {
 
 // Release gives up the segments that hold only records below before.
 func (l *Log) Release(before uint64) error {
-	var surplus []vfs.File
 	l.mu.Lock()
 	for len(l.segments) > 1 && l.segments[1].start <= min(before, l.Durable()) {
 		l.spares = append(l.spares, l.segments[0].file)
 		if l.segments[1].start-l.segments[0].start > 2*uint64(l.opts.SegmentSize) || l.outdated(l.segments[0].start, l.segments[0].seal.KeyID()) {
 			// It is too large or too revealing to keep, and without it the older files would be replayed with a gap.
-			surplus, l.spares = append(surplus, l.spares...), nil
+			l.keepSpares(0)
 		}
 		l.segments = l.segments[1:]
 	}
-	surplus = append(surplus, l.sparesBeyond(maxSpares)...)
+	l.keepSpares(maxSpares)
 	l.mu.Unlock()
-	return l.remove(surplus...)
+	return l.deleteSurplus()
+}
+
+// HasOutdated reports whether some file may still hold a record that is not under the current storage key.
+func (l *Log) HasOutdated() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.outdatedBefore() != 0 || len(l.surplus) > 0
 }
 
 // Stats describes the log at this moment.
@@ -272,6 +282,9 @@ func (l *Log) closeFiles() error {
 	}
 	for _, f := range l.spares {
 		err = errors.Join(err, f.Close())
+	}
+	for _, f := range l.surplus {
+		_ = f.Close() // it may be closed already
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,10 +37,10 @@ type Options struct {
 // Open reads the log in dir, which must exist, and gives each record to replay
 // in order. The payload is valid only during the call. Damage costs the rest of
 // its segment, so replay must be able to tell when records are missing. It may
-// also be given records that had been released.
+// also be given records that had been released. A read that fails is no damage, and fails Open.
 func Open(dir string, opts Options, replay func(at uint64, payload []byte) error) (*Log, error) {
 	opts.FS, opts.Process = cmp.Or(opts.FS, vfs.System), cmp.Or(opts.Process, loop.System)
-	l := &Log{dir: dir, opts: opts, work: loop.NewBell(), closed: make(chan struct{})}
+	l := &Log{dir: dir, opts: opts, work: loop.NewBell(), closed: make(chan struct{}), deleting: loop.NewLock(1)}
 	l.open, l.beginClose = context.WithCancel(context.Background())
 	if err := l.recover(replay); err != nil {
 		return nil, errors.Join(err, l.closeFiles())
@@ -67,6 +68,9 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 			l.segments = append(l.segments, segment{h, f})
 		case errors.Is(err, errNoHeader):
 			l.spares = append(l.spares, f)
+			if err := clearHeader(f); err != nil {
+				return err
+			}
 		default:
 			return errors.Join(fmt.Errorf("%s: %w", f.Name(), err), f.Close())
 		}
@@ -79,7 +83,12 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 			return err
 		}
 	}
-	for _, s := range l.segments {
+	for i, s := range l.segments {
+		// The oldest may have been released, and a power cut may have kept its header and some records of its next life.
+		if i > 1 && s.previous.start == l.written.start && s.previous.end > l.written.end {
+			l.opts.Logger.Warn("the log is damaged; what is missing will come from the other replicas",
+				"bytes", s.previous.end-l.written.end)
+		}
 		if err := l.replaySegment(s, replay); err != nil {
 			return fmt.Errorf("%s: %w", s.file.Name(), err)
 		}
@@ -87,14 +96,33 @@ func (l *Log) recover(replay func(at uint64, payload []byte) error) error {
 	return vfs.Sync(l.opts.FS, l.dir)
 }
 
+// clearHeader makes a file a spare for good. Were its header to read well at a later start,
+// its records could be replayed after newer ones.
+func clearHeader(f vfs.File) error {
+	found, zeros := make([]byte, headerSize), make([]byte, headerSize)
+	if _, err := f.ReadAt(found, 0); err != nil && !isEnd(err) {
+		return err
+	}
+	if bytes.Equal(found, zeros) {
+		return nil
+	}
+	if _, err := f.WriteAt(zeros, 0); err != nil {
+		return err
+	}
+	return f.SyncData()
+}
+
+// OldestWrite returns when the file that has been left alone for longest was last written, of the segments that Open found.
+// It is zero if there were none.
+func (l *Log) OldestWrite() time.Time { return l.oldestWrite }
+
 func (l *Log) replaySegment(s segment, replay func(at uint64, payload []byte) error) error {
 	info, err := l.opts.FS.Stat(s.file.Name())
 	if err != nil {
 		return err
 	}
-	if s.previous.start == l.written.start && s.previous.end > l.written.end && l.written.end > 0 {
-		l.opts.Logger.Warn("the log is damaged; what is missing will come from the other replicas",
-			"bytes", s.previous.end-l.written.end)
+	if l.oldestWrite.IsZero() || info.Modified.Before(l.oldestWrite) {
+		l.oldestWrite = info.Modified
 	}
 	end, err := s.scan(s.file, info.Size, replay)
 	l.written = span{s.start, end}

@@ -65,10 +65,16 @@ func (h header) encode() []byte {
 	return append(le.AppendUint32(b, crc32.Checksum(b, castagnoli)), h.seal.Header()...)
 }
 
+// isEnd tells the end of a file from a read that failed, and so says nothing of what the file holds.
+func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
+
 func readHeader(r io.ReaderAt, keys *seal.Keyring) (header, error) {
 	b := make([]byte, headerSize)
-	if _, err := r.ReadAt(b, 0); err != nil || string(b[:len(magic)]) != magic ||
-		crc32.Checksum(b[:headerSize-4], castagnoli) != le.Uint32(b[headerSize-4:]) {
+	_, err := r.ReadAt(b, 0)
+	if err != nil && !isEnd(err) {
+		return header{}, err
+	}
+	if err != nil || string(b[:len(magic)]) != magic || crc32.Checksum(b[:headerSize-4], castagnoli) != le.Uint32(b[headerSize-4:]) {
 		return header{}, errNoHeader
 	}
 	h := header{start: le.Uint64(b[8:]), previous: span{le.Uint64(b[16:]), le.Uint64(b[24:])}, salt: le.Uint32(b[32:])}
@@ -78,9 +84,10 @@ func readHeader(r io.ReaderAt, keys *seal.Keyring) (header, error) {
 		return header{}, fmt.Errorf("log format version %d is unknown to this program", v)
 	}
 	var sealHeader [seal.HeaderSize]byte
-	_, err := r.ReadAt(sealHeader[:], headerSize)
-	if err != nil {
+	if _, err := r.ReadAt(sealHeader[:], headerSize); isEnd(err) {
 		return header{}, errNoHeader
+	} else if err != nil {
+		return header{}, err
 	}
 	h.seal, err = keys.Open(sealHeader)
 	if errors.Is(err, seal.ErrDamaged) {
@@ -117,7 +124,7 @@ func (h header) readRecord(r io.Reader, offset, room int64, buf []byte) ([]byte,
 }
 
 // scan visits the records of a segment of size bytes up to the first that is
-// unreadable, and returns the position at which it stopped.
+// not valid, and returns the position at which it stopped.
 func (h header) scan(f io.ReaderAt, size int64, visit func(at uint64, payload []byte) error) (uint64, error) {
 	const readBytes = 2 << 20 // a disk that is short of operations takes no longer for a large one
 	first := int64(recordsAt(h.seal))
@@ -125,12 +132,15 @@ func (h header) scan(f io.ReaderAt, size int64, visit func(at uint64, payload []
 	var payload []byte
 	for offset := first; ; offset += recordPrefix + int64(len(payload)) {
 		at := h.start + uint64(offset)
-		var unreadable error
-		payload, unreadable = h.readRecord(r, offset, size-offset, payload)
-		if unreadable != nil {
-			return at, nil //nolint:nilerr // a torn write, damage and the unused rest all end a segment
+		var err error
+		payload, err = h.readRecord(r, offset, size-offset, payload)
+		if errors.Is(err, errNoRecord) || isEnd(err) { // a torn write, damage and the unused rest all end a segment
+			return at, nil
 		}
-		if err := visit(at, payload); err != nil {
+		if err == nil {
+			err = visit(at, payload)
+		}
+		if err != nil {
 			return at, err
 		}
 	}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
+	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/store/vfs"
 )
 
@@ -37,7 +39,7 @@ func (l *Log) Prepare(ctx context.Context) error {
 	for at := int64(0); at < l.opts.SegmentSize && err == nil && ctx.Err() == nil && !l.Slow(); at += fillBytes {
 		_, err = f.WriteAt(zeros[:min(fillBytes, l.opts.SegmentSize-at)], at)
 		if err == nil {
-			err = f.SyncData()
+			mustSync(f)
 		}
 	}
 	if err != nil {
@@ -76,21 +78,41 @@ func (l *Log) newFile() (vfs.File, error) {
 // Shed deletes all spare files but one, for a disk that needs their room.
 func (l *Log) Shed() error {
 	l.mu.Lock()
-	surplus := l.sparesBeyond(1)
+	l.keepSpares(1)
 	l.mu.Unlock()
-	return l.remove(surplus...)
+	return l.deleteSurplus()
 }
 
-// sparesBeyond takes the oldest spares away until so many are left. It needs l.mu.
-func (l *Log) sparesBeyond(left int) (surplus []vfs.File) {
+// keepSpares makes the oldest spares surplus until so many are left. It needs l.mu.
+func (l *Log) keepSpares(left int) {
 	n := max(0, len(l.spares)-left)
-	surplus, l.spares = l.spares[:n:n], l.spares[n:]
-	return surplus
+	l.surplus, l.spares = append(l.surplus, l.spares[:n]...), l.spares[n:]
 }
 
-func (l *Log) remove(files ...vfs.File) (err error) {
-	for _, f := range files {
-		err = errors.Join(err, l.opts.FS.RemoveAll(f.Name()), f.Close())
+// deleteSurplus leaves what it cannot delete to the next call.
+func (l *Log) deleteSurplus() error {
+	if !loop.Try(l.deleting) {
+		return nil
 	}
-	return err
+	defer l.deleting.Release()
+	l.mu.Lock()
+	files := slices.Clone(l.surplus)
+	l.mu.Unlock()
+	if len(files) == 0 {
+		return nil
+	}
+	var err error
+	for _, f := range files {
+		_ = f.Close() // it was synced, and an earlier call may have closed it
+		err = errors.Join(err, l.opts.FS.RemoveAll(f.Name()))
+	}
+	if err := errors.Join(err, vfs.Sync(l.opts.FS, l.dir)); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.surplus = l.surplus[len(files):]
+	return nil
 }
+
+func (l *Log) remove(f vfs.File) error { return errors.Join(l.opts.FS.RemoveAll(f.Name()), f.Close()) }

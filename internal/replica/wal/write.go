@@ -9,12 +9,16 @@ import (
 
 	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/loop"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 const (
 	retryInterval = 100 * time.Millisecond
 	maxIdleBuffer = 16 << 20
 	slowSync      = timing.DiskStretched
+	// longestSync is the most that one stall counts for in the average.
+	longestSync = 16 * time.Second
+	probeEvery  = 2 * time.Second
 )
 
 func (l *Log) writeLoop() {
@@ -22,7 +26,7 @@ func (l *Log) writeLoop() {
 	var b batch
 	var next time.Duration // the earliest for a sync
 	for last := false; !last; {
-		l.opts.Process.Wait(l.open, l.work, loop.Forever)
+		l.awaitWork()
 		last = l.open.Err() != nil
 		if early := next - l.now(); early > 0 {
 			loop.Sleep(context.Background(), l.opts.Process, early)
@@ -81,8 +85,33 @@ func (l *Log) commit(b *batch) bool {
 	defer l.mu.Unlock()
 	l.writing = 0
 	l.stats.Fsyncs++
-	l.stats.FsyncLatency += (l.now() - began - l.stats.FsyncLatency) / time.Duration(min(l.stats.Fsyncs, 16))
+	l.stats.FsyncLatency += (min(l.now()-began, longestSync) - l.stats.FsyncLatency) / time.Duration(min(l.stats.Fsyncs, 16))
 	return true
+}
+
+// awaitWork probes a disk that has been slow, since a quiet log has no other syncs to show that it has recovered.
+func (l *Log) awaitWork() {
+	for l.Stats().FsyncLatency >= min(timing.DiskSlow, slowSync) {
+		if l.opts.Process.Wait(l.open, l.work, probeEvery) || l.open.Err() != nil {
+			return
+		}
+		l.probe()
+	}
+	l.opts.Process.Wait(l.open, l.work, loop.Forever)
+}
+
+// probe times a write and a sync where the next record will go. A zero is no record.
+func (l *Log) probe() {
+	l.mu.Lock()
+	s, began := l.segments[len(l.segments)-1], l.now()
+	l.mu.Unlock()
+	if _, err := s.file.WriteAt(make([]byte, 1), int64(l.written.end-s.start)); err != nil {
+		return // the next record meets it again
+	}
+	mustSync(s.file)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stats.FsyncLatency += (min(l.now()-began, longestSync) - l.stats.FsyncLatency) / 4
 }
 
 // extend adds records to the newest segment and syncs it.
@@ -104,13 +133,17 @@ func (l *Log) extend(records []byte) bool {
 	if !l.retry(func() error { _, err := s.file.WriteAt(records, offset); return err }) {
 		return false
 	}
-	if err := s.file.SyncData(); err != nil {
-		// The kernel may have dropped the pages, and a second fsync would report
-		// success. Only a restart, after which this disk is suspect, is safe.
-		panic(fmt.Errorf("fsync of %s failed: %w", s.file.Name(), err))
-	}
+	mustSync(s.file)
 	l.written.end += uint64(len(records))
 	return true
+}
+
+// mustSync ends the process if it fails. The kernel may have dropped the pages, and a second
+// fsync would report success. Only a restart, after which this disk is suspect, is safe.
+func mustSync(f vfs.File) {
+	if err := f.SyncData(); err != nil {
+		panic(fmt.Errorf("fsync of %s failed: %w", f.Name(), err))
+	}
 }
 
 // roll begins a segment, in a released file if there is one.

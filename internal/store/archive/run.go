@@ -71,7 +71,10 @@ func (a *Archive) write(files vfs.FS, e extent, records source) (*run, error) {
 	w := &runWriter{run: &run{extent: e}, to: vfs.NewWriter(io.NewOffsetWriter(file, 0))}
 	err = records(w.put)
 	if err == nil {
-		err = errors.Join(w.endBlock(), w.to.Flush(), file.Sync())
+		err = errors.Join(w.endBlock(), w.to.Flush())
+	}
+	if err == nil {
+		vfs.MustSync(file)
 	}
 	err = errors.Join(err, file.Close())
 	if err == nil {

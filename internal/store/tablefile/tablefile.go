@@ -132,7 +132,10 @@ func (l *File) extend(mark Mark, flag int, s *seal.Seal, write func(io.Writer) e
 		err = write(sealed)
 	}
 	if err == nil {
-		err = errors.Join(w.Flush(), file.Sync())
+		err = w.Flush()
+	}
+	if err == nil {
+		vfs.MustSync(file)
 	}
 	return mark, errors.Join(err, file.Close())
 }
@@ -186,12 +189,12 @@ func (l *File) Read(mark Mark, read func(io.Reader) error) error {
 	return nil
 }
 
-// Prune deletes all files but the newest. A checkpoint with a mark in that one must be durable.
+// Prune deletes all files but the newest, durably, since they may be under an old key. A checkpoint with a mark in that one must be durable.
 func (l *File) Prune() error {
 	names, err := l.fs.List(l.dir)
 	for _, name := range names {
 		if path := filepath.Join(l.dir, name); path != l.path(l.mark.Generation) {
-			err = errors.Join(err, l.fs.RemoveAll(path))
+			err = errors.Join(err, l.fs.RemoveAll(path), vfs.Sync(l.fs, l.dir))
 		}
 	}
 	return err

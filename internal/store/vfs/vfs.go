@@ -95,6 +95,13 @@ func MustSync(file File) {
 	}
 }
 
+// Refused reports whether the system failed an operation for another reason than that a file is missing: for want of
+// permission or descriptors, say, or with an I/O error. That says nothing of what the file holds, so nothing may be given up for it.
+func Refused(err error) bool {
+	_, ofSystem := errors.AsType[*fs.PathError](err)
+	return ofSystem && !errors.Is(err, fs.ErrNotExist)
+}
+
 // Contents returns a reader of the whole file.
 func Contents(file File) io.Reader { return io.NewSectionReader(file, 0, 1<<62) }
 
@@ -119,7 +126,7 @@ func Replace(files FS, path string, flag int, write func(io.Writer) error) error
 	}
 	err = write(io.NewOffsetWriter(file, 0))
 	if err == nil {
-		err = file.Sync()
+		MustSync(file)
 	}
 	err = errors.Join(err, file.Close())
 	if err == nil {
