@@ -22,6 +22,9 @@ func (g *Group) Copy(ctx context.Context, capture func() Image, use func(Image) 
 	return use(image)
 }
 
+// Busy reports whether a copy, a checkpoint or a snapshot is under way, for which Drop would wait.
+func (g *Group) Busy() bool { return len(g.busy) == 0 }
+
 // Seed is the beginning of a group whose machine is not empty. Every member must be
 // given the same.
 type Seed struct {

@@ -123,7 +123,7 @@ func (t *trimmer) checkpointOldest(head, target uint64) bool {
 	groups := t.inOrder()
 	var oldest *Group
 	for _, g := range groups {
-		if g.loaded.Load() && len(g.busy) > 0 && !t.spares(g, head) && (oldest == nil || g.dueBefore(oldest)) {
+		if g.loaded.Load() && !g.Busy() && !t.spares(g, head) && (oldest == nil || g.dueBefore(oldest)) {
 			oldest = g
 		}
 	}

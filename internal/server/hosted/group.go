@@ -8,7 +8,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/timing"
 	"fernmoor.example/reweave/internal/core/trend"
 	"fernmoor.example/reweave/internal/replica"
 	"fernmoor.example/reweave/internal/server/routing"
@@ -53,10 +52,7 @@ type Group struct {
 	leading bool
 	claimed *control.Lead
 
-	// These belong to the placer.
-	preferred replica.NodeID
-	outOf     *api.Topology
-	outAt     time.Duration
+	preferred replica.NodeID // it belongs to the placer
 }
 
 func (h *Group) close() {
@@ -73,15 +69,6 @@ func (h *Group) Place(members []replica.NodeID, preferred replica.NodeID) {
 		h.preferred = preferred
 		h.Replica.Place(members, preferred)
 	}
-}
-
-// OutSince reports whether the group has seemed settled elsewhere, under one
-// topology, for long enough that its leader cannot have been speaking of the last.
-func (h *Group) OutSince(top *api.Topology, now time.Duration) bool {
-	if h.outOf != top {
-		h.outOf, h.outAt = top, now
-	}
-	return now-h.outAt > timing.MovedAway
 }
 
 // enqueue reports false if too much is waiting.

@@ -25,7 +25,7 @@ type Set struct {
 	groups     [topology.MaxGroups]atomic.Pointer[Group] // nil where there is no replica here
 	end        atomic.Int32                              // no later group has been started
 	wanted     [topology.MaxGroups]atomic.Bool           // by group: it has asked for this node's vote, and does not run here
-	starting   [topology.MaxGroups]atomic.Bool           // by group: the placer or its parent is starting it
+	starting   [topology.MaxGroups]atomic.Bool           // by group: it is being started or dropped
 	allStarted bool                                      // of those that the log has. It is the placer's
 	closing    atomic.Bool
 	measuring  sync.Mutex // the disk
@@ -66,7 +66,7 @@ func (set *Set) StartOrphans() {
 	set.allStarted = waiting == nil
 }
 
-// Start adds a replica, unless there is one. It returns nil while the group's parent is starting it.
+// Start adds a replica, unless there is one. It returns nil while the group's parent is starting it, or it is being dropped.
 func (set *Set) Start(number int) *Group {
 	if set.starting[number].Swap(true) {
 		return nil
@@ -107,11 +107,15 @@ func (set *Set) add(h *Group) {
 	set.countLive()
 }
 
-// Drop deletes one, unless a child of its split still depends on it.
+// Drop deletes one, unless a child of its split still depends on it, it is being copied, or a leader counts it a member.
+// The group cannot be started again meanwhile.
 func (set *Set) Drop(h *Group) {
-	if h.Replica.Fosters() {
+	s := h.Replica.Status()
+	member := s.Current && slices.Contains(slices.Concat(s.Voters, s.Learners), replica.NodeID(set.env.ID))
+	if member || h.Replica.Fosters() || h.Replica.Busy() || set.starting[h.number].Swap(true) {
 		return
 	}
+	defer set.starting[h.number].Store(false)
 	if h.Shard != nil {
 		h.Shard.abandonSplit()
 	}

@@ -120,16 +120,17 @@ func (n *Node) Open() (err error) {
 	n.watcher = steering.NewWatcher(steered)
 	placer := &steering.Placer{Node: steered, Watcher: n.watcher, DeadAfter: n.DeadAfter, TopologyChanged: n.Network.TopologyChanged}
 	splitter := &steering.Splitter{Node: steered, Peers: others}
+	dropper := &steering.Dropper{Node: steered, Peers: others}
 	n.admin = &admin.Node{
 		ID: n.ID, Format: n.format, Process: n.Process, Logger: n.Logger,
 		Layout: n.layout, Mesh: n.mesh, Router: n.router, Peers: others, Intake: n.intake, Historian: models, Replicas: n.replicas,
 		Days:       daybook.In(n.FS, n.Dir),
-		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts()) }, Describe: n.Network.Describe,
+		Assessment: n.watcher.Assessment, PlacementAlerts: func() []string { return slices.Concat(placer.Alerts(), splitter.Alerts(), dropper.Alerts()) }, Describe: n.Network.Describe,
 		ReadersMissingSplits: n.feeds.ReadersMissingSplits, SpareMemory: n.spareMemory,
 	}
 	others.Own = admin.PeerService{Node: n.admin}
 
-	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, steered.FollowLengths,
+	n.tasks = append(hosted.Upkeep(n.replicas), n.pulse.Run, n.feeds.Run, n.watcher.Run, placer.Run, splitter.Run, dropper.Run, steered.FollowLengths,
 		models.Run, func(ctx context.Context) { loop.Every(ctx, n.Process, time.Second, n.metrics.Look) })
 	n.tasks = append(n.tasks, followKeys, n.layout.Run)
 	for range n.searchWorkers() {

@@ -18,7 +18,7 @@ import (
 	"fernmoor.example/reweave/internal/server/hosted"
 )
 
-// Placer makes this node's replicas and leaderships follow the topology.
+// Placer makes this node's replicas and leaderships follow the topology. It never waits for the disk or a peer.
 type Placer struct {
 	Node
 	Watcher   *Watcher
@@ -64,7 +64,7 @@ func (p *Placer) Step(ctx context.Context) {
 		p.chosen, p.heirs = p.Process.Now(), map[uint32][]uint32{}
 	}
 	for group, placement := range topology.Groups(top) {
-		p.placeGroup(group, placement, alive)
+		p.placeGroup(group, placement)
 	}
 }
 
@@ -144,7 +144,7 @@ func (p *Placer) mark(ctx context.Context, node *api.Node, from, to api.NodeStat
 	})
 }
 
-func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint32]*control.Beacon) {
+func (p *Placer) placeGroup(group int, placement *api.Placement) {
 	h, belongs := p.Replicas.Get(group), slices.Contains(placement.Nodes, p.ID)
 	wanted := p.Replicas.TakeWanted(group)
 	switch leader := p.Router.Leader(group); {
@@ -154,9 +154,6 @@ func (p *Placer) placeGroup(group int, placement *api.Placement, alive map[uint3
 		if h = p.Replicas.Start(group); h == nil {
 			return
 		}
-	case !belongs && leader.Settled && alive[leader.Node].GetTopologyVersion() == p.top.Version && h.OutSince(p.top, p.Process.Now()):
-		p.Replicas.Drop(h)
-		return
 	}
 	preferred := p.leaders[group]
 	h.Replica.Bequeath(replica.NodeID(p.heirsOf(preferred)[group]))
