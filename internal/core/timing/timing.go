@@ -105,7 +105,7 @@ const (
 	PeerFit   = 500 * time.Millisecond
 	PeerUnfit = 2 * time.Second
 	// Place is how often it makes its replicas follow the topology. It leads a group for LeadAtLeast before
-	// it passes it on, and drops a replica once its group has been settled elsewhere for MovedAway.
+	// it passes it on, and drops a replica once its group's members have said for MovedAway that they are whole.
 	Place       = 100 * time.Millisecond
 	LeadAtLeast = 500 * time.Millisecond
 	MovedAway   = 2 * time.Second

@@ -53,6 +53,11 @@ var faults = []fault{
 		c.takeDown(m)
 		m.readOnly = ""
 	}},
+	{name: "refused a read or an open as it restarts", begin: func(c *cluster, m *machine) {
+		m.kill()
+		m.refuseAtStart(dataDir+pick(c, "", "/tables", "/replicas/checkpoints", "/replicas/log", "/feeds", "/tombstones"), c.about(1, 64)-1)
+	}},
+	{name: "slow to delete", begin: func(c *cluster, m *machine) { m.deleteTime = c.spell(500 * ms) }},
 	{name: "wiped", spoils: true, begin: func(c *cluster, m *machine) { c.takeDown(m); m.restore(fake.Image{}) }},
 	{name: "restored from a backup", spoils: true, begin: func(c *cluster, m *machine) {
 		backup := m.disk.Copy()
@@ -124,6 +129,7 @@ func (c *cluster) heal() {
 	clear(c.delay)
 	for _, m := range c.active() {
 		m.syncTime, m.readOnly, m.disk.Taken = c.usualSync, "", 0
+		m.deleteTime, m.refusing = 0, ""
 		m.start()
 		m.life.StepCost = 0
 	}

@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/server/node"
 	"fernmoor.example/reweave/internal/store/marks"
+	"fernmoor.example/reweave/internal/store/vfs"
 	"fernmoor.example/reweave/internal/store/vfs/fake"
 )
 
@@ -51,6 +52,11 @@ type machine struct {
 	busyUntil time.Duration
 	// readOnly is a folder that takes no writes, if any.
 	readOnly string
+	// deleteTime is how long it takes to delete a file.
+	deleteTime time.Duration
+	// refusing is a folder in which the next start finds a read or an open refused, after so many have passed.
+	refusing string
+	passing  int
 	// memoryUsed is what its node finds in use, or 0 for unknown.
 	memoryUsed uint64
 }
@@ -94,6 +100,8 @@ func (m *machine) delay(op fake.Op, _ int) (wait time.Duration) {
 		wait = hung + m.syncTime/2 + m.c.upTo(m.syncTime/2)
 	case fake.Read, fake.Write:
 		wait = hung
+	case fake.Delete:
+		wait = m.deleteTime
 	}
 	if wait > 0 {
 		m.busyUntil = max(m.busyUntil, m.c.Now()+wait)
@@ -105,7 +113,27 @@ func (m *machine) fault(op fake.Op, path string) error {
 	if op == fake.Write && m.readOnly != "" && strings.HasPrefix(path, m.readOnly) {
 		return &fs.PathError{Op: "write", Path: path, Err: syscall.EDQUOT}
 	}
-	return nil
+	if m.refusing == "" || op != fake.Read && op != fake.Look || !strings.HasPrefix(path, m.refusing) {
+		return nil
+	}
+	if m.life == nil || m.life.node != nil && strings.HasPrefix(path, dataDir+"/replicas/log") { // a running node rightly panics
+		return nil
+	}
+	if m.passing--; m.passing >= 0 {
+		return nil
+	}
+	m.refusing = ""
+	m.c.note("node %d is refused a %s of %s", m.id, op, path)
+	if op == fake.Read {
+		return syscall.EIO
+	}
+	return pick(m.c, syscall.EMFILE, syscall.EACCES)
+}
+
+// refuseAtStart starts a node on a sound disk that refuses it one operation. If the node exits for that, it is started again.
+func (m *machine) refuseAtStart(under string, after int) {
+	m.refusing, m.passing = under, after
+	m.start()
 }
 
 func (m *machine) ready() bool { return m.life != nil && m.life.node != nil && m.life.node.Ready() }
@@ -133,7 +161,13 @@ func (m *machine) start() {
 		if l.gone {
 			return
 		}
-		if ctx.Err() == nil {
+		if vfs.Refused(err) && m.refusing == "" && m.passing < 0 {
+			c.note("node %d exits: %v", m.id, err)
+			c.see("node: exits, since its disk refuses it")
+			l.hangUp()
+			l.After(0, stop)
+			defer m.start()
+		} else if ctx.Err() == nil {
 			c.fail("node %d ended by itself: %v", m.id, err)
 		}
 		l.gone, m.life = true, nil

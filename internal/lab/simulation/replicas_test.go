@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/server/hosted"
 	"fernmoor.example/reweave/internal/store/feed"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // The audit sees a fault only once it has harmed a consumer, which may take more luck than a run
@@ -113,7 +114,7 @@ func (c *cluster) checkState(in hosted.Inspection) {
 func (l *life) readKept(ctx context.Context) {
 	for loop.Sleep(ctx, l, readKeptEvery) {
 		for _, s := range l.shards {
-			if err := s.ReadKept(); err != nil && !errors.Is(err, feed.ErrClosed) && !l.gone && ctx.Err() == nil && !l.c.machine(l.id).spoilt {
+			if err := s.ReadKept(); err != nil && !errors.Is(err, feed.ErrClosed) && !vfs.Refused(err) && !l.gone && ctx.Err() == nil && !l.c.machine(l.id).spoilt {
 				l.c.fail("lost: node %d cannot read a frame that waits: %v", l.id, err)
 			}
 		}
@@ -127,7 +128,7 @@ func (l *life) checkComplaint(logged string) {
 	if c.nextFault == nil || c.replicas.forked || c.machine(l.id).spoilt { // only a random run's faults say what they spoil
 		return
 	}
-	for _, complaint := range []string{"checkpoint is unusable", "log is older", "topology is corrupt"} {
+	for _, complaint := range []string{"checkpoint is unusable", "log is older", "log is damaged", "topology is corrupt"} {
 		if strings.Contains(logged, complaint) {
 			c.fail("node %d has a sound disk, and says: %s", l.id, logged)
 		}

@@ -146,7 +146,7 @@ func TestASegmentIsOutdatedUntilItsFileIsDurablyGone(t *testing.T) {
 		if !l.HasOutdated() {
 			t.Errorf("nothing is outdated, before a %s", op)
 		}
-		if synced = op == fake.Sync; op == fake.Change {
+		if synced = op == fake.Sync; op == fake.Delete {
 			return failure
 		}
 		return nil

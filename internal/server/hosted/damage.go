@@ -3,6 +3,7 @@ package hosted
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"fernmoor.example/reweave/internal/loop"
@@ -19,7 +20,7 @@ const (
 
 // scrub reads a megabyte of tombstones and a segment of a feed each second, of each shard in turn.
 func scrub(ctx context.Context, set *Set) {
-	env, turn := set.env, 0
+	env, turn := set.env, int(set.env.Process.Uint64()>>40) // so that frequent restarts leave no shard out
 	loop.Every(ctx, env.Process, time.Second, func() {
 		shards := set.Shards()
 		if len(shards) == 0 {
@@ -54,6 +55,35 @@ func mendFeeds(ctx context.Context, set *Set) {
 					set.env.Logger.Error("a feed is corrupt or missing, and cannot be mended yet", "shard", s.number, "error", err)
 				}
 			}
+		}
+	})
+}
+
+// regainHistory has each feed find out whether it has lost the start of its history, and fetch it.
+func regainHistory(ctx context.Context, set *Set) {
+	env, failedAt := set.env, map[*feed.Feed]time.Duration{}
+	loop.Every(ctx, env.Process, mendEvery, func() {
+		maps.DeleteFunc(failedAt, func(_ *feed.Feed, at time.Duration) bool { return env.Process.Now()-at >= mendRetry })
+		for _, s := range set.Shards() {
+			room := func() historyRoom {
+				live, sealed := historyParts(env, set.Shards())
+				return s.partOf(live, sealed)
+			}
+			regain := func(f *feed.Feed, room func() uint64) {
+				// Until it is current, a replica does not know what has expired.
+				if _, failed := failedAt[f]; failed || !f.StartInDoubt() || !s.summary.Load().current {
+					return
+				}
+				segments, err := f.Regain(room, s.mender.fetcher(ctx, f))
+				if segments > 0 {
+					env.Logger.Info("fetched old history that this replica lacked", "shard", s.number, "files", segments)
+				}
+				if err != nil {
+					failedAt[f] = env.Process.Now()
+				}
+			}
+			regain(s.Readings, func() uint64 { return room().readings })
+			regain(s.Verdicts, func() uint64 { return room().verdicts })
 		}
 	})
 }

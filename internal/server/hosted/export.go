@@ -19,7 +19,7 @@ import (
 )
 
 // Exportable reports whether this replica is sure to have all that was acknowledged.
-func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.mender.readings.lacking() }
+func (s *Shard) Exportable() bool { return s.Replica.Status().Leading && !s.mender.readings.awaited() }
 
 // Export writes a snapshot for a backup. It has no verdict, and of the other feeds only what is still needed.
 // It calls progress for each block that it reads. The snapshot is whole unless some block is damaged on every replica.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
@@ -28,7 +29,7 @@ type mender struct {
 type feedStart struct {
 	feed       *feed.Feed
 	needed     func() uint64
-	lostBefore atomic.Uint64 // no replica has the records before this position
+	lostBefore atomic.Uint64 // no replica that answers has the records before this position
 }
 
 func newMender(s *Shard) *mender {
@@ -39,11 +40,23 @@ func newMender(s *Shard) *mender {
 	}
 }
 
-// lacking reports whether some are missing that another replica may have.
-func (f *feedStart) lacking() bool {
-	needed := f.needed()
+// missing returns those that are.
+func (f *feedStart) missing() (hole feed.Hole, some bool) {
 	oldest, err := f.feed.Oldest()
-	return err == nil && oldest > needed && oldest != f.lostBefore.Load()
+	needed := f.needed() // second, since Trim follows it
+	return feed.Hole{From: needed, To: oldest}, err == nil && oldest > needed
+}
+
+// lacking reports whether some are. That ends only when they come, or are no longer needed.
+func (f *feedStart) lacking() bool {
+	_, some := f.missing()
+	return some
+}
+
+// awaited reports whether some are missing that another member may have.
+func (f *feedStart) awaited() bool {
+	hole, some := f.missing()
+	return some && hole.To != f.lostBefore.Load()
 }
 
 // reset is for a replica that is emptied.
@@ -62,13 +75,16 @@ func (m *mender) damaged() bool {
 func (m *mender) mend(ctx context.Context) error {
 	s := m.shard
 	var holes []feed.Hole
+	extending := m.extend(ctx, &m.readings)
+	if hole, some := m.readings.missing(); some && errors.Is(extending, feed.ErrExpired) {
+		holes = append(holes, hole)
+	}
 	err := s.Readings.Mend(m.fetcher(ctx, s.Readings))
-	if errors.Is(err, feed.ErrCorrupt) {
-		holes = s.Readings.Holes()
+	if errors.Is(err, feed.ErrCorrupt) || errors.Is(err, feed.ErrExpired) {
+		holes = append(holes, s.Readings.Holes()...)
 	}
 	m.holes.Store(&holes)
-	return errors.Join(err, s.Verdicts.Mend(m.fetcher(ctx, s.Verdicts)), s.kept.Mend(m.fetcher(ctx, s.kept)), m.mendTombstones(ctx),
-		m.extend(ctx, &m.readings), m.extend(ctx, &m.kept))
+	return errors.Join(extending, err, m.extend(ctx, &m.kept), s.kept.Mend(m.fetcher(ctx, s.kept)), s.Verdicts.Mend(m.fetcher(ctx, s.Verdicts)), m.mendTombstones(ctx))
 }
 
 // extend fetches what a feed lacks at its start.
@@ -82,13 +98,21 @@ func (m *mender) extend(ctx context.Context, start *feedStart) error {
 		if err != nil {
 			return err
 		}
+		start.lostBefore.Store(0)
 	}
 	return nil
 }
 
-// fetcher asks each of the other replicas in turn.
+// strangers lists the living nodes that are no members. One may be a former member, which keeps its replica while this one is damaged.
+func (m *mender) strangers(members []uint32) []uint32 {
+	env := m.shard.env
+	return slices.DeleteFunc(slices.Clone(env.Router.Living()), func(id uint32) bool { return id == env.ID || slices.Contains(members, id) })
+}
+
+// fetcher asks each of the other members in turn, and then any former ones. Only the members' answers decide its error.
 func (m *mender) fetcher(ctx context.Context, of *feed.Feed) feed.Fetch {
 	s := m.shard
+	useless := map[uint32]bool{} // strangers with no replica
 	return func(first uint64, most int) ([]byte, error) {
 		self, others := s.siblings()
 		request := &control.BlocksRequest{Replica: self, Verdicts: of == s.Verdicts, Kept: of == s.kept, First: first, Most: uint32(most)}
@@ -104,6 +128,16 @@ func (m *mender) fetcher(ctx context.Context, of *feed.Feed) feed.Fetch {
 				failure = fmt.Errorf("%w on node %d too, at block %d", feed.ErrCorrupt, id, first)
 			}
 		}
+		for _, id := range m.strangers(others) {
+			if useless[id] {
+				continue
+			}
+			blocks, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetBlocks, request)
+			if err == nil {
+				return blocks.Data, nil
+			}
+			useless[id] = status.Code(err) == codes.Unavailable
+		}
 		if trimmed > 0 && trimmed == len(others) {
 			return nil, feed.ErrExpired
 		}
@@ -117,7 +151,7 @@ func (m *mender) mendTombstones(ctx context.Context) error {
 		return func(after *archive.Record) ([]byte, error) {
 			self, others := s.siblings()
 			request, failure := &control.TombstonesRequest{Replica: self, Spills: batches, After: after[:]}, errors.New("no other replica has given its tombstones")
-			for _, id := range others {
+			for _, id := range slices.Concat(others, m.strangers(others)) {
 				page, err := peers.Ask(ctx, s.env.Peers, id, control.PeerClient.GetTombstones, request)
 				if err == nil {
 					return page.Data, nil
@@ -139,7 +173,7 @@ func (m *mender) holeAlert() []string {
 	for _, hole := range *holes {
 		if hole.To > s.summary.Load().needed {
 			return []string{fmt.Sprintf("Consumers wait at the readings %d:%d-%d, which no replica that answers has whole. "+
-				"If all three answer, they are lost: pass them with `reweave consumers skip`.", s.number, forks.Offset(hole.From), forks.Offset(hole.To))}
+				"If every node answers, they are lost: pass them with `reweave consumers skip`.", s.number, forks.Offset(hole.From), forks.Offset(hole.To))}
 		}
 	}
 	return nil

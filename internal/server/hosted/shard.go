@@ -64,11 +64,14 @@ type Shard struct {
 func newShard(h *Group) *Shard {
 	env := h.env
 	dir, on := env.feedDir(h.number), feed.Options{FS: env.FS, Process: env.Process, Gate: env.Host.Gate(), SegmentBlocks: env.FeedSegmentBlocks}
-	s := &Shard{Group: h, kept: feed.New(filepath.Join(dir, "kept"), on)}
+	s := &Shard{Group: h}
+	on.Needed = func() uint64 { return s.state.Kept().First }
+	s.kept = feed.New(filepath.Join(dir, "kept"), on)
+	on.Needed = func() uint64 { return s.state.Needed() }
 	on.Packing = pack.KeyedReadings{Packing: pack.ReadingPacking}
 	on.Hurried = func() bool { return env.Strained() && !env.disk.Load().Filling }
 	s.Readings = feed.New(filepath.Join(dir, "readings"), on)
-	on.Packing = pack.KeyedVerdicts{Packing: pack.VerdictPacking, Format: env.Format}
+	on.Packing, on.Needed = pack.KeyedVerdicts{Packing: pack.VerdictPacking, Format: env.Format}, nil
 	s.Verdicts = feed.New(filepath.Join(dir, "verdicts"), on)
 	s.lessons = historian.NewQueue(s.Visit)
 	s.copier = env.spare.NewBorrower()

@@ -20,7 +20,7 @@ const diskEvery = 200 * time.Millisecond
 
 // Upkeep returns the tasks that must run beside a Set.
 func Upkeep(set *Set) (tasks []func(context.Context)) {
-	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, windClocks, followConfirmations, mendFeeds, holdSpare, scrub, forgetRemoved, forgetErasures, blankErased} {
+	for _, task := range []func(context.Context, *Set){tickLeaders, survey, trimFeeds, windClocks, followConfirmations, mendFeeds, regainHistory, holdSpare, scrub, forgetRemoved, forgetErasures, blankErased} {
 		tasks = append(tasks, func(ctx context.Context) { task(ctx, set) })
 	}
 	return tasks
@@ -122,11 +122,8 @@ func trimFeeds(ctx context.Context, set *Set) {
 		shards := set.Shards()
 		live, sealed := historyParts(set.env, shards)
 		for _, s := range shards {
-			generation, room := s.generation.Load(), live
-			if s.Children() != nil {
-				room = sealed
-			}
-			if err := s.trim(room); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
+			generation := s.generation.Load()
+			if err := s.trim(s.partOf(live, sealed)); err != nil && generation == s.generation.Load() && !errors.Is(err, feed.ErrCorrupt) {
 				set.env.Logger.Warn("cannot trim a feed", "shard", s.number, "error", err)
 			}
 		}
@@ -173,6 +170,13 @@ func historyParts(env *env, shards []*Shard) (live, sealed historyRoom) {
 		}
 	}
 	return live, historyRoom{readings / max(count, 1), verdicts / max(count, 1)}
+}
+
+func (s *Shard) partOf(live, sealed historyRoom) historyRoom {
+	if s.Children() != nil {
+		return sealed
+	}
+	return live
 }
 
 // trim deletes history. Readings that a consumer has not confirmed are never that.

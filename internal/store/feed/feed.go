@@ -31,6 +31,8 @@ type Options struct {
 	Packs   func() bool
 	// Hurried, if set, reports whether the node is so short of CPU that packing should wait.
 	Hurried func() bool
+	// Needed, if set, returns the first record that a snapshot must not take away. It is called as one is installed.
+	Needed func() uint64
 }
 
 // Files are written past the page cache, so the feed batches its own writes,
@@ -57,7 +59,10 @@ type Feed struct {
 	filling     block // the open block, with the records that are not published
 	unpublished int
 
-	scrubbed uint64 // the block at which Scrub goes on
+	scrubbed  uint64 // the block at which Scrub goes on
+	scrubbing bool   // it has chosen where to begin
+
+	noted atomic.Bool // the damageNote is on disk
 
 	unpacked []postponed // oldest first. It belongs to the writer, and to Reset, which stops that.
 
@@ -84,6 +89,7 @@ type Feed struct {
 	closed       bool
 	toMend       map[uint64]mendingStage // the first blocks of the segments that Mend should check
 	lostBefore   uint64                  // the end of the newest damaged segment that no replica has
+	start        startState
 }
 
 // page is a block in memory. Its published records never change, so readers use
@@ -275,16 +281,17 @@ func (f *Feed) Reset() error {
 	f.resets.Add(1)
 	f.Expire(0)
 	f.mu.Lock()
-	defer f.mu.Unlock()
 	closed := f.closed
 	for f.closed = true; f.writing; {
 		f.changed.Wait(f.Process, &f.mu)
 	}
 	f.closed, f.checkpointed, f.writeErr, f.lostBefore = closed, 0, nil, 0
-	f.unpacked, f.inherited = nil, false
+	f.unpacked, f.inherited, f.start = nil, false, startSure
+	f.noted.Store(false)
 	clear(f.toMend)
 	f.files.sizes.reset()
 	f.moveTo(0, 0, openBlock(nil, 0))
+	f.mu.Unlock() // deleting may take long
 	return f.FS.RemoveAll(f.files.dir)
 }
 

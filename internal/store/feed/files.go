@@ -243,8 +243,13 @@ func (d files) survey(blocks uint64) (first uint64, complete bool, err error) {
 		first = min(first, starts[0])
 	}
 	for at := first; at < blocks && err == nil; at += d.segmentBlocks {
-		plain, _ := d.fs.Stat(d.path(at / d.segmentBlocks)) // a file that cannot be found is damage
-		packs, _ := d.fs.Stat(d.packsPath(at / d.segmentBlocks))
+		plain, noPlain := d.fs.Stat(d.path(at / d.segmentBlocks)) // a file that is missing is damage
+		packs, noPacks := d.fs.Stat(d.packsPath(at / d.segmentBlocks))
+		for _, err := range []error{noPlain, noPacks} {
+			if vfs.Refused(err) {
+				return 0, false, err
+			}
+		}
 		d.sizes.set(at, uint64(plain.Size+packs.Size))
 		needed := min(blocks-at, d.segmentBlocks)
 		if uint64(plain.Size) < needed*blockBytes && (packs.Size == 0 || blocks-at <= newest*d.segmentBlocks) {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
+	"path/filepath"
 	"slices"
 
 	"fernmoor.example/reweave/internal/store/vfs"
@@ -95,6 +97,7 @@ func (im Image) Save(w io.Writer) error {
 	if err := im.encode(w); err != nil {
 		return err
 	}
+	im.feed.recordDamage()
 	err := im.feed.files.sync(im.sealed)
 	if errors.Is(err, fs.ErrNotExist) { // damage must not keep the log from being cut
 		im.feed.mu.Lock()
@@ -139,12 +142,20 @@ func (f *Feed) Load(r io.Reader) error {
 	if err != nil {
 		return err
 	}
+	_, err = f.FS.Stat(filepath.Join(f.files.dir, damageNote))
+	if vfs.Refused(err) {
+		return err
+	}
+	f.noted.Store(err == nil)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.checkpointed = sealed
 	f.moveTo(first, sealed, open)
-	if !complete {
+	if !complete || f.noted.Load() {
 		f.noteDamage(first)
+	}
+	if first > 0 {
+		f.start = startUnasked
 	}
 	return nil
 }
@@ -212,7 +223,7 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 	if err := binary.Read(r, binary.LittleEndian, &from); err != nil {
 		return nil, err
 	}
-	gap := from > have // the sender has trimmed what lies between
+	gap := from > have // the sender has trimmed what lies between, or lost it
 	if gap && from%f.SegmentBlocks != 0 {
 		return nil, errors.New("feed was trimmed past the image that was being sent")
 	}
@@ -221,10 +232,19 @@ func (f *Feed) Receive(r io.Reader) (install func(), err error) {
 		return nil, err
 	}
 	return func() {
+		needed := uint64(math.MaxUint64)
+		if f.Needed != nil {
+			needed = f.Needed()
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		first := f.first
-		if gap {
+		switch {
+		case gap && first < have && f.open.first() > needed: // this may be the last copy of them
+			for start := have - have%f.SegmentBlocks; start < from; start += f.SegmentBlocks {
+				holes = append(holes, start)
+			}
+		case gap:
 			first = from
 		}
 		f.moveTo(first, sealed, open)

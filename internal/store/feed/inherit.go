@@ -12,6 +12,7 @@ import (
 //
 // The parent is not trimmed until it has saved a later image, since a crash before that may call for it again.
 func (f *Feed) Inherit(parent *Feed) (failure error) {
+	damaged := parent.Damaged()
 	parent.mu.Lock()
 	parent.inherited = true
 	first, sealed, written := parent.first, parent.sealed, parent.written-parent.written%f.SegmentBlocks
@@ -35,7 +36,7 @@ func (f *Feed) Inherit(parent *Feed) (failure error) {
 	defer f.mu.Unlock()
 	f.moveTo(first, written, open)
 	f.tail, f.sealed = tail, sealed
-	if failure != nil {
+	if failure != nil || damaged {
 		f.noteDamage(first)
 	}
 	f.startWriter()

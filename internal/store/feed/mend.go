@@ -3,7 +3,9 @@ package feed
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 
 	"fernmoor.example/reweave/internal/loop"
@@ -114,27 +116,31 @@ func (f *Feed) Mend(fetch Fetch) (failure error) {
 			failure = err
 		}
 	}
+	f.recordDamage()
 	return failure
 }
 
-// Extend fetches the segment before the oldest, for a feed that has lost its start.
-func (f *Feed) Extend(fetch Fetch) error {
-	resets := f.resets.Load()
-	f.mu.Lock()
-	first := f.first
-	f.mu.Unlock()
-	if first == 0 {
-		return ErrExpired
+// damageNote is an empty file beside the segments of a feed that is Damaged. A restart could not find
+// a bad block otherwise, and a replica that takes itself for whole lets another be dropped.
+const damageNote = "damaged"
+
+// recordDamage brings the note up to date. If it cannot, the next Mend or Save tries again: damage must not hold up a checkpoint.
+func (f *Feed) recordDamage() {
+	if f.Damaged() == f.noted.Load() {
+		return
 	}
-	if err := f.mendSegment(first-f.SegmentBlocks, resets, fetch); err != nil {
-		return err
+	loop.Await(f.Process, f.replacing)
+	defer f.replacing.Release()
+	damaged, path := f.Damaged(), filepath.Join(f.files.dir, damageNote)
+	var err error
+	if !damaged {
+		err = f.FS.RemoveAll(path)
+	} else if err = vfs.MakeDir(f.FS, f.files.dir); err == nil {
+		err = vfs.WriteFile(f.FS, path, nil)
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.first == first && f.resets.Load() == resets {
-		f.first -= f.SegmentBlocks
+	if err == nil {
+		f.noted.Store(damaged)
 	}
-	return nil
 }
 
 // mendSegment goes on past a block that is damaged everywhere.
@@ -143,11 +149,24 @@ func (f *Feed) mendSegment(first, resets uint64, fetch Fetch) (failure error) {
 	end := min(first+f.SegmentBlocks, f.written)
 	f.mu.Unlock()
 	var w window
-	whole := func(number uint64) bool { return w.block(number) != nil || f.files.read(number, &w) == nil }
+	var unknown error // of a read that shows no damage
+	whole := func(number uint64) bool {
+		if w.block(number) != nil {
+			return true
+		}
+		err := f.files.read(number, &w)
+		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+			unknown = err
+		}
+		return err == nil
+	}
 	for number := first; number < end; {
 		bad := 0
 		for bad < maxFetch && number+uint64(bad) < end && !whole(number+uint64(bad)) {
 			bad++
+		}
+		if unknown != nil {
+			return unknown
 		}
 		mended := 0
 		if bad > 0 {

@@ -29,6 +29,9 @@ func (n Numbered) End() uint64 {
 // Oldest returns the first offset that is kept.
 func (n Numbered) Oldest() (uint64, error) {
 	oldest, err := n.feed.Oldest()
+	if err == nil && oldest > n.feed.expired.Load() && n.feed.startState() == startUnasked {
+		err = errStartInDoubt
+	}
 	return n.Forks().Offset(max(oldest, n.feed.expired.Load())), err
 }
 

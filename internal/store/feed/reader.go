@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/reweave/internal/core/timing"
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // ErrExpired reports an offset that is no longer kept.
@@ -16,6 +17,9 @@ var ErrExpired = errors.New("offset is no longer kept")
 
 // ErrStuck reports a read for a consumer that the disk has not answered within timing.DiskRead.
 var ErrStuck = errors.New("the disk does not answer")
+
+// mostRefused reads may fail in a search for a consumer. A disk that fails them all would take minutes to go through, and another replica is sound.
+const mostRefused = 8
 
 // Reader reads a feed. It is quickest when it goes straight on.
 type Reader struct {
@@ -55,10 +59,17 @@ func (r *Reader) Read(offset uint64) (Run, error) {
 		guess = high - 1
 	}
 	var damage error // of block high, which may then have the offset
+	refused := 0
 	for ; low < high; guess = (low + high) / 2 {
 		b, failed := r.block(guess)
 		number, err := guess, failed
 		for errors.Is(err, ErrCorrupt) && number+1 < high { // the next good block says which way to go
+			if vfs.Refused(err) {
+				refused++
+			}
+			if r.patience > 0 && refused >= mostRefused {
+				return Run{}, err
+			}
 			number++
 			b, err = r.block(number)
 		}

@@ -8,17 +8,10 @@ import (
 // Scrub checks the next full segment that was written before a time, so that Mend hears of rot while
 // other replicas still have the blocks. After the last it begins again. One goroutine may call it.
 func (f *Feed) Scrub(writtenBefore time.Time) {
-	f.mu.Lock()
-	first, written := max(f.scrubbed, f.first), f.written
-	f.mu.Unlock()
-	f.scrubbed = 0
-	if first+f.SegmentBlocks > written {
+	first, found := f.nextToScrub(writtenBefore)
+	if !found {
 		return
 	}
-	if info, err := f.files.info(first); err == nil && info.Modified.After(writtenBefore) {
-		return
-	}
-	f.scrubbed = first + f.SegmentBlocks
 	reader := f.NewReader()
 	for pack := first; pack < f.scrubbed; pack += f.files.packBlocks() {
 		if f.files.readPack(pack, func(packHeader, []byte) error { return nil }) == nil {
@@ -30,6 +23,27 @@ func (f *Feed) Scrub(writtenBefore time.Time) {
 			}
 		}
 	}
+}
+
+// nextToScrub begins anywhere, since a pass takes days, and a process may never live so long.
+func (f *Feed) nextToScrub(writtenBefore time.Time) (first uint64, found bool) {
+	const mostSkipped = 64
+	f.mu.Lock()
+	oldest, full := f.first, (f.written-f.first)/f.SegmentBlocks
+	f.mu.Unlock()
+	if full > 0 && !f.scrubbing {
+		f.scrubbing, f.scrubbed = true, oldest+f.Process.Uint64()%full*f.SegmentBlocks
+	}
+	for range min(full, mostSkipped) {
+		if first = f.scrubbed; first < oldest || first >= oldest+full*f.SegmentBlocks {
+			first = oldest
+		}
+		f.scrubbed = first + f.SegmentBlocks
+		if info, err := f.files.info(first); err != nil || !info.Modified.After(writtenBefore) {
+			return first, true
+		}
+	}
+	return 0, false
 }
 
 // Hole is the records from From up to To, which cannot be read.

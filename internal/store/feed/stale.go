@@ -13,8 +13,11 @@ import (
 // overwritePlain comes before new blocks are packed, since the plain file is read first.
 func (d files) overwritePlain(number uint64, blocks []block, pack bool) error {
 	info, err := d.fs.Stat(d.path(number / d.segmentBlocks))
+	if pack && vfs.Refused(err) {
+		return err
+	}
 	if !pack || err != nil || uint64(info.Size) <= number%d.segmentBlocks*blockBytes {
-		return nil //nolint:nilerr // a file that cannot be found is not read
+		return nil //nolint:nilerr // a file that is missing is not read
 	}
 	return d.writePlain(number, blocks)
 }

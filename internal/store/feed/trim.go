@@ -48,10 +48,14 @@ func (f *Feed) Trim(keep Retention) error {
 		if goes, err := reader.outlived(first, f.Bytes(), keep); err != nil || !goes {
 			return err
 		}
+		size, _ := f.files.sizes.get(first)
 		f.mu.Lock()
 		unmoved := f.first == first && f.spared(keep) >= spared && f.sending == 0 && !f.inherited
 		if unmoved {
 			f.first = after
+		}
+		if unmoved && size == 0 && f.toMend[first] != unmended { // it was missing, and another replica may have it
+			f.start = startUnasked
 		}
 		f.mu.Unlock()
 		if !unmoved {

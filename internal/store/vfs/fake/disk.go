@@ -17,7 +17,8 @@ type Op string
 // The operations.
 const (
 	Look   Op = "look"   // Stat, List, Space, Lock, and an Open that changes nothing
-	Change Op = "change" // Mkdir, Rename, Link, RemoveAll, and an Open that may create or truncate
+	Change Op = "change" // Mkdir, Rename, Link, and an Open that may create or truncate
+	Delete Op = "delete" // each name that RemoveAll takes away
 	Read   Op = "read"
 	Write  Op = "write" // and Reserve
 	Sync   Op = "sync"

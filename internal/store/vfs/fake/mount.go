@@ -192,7 +192,7 @@ func (m *mount) RemoveAll(path string) error {
 			return err
 		}
 	}
-	return m.do(Change, path, 0, func() error {
+	return m.do(Delete, path, 0, func() error {
 		dir, name, missing := m.tree.parent(path)
 		if missing == nil && dir.entries[name] != nil {
 			m.tree.link(dir, link{name: name})

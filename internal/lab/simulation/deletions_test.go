@@ -1,0 +1,206 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/store/vfs/fake"
+)
+
+// Each test here stages a way in which a node could delete, or give up, what is still good.
+
+const readingsDir = dataDir + "/feeds/0/readings"
+
+// fillsFiles is a shard whose feeds get a new file every few seconds, and which keeps only a short log.
+func fillsFiles(nodes int) func(*shape) {
+	return func(s *shape) {
+		s.nodes, s.shards, s.rate, s.logSizedFor, s.diskBytes = nodes, 1, 400, 256<<10, 256<<20
+	}
+}
+
+// replicaOn returns nil unless a node answers, and has a replica of a group.
+func (c *cluster) replicaOn(m *machine, group uint32) *api.ReplicaStatus {
+	for _, r := range c.statusOf(m).GetReplicas() {
+		if r.Group == group {
+			return r
+		}
+	}
+	return nil
+}
+
+func (c *cluster) alerts(m *machine, words string) bool {
+	return slices.ContainsFunc(c.statusOf(m).GetAlerts(), func(alert string) bool { return strings.Contains(alert, words) })
+}
+
+// segments lists a feed's, without the suffixes of their files.
+func (m *machine) segments(dir string) (names []string) {
+	for _, path := range m.disk.Files(dir) {
+		if name := strings.TrimSuffix(path, ".packed"); strings.HasPrefix(name, dir+"/0") {
+			names = append(names, name)
+		}
+	}
+	return slices.Compact(names)
+}
+
+func (m *machine) lose(segments []string) {
+	for _, name := range segments {
+		m.disk.Delete(name)
+		m.disk.Delete(name + ".packed")
+	}
+	m.spoilt = true
+}
+
+func (c *cluster) awaitReadingFiles(m *machine, count int) {
+	c.await("more files", patience, func() bool { return len(m.segments(readingsDir)) >= count })
+}
+
+func TestTheSameRefusalAtEveryNodesStartLosesNothing(t *testing.T) {
+	scenario(t, 20, func(s *shape) { s.nodes, s.shards, s.rate, s.logSizedFor = 3, 1, 200, 256<<10 }, func(c *cluster) {
+		c.wait(4 * time.Second)
+		c.withoutMajority(func() {
+			for _, under := range []string{"/tables", "/replicas/checkpoints", "/replicas/log", "/feeds"} {
+				passed := c.IntN(4)
+				for _, m := range c.active() {
+					m.kill()
+					m.refuseAtStart(dataDir+under, passed)
+				}
+				c.wait(time.Second)
+			}
+		})
+		if n := c.times("checkpoint is unusable"); n > 0 {
+			c.fail("%d sound checkpoints were given up", n)
+		}
+	})
+}
+
+func TestSlowDeletesDropNoVoter(t *testing.T) {
+	scenario(t, 50, func(s *shape) { s.nodes, s.shards = 3, 8 }, func(c *cluster) {
+		c.machine(2).deleteTime = 2 * time.Second
+		watch := func(d time.Duration) {
+			for end := c.Now() + d; c.Now() < end; c.wait(200 * ms) {
+				for _, m := range c.active() {
+					for _, r := range c.statusOf(m).GetReplicas() {
+						for _, voter := range r.Voters {
+							if r.Leader == m.id && r.Ready && c.replicaOn(c.machine(voter), r.Group) == nil && slices.Contains(c.replicaOn(m, r.Group).GetVoters(), voter) {
+								c.fail("node %d votes in group %d, and has no replica of it", voter, r.Group)
+							}
+						}
+					}
+				}
+			}
+		}
+		c.addNode()
+		c.await("a drop", patience, func() bool { return len(c.statusOf(c.machine(2)).GetReplicas()) < 9 })
+		c.addNode()
+		c.drainNode(c.machine(1))
+		watch(10 * time.Second)
+		if !c.settled() {
+			c.fail("the moves wait for a node's deletes")
+		}
+	})
+}
+
+// behindAnOutage leaves the first shard on a node that has lost something, one that needs a snapshot, and a sound one that is away.
+func (c *cluster) behindAnOutage(spoil func(spoilt, behind *machine)) (behind, sound *machine) {
+	nodes := c.topology().Shards[0].Nodes
+	spoilt, behind, sound := c.machine(nodes[0]), c.machine(nodes[1]), c.machine(nodes[2])
+	c.archive.stalled = true
+	c.awaitReadingFiles(behind, len(behind.segments(readingsDir))+3)
+	behind.shutDown()
+	c.awaitReadingFiles(spoilt, len(behind.segments(readingsDir))+4)
+	sound.shutDown()
+	spoilt.shutDown()
+	spoil(spoilt, behind)
+	spoilt.start()
+	behind.start()
+	return behind, sound
+}
+
+func TestAFormerMemberKeepsTheLastGoodCopy(t *testing.T) {
+	scenario(t, 50, fillsFiles(4), func(c *cluster) {
+		c.withoutMajority(func() {
+			_, sound := c.behindAnOutage(func(spoilt, behind *machine) {
+				had := len(behind.segments(readingsDir))
+				spoilt.lose(spoilt.segments(readingsDir)[had:][:1])
+			})
+			c.await("the shard's move", patience, func() bool {
+				nodes := c.topology().Shards[0].Nodes
+				return !slices.Contains(nodes, sound.id) && !slices.ContainsFunc(nodes, func(id uint32) bool {
+					r := c.replicaOn(c.machine(id), 0)
+					return !r.GetReady() || slices.Contains(slices.Concat(r.Voters, r.Learners), sound.id)
+				})
+			})
+			// The members must remember their damage.
+			for _, id := range c.topology().Shards[0].Nodes {
+				c.machine(id).shutDown()
+				c.machine(id).start()
+			}
+			sound.start()
+			c.await("the end of the damage", patience, func() bool {
+				return c.times(damageMended) >= 3 && c.replicaOn(sound, 0) == nil || c.replicaOn(sound, 0).GetReady()
+			})
+		})
+	})
+}
+
+func TestASnapshotTakesAwayNoUnconfirmedReading(t *testing.T) {
+	scenario(t, 50, fillsFiles(3), func(c *cluster) {
+		c.withoutMajority(func() {
+			var had []string
+			behind, _ := c.behindAnOutage(func(spoilt, behind *machine) {
+				had = behind.segments(readingsDir)
+				spoilt.lose(spoilt.segments(readingsDir)[:len(had)+1])
+			})
+			c.await("a snapshot", patience, func() bool { return c.times(snapshotInstalled) > 0 })
+			c.wait(5 * time.Second)
+			if left := behind.segments(readingsDir); !slices.Contains(left, had[len(had)-2]) {
+				c.fail("lost: it had %v, and now has %v", had, left)
+			}
+		})
+	})
+}
+
+func TestTheLossOfEveryOldestFileIsNamed(t *testing.T) {
+	scenario(t, 50, fillsFiles(3), func(c *cluster) {
+		c.archive.stalled = true
+		c.awaitReadingFiles(c.machine(1), 4)
+		c.withoutMajority(func() {
+			var whole fake.Image
+			for _, m := range c.active() {
+				m.shutDown()
+			}
+			for _, m := range c.active() {
+				whole = m.disk.Copy()
+				m.lose(m.segments(readingsDir)[:2])
+				m.start()
+			}
+			for _, m := range c.active() {
+				c.await("an alert", patience, func() bool { return c.alerts(m, "Consumers wait at the readings 0:") })
+			}
+			last := c.active()[2]
+			last.unplug()
+			last.restore(whole) // so that the run can end with all of them
+		})
+	})
+}
+
+func TestANodeRegainsTheStartOfItsHistory(t *testing.T) {
+	scenario(t, 50, fillsFiles(3), func(c *cluster) {
+		const verdictsDir = dataDir + "/feeds/0/verdicts"
+		m := c.anyMachine()
+		c.awaitReadingFiles(m, 4)
+		c.wait(2 * time.Second) // until they are confirmed
+		m.shutDown()
+		m.lose(slices.Concat(m.segments(verdictsDir)[:2], m.segments(readingsDir)[:1]))
+		m.start()
+		c.settle()
+		c.wait(time.Second)
+		c.do("its history", func() {
+			c.readVerdictsAfresh(m.id, 0)
+			c.readAfresh(m.id, 0, 0, c.billing.cursors[0])
+		})
+	})
+}
