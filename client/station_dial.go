@@ -229,7 +229,7 @@ func (s *Station) greet(ctx context.Context, server string) (_ *link, err error)
 		return nil, err
 	}
 	l.node = nodeOf(l.wire)
-	s.credential.Hear(l.wire.node(), l.hello.Barred)
+	hear(s.credential, l.wire.node(), l.hello.Barred, s.options.Servers, l.hello.Servers)
 	// From here on the link's watchdog notices silence, and probes would cost airtime.
 	return l, conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 }

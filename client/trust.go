@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,14 @@ func (b barrier) GetRequestMetadata(ctx context.Context, _ ...string) (map[strin
 	return nil, nil
 }
 
+// hear takes a node's word. given are the servers that the caller chose in place of the credential's, and listed those that the node names.
+func hear(credential *Credential, node *x509.Certificate, barred []*api.Revocation, given, listed []string) {
+	if len(given) > 0 {
+		credential.Visit(slices.Concat(given, listed), barred)
+	}
+	credential.Hear(node, barred)
+}
+
 // opinion is a node's answer on who is in the cluster.
 type opinion struct {
 	from     *x509.Certificate
@@ -65,7 +74,7 @@ func (c *Client) ask(server string) (answer opinion) {
 		if err == nil {
 			answer = opinion{certificateOf(node.AuthInfo), t}
 			ch.node.Store(answer.from)
-			c.credential.Hear(answer.from, topology.Barred(t))
+			hear(c.credential, answer.from, topology.Barred(t), c.options.Servers, topology.Addresses(t))
 		}
 		return err
 	})

@@ -39,6 +39,8 @@ func (a *authorityFlag) loadAuthority(c *connection) (*pki.Authority, provision.
 	}
 	if admin, err := c.credential(); err == nil && !authority.Signed(admin) {
 		return nil, "", fmt.Errorf("%s and %s belong to different clusters", path, c.Credential)
+	} else if err == nil && authority.Behind(admin) {
+		return nil, "", fmt.Errorf("%s is an old copy of the authority, since %s is from a later step of a rotation: use the newest", path, c.Credential)
 	}
 	return authority, provision.Dir(filepath.Dir(path)), nil
 }
@@ -121,9 +123,7 @@ func (c *credentialRenewCmd) Run(ctx context.Context) error {
 	var top *api.Topology
 	if !c.Offline {
 		if err := c.with(func(admin *client.Client) error {
-			// The status, unlike the topology, is never given without the revocations.
-			status, err := admin.GetStatus(ctx, &api.StatusRequest{})
-			top = status.GetTopology()
+			top, err = provision.LatestTopology(ctx, admin)
 			if len(c.Server) == 0 {
 				issuer.Servers = topology.Addresses(top)
 			}

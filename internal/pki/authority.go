@@ -33,6 +33,8 @@ const authorityValidity = 30 * 365 * 24 * time.Hour
 type Authority struct {
 	pair  tls.Certificate
 	other *tls.Certificate // trusted beside pair
+	// restore is given to nodes' certificates, and is not stored.
+	restore int64
 }
 
 // NewAuthority makes the authority of a new cluster.
@@ -73,9 +75,9 @@ func (a *Authority) Rotate() (next *Authority, step int, err error) {
 	case a.other == nil:
 		name := pkix.Name{CommonName: a.pair.Leaf.Subject.CommonName, SerialNumber: hex.EncodeToString(clusterID(a.pair.Leaf))}
 		root, err := newRoot(withStep(name, a.Step()+RotationSteps))
-		return &Authority{a.pair, &root}, 1, err
+		return &Authority{pair: a.pair, other: &root}, 1, err
 	case a.other.PrivateKey != nil:
-		return &Authority{*a.other, &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}}, 2, nil
+		return &Authority{pair: *a.other, other: &tls.Certificate{Certificate: a.pair.Certificate, Leaf: a.pair.Leaf}}, 2, nil
 	}
 	return &Authority{pair: a.pair}, RotationSteps, nil
 }
@@ -167,6 +169,9 @@ func (a *Authority) Issue(id Identity, servers []string, validFor time.Duration)
 	if id.Role == Node {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{AnyNodeName, nodeName(id.NodeID())}
+		if a.restore != 0 {
+			template.Subject = withNumber(template.Subject, restoreAttribute, a.restore)
+		}
 	}
 	pair, err := sign(template, &a.pair)
 	if err != nil {

@@ -15,18 +15,29 @@ import (
 var stepAttribute = asn1.ObjectIdentifier{2, 5, 4, 44}
 
 func withStep(name pkix.Name, step uint32) pkix.Name {
-	name.ExtraNames = []pkix.AttributeTypeAndValue{{Type: stepAttribute, Value: strconv.FormatUint(uint64(step), 10)}}
+	return withNumber(name, stepAttribute, int64(step))
+}
+
+func withNumber(name pkix.Name, attribute asn1.ObjectIdentifier, number int64) pkix.Name {
+	name.ExtraNames = append(name.ExtraNames, pkix.AttributeTypeAndValue{Type: attribute, Value: strconv.FormatInt(number, 10)})
 	return name
+}
+
+func numberIn(name pkix.Name, wanted asn1.ObjectIdentifier) (number int64, found bool) {
+	for _, attribute := range name.Names {
+		if text, ok := attribute.Value.(string); ok && attribute.Type.Equal(wanted) {
+			number, _ = strconv.ParseInt(text, 10, 64) // the authority wrote it
+			return number, true
+		}
+	}
+	return 0, false
 }
 
 // StepOf returns the step of a certificate. One from a release that wrote none counts
 // as of the end of the first rotation if its root has replaced another, and otherwise as of step 0.
 func StepOf(cert *x509.Certificate) uint32 {
-	for _, attribute := range cert.Subject.Names {
-		if text, ok := attribute.Value.(string); ok && attribute.Type.Equal(stepAttribute) {
-			step, _ := strconv.ParseUint(text, 10, 32) // the authority wrote it
-			return uint32(step)
-		}
+	if step, found := numberIn(cert.Subject, stepAttribute); found {
+		return uint32(step)
 	}
 	if cert.Issuer.SerialNumber != "" {
 		return RotationSteps
@@ -43,4 +54,10 @@ func (a *Authority) Step() uint32 {
 		return StepOf(a.other.Leaf) - 2
 	}
 	return StepOf(a.pair.Leaf) - 1
+}
+
+// Behind reports whether a credential comes from a step that this authority has not taken, as when the
+// authority is an old copy. What it issued would then not work where that credential does.
+func (a *Authority) Behind(c *Credential) bool {
+	return StepOf(c.Certificate()) > a.Step() && !a.Current(c)
 }

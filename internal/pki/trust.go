@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 
 	"fernmoor.example/reweave/api"
@@ -23,6 +24,8 @@ var ErrBarred = errors.New("the cluster has removed or revoked it")
 type trust struct {
 	mu    sync.Mutex
 	words map[string]word // by the speaker's identity
+	// visited is set once a word has come from a cluster that may be a rehearsal. Nothing is saved from then on.
+	visited bool
 }
 
 type word struct {
@@ -60,6 +63,17 @@ func (c *Credential) loadTrust() error {
 	return nil
 }
 
+// Visit must come before Hear, for a node that was reached at addresses other than the credential's own.
+// A restored cluster that has none of those may be a rehearsal, whose word against the live nodes must not outlast this process.
+func (c *Credential) Visit(addresses []string, barred []*api.Revocation) {
+	own := c.Servers()
+	if RestoreIn(barred) != 0 && !slices.ContainsFunc(addresses, func(a string) bool { return slices.Contains(own, a) }) {
+		c.trust.mu.Lock()
+		defer c.trust.mu.Unlock()
+		c.trust.visited = true
+	}
+}
+
 // Hear takes a node's list of the barred nodes, and keeps it beside the
 // credential's file if that directory can be written. Lists only grow.
 func (c *Credential) Hear(node *x509.Certificate, barred []*api.Revocation) {
@@ -77,7 +91,7 @@ func (c *Credential) Hear(node *x509.Certificate, barred []*api.Revocation) {
 		c.trust.words = map[string]word{}
 	}
 	c.trust.words[from.Identity] = word{from, barred}
-	if text, err := json.Marshal(trustFile{trustVersion, c.Cluster(), c.trust.words}); err == nil && c.path != "" {
+	if text, err := json.Marshal(trustFile{trustVersion, c.Cluster(), c.trust.words}); err == nil && c.path != "" && !c.trust.visited {
 		_ = saveSecret(c.path+trustSuffix, text) // without it, the next start asks two nodes
 	}
 }
@@ -95,7 +109,11 @@ func (c *Credential) Trusts(node *x509.Certificate) error {
 	}
 	against := c.trust.accusers(accused)
 	for _, accuser := range against {
-		if len(c.trust.accusers(accuser)) <= len(against) {
+		switch {
+		case len(c.trust.accusers(accuser)) > len(against):
+		case accuser.Restore > accused.Restore && c.path != "":
+			return fmt.Errorf("%w, in a restore. If that was only a rehearsal, delete %s", ErrBarred, c.path+trustSuffix)
+		default:
 			return ErrBarred
 		}
 	}

@@ -57,6 +57,8 @@ func admissible(top *api.Topology, cert *x509.Certificate) error {
 	switch {
 	case err != nil:
 		return status.Error(codes.Unauthenticated, err.Error())
+	case pki.OfAnotherRestore(top.Revoked, cert):
+		return status.Errorf(codes.Unauthenticated, "%s belongs to another restore of this cluster", id)
 	case pki.Revoked(top.Revoked, cert):
 		return status.Errorf(codes.Unauthenticated, "the credential of %s is revoked", id)
 	case id.Role == pki.Node && topology.Find(top, id.NodeID()).GetState() == api.NodeState_NODE_STATE_REMOVED:

@@ -64,6 +64,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if pki.OfAnotherRestore(n.Topology().Revoked, cfg.Credential.Certificate()) {
+		return fmt.Errorf("%s and the credential come from different restores: use the two that one `reweave restore` wrote, or an empty data directory", cfg.Dir)
+	}
 	_, port, _ := net.SplitHostPort(topology.Find(n.Topology(), id).Address)
 	// Listening comes first: it fails if this node runs already, and it stops
 	// peers from taking the node for dead while its log is read.

@@ -1,9 +1,12 @@
 package topology
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/pki"
 )
 
 // Active returns the nodes that may be given groups.
@@ -16,12 +19,17 @@ func Active(t *api.Topology) (nodes []*api.Node) {
 	return nodes
 }
 
+// RestoreOf returns the restore that a cluster comes from, or 0.
+func RestoreOf(t *api.Topology) int64 { return pki.RestoreIn(t.GetRevoked()) }
+
 // Restored returns the first topology of a cluster that takes a lost one's place,
 // on nodes with these addresses and zones.
 //
 // The lost nodes are removed, so that one which turns up again is refused. The new ids
 // start at the next hundred and the version at the time, since the lost cluster may
 // have changed after its backup, and clients remember that.
+// The time also names this restore, and bars the nodes that the backup does not list: those
+// that were added after it, and those of earlier restores, which may have the new ones' ids.
 func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topology, error) {
 	const idStep = 100
 	var highest uint32
@@ -47,7 +55,8 @@ func Restored(lost *api.Topology, places []*api.Node, nowUnix int64) (*api.Topol
 		place(t)
 	}
 	t.Version, t.Nodes = max(lost.Version+1, uint64(max(nowUnix, 0))), append(gone, t.Nodes...)
-	t.Revoked, t.OtherReadingBytes = lost.Revoked, lost.OtherReadingBytes
+	t.Revoked = append(slices.Clip(lost.Revoked), pki.BarEarlierNodes(max(nowUnix, RestoreOf(lost)+1)))
+	t.OtherReadingBytes = lost.OtherReadingBytes
 	t.Level = LevelOf(lost) // only the operator makes an upgrade final
 	return t, nil
 }

@@ -79,7 +79,10 @@ func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.N
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
 	r := &restorer{witnesses: witnesses, nodes: map[uint32]hosted.Restorer{}}
-	r.Topology, err = topology.Restored(b.Topology, places, time.Now().Unix())
+	now := time.Now().Truncate(time.Second)
+	// This second names the restore, so no other may begin in it.
+	defer func() { time.Sleep(min(time.Until(now.Add(time.Second)), time.Second)) }()
+	r.Topology, err = topology.Restored(b.Topology, places, max(now.Unix(), b.Taken.Unix())) // even if this clock is behind
 	if err != nil {
 		return Restored{}, err
 	}

@@ -80,7 +80,7 @@ func Take(ctx context.Context, file io.Writer, key age.Recipient, authority *pki
 
 // connect makes a credential that lasts a day, and never leaves this process.
 func connect(authority *pki.Authority, top *api.Topology) (map[uint32]*grpc.ClientConn, error) {
-	credential, err := authority.Issue(pki.NodeIdentity(callerID), nil, 24*time.Hour)
+	credential, err := authority.ForRestore(topology.RestoreOf(top)).Issue(pki.NodeIdentity(callerID), nil, 24*time.Hour)
 	if err != nil {
 		return nil, err
 	}

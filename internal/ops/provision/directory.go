@@ -87,7 +87,7 @@ func (d Dir) CheckUnused() error {
 
 // WriteCredentials writes the authority, and new credentials for an admin and the active nodes.
 func (d Dir) WriteCredentials(authority *pki.Authority, top *api.Topology) error {
-	issuer := Issuer{authority, topology.Addresses(top), pki.DefaultValidity}
+	issuer := issuerFor(authority, top)
 	err := issuer.Issue(pki.Identity{Role: pki.Admin, Name: "admin"}, d.Admin())
 	for _, n := range topology.Active(top) {
 		err = errors.Join(err, issuer.Issue(pki.NodeIdentity(n.Id), d.NodeCredential(n.Id)))

@@ -18,6 +18,11 @@ type Issuer struct {
 	ValidFor  time.Duration
 }
 
+// issuerFor returns one whose credentials lead to a cluster's nodes, and serve in no other restore.
+func issuerFor(authority *pki.Authority, top *api.Topology) Issuer {
+	return Issuer{authority.ForRestore(topology.RestoreOf(top)), topology.Addresses(top), pki.DefaultValidity}
+}
+
 // Issue writes a new credential, and the directories above it.
 func (i Issuer) Issue(id pki.Identity, path string) error {
 	credential, err := i.Authority.Issue(id, i.Servers, i.ValidFor)
@@ -39,12 +44,17 @@ func (i Issuer) Renew(path string, top *api.Topology) error {
 		return err
 	case !i.Authority.Signed(old):
 		return fmt.Errorf("%s belongs to another cluster", path)
+	case i.Authority.Behind(old):
+		return fmt.Errorf("%s is from a later step of a rotation than this authority, so it stays as it is: use the newest authority.pem", path)
+	case top != nil && pki.OfAnotherRestore(top.Revoked, old.Certificate()):
+		return fmt.Errorf("%s belongs to another restore of this cluster", path)
 	case old.Identity().Role == pki.Node && topology.Find(top, old.Identity().NodeID()).GetState() == api.NodeState_NODE_STATE_REMOVED:
 		return fmt.Errorf("%s is of node %d, which has been removed for good: delete the file", path, old.Identity().NodeID())
 	case pki.Revoked(top.GetRevoked(), old.Certificate()):
 		return fmt.Errorf("%s is revoked: issue a new credential if %s is to be trusted again", path, old.Identity())
 	}
-	renewed, err := i.Authority.Issue(old.Identity(), i.Servers, i.ValidFor)
+	restore := max(topology.RestoreOf(top), pki.RestoreOf(old.Certificate()))
+	renewed, err := i.Authority.ForRestore(restore).Issue(old.Identity(), i.Servers, i.ValidFor)
 	if err != nil {
 		return err
 	}

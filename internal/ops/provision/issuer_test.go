@@ -28,3 +28,38 @@ func TestARemovedNodeIsNotRenewed(t *testing.T) {
 		t.Errorf("a removed node: %v", err)
 	}
 }
+
+func TestAnOldCopyOfTheAuthorityRenewsNothing(t *testing.T) {
+	old := must(pki.NewAuthority())
+	newer, path := old, filepath.Join(t.TempDir(), "admin.pem")
+	for step := range pki.RotationSteps {
+		newer, _, _ = newer.Rotate()
+		if err := (Issuer{newer, nil, time.Hour}).Issue(pki.StationIdentity(1), path); err != nil {
+			t.Fatal(err)
+		}
+		if err := (Issuer{old, nil, time.Hour}).Renew(path, nil); err == nil || !newer.Current(must(pki.LoadCredential(path))) {
+			t.Errorf("after step %d: %v", step+1, err)
+		}
+	}
+}
+
+func TestARenewedNodeStaysInItsRestore(t *testing.T) {
+	authority, path := must(pki.NewAuthority()), filepath.Join(t.TempDir(), "node.pem")
+	own, earlier := &api.Topology{Revoked: []*api.Revocation{pki.BarEarlierNodes(20)}}, &api.Topology{Revoked: []*api.Revocation{pki.BarEarlierNodes(10)}}
+	if err := issuerFor(authority, own).Issue(pki.NodeIdentity(101), path); err != nil {
+		t.Fatal(err)
+	}
+	for _, top := range []*api.Topology{nil, own, earlier} {
+		err := Issuer{authority, nil, time.Hour}.Renew(path, top)
+		if got := pki.RestoreOf(must(pki.LoadCredential(path)).Certificate()); got != 20 || (err != nil) != (top == earlier) {
+			t.Errorf("renewed against %v, it is of restore %d: %v", top, got, err)
+		}
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

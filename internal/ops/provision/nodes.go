@@ -29,7 +29,7 @@ type Operator struct {
 // Add puts a node in the topology and writes its credential. The node may then
 // start, on an empty data directory. Replicas move as soon as it does.
 func (o Operator) Add(ctx context.Context, address, zone string) (id uint32, err error) {
-	t, err := o.latestTopology(ctx)
+	t, err := LatestTopology(ctx, o.Admin)
 	if err != nil {
 		return 0, err
 	}
@@ -40,15 +40,15 @@ func (o Operator) Add(ctx context.Context, address, zone string) (id uint32, err
 	return n.Id, o.admit(ctx, t, n, &api.TopologyChange{Change: &api.TopologyChange_Add{Add: n}})
 }
 
-// latestTopology asks the metadata group, by a change that changes nothing. One
-// node's copy may lack the last node added, whose id would then be chosen again.
-func (o Operator) latestTopology(ctx context.Context) (*api.Topology, error) {
-	t, err := o.Admin.Topology(ctx)
+// LatestTopology asks the metadata group, by a change that changes nothing. One node's copy
+// may lack the last revocation, or the last node added, whose id would then be chosen again.
+func LatestTopology(ctx context.Context, admin *client.Client) (*api.Topology, error) {
+	t, err := admin.Topology(ctx)
 	if err != nil {
 		return nil, err
 	}
 	member := topology.Find(t, t.Metadata.Nodes[0])
-	return o.Admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Add{Add: member}})
+	return admin.ChangeTopology(ctx, &api.TopologyChange{Change: &api.TopologyChange_Add{Add: member}})
 }
 
 // Drain starts to move a node's replicas to the others.
@@ -150,7 +150,7 @@ func (o Operator) admit(ctx context.Context, before *api.Topology, n *api.Node, 
 		return fmt.Errorf("%s exists and is not this cluster's credential for node %d, so it stays as it is: move it away", path, n.Id)
 	}
 	if absent || after != before {
-		if err := (Issuer{o.Authority, topology.Addresses(after), pki.DefaultValidity}).Issue(pki.NodeIdentity(n.Id), path); err != nil {
+		if err := issuerFor(o.Authority, after).Issue(pki.NodeIdentity(n.Id), path); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,56 @@
+package commands_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/ops/provision"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+func TestTheNodesOfTwoRestoresRefuseEachOther(t *testing.T) {
+	s := newSite(t)
+	s.run("backup site.backup" + withPassphrase)
+	unlisted := s.credential("node:4") // as if it were added after the backup
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	dirs := map[string]provision.Dir{}
+	for _, name := range []string{"earlier", "new", "later"} {
+		s.run("restore site.backup " + name + " --accept-repeats" + withPassphrase)
+		dirs[name] = provision.Dir(filepath.Join(s.work, name))
+	}
+	s.refused("serve --credential new/node101/credential.pem --data earlier/node101/data --listen "+s.Node(1).Address, "different restores")
+	s.serveRestored()
+
+	nodeOf := func(name string) *client.Credential {
+		return must(client.LoadCredential(dirs[name].NodeCredential(102)))
+	}
+	for name, caller := range map[string]*client.Credential{"unlisted": unlisted, "earlier": nodeOf("earlier"), "new": nodeOf("new"), "later": nodeOf("later")} {
+		_, err := control.NewPeerClient(s.dial(caller.ClientTLS())).GetTopology(s.ctx, &api.GetTopologyRequest{})
+		if (status.Code(err) == codes.Unauthenticated) == (name == "new") {
+			t.Errorf("the %s node got %v", name, err)
+		}
+	}
+	admin := must(client.LoadCredential(s.Dir.Admin()))
+	if admin.Trusts(unlisted.Certificate()) == nil || admin.Trusts(nodeOf("earlier").Certificate()) == nil {
+		t.Error("a client trusts a node from before the restore")
+	}
+	s.run("backup second.backup" + withPassphrase)
+
+	// A credential for other addresses looks at this cluster once, as at a rehearsal.
+	path := filepath.Join(s.work, "elsewhere.pem")
+	s.check(provision.Issuer{Authority: s.Authority, Servers: []string{"live.invalid:1"}, ValidFor: pki.DefaultValidity}.Issue(s.Admin.Identity(), path))
+	s.run("status --nodes-only --credential " + path + " --server " + strings.Join(s.Servers(), ","))
+	if _, err := os.Stat(path + ".barred"); err == nil {
+		t.Error("a look at a rehearsal has barred the live nodes for good")
+	}
+}
