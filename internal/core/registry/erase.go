@@ -23,14 +23,12 @@ func (g Registry) EraseMeters(ctx context.Context, r *api.RemoveMetersRequest) (
 }
 
 func (g Registry) withhold(ctx context.Context, euis []uint64) error {
-	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
-		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis}}}
-	})
+	listed, err := g.listings(ctx, euis)
 	if err != nil {
 		return err
 	}
 	sessions := map[int][]*control.SessionRef{}
-	for _, ref := range allRefs(homes) {
+	for _, ref := range listed {
 		for _, number := range g.Shards.Map.Lineage(g.shardOf(ref.DevAddr)) {
 			sessions[number] = append(sessions[number], ref)
 		}

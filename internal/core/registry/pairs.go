@@ -41,42 +41,82 @@ func (g Registry) leaveOutMixed(ctx context.Context, meters []*api.Meter) (rest 
 			rest = append(rest, m)
 			continue
 		}
-		fingerprint := new(frame.Key(m.AppSKey)).Fingerprint()
-		newAppKey := !bytes.Equal(was.AppSKeyFingerprint, fingerprint[:])
+		newAppKey := !hasAppKey(was, m)
 		newNetworkKey := was.Session != record.SessionID(&api.Meter{DevEui: m.DevEui, DevAddr: was.DevAddr, NwkSKey: m.NwkSKey})
 		if newAppKey == newNetworkKey {
 			rest = append(rest, m)
 		} else if !named[m.DevEui] {
 			mixed, named[m.DevEui] = append(mixed, &api.MixedKeys{DevEui: m.DevEui, NewAppSKey: newAppKey}), true
 			// A frame under any other new pair fails the stored session's tag, and so is kept anyway.
-			if newAppKey && m.DevAddr == was.DevAddr && !was.Suspended {
-				doubted = append(doubted, record.RefOf(m))
+			if newAppKey && m.DevAddr == was.DevAddr {
+				ref := record.RefOf(m)
+				ref.AppSKeyFingerprint = fingerprintOf(m)
+				doubted = append(doubted, ref)
 			}
 		}
 	}
 	_, err = g.inSessionShards(ctx, doubted, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Suspend{Suspend: refs}}
 	})
-	if status.Code(err) == codes.Unimplemented { // until an upgrade is final, the stored pair stays in use
-		err = nil
+	return rest, mixed, unlessUnimplemented(err) // the stored pair then stays in use
+}
+
+// supersedeSuspended takes the suspended ones out of some replaced sessions, and returns the rest. Their shards
+// end a suspension only if the successor has the doubted AppSKey. Below the fourth level they have not noted
+// that key, and would end it in any case, so there the session is not marked until a later call.
+func (g Registry) supersedeSuspended(ctx context.Context, replaced []*control.SessionRef, suspended map[name]bool, meters []*api.Meter) (rest []*control.SessionRef, _ error) {
+	if len(suspended) == 0 {
+		return replaced, nil
 	}
-	return rest, mixed, err
+	successors := map[uint64]*api.Meter{}
+	for _, m := range slices.Backward(meters) {
+		if !m.Pending && !suspended[nameOf(record.RefOf(m))] {
+			successors[m.DevEui] = m
+		}
+	}
+	var doubted []*control.SessionRef
+	for _, ref := range replaced {
+		if !suspended[nameOf(ref)] {
+			rest = append(rest, ref)
+			continue
+		}
+		if m := successors[ref.DevEui]; m != nil {
+			ref.AppSKeyFingerprint = fingerprintOf(m)
+		}
+		doubted = append(doubted, ref)
+	}
+	_, err := g.inSessionShards(ctx, doubted, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_SupersedeSuspended{SupersedeSuspended: refs}}
+	})
+	return rest, unlessUnimplemented(err)
+}
+
+// unlessUnimplemented is for a command that a shard does without until an upgrade is final.
+func unlessUnimplemented(err error) error {
+	if status.Code(err) == codes.Unimplemented {
+		return nil
+	}
+	return err
+}
+
+func fingerprintOf(m *api.Meter) []byte { return new(new(frame.Key(m.AppSKey)).Fingerprint())[:] }
+
+func hasAppKey(s *api.SessionInfo, m *api.Meter) bool {
+	return bytes.Equal(s.AppSKeyFingerprint, fingerprintOf(m))
 }
 
 func isPaired(m *api.Meter) bool { return m.KeysChangeTogether && !m.Pending }
 
 // currentSessions returns those that some meters have.
 func (g Registry) currentSessions(ctx context.Context, euis []uint64) (map[uint64]*api.SessionInfo, error) {
-	homes, err := control.Scatter(ctx, g.Shards, slices.Compact(euis), g.homeOf, func(euis []uint64) *control.Command {
-		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis}}}
-	})
+	listed, err := g.listings(ctx, slices.Compact(euis))
 	if err != nil {
 		return nil, err
 	}
 	// A meter's sessions are listed oldest first, so the last live one wins. One that is
 	// listed after it and has no row is of a call that failed halfway.
 	current := make(map[uint64]*api.SessionInfo, len(euis))
-	_, err = g.describe(ctx, slices.DeleteFunc(allRefs(homes), (*control.SessionRef).GetPending), func(eui uint64, session *api.SessionInfo) {
+	_, err = g.describe(ctx, slices.DeleteFunc(listed, (*control.SessionRef).GetPending), func(eui uint64, session *api.SessionInfo) {
 		if session.State != api.SessionState_SESSION_STATE_ENDED {
 			current[eui] = session
 		}

@@ -49,11 +49,30 @@ func TestOneNewKeyIsStoredOnlyWhenItIsConfirmed(t *testing.T) {
 				last.Session != record.SessionID(want) || !bytes.Equal(last.AppSKeyFingerprint, fingerprint[:]) || last.Suspended != suspended {
 				t.Fatalf("the server has %v, and the cluster should have %v: %v, %v", server, stored, response, last)
 			}
-			for _, earlier := range info.Sessions[:len(info.Sessions)-1] {
-				if earlier.Suspended {
-					t.Fatalf("a replaced session is suspended: %v", earlier)
-				}
-			}
 		}
 	})
+}
+
+// paired returns meter 1 as sync gives it.
+func paired(addr uint32, network, application byte) *api.Meter {
+	return &api.Meter{DevEui: 1, DevAddr: addr, KeysChangeTogether: true, NwkSKey: bytes.Repeat([]byte{network}, 16), AppSKey: bytes.Repeat([]byte{application}, 16)}
+}
+
+func TestAJoinDoesNotSayWhichAppSKeyASuspendedSessionHad(t *testing.T) {
+	for _, right := range []byte{1, 2} {
+		_, g := newCluster(3)
+		mustPut(t, g, paired(1, 1, 1))
+		mustPut(t, g, paired(1, 1, 2))
+		mustPut(t, g, paired(2, 3, 3))
+		mustPut(t, g, paired(1, 1, 2)) // sync's word settles nothing
+		if old := sessionsOf(t, g, 1)[0]; !old.Suspended {
+			t.Fatalf("its kept frames go out under the doubted key: %v", old)
+		}
+		confirmed := paired(1, 1, right)
+		confirmed.KeysChangeTogether = false
+		mustPut(t, g, confirmed)
+		if all := sessionsOf(t, g, 1); all[0].Suspended || !hasAppKey(all[0], confirmed) || all[0].State != superseded || all[1].State != current {
+			t.Errorf("once the operator has named key %d: %v", right, all)
+		}
+	}
 }

@@ -23,6 +23,10 @@ type name struct {
 
 func nameOf(ref *control.SessionRef) name { return name{ref.DevEui, ref.DevAddr, ref.ShortId} }
 
+func nameOfSession(eui uint64, s *api.SessionInfo) name {
+	return name{eui, s.DevAddr, record.ShortID(s.Session)}
+}
+
 // check says what is wrong with a call's meters, whatever is stored.
 func (g Registry) check(meters []*api.Meter) error {
 	if err := checkCount(len(meters)); err != nil {
@@ -88,6 +92,9 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 	var stored storing
 	listed, err := g.enrol(ctx, refs)
 	if err == nil {
+		err = g.reinstate(ctx, &listed)
+	}
+	if err == nil {
 		stored, err = g.store(ctx, meters, listed)
 	}
 	response := listed.count(stored)
@@ -98,7 +105,7 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 		}
 	}
 	if err == nil {
-		err = g.tidy(ctx, listed, stored)
+		err = g.tidy(ctx, meters, listed, stored)
 	}
 	if err != nil {
 		return nil, withProgress(err, &api.PutMetersResponse{Added: response.Added, Rekeyed: response.Rekeyed, Pending: response.Pending, AppKeysChanged: response.AppKeysChanged})
@@ -110,20 +117,57 @@ func (g Registry) PutMeters(ctx context.Context, r *api.PutMetersRequest) (*api.
 }
 
 // tidy unlists the sessions that were refused or are freed, and marks those that are replaced.
-func (g Registry) tidy(ctx context.Context, listed enrolment, stored storing) error {
-	_, err := g.inHomeShards(ctx, stored.unlist, func(refs *control.SessionRefs) *control.Command {
-		return &control.Command{Op: &control.Command_Unlist{Unlist: refs}}
-	})
+func (g Registry) tidy(ctx context.Context, meters []*api.Meter, listed enrolment, stored storing) error {
+	err := g.unlist(ctx, stored.unlist)
 	if err == nil && len(stored.refused) > 0 { // they replace nothing after all
 		listed, err = g.enrol(ctx, slices.DeleteFunc(listed.refs, stored.leftOut))
 	}
 	if err != nil {
 		return err
 	}
-	_, err = g.inSessionShards(ctx, append(listed.earlier, listed.overtaken...), func(refs *control.SessionRefs) *control.Command {
+	late, err := g.overtakenSince(ctx, listed)
+	if err != nil {
+		return err
+	}
+	replaced := slices.Concat(listed.earlier, listed.overtaken, late)
+	replaced, err = g.supersedeSuspended(ctx, replaced, stored.suspended, meters)
+	if err != nil {
+		return err
+	}
+	_, err = g.inSessionShards(ctx, replaced, func(refs *control.SessionRefs) *control.Command {
 		return &control.Command{Op: &control.Command_Supersede{Supersede: refs}}
 	})
 	return err
+}
+
+func (g Registry) unlist(ctx context.Context, refs []*control.SessionRef) error {
+	_, err := g.inHomeShards(ctx, refs, func(refs *control.SessionRefs) *control.Command {
+		return &control.Command{Op: &control.Command_Unlist{Unlist: refs}}
+	})
+	return err
+}
+
+// overtakenSince returns those of a call's stored sessions that another call has replaced since they were listed.
+// That call may have marked them before they were stored, which did nothing. One that lists its own later finds them stored.
+func (g Registry) overtakenSince(ctx context.Context, listed enrolment) (late []*control.SessionRef, _ error) {
+	rolls, err := g.listings(ctx, euisOf(listed.refs))
+	if err != nil {
+		return nil, err
+	}
+	type place struct {
+		eui     uint64
+		pending bool
+	}
+	newest := make(map[place]name, len(listed.refs))
+	for _, ref := range rolls {
+		newest[place{ref.DevEui, ref.Pending}] = nameOf(ref)
+	}
+	for i, ref := range listed.refs {
+		if listed.standings[i] != control.Standing_STANDING_SUPERSEDED && newest[place{ref.DevEui, false}] != nameOf(ref) && newest[place{ref.DevEui, true}] != nameOf(ref) {
+			late = append(late, ref)
+		}
+	}
+	return late, nil
 }
 
 func conflictError(response *api.PutMetersResponse) error {
@@ -183,6 +227,9 @@ func (e enrolment) count(s storing) *api.PutMetersResponse {
 			counts[control.Standing_STANDING_SUPERSEDED]++
 		} else if !refused {
 			standing := e.standings[i]
+			if s.mended[nameOf(ref)] {
+				standing = control.Standing_STANDING_KNOWN
+			}
 			if standing != control.Standing_STANDING_KNOWN || !changed[nameOf(ref)] {
 				counts[standing]++
 			}
@@ -193,63 +240,4 @@ func (e enrolment) count(s storing) *api.PutMetersResponse {
 		Known: counts[control.Standing_STANDING_KNOWN], Superseded: counts[control.Standing_STANDING_SUPERSEDED],
 		Pending: counts[control.Standing_STANDING_PENDING], Conflicts: s.conflicts, AppKeysChanged: uint32(len(s.appKeys)),
 	}
-}
-
-// storing is what the shards of their addresses say of some sessions.
-type storing struct {
-	refused   map[name]bool // true if it is outdated, and false if it has a twin
-	conflicts []*api.KeyConflict
-	appKeys   []*control.AppKeyChange
-	unlist    []*control.SessionRef
-}
-
-func (s storing) leftOut(ref *control.SessionRef) bool {
-	_, refused := s.refused[nameOf(ref)]
-	return refused
-}
-
-// store puts sessions in their shards. It leaves out the overtaken ones that
-// their shards have, since putting one again would revive it. One that they lack
-// was listed by a call that then failed, and is still owed its grace.
-func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment) (storing, error) {
-	present := map[name]bool{}
-	if _, err := g.describe(ctx, listed.overtaken, func(eui uint64, s *api.SessionInfo) { present[name{eui, s.DevAddr, record.ShortID(s.Session)}] = true }); err != nil {
-		return storing{}, err
-	}
-	last := map[uint64]*api.SessionInfo{} // has a key for each meter that has another session
-	others := slices.Concat(listed.earlier, listed.beside)
-	for _, ref := range others {
-		last[ref.DevEui] = nil
-	}
-	freed, err := g.describe(ctx, others, func(eui uint64, session *api.SessionInfo) { last[eui] = session })
-	if err != nil {
-		return storing{}, err
-	}
-	// Each takes the settings that it lacks from its meter's last other session, which may be in the same call.
-	sessions := make([]completed, 0, len(meters))
-	for i, m := range meters {
-		if present[nameOf(listed.refs[i])] {
-			continue
-		}
-		was, rekeyed := last[m.DevEui]
-		c := complete(m, was)
-		c.replaces = rekeyed || listed.standings[i] == control.Standing_STANDING_SUPERSEDED
-		sessions = append(sessions, c)
-		if rekeyed {
-			last[m.DevEui] = settingsOf(m)
-		}
-	}
-	results, err := control.Scatter(ctx, g.Shards, sessions, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
-	s := storing{refused: map[name]bool{}, unlist: freed}
-	for _, result := range results {
-		s.conflicts, s.unlist = append(s.conflicts, result.GetConflicts()...), slices.Concat(s.unlist, result.GetRefs(), result.GetOutdated())
-		s.appKeys = append(s.appKeys, result.GetAppKeyChanges()...)
-		for _, ref := range result.GetRefs() {
-			s.refused[nameOf(ref)] = false
-		}
-		for _, ref := range result.GetOutdated() {
-			s.refused[nameOf(ref)] = true
-		}
-	}
-	return s, err
 }

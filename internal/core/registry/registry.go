@@ -67,6 +67,31 @@ func allRefs(results []*control.Result) (refs []*control.SessionRef) {
 	return refs
 }
 
+// listings returns all that some meters' homes list, each meter's oldest first.
+func (g Registry) listings(ctx context.Context, euis []uint64) ([]*control.SessionRef, error) {
+	homes, err := control.Scatter(ctx, g.Shards, euis, g.homeOf, func(euis []uint64) *control.Command {
+		return &control.Command{Op: &control.Command_List{List: &control.Meters{DevEuis: euis}}}
+	})
+	return allRefs(homes), err
+}
+
+// euisOf returns the meters of some sessions, each once.
+func euisOf(refs []*control.SessionRef) []uint64 {
+	euis := make([]uint64, len(refs))
+	for i, ref := range refs {
+		euis[i] = ref.DevEui
+	}
+	slices.Sort(euis)
+	return slices.Compact(euis)
+}
+
+// described returns those of some sessions that have a row.
+func (g Registry) described(ctx context.Context, refs []*control.SessionRef) (map[name]*api.SessionInfo, error) {
+	found := map[name]*api.SessionInfo{}
+	_, err := g.describe(ctx, refs, func(eui uint64, s *api.SessionInfo) { found[nameOfSession(eui, s)] = s })
+	return found, err
+}
+
 // describe gives the sessions that have a row, each with its meter, in the order
 // of refs. It returns those that are freed.
 func (g Registry) describe(ctx context.Context, refs []*control.SessionRef, each func(eui uint64, session *api.SessionInfo)) ([]*control.SessionRef, error) {

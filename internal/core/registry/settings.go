@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unicode"
 
+	"google.golang.org/protobuf/proto"
+
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
@@ -89,6 +91,22 @@ func settingsOf(m *api.Meter) *api.SessionInfo {
 		Profile: m.Profile, Fport: m.Fport, Confirmed: m.Confirmed, Adr: m.Adr,
 		Type: m.GetType(), ReadingBytes: m.ReadingBytes, OtherFormats: m.OtherFormats, IntervalS: m.GetIntervalS(),
 	}
+}
+
+// changeFrom says which of a completed meter's settings differ from a session's. It returns nil if none does.
+func changeFrom(was *api.SessionInfo, m *api.Meter) *control.SettingsChange {
+	sameFormat := func(a, b *api.UplinkFormat) bool { return proto.Equal(a, b) }
+	c := &control.SettingsChange{
+		Header: m.Profile != was.Profile || m.Fport != was.Fport || m.Confirmed != was.Confirmed || m.Adr != was.Adr || !slices.EqualFunc(m.OtherFormats, was.OtherFormats, sameFormat),
+		Type:   m.GetType() != was.Type, Length: m.ReadingBytes != was.ReadingBytes, Interval: m.GetIntervalS() != was.IntervalS,
+	}
+	if !c.Header && !c.Type && !c.Length && !c.Interval {
+		return nil
+	}
+	c.Settings = &api.Meter{
+		Profile: m.Profile, Fport: m.Fport, Confirmed: m.Confirmed, Adr: m.Adr, Type: m.Type, ReadingBytes: m.ReadingBytes, OtherFormats: m.OtherFormats, IntervalS: m.IntervalS,
+	}
+	return c
 }
 
 func putCommand(meters []completed) *control.Command {

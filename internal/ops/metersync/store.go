@@ -106,16 +106,13 @@ func leaveOutTwins(answers []answer) {
 	}
 }
 
-// young is the counter up to which a session may have begun while nobody listened.
-const young = 128
-
 func (s *Syncer) put(ctx context.Context, answers []answer) (response *api.PutMetersResponse, err error) {
 	var meters []*api.Meter
 	for _, a := range answers {
 		for _, m := range a.sessions {
-			// The server's counter is past the first frames of a new meter, which the cluster
-			// has kept. A session that is put from 0, and then moved on, leaves them open.
-			if m.NextFcnt > 0 && m.NextFcnt <= young {
+			// The server's counter is past the frames that stations still hold, and no operator has said to give
+			// those up. A session that is put from 0, and then moved on, leaves their counters open.
+			if m.NextFcnt > 0 {
 				start := proto.CloneOf(m)
 				start.NextFcnt = 0
 				meters = append(meters, start)

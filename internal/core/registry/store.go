@@ -1,0 +1,170 @@
+package registry
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+)
+
+// storing is what the shards of their addresses say of some sessions.
+type storing struct {
+	refused   map[name]bool // true if it is outdated, and false if it has a twin
+	mended    map[name]bool // replaced ones that were given other settings, or their AppSKey
+	suspended map[name]bool // of the same meters, and still so
+	conflicts []*api.KeyConflict
+	appKeys   []*control.AppKeyChange
+	unlist    []*control.SessionRef
+}
+
+func (s storing) leftOut(ref *control.SessionRef) bool {
+	_, refused := s.refused[nameOf(ref)]
+	return refused
+}
+
+// kin is what the cluster has of those of a call's meters that have more than one session.
+type kin struct {
+	rows  map[name]*api.SessionInfo
+	freed []*control.SessionRef
+	// settings has a key for each such meter. They are those of its last confirmed session, or else of a pending one.
+	settings map[uint64]*api.SessionInfo
+	// offered has the pending session of each meter that has a confirmed one too.
+	offered map[uint64]*control.SessionRef
+}
+
+func (g Registry) kinOf(ctx context.Context, listed enrolment) (kin, error) {
+	k := kin{settings: map[uint64]*api.SessionInfo{}, offered: map[uint64]*control.SessionRef{}}
+	others := slices.Concat(listed.earlier, listed.beside)
+	for _, ref := range slices.Concat(others, listed.overtaken) {
+		k.settings[ref.DevEui] = nil
+	}
+	rolls, err := g.listings(ctx, euisOf(listed.beside))
+	if err != nil {
+		return k, err
+	}
+	pending := map[name]bool{}
+	for _, ref := range rolls {
+		if pending[nameOf(ref)] = ref.Pending; ref.Pending {
+			k.offered[ref.DevEui] = ref
+		}
+	}
+	k.rows, err = g.described(ctx, slices.DeleteFunc(slices.Clone(listed.refs), func(ref *control.SessionRef) bool { return !k.has(ref.DevEui) }))
+	if err != nil {
+		return k, err
+	}
+	confirmed := map[uint64]bool{}
+	k.freed, err = g.describe(ctx, others, func(eui uint64, s *api.SessionInfo) {
+		own := nameOfSession(eui, s)
+		if k.rows[own] = s; !pending[own] || !confirmed[eui] {
+			k.settings[eui], confirmed[eui] = s, !pending[own]
+		}
+	})
+	return k, err
+}
+
+func (k kin) has(eui uint64) bool {
+	_, has := k.settings[eui]
+	return has
+}
+
+func isLive(s *api.SessionInfo) bool {
+	return s != nil && s.State != api.SessionState_SESSION_STATE_ENDED
+}
+
+// store puts sessions in their shards.
+func (g Registry) store(ctx context.Context, meters []*api.Meter, listed enrolment) (storing, error) {
+	k, err := g.kinOf(ctx, listed)
+	if err != nil {
+		return storing{}, err
+	}
+	s := storing{refused: map[name]bool{}, mended: map[name]bool{}, suspended: map[name]bool{}, unlist: k.freed}
+	for own, row := range k.rows {
+		if row.Suspended {
+			s.suspended[own] = true
+		}
+	}
+	sessions, changes := s.plan(meters, listed, k)
+	// These go first, since the repeat of a call that has stored its sessions finds nothing changed.
+	_, err = control.Scatter(ctx, g.Shards, changes, func(c *control.SettingsChange) int { return g.shardOf(c.Ref.DevAddr) }, func(changes []*control.SettingsChange) *control.Command {
+		return &control.Command{Op: &control.Command_Configure{Configure: &control.Configure{Changes: changes}}}
+	})
+	if unlessUnimplemented(err) != nil {
+		return storing{}, err
+	}
+	results, err := control.Scatter(ctx, g.Shards, sessions, func(m completed) int { return g.shardOf(m.DevAddr) }, putCommand)
+	for _, result := range results {
+		s.note(result)
+	}
+	return s, err
+}
+
+// plan returns the sessions to put, and the changes of their meters' settings that pending sessions must follow.
+func (s *storing) plan(meters []*api.Meter, listed enrolment, k kin) (sessions []completed, changes []*control.SettingsChange) {
+	sessions = make([]completed, 0, len(meters))
+	for i, m := range meters {
+		own := nameOf(listed.refs[i])
+		row, was := k.rows[own], k.settings[m.DevEui]
+		if isLive(row) {
+			was = row
+		}
+		c := complete(m, was)
+		c.replaces = k.has(m.DevEui)
+		switch offered := k.offered[m.DevEui]; {
+		case listed.standings[i] == control.Standing_STANDING_SUPERSEDED && row != nil:
+			// One with no row was listed by a call that then failed, and is still owed its grace.
+			if !mends(m, row) {
+				continue
+			}
+			s.mended[own] = true
+		case c.replaces && (!m.Pending || was == nil):
+			k.settings[m.DevEui] = settingsOf(m) // for its next session in this call
+			if offered != nil && was != nil {
+				if change := changeFrom(was, m); change != nil {
+					change.Ref, changes = offered, append(changes, change)
+				}
+			}
+		}
+		if c.replaces && row == nil && m.NextFcnt > 0 {
+			sessions = append(sessions, c.fromZero())
+		}
+		sessions = append(sessions, c)
+		delete(s.suspended, own)
+	}
+	return sessions, changes
+}
+
+// mends reports whether a completed meter has anything new for its session, which a later one has replaced. Only
+// then is that put again, and marked again, since this begins its grace afresh.
+func mends(m *api.Meter, row *api.SessionInfo) bool {
+	switch {
+	case !isLive(row):
+		return false
+	case !hasAppKey(row, m):
+		return !m.KeysChangeTogether
+	}
+	return row.Suspended || changeFrom(row, m) != nil
+}
+
+// fromZero returns a known meter's new session as it began. Put before the session itself, it leaves open the counters
+// that the network server has seen, whose frames may still be on their way from a station.
+func (c completed) fromZero() completed {
+	c.Meter = proto.CloneOf(c.Meter)
+	c.NextFcnt = 0
+	return c
+}
+
+func (s *storing) note(result *control.Result) {
+	twice := func(a, b *api.KeyConflict) bool { return proto.Equal(a, b) } // as after fromZero
+	s.conflicts = append(s.conflicts, slices.CompactFunc(result.GetConflicts(), twice)...)
+	s.unlist = slices.Concat(s.unlist, result.GetRefs(), result.GetOutdated())
+	s.appKeys = append(s.appKeys, result.GetAppKeyChanges()...)
+	for _, ref := range result.GetRefs() {
+		s.refused[nameOf(ref)] = false
+	}
+	for _, ref := range result.GetOutdated() {
+		s.refused[nameOf(ref)] = true
+	}
+}
