@@ -312,7 +312,7 @@ func (k *cohort) put(some []*resident, edit func(*api.Meter)) {
 				row.IntervalS = new(pick(k.cluster, 60, 900, uint32(86400)))
 			}
 			edit(row)
-			k.beforePut(r.session, row)
+			k.beforePut(r.session, row, slices.ContainsFunc(r.replaced, func(old *session) bool { return old.row != nil }))
 			request.Meters = append(request.Meters, row)
 		}
 		calls.Go(func() {

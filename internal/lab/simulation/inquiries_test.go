@@ -151,7 +151,7 @@ func TestNoFormerLeaderCorrectsWithAnOldKey(t *testing.T) {
 		})
 		c.do("the correction", func() {
 			row := listing(r.eui, r.Session)
-			c.beforePut(r.session, row)
+			c.beforePut(r.session, row, false)
 			_, err := api.NewAdminClient(channel{c.clients, other.id, operator}).PutMeters(c.ctx, &api.PutMetersRequest{Meters: []*api.Meter{row}})
 			c.check(err)
 			found, err := api.NewAdminClient(channel{c.clients, former.id, operator}).CorrectReadings(c.ctx, &api.CorrectReadingsRequest{Readings: []*api.Reading{g.reading}})

@@ -168,8 +168,9 @@ func (c *cluster) newFrame(s *session) *transmission {
 }
 
 // beforePut must come before a call that may list a session, and afterPut once that has succeeded.
-func (c *cluster) beforePut(s *session, row *api.Meter) {
-	if s.lastEUI == 0 {
+// Only the import of a meter that is not known closes counters.
+func (c *cluster) beforePut(s *session, row *api.Meter, known bool) {
+	if s.lastEUI == 0 && !known {
 		s.closedBelow = uint64(row.NextFcnt)
 		c.forgoWhere("its counter was imported as used", s, func(tx *transmission) bool { return tx.fcnt < row.NextFcnt && !tx.stored })
 	}
