@@ -53,6 +53,9 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Describe:
 		return l.describe(op.Describe.GetRefs(), sessions.FromArchive(command.Exhumed))
 	case *control.Command_Register:
+		if l.fourth() {
+			return l.consumers.RegisterMarked(op.Register, command.Provisional)
+		}
 		return l.consumers.Register(op.Register)
 	case *control.Command_Unregister:
 		return l.consumers.Unregister(op.Unregister)
@@ -61,6 +64,7 @@ func (l *lifecycle) execute(command *control.Command) *control.Result {
 	case *control.Command_Confirm:
 		return l.consumers.Confirm(op.Confirm)
 	case *control.Command_Claim:
+		op.Claim.Keeps = op.Claim.Keeps && l.fourth()
 		return l.consumers.Claim(op.Claim)
 	case *control.Command_Advance:
 		return l.consumers.Advance(op.Advance)

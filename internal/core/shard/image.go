@@ -136,7 +136,9 @@ func (p *parts) fourthLevelParts(v variant) []headPart {
 	if v < fourthLevel {
 		return nil
 	}
-	return []headPart{}
+	return []headPart{
+		{p.consumers.AppendMarks, p.consumers.ReadMarks},
+	}
 }
 
 func (p *parts) readHead(c *codec.Cursor, v variant) error {

@@ -34,7 +34,9 @@ var lackedBelow = [Level + 1][]string{
 		"If a node is lost just as another returns, the shards wait until that one has caught up.",
 		"Meters cannot be given an interval, so the readings of one that has stopped are not counted as missing.",
 	},
-	Fourth: {},
+	Fourth: {
+		"A node's failure lets a subscription run another 4,096 readings ahead, and a name whose registration failed part way can still be used.",
+	},
 }
 
 // AwaitingFinal lists what is wrong in a cluster of some level until its upgrade is final.

@@ -40,6 +40,9 @@ type consumer struct {
 	// another's, this shows the stream that it did not send all since.
 	began   uint64
 	inDoubt []span
+	// These two are set only from the fourth level on.
+	provisional bool // other shards may lack the name
+	unused      bool // confirmed is still where it began
 }
 
 // Registry has a shard's consumers.
@@ -74,14 +77,15 @@ func (s *Registry) withConsumer(name string, change func(*consumer) *control.Res
 	if c == nil {
 		return control.Failure(codes.NotFound, fmt.Sprintf("no consumer %q is registered", name))
 	}
-	if change != nil {
+	if was := c.confirmed; change != nil {
 		if failed := change(c); failed != nil {
 			return failed
 		}
+		c.unused = c.unused && c.confirmed == was
 	}
 	invariant.Assert(c.confirmed <= c.sent, "a consumer has confirmed more than it was sent")
 	s.raiseNeeded()
-	result := &control.Result{Confirmed: c.confirmed, Sent: c.sent, End: s.end()}
+	result := &control.Result{Confirmed: c.confirmed, Sent: c.sent, End: s.end(), Provisional: c.provisional, Unused: c.unused}
 	for _, doubt := range c.inDoubt {
 		result.InDoubt = append(result.InDoubt, &api.Span{From: doubt.from, To: doubt.to})
 	}
@@ -107,6 +111,17 @@ const HolderTieBits = 24
 // shard's and not the consumer's, so they go on rising if it is removed and
 // registered again.
 func (s *Registry) Register(name string) *control.Result { return s.register(name, maxConsumers) }
+
+// RegisterMarked is Register from the fourth level on. A consumer that it adds as provisional stays so until it is registered otherwise.
+func (s *Registry) RegisterMarked(name string, provisional bool) *control.Result {
+	isNew := s.consumer(name) == nil
+	result := s.Register(name)
+	if c := s.consumer(name); c != nil {
+		c.provisional, c.unused = provisional && (isNew || c.provisional), isNew || c.unused
+		result.Provisional, result.Unused = c.provisional, c.unused
+	}
+	return result
+}
 
 func (s *Registry) register(name string, most int) *control.Result {
 	if s.consumer(name) == nil {
@@ -167,7 +182,8 @@ func (s *Registry) Confirm(p *control.Position) *control.Result {
 var errFenced = control.Failure(codes.Aborted, "another holder has taken this subscription")
 
 // Claim gives the shard to a stream. Holders are ordered, so a claim that was
-// held up on its way cannot undo a later holder's.
+// held up on its way cannot undo a later holder's. A holder that resumes and keeps what it
+// was sent has none of that put in doubt, so it still counts against what may be sent ahead.
 func (s *Registry) Claim(claim *control.Claim) *control.Result {
 	resumes := claim.Handled != nil
 	return s.withConsumer(claim.Name, func(c *consumer) *control.Result {
@@ -180,7 +196,7 @@ func (s *Registry) Claim(claim *control.Claim) *control.Result {
 			c.confirmed = max(c.confirmed, min(*claim.Handled, c.sent))
 		}
 		c.holder, c.stream, c.began = claim.Holder, claim.Stream, c.sent
-		if c.confirmed < c.sent {
+		if c.confirmed < c.sent && (!resumes || !claim.Keeps) {
 			c.doubt(span{c.confirmed, c.sent})
 			c.confirmed = c.sent
 		}
@@ -285,6 +301,6 @@ func (s *Registry) AssumeSent(claim *control.Claim) {
 // AssumeAllSent is for a restored backup, after which subscriptions may have been sent all that it has.
 func (s *Registry) AssumeAllSent() {
 	for _, c := range s.consumers {
-		c.sent = s.end()
+		c.sent, c.unused = s.end(), false
 	}
 }

@@ -284,3 +284,31 @@ func TestReleasedReadingsGoToTheNextHolder(t *testing.T) {
 		}
 	}
 }
+
+func TestANameIsProvisionalUntilEveryShardHasItAndUnusedUntilItConfirms(t *testing.T) {
+	s := newShard()
+	s.readings = 10
+	expect := func(provisional, unused bool) {
+		t.Helper()
+		marks := codec.Cursor{Data: s.AppendMarks(nil)}
+		s.restart()
+		s.ReadMarks(&marks)
+		child := newShard()
+		s.CopyTo(child.Registry)
+		for _, r := range []*control.Result{s.Get("c"), child.Get("c")} {
+			if r.Provisional != provisional || r.Unused != unused {
+				t.Errorf("got %v", r)
+			}
+		}
+	}
+	s.RegisterMarked("c", true)
+	s.RegisterMarked("c", true)
+	expect(true, true)
+	s.RegisterMarked("c", false)
+	s.RegisterMarked("c", true) // of another call, which was slower
+	s.Confirm(&control.Position{Name: "c"})
+	expect(false, true)
+	s.Confirm(&control.Position{Name: "c", Offset: 1})
+	s.RegisterMarked("c", false)
+	expect(false, false)
+}

@@ -37,6 +37,31 @@ func (s *Registry) ReadHead(c *codec.Cursor) {
 	})
 }
 
+const provisionalBit, unusedBit = 1, 2
+
+// AppendMarks appends a word of those bits for each consumer, in the order of AppendHead.
+func (s *Registry) AppendMarks(head []byte) []byte {
+	for _, c := range s.consumers {
+		var marks uint64
+		if c.provisional {
+			marks |= provisionalBit
+		}
+		if c.unused {
+			marks |= unusedBit
+		}
+		head = codec.AppendWords(head, marks)
+	}
+	return head
+}
+
+// ReadMarks reads what AppendMarks wrote.
+func (s *Registry) ReadMarks(from *codec.Cursor) {
+	for _, c := range s.consumers {
+		marks := from.U64()
+		c.provisional, c.unused = marks&provisionalBit != 0, marks&unusedBit != 0
+	}
+}
+
 // Check returns the first broken invariant that it finds.
 func (s *Registry) Check() error {
 	for _, c := range s.consumers {

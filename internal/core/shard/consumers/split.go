@@ -5,6 +5,6 @@ package consumers
 func (s *Registry) CopyTo(child *Registry) {
 	child.holders = s.holders
 	for _, c := range s.consumers {
-		child.consumers = append(child.consumers, &consumer{name: c.name, holder: c.holder})
+		child.consumers = append(child.consumers, &consumer{name: c.name, holder: c.holder, provisional: c.provisional, unused: c.unused})
 	}
 }
