@@ -14,8 +14,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"fernmoor.example/reweave/client"
-	"fernmoor.example/reweave/internal/core/shard"
-	"fernmoor.example/reweave/internal/forward"
 	"fernmoor.example/reweave/internal/forward/postgres"
 	"fernmoor.example/reweave/internal/ops/backup"
 	"fernmoor.example/reweave/internal/ops/provision"
@@ -132,23 +130,6 @@ type restoreCmd struct {
 	kafkaFlags `group:"Kafka"`
 }
 
-// witness lets a restore go on with the readings that a store still has, if the operator allows it.
-type witness struct {
-	backup.Witness
-	mayLack bool
-}
-
-func (w witness) Delivered(ctx context.Context, number uint32, from uint64, visit func(shard.Delivery)) (uint64, error) {
-	cursor, err := w.Witness.Delivered(ctx, number, from, visit)
-	switch {
-	case !errors.Is(err, forward.ErrIncomplete):
-		return cursor, err
-	case w.mayLack:
-		return cursor, nil
-	}
-	return cursor, fmt.Errorf("%w. Those may be delivered again: to go ahead, add --accept-repeats", err)
-}
-
 func (c *restoreCmd) Run(ctx context.Context) error {
 	defer c.File.Close()
 	secret, err := passphrase(1)
@@ -179,7 +160,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 			return failed(err)
 		}
 		defer stored.Close(ctx)
-		witnesses = append(witnesses, witness{stored, c.AcceptRepeats})
+		witnesses = append(witnesses, stored)
 	}
 	if c.Kafka != nil {
 		topic, err := c.topicAt(c.Kafka)
@@ -191,15 +172,18 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 			return failed(err)
 		}
 		defer stored.Close()
-		witnesses = append(witnesses, witness{stored, c.AcceptRepeats})
+		witnesses = append(witnesses, stored)
 	}
-	made, err := from.Restore(ctx, provision.Dir(c.Dir), parseNodes(c.Nodes), witnesses)
+	made, err := from.Restore(ctx, provision.Dir(c.Dir), parseNodes(c.Nodes), backup.Witnesses{All: witnesses, AcceptRepeats: c.AcceptRepeats})
 	if err != nil {
 		return failed(err)
 	}
 	fmt.Printf("The backup is of %s, and has %s.\n", from.Taken.UTC().Format(time.RFC3339), english.Plural(int(made.Sessions), "session", ""))
 	if len(witnesses) > 0 {
 		fmt.Printf("The forwarders stored %s, which will not be delivered again.\n", english.Plural(int(made.Witnessed), "later reading", ""))
+	}
+	if made.Resent > 0 {
+		fmt.Printf("They lack %s of the backup, which every reader with stored cursors will get, even if it has had them.\n", english.Plural(int(made.Resent), "reading", ""))
 	}
 	printNextSteps("Restored", provision.Dir(c.Dir), made.Topology)
 	fmt.Println("Then repeat every revocation, removal and import that came after the backup.")

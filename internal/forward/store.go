@@ -95,18 +95,6 @@ func (s Source) CheckUnused(initial Initial) error {
 	return nil
 }
 
-// ErrIncomplete marks a store that no longer has some of the readings that its cursor has passed.
-var ErrIncomplete = errors.New("they were deleted or skipped, or the forwarder began later")
-
-// CheckComplete compares the count of a shard's readings that were found from an offset on with the
-// store's cursor. It cannot tell where the offsets jump in between.
-func CheckComplete(store string, from, cursor, found uint64) error {
-	if api.Jumps(from, cursor) || from+found >= cursor {
-		return nil
-	}
-	return fmt.Errorf("the %s lacks %d of the readings after the backup: %w", store, cursor-from-found, ErrIncomplete)
-}
-
 // storeError marks a failure that is worth waiting out.
 type storeError struct{ error }
 

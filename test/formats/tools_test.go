@@ -71,11 +71,11 @@ func TestAKafkaTopicGoesOnFromTheStoredPosition(t *testing.T) {
 	stored := must(topic.OpenStored(t.Context(), "abcd", time.Now(), t.TempDir()))
 	defer stored.Close()
 	var closed []shard.Delivery
-	cursor, err := stored.Delivered(t.Context(), 0, 4, func(d shard.Delivery) { closed = append(closed, d) })
+	cursor, err := stored.Delivered(t.Context(), 0, 4, func(_ uint64, d shard.Delivery) { closed = append(closed, d) })
 	if err != nil || cursor != 5 || len(closed) != 1 || closed[0] != (shard.Delivery{EUI: 0x70b3d57ed0000001, Session: 0xabc, Addr: 0x26011f2a, FCnt: 70000}) {
 		t.Errorf("a restore closes %v, up to %d: %v", closed, cursor, err)
 	}
-	if _, err := stored.Delivered(t.Context(), 0, 1, func(shard.Delivery) {}); err == nil || !strings.Contains(err.Error(), "lacks 3 ") {
+	if _, err := stored.Delivered(t.Context(), 0, 1, func(uint64, shard.Delivery) {}); err == nil || !strings.Contains(err.Error(), "lacks 3 ") {
 		t.Errorf("from before the topic's first reading: %v", err)
 	}
 

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/reweave/internal/core/shard/entry"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shard/table"
+	"fernmoor.example/reweave/internal/store/numbering"
 )
 
 // A State from a backup knows nothing of what its cluster went on to do. These
@@ -58,11 +59,30 @@ func (p *parts) closeCounter(r table.Row, fcnt uint32) {
 	p.counters.Close(r, fcnt, p.clock)
 }
 
-// Rejoin makes the feeds go on from a consumer's cursor, even one of an era that
-// began after the backup, and returns the newest era that they now know.
-func (s *State) Rejoin(cursor uint64) (era uint64) {
-	if api.Jumps(s.readingForks.Last().Base, cursor) {
-		s.addFork(cursor, s.totals.Readings(), s.totals.Verdicts())
+// Rejoin lets consumers go on from their cursors in eras that began after the backup. It takes the furthest
+// known cursor of each era, in order, and returns the newest era that the feeds then know.
+//
+// They go on at the position resume. If that is before the feed's end, the readings from there on get
+// new offsets, so that no cursor has passed them.
+func (s *State) Rejoin(cursors []uint64, resume uint64) (era uint64) {
+	newest := s.readingForks.Last().Base
+	for s.readingForks.Last().At > resume {
+		kept := len(s.readingForks) - 1
+		s.readingForks, s.verdictForks = s.readingForks[:kept], s.verdictForks[:kept]
 	}
-	return s.readingForks.Last().Base >> api.EraShift
+	for _, cursor := range cursors {
+		if !api.Jumps(newest, cursor) {
+			continue
+		}
+		if behind := numbering.Behind(cursor); behind < cursor { // for the readers that lag
+			s.addFork(behind, resume, s.totals.Verdicts())
+		}
+		s.addFork(cursor, resume, s.totals.Verdicts())
+		newest = cursor
+	}
+	if era = newest >> api.EraShift; resume < s.totals.Readings() {
+		era++
+		s.addFork(numbering.Base(era, 0), resume, s.totals.Verdicts())
+	}
+	return era
 }

@@ -45,7 +45,7 @@ func FuzzStoredRecord(f *testing.F) {
 		var r reading
 		_ = json.Unmarshal(value, &r) // as add has
 		var got []shard.Delivery
-		_, err := s.Delivered(t.Context(), r.Shard, r.Offset, func(d shard.Delivery) { got = append(got, d) })
+		_, err := s.Delivered(t.Context(), r.Shard, r.Offset, func(_ uint64, d shard.Delivery) { got = append(got, d) })
 		want := shard.Delivery{EUI: uint64(r.DevEUI), Session: uint64(r.Session), Addr: uint32(r.DevAddr), FCnt: r.FCnt}
 		if err != nil || len(got) != 1 || got[0] != want || want.Session == 0 {
 			t.Fatalf("%s came back as %v: %v", value, got, err)

@@ -29,6 +29,7 @@ const clockError = 10 * time.Minute
 // meter and a restore goes by shard, so they wait in files, at 32 bytes each.
 type Stored struct {
 	position position
+	consumer string
 	scratch  string
 	shards   map[uint32]*shardFile
 }
@@ -61,8 +62,11 @@ func (t *Topic) OpenStored(ctx context.Context, cluster string, since time.Time,
 func (s *Stored) load(ctx context.Context, t *Topic, cluster string, since time.Time) error {
 	var last []byte
 	err := t.readCommitted(ctx, t.cursors, time.UnixMilli(0), func(r *kgo.Record) error {
-		if string(r.Key) == positionKey {
+		switch string(r.Key) {
+		case positionKey:
 			last = r.Value
+		case openedKey:
+			s.consumer = string(r.Value)
 		}
 		return nil
 	})
@@ -148,17 +152,20 @@ func (s *Stored) Close() {
 }
 
 // Delivered visits a shard's readings from an offset on, each meter's in order, and returns its cursor.
-func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error) {
+func (s *Stored) Delivered(_ context.Context, number uint32, from uint64, visit func(uint64, shard.Delivery)) (cursor uint64, err error) {
 	cursor = s.position.Cursors[number]
-	var found uint64
+	tally := forward.Tally{}
 	err = s.shards[number].each(func(r storedReading) {
 		if r.Offset >= from {
-			visit(r.Delivery)
-			found++
+			visit(r.Offset, r.Delivery)
+			tally.Add(r.Offset)
 		}
 	})
-	return cursor, cmp.Or(err, forward.CheckComplete("topic", from, cursor, found))
+	return cursor, cmp.Or(err, tally.CheckComplete("topic", from, cursor))
 }
+
+// Consumer returns the name of the forwarder that last ran.
+func (s *Stored) Consumer() string { return s.consumer }
 
 // Samples gives one reading's place and address in each era of each shard, or the shard's cursor if the topic has none left.
 func (s *Stored) Samples(context.Context) (samples []*api.Reading, _ error) {

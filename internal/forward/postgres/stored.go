@@ -51,12 +51,14 @@ func (t *Table) OpenStored(ctx context.Context, cluster string) (*Stored, error)
 func (s *Stored) Close(ctx context.Context) { s.conn.Close(ctx) }
 
 // Delivered visits a shard's readings from an offset on, in order, and returns its cursor.
-func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error) {
-	rows, _ := s.conn.Query(ctx, "SELECT dev_eui, session, dev_addr, fcnt FROM "+s.table.readings.Sanitize()+
+func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visit func(uint64, shard.Delivery)) (cursor uint64, err error) {
+	rows, _ := s.conn.Query(ctx, "SELECT feed_offset, dev_eui, session, dev_addr, fcnt FROM "+s.table.readings.Sanitize()+
 		" WHERE shard = $1 AND feed_offset >= $2 ORDER BY feed_offset", number, from) // ForEachRow has the error
 	var eui, session, addr string
 	var fcnt uint32
-	found, err := pgx.ForEachRow(rows, []any{&eui, &session, &addr, &fcnt}, func() (bad error) {
+	var offset uint64
+	tally := forward.Tally{}
+	_, err = pgx.ForEachRow(rows, []any{&offset, &eui, &session, &addr, &fcnt}, func() (bad error) {
 		parse := func(hex string, bits int) uint64 {
 			n, err := strconv.ParseUint(hex, 16, bits)
 			bad = errors.Join(bad, err)
@@ -64,13 +66,17 @@ func (s *Stored) Delivered(ctx context.Context, number uint32, from uint64, visi
 		}
 		d := shard.Delivery{EUI: parse(eui, 64), Session: parse(session, 64), Addr: uint32(parse(addr, 32)), FCnt: fcnt}
 		if bad == nil {
-			visit(d)
+			visit(offset, d)
+			tally.Add(offset)
 		}
 		return bad
 	})
 	cursor = s.cursors[number]
-	return cursor, cmp.Or(err, forward.CheckComplete("table", from, cursor, uint64(found.RowsAffected())))
+	return cursor, cmp.Or(err, tally.CheckComplete("table", from, cursor))
 }
+
+// Consumer returns "", since a table does not record its forwarder's name.
+func (*Stored) Consumer() string { return "" }
 
 // Samples gives one reading's place and address in each era of each shard, or the shard's cursor if the table has none left.
 func (s *Stored) Samples(ctx context.Context) (samples []*api.Reading, _ error) {

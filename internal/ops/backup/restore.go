@@ -17,9 +17,7 @@ import (
 	"filippo.io/age"
 
 	"fernmoor.example/reweave/api"
-	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard"
 	"fernmoor.example/reweave/internal/core/shardmap"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
@@ -55,26 +53,19 @@ func Open(file io.Reader, key age.Identity) (*Backup, error) {
 	return &Backup{time.Unix(head.TakenUnix, 0), authority, cmp.Or(head.Topology, &api.Topology{}), r, head.HasDays}, err
 }
 
-// Witness is a consumer that outlived the cluster, and knows what was delivered after the backup.
-type Witness interface {
-	// Delivered visits its readings of a shard from an offset on, each meter's in order, and returns its cursor.
-	Delivered(ctx context.Context, shard uint32, from uint64, visit func(shard.Delivery)) (cursor uint64, err error)
-	// Samples gives the shard, offset and address of one reading in each era of each shard. For
-	// a shard whose readings it has had but not kept, that is the cursor, with no address.
-	Samples(ctx context.Context) ([]*api.Reading, error)
-}
-
 // Restored describes a new cluster.
 type Restored struct {
 	Topology *api.Topology
 	Sessions uint64
 	// Witnessed counts the readings that were delivered after the backup, and now cannot be again.
 	Witnessed uint64
+	// Resent counts the readings of the backup that readers get again, because a witness lacks them.
+	Resent uint64
 }
 
 // Restore fills a new or empty directory with the files of a cluster on nodes at
 // these places, or else at the lost ones'. After an error the directory is as it was.
-func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.Node, witnesses []Witness) (_ Restored, err error) {
+func (b *Backup) Restore(ctx context.Context, dir provision.Dir, places []*api.Node, witnesses Witnesses) (_ Restored, err error) {
 	if len(places) == 0 {
 		places = slices.DeleteFunc(slices.Clone(b.Topology.Nodes), func(n *api.Node) bool { return n.State == api.NodeState_NODE_STATE_REMOVED })
 	}
@@ -118,46 +109,13 @@ func fillAtOnce(dir provision.Dir, fill func(provision.Dir) error) (err error) {
 
 type restorer struct {
 	Restored
-	witnesses []Witness
+	witnesses Witnesses
 	nodes     map[uint32]hosted.Restorer
 	shards    *shardmap.Map
 	// later has, for each live shard, those that were split from it after the backup.
 	later map[uint32][]laterShard
 	// laterEra is the newest of theirs. A split may give their numbers again, in any shard, and must then begin in a newer one.
 	laterEra uint64
-}
-
-// laterShard is one that a witness knows of, and the backup does not.
-type laterShard struct {
-	witness int
-	number  uint32
-}
-
-// findLater needs no topology of the lost cluster, since all of such a shard's addresses are in one shard of the backup.
-// That holds for each era by itself: the number may have been given again after an earlier restore.
-func (r *restorer) findLater(ctx context.Context) error {
-	r.later = map[uint32][]laterShard{}
-	for i, w := range r.witnesses {
-		samples, err := w.Samples(ctx)
-		if err != nil {
-			return err
-		}
-		slices.SortFunc(samples, func(a, b *api.Reading) int { return cmp.Compare(a.GetShard(), b.GetShard()) }) // parents first
-		for _, sample := range samples {
-			later, ancestor := laterShard{i, sample.GetShard()}, r.shardOf(sample.DevAddr)
-			if slices.Contains(r.shards.All(), int(later.number)) {
-				continue
-			}
-			if r.laterEra = max(r.laterEra, sample.Offset>>api.EraShift); !slices.Contains(r.later[ancestor], later) {
-				r.later[ancestor] = append(r.later[ancestor], later)
-			}
-		}
-	}
-	return nil
-}
-
-func (r *restorer) shardOf(addr uint32) uint32 {
-	return uint32(r.shards.OfAddr(frame.DevAddr(addr).NwkAddr()))
 }
 
 func (r *restorer) fill(ctx context.Context, dir provision.Dir, from *Backup) error {
@@ -209,7 +167,7 @@ func (r *restorer) restoreShard(ctx context.Context, number int, from io.Reader)
 		return err
 	}
 	defer first.Close()
-	era, err := r.catchUp(ctx, first.State(), uint32(number))
+	era, err := r.catchUp(ctx, first, uint32(number))
 	if err != nil {
 		return err
 	}
@@ -246,32 +204,4 @@ func (r *restorer) receive(id uint32, number int, from io.Reader) (hosted.Restor
 		replica.Close()
 	}
 	return replica, err
-}
-
-// catchUp closes the counters that the witnesses have seen used, and returns an era that none has seen.
-func (r *restorer) catchUp(ctx context.Context, state *shard.State, number uint32) (era uint64, err error) {
-	end := state.Reopen()
-	cursors := []uint64{end}
-	closeCounter := func(d shard.Delivery) {
-		if r.shardOf(d.Addr) == number {
-			state.Close(d)
-			r.Witnessed++
-		}
-	}
-	for _, w := range r.witnesses {
-		cursor, err := w.Delivered(ctx, number, end, closeCounter)
-		if err != nil {
-			return 0, err
-		}
-		cursors = append(cursors, cursor)
-	}
-	for _, cursor := range slices.Sorted(slices.Values(cursors)) {
-		era = state.Rejoin(cursor)
-	}
-	for _, later := range r.later[number] {
-		if _, err := r.witnesses[later.witness].Delivered(ctx, later.number, 0, closeCounter); err != nil {
-			return 0, fmt.Errorf("its descendant, shard %d: %w", later.number, err)
-		}
-	}
-	return max(era, r.laterEra) + 1, nil
 }

@@ -1,6 +1,7 @@
 package hosted
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/topology"
 	"fernmoor.example/reweave/internal/loop"
 	"fernmoor.example/reweave/internal/replica"
@@ -86,6 +88,26 @@ func (r Restorer) Receive(number int, snapshot io.Reader) (RestoredShard, error)
 
 // State returns the shard's.
 func (r RestoredShard) State() *shard.State { return r.s.state }
+
+// End returns the position after its last reading.
+func (r RestoredShard) End() uint64 { return r.s.Readings.End() }
+
+// PassErased returns the first position, from one on, that is not known to have an erased reading.
+func (r RestoredShard) PassErased(position uint64) uint64 {
+	for reader := r.s.Readings.NewReader(); position < r.End(); {
+		run, err := reader.Read(position)
+		if err != nil || run.End <= position {
+			break
+		}
+		for _, reading := range run.All() {
+			if !bytes.Equal(reading, record.ErasedReading) {
+				return position
+			}
+			position++
+		}
+	}
+	return position
+}
 
 // Send writes a snapshot for another node's Receive.
 func (r RestoredShard) Send(w io.Writer) error {

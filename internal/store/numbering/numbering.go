@@ -32,6 +32,12 @@ const (
 // era again at the next, and the cursors of the two histories must not be confused.
 func Base(era, salt uint64) uint64 { return era<<api.EraShift + salt<<saltShift }
 
+// BaseNear returns the base of an offset's era, if fewer than 2^27 records came before it there. Otherwise it returns a later offset of that era.
+func BaseNear(offset uint64) uint64 { return offset >> saltShift << saltShift }
+
+// Behind returns the lowest cursor that may share a history with a cursor, in the same era.
+func Behind(cursor uint64) uint64 { return cursor - min(cursor%(1<<api.EraShift), maxLost) }
+
 // Last returns the newest fork, or a zero one.
 func (f Forks) Last() Fork {
 	if len(f) == 0 {

@@ -1,0 +1,72 @@
+//go:build integration
+
+package forward_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/client"
+	"fernmoor.example/reweave/internal/lab/await"
+	"fernmoor.example/reweave/internal/pki"
+)
+
+func TestANewerBackupAfterAnOlderOneLosesNoReading(t *testing.T) {
+	t.Parallel()
+	const meters = 100
+	c, db, broker := startCluster(t), startPostgres(t), startKafka(t)
+	topic := follow(t, broker.ListenAddrs()) // which fails the test on any repeat
+	targets := [][]string{{"postgres", db.url}, {"kafka", broker.ListenAddrs()[0], "--user", "ops"}}
+	witnesses := [][]string{{"--postgres", db.url}, append([]string{"--kafka"}, targets[1][1:]...)}
+	both := append(witnesses[0], witnesses[1]...)
+	send := func(fcnt uint32) {
+		station := must(client.NewStation(must(c.Issue(pki.StationIdentity(1))), client.StationOptions{}))
+		defer station.Close()
+		for meter := range uint32(meters) {
+			check(station.Offer(&api.Report{Id: uint64(fcnt*meters + meter), Frame: onAir(meter, fcnt), FrequencyHz: 868_100_000, DataRate: 7}, time.Time{}))
+		}
+		check(station.Flush(t.Context()))
+	}
+	forwardUpTo := func(want int) {
+		t.Helper()
+		for _, target := range targets {
+			defer c.forward(target...).Kill()
+		}
+		rows := func() int { return db.count("SELECT count(*) FROM reweave_readings") }
+		await.Until(t, "the readings in each", func() bool { return rows() >= want && topic.count() >= want })
+		if rows() != want || topic.count() != want {
+			t.Fatalf("the table has %d readings and the topic %d, want %d", rows(), topic.count(), want)
+		}
+	}
+	older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+	c.register(meters)
+	send(1)
+	forwardUpTo(meters)
+	c.reweave("backup", older)
+	send(2)
+	c.readings(2 * meters)
+	c.reweave("backup", newer)
+	for _, n := range c.nodes {
+		n.Kill()
+	}
+
+	_, nodes := c.restore(older, both...)
+	send(3)
+	forwardUpTo(2 * meters)
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, witness := range witnesses {
+		args := append([]string{"restore", newer, filepath.Join(t.TempDir(), "refused")}, witness...)
+		if said, err := exec.CommandContext(t.Context(), binary, args...).CombinedOutput(); err == nil || !strings.Contains(string(said), "readings of this backup") {
+			t.Fatalf("a restore with %s said: %s", witness[0], said)
+		}
+	}
+	c.restore(newer, append(both, "--accept-repeats")...)
+	send(4)
+	forwardUpTo(4 * meters)
+}

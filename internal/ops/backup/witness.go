@@ -1,0 +1,151 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/forward"
+	"fernmoor.example/reweave/internal/server/hosted"
+)
+
+// Witness is a consumer that outlived the cluster, and knows what was delivered after the backup.
+type Witness interface {
+	// Delivered visits its readings of a shard from an offset on, each meter's in order, and returns its cursor.
+	// It fails with forward.ErrIncomplete, after all the rest, if it has passed some that it does not have.
+	Delivered(ctx context.Context, shard uint32, from uint64, visit func(offset uint64, d shard.Delivery)) (cursor uint64, err error)
+	// Samples gives the shard, offset and address of one reading in each era of each shard. For
+	// a shard whose readings it has had but not kept, that is the cursor, with no address.
+	Samples(ctx context.Context) ([]*api.Reading, error)
+	// Consumer returns its name in the cluster, or "" if it does not know.
+	Consumer() string
+}
+
+// Witnesses are all that a restore can ask.
+type Witnesses struct {
+	All []Witness
+	// AcceptRepeats lets a restore go on with the readings that they still have.
+	AcceptRepeats bool
+}
+
+// laterShard is one that a witness knows of, and the backup does not.
+type laterShard struct {
+	witness int
+	number  uint32
+}
+
+// findLater needs no topology of the lost cluster, since all of such a shard's addresses are in one shard of the backup.
+// That holds for each era by itself: the number may have been given again after an earlier restore.
+func (r *restorer) findLater(ctx context.Context) error {
+	r.later = map[uint32][]laterShard{}
+	for i, w := range r.witnesses.All {
+		samples, err := w.Samples(ctx)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(samples, func(a, b *api.Reading) int { return cmp.Compare(a.GetShard(), b.GetShard()) }) // parents first
+		for _, sample := range samples {
+			later, ancestor := laterShard{i, sample.GetShard()}, r.shardOf(sample.DevAddr)
+			if slices.Contains(r.shards.All(), int(later.number)) {
+				continue
+			}
+			if r.laterEra = max(r.laterEra, sample.Offset>>api.EraShift); !slices.Contains(r.later[ancestor], later) {
+				r.later[ancestor] = append(r.later[ancestor], later)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *restorer) shardOf(addr uint32) uint32 {
+	return uint32(r.shards.OfAddr(frame.DevAddr(addr).NwkAddr()))
+}
+
+// ask is Delivered, for a witness that may lack readings if the operator allows it.
+func (r *restorer) ask(ctx context.Context, w Witness, number uint32, from uint64, visit func(uint64, shard.Delivery)) (cursor uint64, err error) {
+	cursor, err = w.Delivered(ctx, number, from, visit)
+	switch {
+	case !errors.Is(err, forward.ErrIncomplete):
+		return cursor, err
+	case r.witnesses.AcceptRepeats:
+		return cursor, nil
+	}
+	return cursor, fmt.Errorf("%w. Those may be delivered again: to go ahead, add --accept-repeats", err)
+}
+
+// catchUp closes the counters that the witnesses have seen used, and returns an era that none has seen.
+func (r *restorer) catchUp(ctx context.Context, replica hosted.RestoredShard, number uint32) (era uint64, err error) {
+	state := replica.State()
+	end, resume := state.Reopen(), replica.End()
+	closeCounter := func(_ uint64, d shard.Delivery) {
+		if r.shardOf(d.Addr) == number {
+			state.Close(d)
+			r.Witnessed++
+		}
+	}
+	reached := map[uint64]uint64{} // the furthest cursor of each era
+	reach := func(cursor uint64) { reached[cursor>>api.EraShift] = max(reached[cursor>>api.EraShift], cursor) }
+	for _, w := range r.witnesses.All {
+		passedEnd := false
+		cursor, err := r.ask(ctx, w, number, end, func(offset uint64, d shard.Delivery) {
+			closeCounter(offset, d)
+			reach(offset + 1)
+			passedEnd = passedEnd || !api.Jumps(end, offset)
+		})
+		if err != nil {
+			return 0, err
+		}
+		if reach(cursor); api.Jumps(end, cursor) && !passedEnd {
+			owed, err := r.firstOwed(ctx, w, replica, number)
+			if err != nil {
+				return 0, err
+			}
+			resume = min(resume, owed)
+		}
+	}
+	// A descendant begins in its parent's era. One of an earlier era was undone by a restore before the backup.
+	from := max(end>>api.EraShift<<api.EraShift, 1) - 1
+	for _, later := range r.later[number] {
+		if _, err := r.ask(ctx, r.witnesses.All[later.witness], later.number, from, closeCounter); err != nil {
+			return 0, fmt.Errorf("its descendant, shard %d: %w", later.number, err)
+		}
+	}
+	return max(state.Rejoin(slices.Sorted(maps.Values(reached)), resume), r.laterEra) + 1, nil
+}
+
+// firstOwed is for a witness that has gone on in an era that the backup does not know. That era may have begun from an
+// older backup, so its cursor does not show that it has had this one's readings. It returns the position from which it must get them.
+func (r *restorer) firstOwed(ctx context.Context, w Witness, replica hosted.RestoredShard, number uint32) (uint64, error) {
+	state := replica.State()
+	forks, _ := state.Forks()
+	had := state.Needed()
+	for _, lag := range state.Lags() {
+		if lag.Name == w.Consumer() {
+			had = max(had, lag.Confirmed)
+		}
+	}
+	_, err := w.Delivered(ctx, number, forks.Offset(had), func(offset uint64, _ shard.Delivery) {
+		if position, known := forks.Position(offset); known && position < replica.End() {
+			had = max(had, position+1)
+		}
+	})
+	if err != nil && !errors.Is(err, forward.ErrIncomplete) { // older readings may have been deleted
+		return 0, err
+	}
+	switch owed := replica.PassErased(had); {
+	case owed == replica.End():
+		return owed, nil
+	case r.witnesses.AcceptRepeats:
+		r.Resent += replica.End() - owed
+		return owed, nil
+	default:
+		return 0, fmt.Errorf("a forwarder has gone on in another restored cluster, and its table or topic lacks the last %d readings of this backup. "+
+			"To have those delivered, add --accept-repeats. Every reader with stored cursors may then get them again", replica.End()-owed)
+	}
+}
