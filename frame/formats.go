@@ -58,14 +58,13 @@ func LengthsOf(readingBytes []uint32) Lengths {
 	return ls
 }
 
-// Layouts returns those that have frames of the given size. Either may be nil.
-// There are two if the fleet has readings nine bytes apart. A size that only a
-// full frame of the fleet's readings can have counts as Lean.
+// Layouts returns those that have frames of the given size. Either may be nil. A size that a full
+// frame of the fleet's readings can have counts as Lean, and every size of strong is among those.
 func (ls Lengths) Layouts(size int) (lean, strong *Layout) {
 	if slices.Contains(ls, size-strongOverhead) {
 		strong = LayoutOf(Strong, size)
 	}
-	if slices.Contains(ls, size-leanOverhead) || strong == nil && slices.ContainsFunc(ls, func(n int) bool { return Carries(size, n) }) {
+	if slices.ContainsFunc(ls, func(n int) bool { return Carries(size, n) }) {
 		lean = LayoutOf(Lean, size)
 	}
 	return lean, strong
@@ -97,10 +96,17 @@ func Carries(size, payloadLen int) bool {
 // most. A lean frame fails more of those checks 99 times in 100.
 const burstMarks = 4
 
-// Guess returns the fleet's layout that data most likely has, or nil if none
-// has its size. It is right for an intact frame of the fleet.
+// Guess returns the fleet's layout by which a station marks data, or nil if none has its size.
+// It is right for an intact frame of the fleet. It does not take a damaged one for explicit if it may be strong.
 func (ls Lengths) Guess(data []byte) *Layout {
 	lean, strong := ls.Layouts(len(data))
+	if strong != nil && !slices.ContainsFunc(ls, func(n int) bool { _, usual := FormOf(len(data), n); return usual }) {
+		lean = nil
+	}
+	return likelier(data, lean, strong)
+}
+
+func likelier(data []byte, lean, strong *Layout) *Layout {
 	switch {
 	case strong == nil:
 		return lean
@@ -119,7 +125,16 @@ func (ls Lengths) Guess(data []byte) *Layout {
 // Identify is Guess, but an intact frame gets its own layout even if the fleet
 // has no such length.
 func (ls Lengths) Identify(data []byte) (l *Layout, intact bool) {
-	guess := ls.Guess(data)
+	return identify(data, ls.Guess(data))
+}
+
+// IdentifyAny is Identify for a node, which can correct its guess later. It takes a damaged frame for the likelier of its Layouts.
+func (ls Lengths) IdentifyAny(data []byte) (l *Layout, intact bool) {
+	lean, strong := ls.Layouts(len(data))
+	return identify(data, likelier(data, lean, strong))
+}
+
+func identify(data []byte, guess *Layout) (l *Layout, intact bool) {
 	if guess != nil && guess.Intact(data) {
 		return guess, true
 	}

@@ -41,18 +41,19 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 	if m.Certain() {
 		l = m.Layout
 	}
-	if effort == repair.Quick || l.CheckBytes() == 0 || slices.ContainsFunc(found, isLikely) {
+	if effort == repair.Quick || l.CheckBytes() == 0 {
 		return found
 	}
 	// A full frame of a usual size may be explicit, with other bytes in place of its checks.
+	// That is so even if a usual one seems likely: two explicit copies may be one burst away from such a frame.
 	s.both, s.frames = s.both[:0], s.frames[:0]
-	s.keep(found)
+	s.keep(found[:min(len(found), repair.MaxCandidates-explicitRoom)])
 	other := Match{}
 	if m.Certain() && l.CheckBytes() >= explicitBytes {
 		other = *m
 		other.Layout = frame.FullLayout(l.Size(), l.ReadingLen(), 0)
 	}
-	s.keep(slices.DeleteFunc(s.usual(l.Code(), copies, &other, hints, repair.Quick), func(c repair.Candidate) bool { return !c.Likely || l.Intact(c.Frame) }))
+	s.keep(slices.DeleteFunc(s.usual(l.Code(), copies, &other, hints, repair.Quick), func(c repair.Candidate) bool { return l.Intact(c.Frame) }))
 	slices.SortStableFunc(s.both, func(a, b repair.Candidate) int { return rankOf(a) - rankOf(b) })
 	return s.both[:min(len(s.both), repair.MaxCandidates)]
 }
@@ -60,7 +61,8 @@ func (s *Searcher) Candidates(l *frame.Layout, copies []repair.Copy, m *Match, h
 // explicitBytes is the least that an explicit frame has after its payload.
 const explicitBytes = 2
 
-func isLikely(c repair.Candidate) bool { return c.Likely }
+// explicitRoom candidates, which is all that a Quick search gives, may be of explicit frames.
+const explicitRoom = 20
 
 // keep copies candidates to s.both, out of the way of the next search.
 func (s *Searcher) keep(candidates []repair.Candidate) {

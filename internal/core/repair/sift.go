@@ -37,3 +37,8 @@ func (s *search) noise() bool {
 	s.fewBits(2, blindWorth-blindGain)
 	return len(s.offers) == 0
 }
+
+// ShowsPrefix reports whether a damaged frame ends as the fleet's do in some layout. It needs no tables.
+func ShowsPrefix(l *frame.Layout, data []byte, hints Hints) bool {
+	return ((l.Addr(data)^hints.AddrBits)&hints.AddrMask)>>(prefixShift+l.Spec().FoldedAddrBits) == 0
+}

@@ -46,7 +46,7 @@ func TestCopiesOfOneTransmissionAreSimilar(t *testing.T) {
 		for _, name := range []string{"bytes", "symbols", "scattered", "lost-tail", "agreeing"} {
 			for range 1000 {
 				sent := b.send()
-				if copies := b.hearModel(sent, name, 2); !repair.Similar(copies[0].Frame, copies[1].Frame) &&
+				if copies := b.hearModel(sent, name, 2); !repair.WorthJoining(copies[0].Frame, copies[1].Frame) &&
 					b.recovers(sent, copies...) && !b.recovers(sent, copies[0]) && !b.recovers(sent, copies[1]) {
 					t.Errorf("%v, %s: %x and %x need each other", p, name, copies[0].Frame, copies[1].Frame)
 				}
@@ -54,7 +54,7 @@ func TestCopiesOfOneTransmissionAreSimilar(t *testing.T) {
 		}
 		sent := b.send()
 		masks := damage.Explosion(b.Rand, len(sent))
-		if !repair.Similar(b.hear(sent, masks[0], 7).Frame, b.hear(sent, masks[1], 7).Frame) {
+		if !repair.WorthJoining(b.hear(sent, masks[0], 7).Frame, b.hear(sent, masks[1], 7).Frame) {
 			t.Errorf("%v: copies that differ in 20 places are not similar", p)
 		}
 	}
@@ -85,8 +85,12 @@ func TestAMetersNextFrameIsNotSimilar(t *testing.T) {
 func TestOnlyARealCopySharesAVerdict(t *testing.T) {
 	for _, p := range []frame.Profile{frame.Plain, frame.Lean, frame.Strong} {
 		b, doubted := newBench(frame.Default(), p, 5), 0
+		isCopy := func(heard, sent []byte) bool {
+			o := repair.Original{Frame: sent, Profile: p, PayloadLen: frame.DefaultReadingLen}
+			return o.HasCopy(heard, repair.Circumstances{OwnKeyStream: func() bool { return true }, Together: true})
+		}
 		for range 2000 {
-			if sent := b.send(); !repair.CopyOf(b.layout, b.hearModel(sent, "bytes", 1)[0].Frame, sent) {
+			if sent := b.send(); !isCopy(b.hearModel(sent, "bytes", 1)[0].Frame, sent) {
 				doubted++
 			}
 		}
@@ -97,7 +101,7 @@ func TestOnlyARealCopySharesAVerdict(t *testing.T) {
 		sent, unrelated := b.send(), b.send()
 		copy(unrelated, sent[:4])
 		copy(unrelated[20:27], sent[20:])
-		if !repair.Similar(unrelated, sent) || repair.CopyOf(b.layout, unrelated, sent) {
+		if !repair.Similar(unrelated, sent) || isCopy(unrelated, sent) {
 			t.Errorf("%v: %x and %x", p, unrelated, sent)
 		}
 	}

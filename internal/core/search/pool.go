@@ -195,10 +195,17 @@ func (p *Pool) Earshot() *earshot.Map { return &p.earshot }
 // from damaged ones.
 func (p *Pool) NoiseTest() func(record.Report, *frame.Layout) bool {
 	solver := repair.NewSolver(p.cfg.Format)
-	return func(r record.Report, l *frame.Layout) bool {
-		// The caller cannot wait for a new length's tables. A worker will build them.
+	noiseIn := func(r record.Report, l *frame.Layout) bool {
 		equations, usual := p.equations(l, r.SF())
-		return usual && repair.Ready(equations) && solver.Noise(equations, repairCopy(r, l), p.hintsWith(p.prior.Load()))
+		hints := p.hintsWith(p.prior.Load())
+		if !usual {
+			return r.Unsure() && !repair.ShowsPrefix(l, r.Frame(), hints)
+		}
+		// The caller cannot wait for a new length's tables. A worker will build them.
+		return repair.Ready(equations) && solver.Noise(equations, repairCopy(r, l), hints)
+	}
+	return func(r record.Report, l *frame.Layout) bool {
+		return noiseIn(r, l) && (!r.Unsure() || noiseIn(r, otherCode(l)))
 	}
 }
 
@@ -289,10 +296,10 @@ func (p *Pool) readInbox(now time.Duration) {
 		if c.finding() == nil {
 			p.place(c, now)
 			p.lessons.consider(c, now)
-			if c.travels() && c.group.finding == nil {
-				p.strays.push(now+patience, c)
-			} else if c.foreign() && !c.fresh {
+			if c.foreign() && !c.fresh {
 				p.index.fold(c) // its address is sound, so its shard will give it any verdict
+			} else if (c.travels() || c.mayHaveLostItsTail() && p.calm()) && c.group.finding == nil {
+				p.strays.push(now+patience, c)
 			}
 		}
 		arrivals[i] = nil

@@ -19,6 +19,7 @@ import (
 	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard"
+	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/leader"
 	"fernmoor.example/reweave/internal/core/shard/record"
 	"fernmoor.example/reweave/internal/core/shardmap"
@@ -46,9 +47,13 @@ type rig struct {
 	// large says that each pool knows only some shards, and advertised counts the copies that they have asked about.
 	large      atomic.Bool
 	advertised atomic.Int32
+	// lengths are those that are registered. The pools take hints from arrivals, which only a test fills.
+	lengths  atomic.Pointer[frame.Lengths]
+	arrivals *arrivals.Table
 
 	mu        sync.Mutex
 	gatherer  uint32
+	sf        uint32
 	senders   []infer.Sender // those at every address
 	leaders   [shards]*shard.Leader
 	meters    uint64
@@ -72,8 +77,9 @@ func run(t *testing.T, test func(t *testing.T, r *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &rig{
 			Rand: rand.New(rand.NewPCG(1, 0)), cost: map[string]time.Duration{},
-			began: time.Now(), delivered: map[string]time.Time{}, searches: map[string]int{},
+			began: time.Now(), delivered: map[string]time.Time{}, searches: map[string]int{}, sf: 9, arrivals: arrivals.Within(1 << 16),
 		}
+		r.lengths.Store(&frame.Lengths{format.ReadingLen()})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		for node := range uint32(nodes) {
@@ -122,6 +128,7 @@ func (r *rig) config(node uint32) search.Config {
 	return search.Config{
 		Format: format, Shards: shardmap.Even(shards).Fixed, Node: node + 1, Workers: 1, Try: r.try, Resolve: r.resolve, Refer: r.refer, Level: func() admit.Level { return admit.Level(r.level.Load()) },
 		Seek: func(*control.Stray) bool { return false }, Predicts: r.predicts.Load, SeekElsewhere: func(*control.Stray) {},
+		Lengths: func() frame.Lengths { return *r.lengths.Load() }, Arrivals: r.arrivals,
 		Partial: r.large.Load, Advertise: func(*control.Stray) { r.advertised.Add(1) },
 		Gatherer: func(uint64) (to uint32) {
 			r.locked(func() { to = r.gatherer + 1 })
@@ -215,19 +222,25 @@ func (r *rig) random(n int) []byte {
 	return data
 }
 
-// sendFrom registers a meter, and returns its first frame.
-func (r *rig) sendFrom(p frame.Profile, addr frame.DevAddr) []byte {
+// register adds a meter whose readings have some length.
+func (r *rig) register(p frame.Profile, addr frame.DevAddr, readingLen int) *frame.Session {
 	s := &frame.Session{Addr: addr, NwkSKey: frame.Key(r.random(16)), Profile: p, Usual: frame.Header{Port: 1}}
 	s.AppSKey = s.NwkSKey
 	s.AppSKey[0]++
-	data, _, _ := format.Encode(nil, s, frame.Uplink{Header: s.Usual, Payload: r.random(format.ReadingLen())})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.meters++
-	m := &api.Meter{DevEui: r.meters, DevAddr: uint32(addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: api.Profile_PROFILE_PLAIN + api.Profile(p), Fport: 1}
-	number := shardOf(layoutOf(data), data)
+	m := &api.Meter{DevEui: r.meters, DevAddr: uint32(addr), NwkSKey: s.NwkSKey[:], AppSKey: s.AppSKey[:], Profile: api.Profile_PROFILE_PLAIN + api.Profile(p), Fport: 1, ReadingBytes: uint32(readingLen)}
+	number := record.OfAddr(addr.NwkAddr(), shards)
 	r.leaders[number].Execute(leader.Nobody, control.Encode(&control.Command{Op: &control.Command_Put{Put: &control.Put{Meters: []*api.Meter{m}}}}))
 	r.commit(number)
+	return s
+}
+
+// sendFrom registers a meter, and returns its first frame.
+func (r *rig) sendFrom(p frame.Profile, addr frame.DevAddr) []byte {
+	s := r.register(p, addr, 0)
+	data, _, _ := format.Encode(nil, s, frame.Uplink{Header: s.Usual, Payload: r.random(format.ReadingLen())})
 	return data
 }
 
@@ -255,12 +268,13 @@ func (r *rig) misaddressed(data []byte, to int) []byte {
 
 // hear gives a station's copy to the shard that its address names.
 func (r *rig) hear(station uint64, data []byte) *heldCopy {
-	l, h := layoutOf(data), new(heldCopy)
-	number := shardOf(l, data)
+	lengths, h := *r.lengths.Load(), new(heldCopy)
+	report := &api.Report{Frame: data, Marks: uint32(lengths.Guess(data).Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: r.sf, FrequencyHz: 868_100_000}
+	kind := record.KindOf(format, lengths, report)
+	number := record.OfAddr(frame.NwkAddr(kind.Key(report)), shards)
 	r.locked(func() {
-		r.leaders[number].Admit(time.Since(r.began), leader.Nobody, record.AppendReport(nil, &api.Report{
-			Id: uint64(len(r.held)), Frame: data, Marks: uint32(l.Marks(data)), Crc: api.RadioCRC_RADIO_CRC_ABSENT, DataRate: 9, FrequencyHz: 868_100_000,
-		}, station, 0))
+		report.Id = uint64(len(r.held))
+		r.leaders[number].Admit(time.Since(r.began), leader.Nobody, kind.AppendReport(nil, report, station, time.Since(r.began).Milliseconds()))
 		r.held = append(r.held, h)
 		for _, request := range r.commit(number).Searches {
 			h.SearchRequest, request.Senders = request, r.senders

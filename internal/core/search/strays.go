@@ -25,6 +25,10 @@ func channelOf(r record.Report) uint64 {
 // travels reports whether this node sends a copy on as a stray.
 func (c *Copy) travels() bool { return c.Request != nil && !c.Request.Foreign }
 
+// mayHaveLostItsTail reports whether a copy that looks foreign shows a meter's address. It may be just what
+// a sibling with a damaged address lacks. But in a large fleet most noise is so, and it travels only while there is CPU to spare.
+func (c *Copy) mayHaveLostItsTail() bool { return c.foreign() && !c.Request.Counters.Vacant() }
+
 func (c *Copy) stray() *control.Stray {
 	return &control.Stray{Shard: uint32(c.Shard), Held: c.Number, Report: c.Report}
 }
@@ -58,12 +62,12 @@ func (p *Pool) sendStrays(now time.Duration) {
 		case p.claim(c):
 			p.strays.push(now+patience, c)
 		default:
-			if c.fresh && !c.soughtAfar && !c.group.certain() {
+			if c.fresh && !c.foreign() && !c.soughtAfar && !c.group.certain() {
 				c.soughtAfar = true
 				p.cfg.SeekElsewhere(c.stray())
 			}
 			p.sendStray(c)
-			if p.calm() {
+			if p.calm() && !c.foreign() {
 				p.strays.push(now+patience, c)
 			}
 		}

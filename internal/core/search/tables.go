@@ -51,6 +51,14 @@ func (u *unusualTables) makeRoom(bytes int, now time.Duration) bool {
 	return u.bytes+bytes <= unusualBytes
 }
 
+// otherCode returns strong's layout of a lean one's size, and the reverse. It is for a size that both have.
+func otherCode(l *frame.Layout) *frame.Layout {
+	if l.Profile() == frame.Strong {
+		return frame.LayoutOf(frame.Lean, l.Size())
+	}
+	return frame.LayoutOf(frame.Strong, l.Size())
+}
+
 // equations returns the layout in which to solve a report's frame, whose own layout is l,
 // and whether a registered length gives that.
 func (p *Pool) equations(l *frame.Layout, sf uint8) (_ *frame.Layout, usual bool) {

@@ -25,6 +25,7 @@ type Worker struct {
 
 	// Scratch for one search.
 	copies     []repair.Copy
+	readIn     *frame.Layout // that of the copies' marks
 	reports    []byte
 	candidates [repair.MaxCandidates]control.Candidate
 	waiting    []*control.Candidate
@@ -124,11 +125,8 @@ func (w *Worker) giveBack() {
 // search sends each candidate to the shard that owns its address, and reports
 // whether the best is likely to hold.
 func (w *Worker) search(effort repair.Effort) (likely bool) {
-	w.copies, w.reports = w.copies[:0], w.reports[:0]
-	layout := w.layout()
-	for _, c := range w.voters {
-		w.copies = append(w.copies, c.forRepair(layout))
-	}
+	layout, unsure := w.layout()
+	w.readAs(layout)
 	if effort == repair.Quick {
 		w.putOff = w.identify()
 	}
@@ -136,7 +134,26 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 		return false
 	}
 	if w.match.Certain() {
-		layout = w.match.Layout.Code()
+		return w.searchAs(w.match.Layout.Code(), effort)
+	}
+	likely = w.searchAs(layout, effort)
+	if unsure && !likely && effort != repair.Quick && otherCode(layout) != nil {
+		likely = w.searchAs(otherCode(layout), repair.Quick)
+	}
+	return likely
+}
+
+func (w *Worker) readAs(layout *frame.Layout) {
+	w.copies, w.readIn = w.copies[:0], layout
+	for _, c := range w.voters {
+		w.copies = append(w.copies, c.forRepair(layout))
+	}
+}
+
+// searchAs is search in one layout.
+func (w *Worker) searchAs(layout *frame.Layout, effort repair.Effort) (likely bool) {
+	if w.readIn != layout {
+		w.readAs(layout)
 	}
 	equations, usual := w.equations(layout, w.copies[0].SF)
 	if !usual && !w.unusual.admit(equations, w.match.Found() || slices.ContainsFunc(w.voters, (*Copy).showsMeter), w.now()) {
@@ -146,7 +163,7 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	// Copies whose sender history would have known, and does not, are most often noise.
 	hints.Sparing = !w.calm() || !w.match.Certain() && w.historyKnowsBetter()
 	hints.Hurried = w.cfg.Level() >= admit.Defer
-	w.request.Expected = nil
+	w.request.Expected, w.reports = nil, w.reports[:0]
 	for _, c := range w.voters {
 		w.reports = c.Report.AppendAs(w.reports, w.cfg.Format, layout)
 	}
@@ -169,21 +186,22 @@ func (w *Worker) search(effort repair.Effort) (likely bool) {
 	return likely
 }
 
-// layout returns the one that most voters were taken for. They can differ only
-// where lean and strong frames have one size. A tie goes to strong, for which
-// lean frames are seldom taken.
-func (w *Worker) layout() *frame.Layout {
+// layout returns the one that most voters were taken for, and whether it may be the wrong one of two
+// that have their size. A tie goes to strong, for which lean frames are seldom taken.
+func (w *Worker) layout() (_ *frame.Layout, unsure bool) {
 	var layouts [frame.Strong + 1]*frame.Layout
 	var votes [frame.Strong + 1]int
 	for _, c := range w.voters {
 		l := c.Report.Layout(w.cfg.Format)
 		layouts[l.Profile()] = l
 		votes[l.Profile()]++
+		unsure = unsure || c.Report.Unsure()
 	}
+	unsure = unsure || votes[frame.Lean] > 0 && votes[frame.Strong] > 0
 	if votes[frame.Lean] > votes[frame.Strong] {
-		return layouts[frame.Lean]
+		return layouts[frame.Lean], unsure
 	}
-	return layouts[frame.Strong]
+	return layouts[frame.Strong], unsure
 }
 
 // send gives each owner its candidates, in their order.

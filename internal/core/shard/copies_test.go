@@ -101,3 +101,37 @@ func TestAReadingNamesOnlyItsOwnCopiesAsReceptions(t *testing.T) {
 		t.Errorf("the reading has the receptions %v, and the stranger's verdict is %v", got, r.verdictOf(stranger))
 	}
 }
+
+// A damaged address may be that of a meter with another length. That is only the reason to give if nothing explains the copy.
+func TestADamagedCopyThatSeemsOfAWrongLengthIsSearchedAndExplained(t *testing.T) {
+	r, m, other := newRig(t), newMeter(1, frame.Lean, 0), newMeter(2, frame.Lean, 0)
+	r.leader.SparseBelow, m.ReadingBytes = 100, 11
+	r.put(m)
+	r.put(other)
+	sent, report := r.heardAt(m, 11, 0), r.heardAt(m, 11, 0)
+	report.Frame[0] = byte(other.DevAddr)
+	r.offerAmong(frame.Lengths{11, 40}, report)
+	if len(r.searches) != 1 || r.searches[0].Reason != api.Reason_REASON_WRONG_LENGTH {
+		t.Fatalf("the searches are %v", r.searches)
+	}
+	r.leader.Resolve(r.searches[0].Number, &record.Finding{EUI: m.DevEui, Frame: sent.Frame}, nil)
+	r.commit()
+	if v := r.verdictOf(report); v.GetOutcome() != api.Outcome_OUTCOME_RECOVERED || !slices.Equal(v.RebuiltFrame, sent.Frame) {
+		t.Errorf("got %v", v)
+	}
+}
+
+func TestARemovedMetersDamagedFrameHasNoWrongLength(t *testing.T) {
+	r, m := newRig(t), newMeter(1, frame.Lean, 0)
+	r.leader.SparseBelow, m.ReadingBytes = 100, 11
+	r.put(m)
+	r.execute(&control.Command{Op: &control.Command_End{End: m.refs()}})
+	for _, lengths := range []frame.Lengths{{11}, {40}} {
+		report := damaged(r.heardAt(m, 11, 0))
+		r.offerAmong(lengths, report)
+		r.wait(timing.HoldAtMost)
+		if v := r.verdictOf(report); v == nil || v.Reason == api.Reason_REASON_WRONG_LENGTH {
+			t.Errorf("among the lengths %v: got %v", lengths, v)
+		}
+	}
+}

@@ -113,11 +113,9 @@ func (s *Searcher) lookUp(copies []wantedCopy) {
 		if layout == nil {
 			continue
 		}
-		senders := make([]frame.NwkAddr, 0, 4)
-		if addr, delivered := s.cfg.Arrivals.Sender(layout, c.report.Frame()); delivered {
+		senders := index.Senders(make([]frame.NwkAddr, 0, 4), queries[ends[i]:ends[i+1]])
+		if addr, delivered := s.cfg.Arrivals.Sender(layout, c.report.Frame()); delivered && !slices.Contains(senders, addr) {
 			senders = append(senders, addr)
-		} else {
-			senders = index.Senders(senders, queries[ends[i]:ends[i+1]])
 		}
 		for _, addr := range senders {
 			if s.node.Router.Leads(s.cfg.Shards().OfAddr(addr)) {

@@ -25,6 +25,11 @@ type Copy struct {
 
 // Intact reports whether it is as its meter sent it.
 func (c *Copy) Intact() bool {
+	// A stamp gives the layout, so the frame can say. Only such copies have reasons that damaged and intact ones share.
+	if c.Report.Stamped() {
+		l := c.Report.Layout(nil)
+		return l != nil && l.Intact(c.Report.Frame())
+	}
 	switch c.Reason {
 	case api.Reason_REASON_UNKNOWN_METER, api.Reason_REASON_BAD_TAG, api.Reason_REASON_WRONG_LENGTH,
 		api.Reason_REASON_WRONG_PROFILE, api.Reason_REASON_UNCONFIRMED, api.Reason_REASON_SHARED_KEYS, api.Reason_REASON_KEY_IN_DOUBT:

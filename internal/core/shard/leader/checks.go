@@ -230,6 +230,26 @@ func (c *checks) unverified(r record.Report, reason api.Reason, next entry.Follo
 	}
 }
 
+// expectExplicit gives the explicit form the odds of a meter's usual ones, if a candidate
+// has none of those. It then takes their place, so a candidate still costs that meter one trial.
+func expectExplicit(meters []verify.Meter, layout *frame.Layout, data []byte) {
+	var unmet *verify.Meter // a full meter's first way, while no way so far fits
+	for i := range meters {
+		m := &meters[i]
+		if m.Session.Profile != frame.Full {
+			continue
+		}
+		if i == 0 || meters[i-1].ID != m.ID || meters[i-1].Session.Profile != frame.Full {
+			unmet = m
+		}
+		if unmet != nil && m.Session.Form == frame.Explicit {
+			m.Odds = unmet.Odds
+		} else if unmet != nil && layout.HasForm(data, m.Session) {
+			unmet = nil
+		}
+	}
+}
+
 func lastOf(reports []byte) (last record.Report) {
 	for r := range record.Reports(reports) {
 		last = r
@@ -258,6 +278,7 @@ func (c *checks) try(now time.Duration, request *control.Candidates) bool {
 		if len(meters) == 0 {
 			continue
 		}
+		expectExplicit(meters, layout, candidate.Frame)
 		if result := c.Budget.Candidate(now, newest.Station(), layout, candidate.Frame, meters, candidate.Likely, i); result.OK {
 			// A prediction is its meter's data, and the search may have taken another at the address for the sender.
 			expected, m := request.Expected, c.shard.Sessions.At(c.proof(result).Session)

@@ -71,13 +71,16 @@ func (c *checks) whyUnrepaired(u shown) api.Reason {
 	if !u.report.Stamped() || !c.isSparse() {
 		return api.Reason_REASON_TOO_DAMAGED
 	}
+	reason := api.Reason_REASON_TOO_DAMAGED // a session that has ended has no length
 	for row := range c.shard.Sessions.FindNwkAddr(u.addr) {
-		m := c.shard.Sessions.At(row)
-		if c.shard.Sessions.Ways().MayUse(m, u.layout) {
+		switch m := c.shard.Sessions.At(row); {
+		case c.shard.Sessions.Ways().MayUse(m, u.layout):
 			return api.Reason_REASON_TOO_DAMAGED
+		case !m.Is(record.Ended):
+			reason = api.Reason_REASON_WRONG_LENGTH
 		}
 	}
-	return api.Reason_REASON_WRONG_LENGTH
+	return reason
 }
 
 // whyNoLayout returns the reason for a frame that is not intact, and whose size
@@ -85,8 +88,12 @@ func (c *checks) whyUnrepaired(u shown) api.Reason {
 // it is a meter's.
 func (c *checks) whyNoLayout(r record.Report) api.Reason {
 	if r.CRC() == api.RadioCRC_RADIO_CRC_ABSENT && c.isSparse() {
-		if lean := frame.LayoutOf(frame.Lean, len(r.Frame())); lean != nil && c.shard.Sessions.AnyAtNwkAddr(lean.NwkAddr(r.Frame())) {
-			return api.Reason_REASON_WRONG_LENGTH
+		if lean := frame.LayoutOf(frame.Lean, len(r.Frame())); lean != nil {
+			for row := range c.shard.Sessions.FindNwkAddr(lean.NwkAddr(r.Frame())) {
+				if !c.shard.Sessions.At(row).Is(record.Ended) {
+					return api.Reason_REASON_WRONG_LENGTH
+				}
+			}
 		}
 	}
 	return api.Reason_REASON_NOISE

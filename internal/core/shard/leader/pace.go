@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/core/repair"
 	"fernmoor.example/reweave/internal/core/shard/arrivals"
 	"fernmoor.example/reweave/internal/core/shard/held"
 	"fernmoor.example/reweave/internal/core/shard/table"
@@ -113,9 +114,6 @@ func (s *searches) search(r, neighbour *SearchRequest) {
 	layout, size := s.layoutOf(r.Report), len(r.Report.Frame())
 	r.postponed, r.Spare, r.Solvent = notPostponed, s.Budget.Spare(), s.Budget.Solvent()
 	s.out.Searches = append(s.out.Searches, r)
-	if _, delivered := s.shard.Arrivals.Sender(layout, r.Report.Frame()); delivered {
-		return // the search will only pass it on
-	}
 	if r.Reason == api.Reason_REASON_NOISE {
 		r.Foreign = s.shard.Sessions.AnyAtNwkAddr(r.addr) || s.Noise(r.Report, layout) // if registered, it has failed the test already
 	}
@@ -126,6 +124,8 @@ func (s *searches) search(r, neighbour *SearchRequest) {
 	}
 	if !r.Foreign {
 		r.Counters = s.countersAt(layout, r.addr, r.Report.Station())
+	} else if !s.shard.Sessions.AnyAtNwkAddr(r.addr) {
+		r.Counters = repair.NoMeters()
 	}
 }
 

@@ -89,7 +89,7 @@ func KindOf(f *frame.Format, lengths frame.Lengths, r *api.Report) Kind {
 	if lengths == nil {
 		return Kind{layout: Usual, Damaged: Usual == nil || !Usual.Intact(r.Frame)}
 	}
-	l, intact := lengths.Identify(r.Frame)
+	l, intact := lengths.IdentifyAny(r.Frame)
 	k := Kind{layout: l, Damaged: !intact}
 	if lean, strong := lengths.Layouts(len(r.Frame)); !intact && lean != nil && strong != nil {
 		k.stamp = stampOf(l) | stampUnsure
