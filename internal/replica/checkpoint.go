@@ -108,13 +108,16 @@ func (g *Group) checkpoint(putOff func() bool) error {
 			err = errStopped
 			return
 		}
-		p, at, err = g.core.Checkpoint()
+		var carried bool
+		if at, carried = g.carryLog(); !carried {
+			p, at, err = g.core.Checkpoint()
+		}
 		if err != nil {
 			return
 		}
 		_, head := g.host.log.Bounds()
 		g.restated.Store(head - uint64(at))
-		if p.Applied != g.checkpointed || g.outdated() {
+		if !carried && (p.Applied != g.checkpointed || g.outdated()) {
 			image = g.machine.Capture()
 		}
 	})

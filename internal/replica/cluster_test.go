@@ -32,7 +32,11 @@ type recorder struct {
 	loadError  error
 	beforeLoad func() error // may be nil
 	applied    func()       // if set, hears of each entry
+	snapshots  atomic.Int32 // that it has been sent
+	withholds  atomic.Bool
 }
+
+func (l *recorder) Withholds() bool { return l.withholds.Load() }
 
 func (l *recorder) Apply(data []byte) {
 	l.mu.Lock()
@@ -65,7 +69,7 @@ func (l *recorder) Load(r io.Reader) error {
 			return err
 		}
 	}
-	install, err := l.Receive(r)
+	install, err := l.read(r)
 	if err == nil {
 		install()
 	}
@@ -73,6 +77,11 @@ func (l *recorder) Load(r io.Reader) error {
 }
 
 func (l *recorder) Receive(r io.Reader) (func(), error) {
+	l.snapshots.Add(1)
+	return l.read(r)
+}
+
+func (l *recorder) read(r io.Reader) (func(), error) {
 	b, err := io.ReadAll(r)
 	if err != nil {
 		return nil, err

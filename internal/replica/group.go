@@ -66,7 +66,7 @@ type Group struct {
 	core *consensus.Core
 	// grewAt is not in the core's ticks, which come late, in bursts, and not at all while it loads.
 	grewAt time.Duration
-	// spoilt says that the machine failed to load and has not been Reset yet.
+	// spoilt says that the machine failed to load, or had nothing to load from, and has not been Reset yet.
 	spoilt bool
 	// loading says that the machine is not the group's to use yet.
 	loading bool
@@ -168,7 +168,7 @@ func (g *Group) Vouch() {
 
 func (g *Group) run(stored consensus.Stored) {
 	defer close(g.done)
-	checkpoint, ok := g.openCheckpoint()
+	checkpoint, ok := g.openCheckpoint(&stored)
 	if !ok {
 		g.final = stored
 		_, jobs := g.mail.take(nil, nil, true)

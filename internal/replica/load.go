@@ -28,12 +28,17 @@ type openedCheckpoint struct {
 }
 
 // openCheckpoint returns nil if the machine must start empty. The log is then of use only if it still begins at the beginning.
-func (g *Group) openCheckpoint() (opened *openedCheckpoint, ok bool) {
+// Otherwise its side files stay until there is something to put in their place: the checkpoints may only be mislaid, on every node.
+func (g *Group) openCheckpoint(stored *consensus.Stored) (opened *openedCheckpoint, ok bool) {
 	ok = g.insist(g.ctx, "read the checkpoint", func() error {
 		f, err := g.host.cfg.FS.Open(g.host.checkpointPath(g.id), vfs.Direct|os.O_RDONLY)
-		if errors.Is(err, fs.ErrNotExist) {
+		switch missing := errors.Is(err, fs.ErrNotExist); {
+		case missing && stored.Replayable():
 			return g.erase()
-		} else if err != nil {
+		case missing:
+			g.spoilt = true
+			return nil
+		case err != nil:
 			return err
 		}
 		if opened, err = g.readPoint(f); err == nil {

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"syscall"
 	"testing"
 
@@ -26,6 +27,24 @@ func TestALoadThatTheSystemRefusesStopsTheNodeAndKeepsTheLog(t *testing.T) {
 			t.Fatalf("%v was taken for damage", cause)
 		}
 	}
+	c.start(1)
+	c.check(1)
+}
+
+func TestSideFilesOutlastAStartWithoutTheLogAndTheCheckpoints(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, smallDisk, 1)
+	c.outgrowLog()
+	c.stop(1)
+	putBack := c.backUp(1)
+	c.must(os.RemoveAll(c.path(1)))
+	c.start(1)
+	c.awaitStatus("is empty", waitsFor("is empty"), 1)
+	l := c.nodes[1].recorders[0]
+	if c.stop(1); l.resets > 0 {
+		t.Error("they were deleted, with nothing to put in their place")
+	}
+	putBack()
 	c.start(1)
 	c.check(1)
 }

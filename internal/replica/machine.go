@@ -43,7 +43,7 @@ type Machine interface {
 	// disk: the group rejoins, and calls Reset once it has something to apply.
 	// But one that wraps errors.ErrUnsupported means another release's format, and one that is vfs.Refused
 	// shows no damage. Nothing is erased then, and Host.Failed reports it. A group that has no checkpoint
-	// yet calls Reset instead of Load, and replays its log from the start.
+	// yet calls Reset instead of Load, before it applies or receives anything.
 	Load(r io.Reader) error
 	// Have describes what this replica holds already, for the sender's Image.Send.
 	Have() []byte

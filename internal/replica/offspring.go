@@ -114,8 +114,21 @@ func (g *Group) withholds() bool {
 	return ok && w.Withholds()
 }
 
+// carryLog stands in for a checkpoint that would take a Withholder past the entry. It copies the group's part of the
+// log forward, so that the rest can go. It needs busy, and the group's goroutine.
+func (g *Group) carryLog() (at consensus.Position, carried bool) {
+	if !g.withholds() || g.checkpointed.Index >= g.bornAt.Load() {
+		return 0, false
+	}
+	most := min(64<<20, g.host.cfg.DiskBytes/6) // one record, and well short of what makes the next copy due
+	if g.host.fullSince.Load() != 0 {
+		most = segmentSize(g.host.cfg.DiskBytes)
+	}
+	return g.core.Restate(g.checkpointed, uint64(most))
+}
+
 // keepsSnapshot is for a member of a Withholder's group that may have the entry, and yet needs a snapshot: it has a gap,
-// or the log has had to be cut. That waits while another member is away. Once all are here, the
+// or the log was too long to carry. That waits while another member is away. Once all are here, the
 // children can elect only if those that are behind are let past. It needs busy.
 func (g *Group) keepsSnapshot(from NodeID) bool {
 	placed, lost := g.placement.Load(), g.host.cfg.Lost

@@ -113,9 +113,9 @@ func (g *Group) dueBefore(other *Group) bool {
 }
 
 // spares says whether a group's checkpoint should wait for its children. Until they have
-// leaders, its log is the way for a member to get them, so that is kept while there is room.
+// leaders, its log is the way for a member to get them, so that is kept. When it is in the way, carryLog moves it.
 func (t *trimmer) spares(g *Group, head uint64) bool {
-	return g.Fosters() || g.withholds() && g.needs.Load()+uint64(t.cfg.DiskBytes/4) > head && t.fullSince.Load() == 0
+	return g.Fosters() || g.withholds() && g.needs.Load()+uint64(t.cfg.DiskBytes/4) > head && g.needs.Load() >= t.fullSince.Load()
 }
 
 // checkpointOldest says whether it made a checkpoint.

@@ -296,6 +296,21 @@ func (c *Core) Checkpoint() (Point, Position, error) {
 	return c.Point(), c.write(from.Applied, rest), nil
 }
 
+// Restate copies all the entries after an earlier checkpoint to one new record, so that the replica keeps them, and yet needs
+// no earlier record. It does nothing, and returns false, if they take more than so many bytes, or are not all there.
+func (c *Core) Restate(after EntryID, most uint64) (Position, bool) {
+	c.Flush()
+	if c.gap != nil || c.deferring || !c.log.holds(after) {
+		return 0, false
+	}
+	entries, err := storage{c}.Entries(after.Index+1, c.log.lastIndex()+1, most)
+	if err != nil || after.Index+uint64(len(entries)) < c.log.lastIndex() {
+		return 0, false
+	}
+	defer func(at uint64) { c.changeAt = at }(c.changeAt) // those that it has applied are no news
+	return c.write(after, entries), true
+}
+
 // Point returns where the machine stands.
 func (c *Core) Point() Point {
 	if c.gap != nil {

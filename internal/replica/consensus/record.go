@@ -155,6 +155,11 @@ func (p *Promises) raiseFloor(to EntryID) {
 // blank says whether the replica has no memory by which to judge a candidate.
 func (s *Stored) blank() bool { return s.log.lastIndex() == 0 && s.Floor == EntryID{} }
 
+// Replayable says whether an empty machine is all that the replica needs: its log begins at the beginning, or it was dropped.
+func (s *Stored) Replayable() bool {
+	return s.Dropped || s.log.base.Index == 0 && s.log.lastIndex() > 0
+}
+
 // Needs returns the position of the oldest record that a start from p would read.
 func (s *Stored) Needs(p Point) Position {
 	if p, _ = s.resumes(p); s.log.holds(p.Applied) && p.Applied != s.log.last() {

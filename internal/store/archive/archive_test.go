@@ -271,3 +271,13 @@ func FuzzLoadAndReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestALackOfDescriptorsIsNoDamage(t *testing.T) {
+	r := newReplica(t, 1)
+	r.Add([]Record{{1}})
+	r.must(r.checkpoint())
+	r.disk.Fault = func(fake.Op, string) error { return syscall.EMFILE }
+	if err := r.Find(1, []uint32{1}, func(*Record) {}); !errors.Is(err, syscall.EMFILE) || r.Damaged() {
+		t.Errorf("it gave %v, and is damaged: %t", err, r.Damaged())
+	}
+}

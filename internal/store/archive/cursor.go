@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sort"
+	"syscall"
 
 	"fernmoor.example/reweave/internal/store/vfs"
 )
@@ -12,7 +14,7 @@ import (
 // scanBlocks are read at once, and past the page cache, by a cursor that goes through a whole file.
 const scanBlocks = 64
 
-// cursor moves forward through a run. Whatever it cannot read marks the run as damaged.
+// cursor moves forward through a run. It marks the run as damaged if that is missing or fails its checks.
 type cursor struct {
 	at  *Record // nil before a seek, at the end, and after an error; valid until it moves
 	err error
@@ -65,8 +67,8 @@ func (c *cursor) moveTo(position int) {
 
 func (c *cursor) fill(first int) bool {
 	c.first, c.blocks = first, min(len(c.buf)/blockBytes, len(c.run.index)-first)
-	if err := c.read(); err != nil {
-		c.err = fmt.Errorf("%w: %s: %w", ErrCorrupt, c.archive.path(c.run.File), err)
+	if c.err = c.read(); c.err != nil && (!vfs.Refused(c.err) || errors.Is(c.err, syscall.EIO)) { // a new file mends a bad sector
+		c.err = fmt.Errorf("%w: %s: %w", ErrCorrupt, c.archive.path(c.run.File), c.err)
 		c.run.damaged.Store(true)
 	}
 	return c.err == nil
