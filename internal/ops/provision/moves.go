@@ -17,12 +17,17 @@ type Moves struct {
 	Settled, Groups int
 	// Absent is an active node that does not answer, or 0.
 	Absent uint32
+	// Lender is a node that keeps a replica which has moved, because the new ones are damaged, or 0.
+	Lender uint32
 }
 
 func (m Moves) String() string {
 	text := fmt.Sprintf("%d of %d groups are in place", m.Settled, m.Groups)
 	if m.Absent != 0 {
 		text += fmt.Sprintf("; waiting for node %d to answer", m.Absent)
+	}
+	if m.Lender != 0 {
+		text += fmt.Sprintf("; waiting for damaged replicas to be mended, since node %d may have the last good copy", m.Lender)
 	}
 	return text
 }
@@ -58,7 +63,7 @@ func (o Operator) Wait(ctx context.Context) error {
 }
 
 // movesOf counts a group as settled when each of its active nodes is a ready
-// voter, and knows of no voter outside the placement.
+// voter, and knows of no voter outside the placement. If one is damaged, no other node may still have a replica.
 func movesOf(t *api.Topology, nodes []*api.NodeStatus) Moves {
 	groups := topology.Groups(t)
 	m := Moves{Groups: len(groups)}
@@ -83,7 +88,10 @@ func movesOf(t *api.Topology, nodes []*api.NodeStatus) Moves {
 				ready++
 			}
 		}
-		if ready == wanted && placement.State != api.ShardState_SHARD_STATE_SPLITTING {
+		damaged := slices.ContainsFunc(placement.Nodes, func(id uint32) bool { return replicas[[2]uint32{uint32(g), id}].GetDamaged() })
+		if i := slices.IndexFunc(nodes, func(n *api.NodeStatus) bool { return unplaced(n.Id) && replicas[[2]uint32{uint32(g), n.Id}] != nil }); damaged && i >= 0 {
+			m.Lender = nodes[i].Id
+		} else if ready == wanted && placement.State != api.ShardState_SHARD_STATE_SPLITTING {
 			m.Settled++
 		}
 	}
