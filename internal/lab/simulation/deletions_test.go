@@ -122,9 +122,10 @@ func (c *cluster) behindAnOutage(spoil func(spoilt, behind *machine)) (behind, s
 func TestAFormerMemberKeepsTheLastGoodCopy(t *testing.T) {
 	scenario(t, 50, fillsFiles(4), func(c *cluster) {
 		c.withoutMajority(func() {
+			var lost string
 			_, sound := c.behindAnOutage(func(spoilt, behind *machine) {
-				had := len(behind.segments(readingsDir))
-				spoilt.lose(spoilt.segments(readingsDir)[had:][:1])
+				lost = spoilt.segments(readingsDir)[len(behind.segments(readingsDir))]
+				spoilt.lose([]string{lost})
 			})
 			c.await("the shard's move", patience, func() bool {
 				nodes := c.topology().Shards[0].Nodes
@@ -133,14 +134,22 @@ func TestAFormerMemberKeepsTheLastGoodCopy(t *testing.T) {
 					return !r.GetReady() || slices.Contains(slices.Concat(r.Voters, r.Learners), sound.id)
 				})
 			})
-			// The members must remember their damage.
-			for _, id := range c.topology().Shards[0].Nodes {
+			// The members must remember their damage, and for a while cannot mend it.
+			members := c.topology().Shards[0].Nodes
+			for _, id := range members {
 				c.machine(id).shutDown()
+				c.machine(id).readOnly = lost
 				c.machine(id).start()
 			}
 			sound.start()
+			c.wait(8 * time.Second)
+			if !slices.Contains(sound.segments(readingsDir), lost) {
+				c.fail("lost: the last good copy of %s", lost)
+			}
+			c.heal()
 			c.await("the end of the damage", patience, func() bool {
-				return c.times(damageMended) >= 3 && c.replicaOn(sound, 0) == nil || c.replicaOn(sound, 0).GetReady()
+				placed := slices.Contains(c.topology().Shards[0].Nodes, sound.id)
+				return (placed || c.replicaOn(sound, 0) == nil) && !slices.ContainsFunc(members, func(id uint32) bool { return c.replicaOn(c.machine(id), 0).GetDamaged() })
 			})
 		})
 	})

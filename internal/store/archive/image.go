@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"slices"
 	"strconv"
+
+	"fernmoor.example/reweave/internal/store/vfs"
 )
 
 // Image is an archive at one moment. Its version is that of the state which it follows.
@@ -141,6 +143,9 @@ func (a *Archive) Load(r io.Reader) error {
 			return err
 		}
 		info, err := a.fs.Stat(a.path(one.File))
+		if vfs.Refused(err) {
+			return err
+		}
 		one.damaged.Store(err != nil || info.Size != one.bytes())
 		runs, files = append(runs, one), append(files, one.File)
 	}

@@ -274,9 +274,16 @@ func (d files) starts() (starts []uint64, err error) {
 	return slices.Compact(starts), err
 }
 
+// removeSegment is durable. A power cut could otherwise bring back an older segment without this one, which would look like damage.
 func (d files) removeSegment(start uint64) error {
 	d.sizes.set(start, 0)
-	return d.eachFile(start, d.fs.RemoveAll)
+	if err := d.eachFile(start, d.fs.RemoveAll); err != nil {
+		return err
+	}
+	if err := vfs.Sync(d.fs, d.dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // remove deletes the segments whose first block is unwanted.

@@ -114,10 +114,11 @@ func (im Image) Save(w io.Writer) error {
 // needed. It deletes segments that only they reached.
 func (im Image) Saved() error {
 	f := im.feed
-	f.mu.Lock()
-	first := f.first
-	f.mu.Unlock()
-	err := f.files.remove(func(start uint64) bool { return start < first })
+	err := f.files.remove(func(start uint64) bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return start < f.first && f.extending == 0
+	})
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.inherited = f.inherited && !im.inherited

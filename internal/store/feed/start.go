@@ -26,6 +26,7 @@ func (f *Feed) Extend(fetch Fetch) (err error) {
 	resets := f.resets.Load()
 	f.mu.Lock()
 	oldest := f.first
+	f.extending++
 	f.mu.Unlock()
 	first, damaged := oldest, []uint64(nil)
 	for begins := false; !begins; first -= f.SegmentBlocks {
@@ -40,12 +41,10 @@ func (f *Feed) Extend(fetch Fetch) (err error) {
 		}
 		begins = err == nil || f.files.read(first-f.SegmentBlocks, new(window)) == nil
 	}
-	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrExpired) {
-		return err
-	}
+	answered := err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, ErrExpired)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.first == oldest && f.resets.Load() == resets {
+	if f.extending--; answered && f.first == oldest && f.resets.Load() == resets {
 		f.first = first
 		for _, start := range damaged {
 			f.toMend[start] = unmended

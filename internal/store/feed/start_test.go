@@ -135,6 +135,30 @@ func TestHistoryIsServedWhileAReplicaThatMayHaveMoreIsAway(t *testing.T) {
 	expect(t, f.Feed, 0, 300)
 }
 
+func TestACheckpointDeletesNothingThatIsBeingFetched(t *testing.T) {
+	whole, f := newSmall(t, 300), newSmall(t, 300)
+	f.lose(t, 0, 1)
+	must(t, f.Extend(func(first uint64, _ int) ([]byte, error) {
+		checkpoint(t, f.Feed)
+		return whole.Blocks(first, 1)
+	}))
+	expect(t, f.Feed, 0, 300)
+}
+
+func TestAPowerCutAfterATrimLeavesNoDamage(t *testing.T) {
+	f := newSmall(t, 1000)
+	for needed := uint64(100); needed < 1000; needed += 100 {
+		saved := checkpoint(t, f.Feed)
+		must(t, f.Trim(Retention{Needed: needed}))
+		f.disk.Crash()
+		f.FS = f.disk.Mount(loop.System)
+		f.Feed = New("/feed", f.Options)
+		if must(t, f.Load(bytes.NewReader(saved))); f.Damaged() {
+			t.Fatalf("it is damaged, after a trim to %d", needed)
+		}
+	}
+}
+
 func TestAConsumerSoonLeavesADiskThatFailsEveryRead(t *testing.T) {
 	f, reads := newSmall(t, 1000), 0
 	f.disk.Fault = func(op fake.Op, _ string) error {
