@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -62,6 +63,9 @@ type Client struct {
 	consulting sync.Mutex // taken before mu
 	consulted  time.Time
 
+	ticket    atomic.Pointer[api.ConsumerTicket]
+	ticketing chan struct{} // full while a call is taking a new one
+
 	mu       sync.Mutex
 	channels map[string]*channel
 	// Suspects are tried last until they answer, which survey sees to, so that
@@ -79,6 +83,7 @@ func New(credential *Credential, options Options) (*Client, error) {
 	}
 	options.Patience = cmp.Or(options.Patience, DefaultPatience)
 	c := &Client{credential: credential, options: options, channels: map[string]*channel{}, suspects: map[string]bool{}, turn: rand.N(1 << 20)}
+	c.ticketing = make(chan struct{}, 1)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, nil
 }

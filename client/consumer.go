@@ -17,13 +17,19 @@ type Cursors map[uint32]uint64
 
 // Register makes retention wait for a consumer's confirmations.
 func (c *Client) Register(ctx context.Context, name string) (*api.Consumer, error) {
-	return call[api.Consumer](ctx, c, api.Feed_Register_FullMethodName, &api.ConsumerRequest{Name: name})
+	return c.changeName(ctx, api.Feed_Register_FullMethodName, name, false)
 }
 
 // RegisterPartly is Register in the shards that have a leader. The others are
-// missing from the result, and a new name needs AwaitRegistration for them.
+// missing from the result. A new name still needs a leader in every shard.
 func (c *Client) RegisterPartly(ctx context.Context, name string) (*api.Consumer, error) {
-	return call[api.Consumer](ctx, c, api.Feed_Register_FullMethodName, &api.ConsumerRequest{Name: name, Partial: true})
+	return c.changeName(ctx, api.Feed_Register_FullMethodName, name, true)
+}
+
+func (c *Client) changeName(ctx context.Context, method, name string, partial bool) (*api.Consumer, error) {
+	return callOnName[api.Consumer](ctx, c, method, func(ticket []byte) api.Message {
+		return &api.ConsumerRequest{Name: name, Partial: partial, Ticket: ticket}
+	})
 }
 
 // AwaitRegistration is Register, but waits for every shard without end.
@@ -46,7 +52,7 @@ func (c *Client) IsRegistered(ctx context.Context, name string) (bool, error) {
 
 // Unregister forgets a consumer, with its position and its spans in doubt.
 func (c *Client) Unregister(ctx context.Context, name string) (*api.Consumer, error) {
-	return call[api.Consumer](ctx, c, api.Feed_Unregister_FullMethodName, &api.ConsumerRequest{Name: name})
+	return c.changeName(ctx, api.Feed_Unregister_FullMethodName, name, false)
 }
 
 // GetConsumer returns what a consumer has yet to confirm, and what is in doubt.
@@ -80,16 +86,24 @@ func (c *Client) ConsumerNames(ctx context.Context) ([]string, error) {
 // Confirm says that a registered consumer has handled every reading before the
 // cursors, so that they may be deleted.
 func (c *Client) Confirm(ctx context.Context, name string, cursors Cursors) error {
-	request := &api.ConfirmRequest{Name: name}
-	for shard, offset := range cursors {
-		request.Cursors = append(request.Cursors, &api.Cursor{Shard: shard, Offset: offset})
-	}
-	_, err := call[api.ConfirmResponse](ctx, c, api.Feed_Confirm_FullMethodName, request)
+	list := cursors.list()
+	_, err := callOnName[api.ConfirmResponse](ctx, c, api.Feed_Confirm_FullMethodName, func(ticket []byte) api.Message {
+		return &api.ConfirmRequest{Name: name, Cursors: list, Ticket: ticket}
+	})
 	return err
+}
+
+func (c Cursors) list() (all []*api.Cursor) {
+	for shard, offset := range c {
+		all = append(all, &api.Cursor{Shard: shard, Offset: offset})
+	}
+	return all
 }
 
 // Settle takes spans off a subscription's in-doubt list.
 func (c *Client) Settle(ctx context.Context, name string, spans ...*api.Span) error {
-	_, err := call[api.SettleResponse](ctx, c, api.Feed_Settle_FullMethodName, &api.SettleRequest{Name: name, Spans: spans})
+	_, err := callOnName[api.SettleResponse](ctx, c, api.Feed_Settle_FullMethodName, func(ticket []byte) api.Message {
+		return &api.SettleRequest{Name: name, Spans: spans, Ticket: ticket}
+	})
 	return err
 }

@@ -54,6 +54,9 @@ func (c *consumersListCmd) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			if consumer.Incomplete {
+				fmt.Fprintf(os.Stderr, "%s is only partly registered, and some shards may keep nothing for it: register it again, or remove it.\n", name)
+			}
 			var spans []string
 			for _, span := range consumer.InDoubt {
 				spans = append(spans, tail.FormatSpan(span))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -81,6 +82,8 @@ func TestASubscriptionStartsWhileAShardIsDown(t *testing.T) {
 		s.check(s.Node(id).Pause())
 	}
 
+	patient := must(client.New(s.Admin, client.Options{Patience: time.Hour}))
+	defer patient.Close()
 	ctx, stop := context.WithCancel(s.ctx)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -89,7 +92,7 @@ func TestASubscriptionStartsWhileAShardIsDown(t *testing.T) {
 	got := map[string]int{}
 	for _, name := range []string{"old", "new"} {
 		running.Go(func() {
-			err := s.admin.NewSubscription(name, client.SubscribeOptions{}).Run(ctx, func(b *api.ReadingBatch) error {
+			err := patient.NewSubscription(name, client.SubscribeOptions{}).Run(ctx, func(b *api.ReadingBatch) error {
 				mu.Lock()
 				defer mu.Unlock()
 				got[name] += len(b.Readings)
@@ -107,9 +110,35 @@ func TestASubscriptionStartsWhileAShardIsDown(t *testing.T) {
 			return got["old"] == want && got["new"] == want || t.Failed()
 		}
 	}
-	await.Until(s, "the readings of the shards that are up", both(reachable))
+	// The new name waits, since a shard that came back without it could let its readings go.
+	await.Until(s, "the readings of the shards that are up", func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return got["old"] == reachable || t.Failed()
+	})
+	if must(s.admin.IsRegistered(s.ctx, "new")) {
+		t.Error("a name is registered in only some shards")
+	}
 	for _, id := range lost {
 		s.check(s.Node(id).Resume())
 	}
 	await.Until(s, "the rest", both(60))
+}
+
+func TestALateCallLeavesANewRegistrationAlone(t *testing.T) {
+	s := newSite(t)
+	s.run("consumers register keeper")
+	s.run("consumers register billing")
+	s.transmit(s.station(s.credential("station:"+gateway), client.StationOptions{}), 0, s.register(1)...)
+	reading := s.delivered(1)[0]
+	direct := api.NewFeedClient(s.dial(s.Admin.ClientTLS()))
+	ticket := must(direct.GetConsumerTicket(s.ctx, &api.GetConsumerTicketRequest{})).Ticket
+	must(s.admin.Unregister(s.ctx, "billing"))
+	must(s.admin.Register(s.ctx, "billing")) // with a ticket from before the removal, at first
+
+	_, removed := direct.Unregister(s.ctx, &api.ConsumerRequest{Name: "billing", Ticket: ticket})
+	_, confirmed := direct.Confirm(s.ctx, &api.ConfirmRequest{Name: "billing", Ticket: ticket, Cursors: []*api.Cursor{{Shard: reading.Shard, Offset: 1}}})
+	if status.Code(removed) != codes.Aborted || status.Code(confirmed) != codes.Aborted || len(s.lines("tail --no-follow --subscription billing")) != 1 {
+		t.Errorf("the late calls gave %v and %v", removed, confirmed)
+	}
 }

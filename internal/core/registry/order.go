@@ -24,6 +24,7 @@ type Order struct {
 	node       uint32
 	floor      uint64 // no forgotten call has a later reading
 	young, old generation
+	names      nameOrder
 }
 
 type generation struct {
@@ -43,7 +44,7 @@ const (
 
 // NewOrder starts the term of a leader on a node whose clock reads now.
 func NewOrder(node uint32, now uint64) *Order {
-	return &Order{node: node, floor: now, young: generation{changed: map[uint64]uint64{}, began: now}}
+	return &Order{node: node, floor: now, young: generation{changed: map[uint64]uint64{}, began: now}, names: newNameOrder(now)}
 }
 
 var overtaken = &control.Result{Code: uint32(codes.Aborted),
@@ -57,11 +58,11 @@ func (o *Order) Admit(now uint64, encoded []byte) *control.Result {
 		return &control.Result{Code: uint32(codes.InvalidArgument), Error: err.Error()}
 	}
 	meters, reading := changedBy(&command), now
-	if len(meters) == 0 {
-		return nil
-	}
 	if command.Ticket != nil { // a node of the first release sends none
 		reading = command.Ticket.Clocks[o.node]
+	}
+	if len(meters) == 0 {
+		return o.names.admit(now, reading, &command)
 	}
 	// A reading past now is from another start of this node.
 	if reading < o.floor || reading > now || o.young.overtakes(reading, meters) || o.old.overtakes(reading, meters) {

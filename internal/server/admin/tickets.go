@@ -19,15 +19,15 @@ func (p PeerService) GetClock(context.Context, *api.GetTicketRequest) (*control.
 	return &control.Clock{Now: p.Replicas.TicketClock()}, nil
 }
 
-// newTicket leaves out a node that does not answer, whose shards then refuse the call.
-func (s Service) newTicket(ctx context.Context) *control.Ticket {
-	ctx, cancel := s.Process.WithTimeout(ctx, time.Second)
+// NewTicket leaves out a node that does not answer, whose shards then refuse the call.
+func (n *Node) NewTicket(ctx context.Context) *control.Ticket {
+	ctx, cancel := n.Process.WithTimeout(ctx, time.Second)
 	defer cancel()
 	ticket := &control.Ticket{Clocks: map[uint32]uint64{}}
-	calls := loop.NewGroup(s.Process)
+	calls := loop.NewGroup(n.Process)
 	var mu sync.Mutex
-	for _, node := range s.Layout.Get().Nodes {
-		if peer, err := s.Peers.Client(node.Id); err == nil {
+	for _, node := range n.Layout.Get().Nodes {
+		if peer, err := n.Peers.Client(node.Id); err == nil {
 			calls.Go(func() {
 				if clock, err := peer.GetClock(ctx, &api.GetTicketRequest{}); err == nil {
 					mu.Lock()
@@ -43,7 +43,7 @@ func (s Service) newTicket(ctx context.Context) *control.Ticket {
 
 // GetTicket implements api.AdminServer.
 func (s Service) GetTicket(ctx context.Context, _ *api.GetTicketRequest) (*api.Ticket, error) {
-	return &api.Ticket{Ticket: control.Encode(s.newTicket(ctx))}, nil
+	return &api.Ticket{Ticket: control.Encode(s.NewTicket(ctx))}, nil
 }
 
 // underTicket makes a call on meters under its caller's ticket, or else one taken now.
@@ -51,7 +51,7 @@ func underTicket[Response any](ctx context.Context, s Service, given []byte, cal
 	const maxTicket = 64 << 10
 	ticket := &control.Ticket{}
 	if len(given) == 0 {
-		ticket = s.newTicket(ctx)
+		ticket = s.NewTicket(ctx)
 	} else if len(given) > maxTicket || ticket.UnmarshalVT(given) != nil {
 		return nil, status.Error(codes.InvalidArgument, "the ticket is not one that GetTicket gave")
 	}

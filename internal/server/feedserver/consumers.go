@@ -2,7 +2,6 @@ package feedserver
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"unicode"
@@ -13,7 +12,6 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/internal/control"
-	"fernmoor.example/reweave/internal/core/shard/consumers"
 	"fernmoor.example/reweave/internal/pki"
 )
 
@@ -31,32 +29,35 @@ func checkName(ctx context.Context, name string) error {
 	return err
 }
 
-// consumer runs a command on one consumer in every shard, or if partial in all
-// that have a leader.
-func (s *Server) consumer(ctx context.Context, name string, partial bool, command *control.Command) (*api.Consumer, error) {
-	if err := checkName(ctx, name); err != nil {
-		return nil, err
-	}
-	shards := s.cfg.Shards()
-	if partial {
-		shards = shards.WhereLed()
-	}
-	results, err := shards.Everywhere(ctx, command)
-	ok := func(r *control.Result) bool { return r != nil && r.Code == uint32(codes.OK) }
-	// A registration that failed part way has reached only some shards.
-	if status.Code(err) == codes.NotFound && (partial || !slices.Contains(results, nil)) && slices.ContainsFunc(results, ok) {
-		err = nil
-	} else if err == nil && !slices.ContainsFunc(results, ok) {
-		err = status.Error(codes.Unavailable, "no shard has a leader that answers: try again")
-	}
+// consumer runs a command on the consumer that a request names.
+func (s *Server) consumer(ctx context.Context, r *api.ConsumerRequest, command *control.Command) (*api.Consumer, error) {
+	shards, err := s.shardsFor(ctx, r.Name, r.Ticket)
 	if err != nil {
 		return nil, err
 	}
-	consumer := &api.Consumer{Name: name}
+	return everywhere(ctx, shards, r, command)
+}
+
+// everywhere runs it in every shard, or if the request is partial in all that have a leader.
+func everywhere(ctx context.Context, shards control.Shards, r *api.ConsumerRequest, command *control.Command) (*api.Consumer, error) {
+	if r.Partial {
+		shards = shards.WhereLed()
+	}
+	results, err := shards.Everywhere(ctx, command)
+	consumer := &api.Consumer{Name: r.Name, Unused: true, Incomplete: !slices.ContainsFunc(results, isFinal)}
+	allAnswered := !slices.ContainsFunc(shards.Map.All(), func(shard int) bool { return results[shard] == nil })
+	switch known := slices.ContainsFunc(results, succeeded); {
+	case status.Code(err) == codes.NotFound && known && (r.Partial || allAnswered): // a call that failed part way has reached only some shards
+		consumer.Incomplete = true
+	case err != nil:
+		return nil, err
+	case !known:
+		return nil, status.Error(codes.Unavailable, "no shard has a leader that answers: try again")
+	}
 	for number, result := range results {
-		if ok(result) {
+		if succeeded(result) {
 			consumer.Unconfirmed = append(consumer.Unconfirmed, &api.Span{Shard: uint32(number), From: result.Confirmed, To: result.End, Gap: result.Gap})
-			consumer.Holder = max(consumer.Holder, result.Holder)
+			consumer.Holder, consumer.Unused = max(consumer.Holder, result.Holder), consumer.Unused && result.Unused
 			consumer.InDoubt = append(consumer.InDoubt, inDoubt(number, result)...)
 		}
 	}
@@ -70,27 +71,18 @@ func inDoubt(number int, result *control.Result) []*api.Span {
 	return result.InDoubt
 }
 
-// Register implements api.FeedServer.
-func (s *Server) Register(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
-	consumer, err := s.consumer(ctx, r.Name, r.Partial, &control.Command{Op: &control.Command_Register{Register: r.Name}})
-	if err == nil {
-		consumer.Holder |= rand.New(s.cfg.Process).Uint64N(1 << consumers.HolderTieBits)
-	}
-	return consumer, err
-}
-
 // Unregister implements api.FeedServer.
 func (s *Server) Unregister(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
-	return s.consumer(ctx, r.Name, false, &control.Command{Op: &control.Command_Unregister{Unregister: r.Name}})
+	return s.consumer(ctx, &api.ConsumerRequest{Name: r.Name, Ticket: r.Ticket}, &control.Command{Op: &control.Command_Unregister{Unregister: r.Name}})
 }
 
 // GetConsumer implements api.FeedServer.
 func (s *Server) GetConsumer(ctx context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
-	return s.consumer(ctx, r.Name, r.Partial, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
+	return s.consumer(ctx, r, &control.Command{Op: &control.Command_GetConsumer{GetConsumer: r.Name}})
 }
 
 // inShards runs a command for a consumer in each shard that some item names.
-func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, name string, items []T, build func([]T) *control.Command) error {
+func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, name string, ticket []byte, items []T, build func([]T) *control.Command) error {
 	if err := checkName(ctx, name); err != nil {
 		return err
 	}
@@ -99,13 +91,17 @@ func inShards[T interface{ GetShard() uint32 }](ctx context.Context, s *Server, 
 			return err
 		}
 	}
-	_, err := control.Scatter(ctx, s.cfg.Shards(), items, func(item T) int { return int(item.GetShard()) }, build)
+	shards, err := s.shardsFor(ctx, name, ticket) // now that the map has them all
+	if err != nil {
+		return err
+	}
+	_, err = control.Scatter(ctx, shards, items, func(item T) int { return int(item.GetShard()) }, build)
 	return err
 }
 
 // Confirm implements api.FeedServer.
 func (s *Server) Confirm(ctx context.Context, r *api.ConfirmRequest) (*api.ConfirmResponse, error) {
-	return &api.ConfirmResponse{}, inShards(ctx, s, r.Name, r.Cursors, func(cursors []*api.Cursor) *control.Command {
+	return &api.ConfirmResponse{}, inShards(ctx, s, r.Name, r.Ticket, r.Cursors, func(cursors []*api.Cursor) *control.Command {
 		position := &control.Position{Name: r.Name}
 		for _, c := range cursors {
 			position.Offset = max(position.Offset, c.GetOffset())
@@ -120,7 +116,7 @@ func (s *Server) Settle(ctx context.Context, r *api.SettleRequest) (*api.SettleR
 	if len(r.Spans) > maxSpans {
 		return nil, status.Errorf(codes.InvalidArgument, "a call settles at most %d spans", maxSpans)
 	}
-	return &api.SettleResponse{}, inShards(ctx, s, r.Name, r.Spans, func(spans []*api.Span) *control.Command {
+	return &api.SettleResponse{}, inShards(ctx, s, r.Name, r.Ticket, r.Spans, func(spans []*api.Span) *control.Command {
 		return &control.Command{Op: &control.Command_Settle{Settle: &control.Settle{Name: r.Name, Spans: spans}}}
 	})
 }

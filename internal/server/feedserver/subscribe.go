@@ -24,7 +24,7 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 	if err := s.checkShardCount(len(r.Take) + len(r.Resume)); err != nil {
 		return err
 	}
-	sub := &subscription{name: r.Name, holder: r.Holder, stream: s.cfg.Process.Uint64() | 1, out: s.share(stream)}
+	sub := &subscription{name: r.Name, holder: r.Holder, keeps: r.Keeps, stream: s.cfg.Process.Uint64() | 1, out: s.share(stream)}
 	claims := shardTasks{}
 	for _, number := range r.Take {
 		claims.add(number, sub.claim(nil))
@@ -43,12 +43,13 @@ func (s *Server) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeSer
 type subscription struct {
 	name           string
 	holder, stream uint64
+	keeps          bool
 	out            *sharedStream
 }
 
 func (s *subscription) claim(handled *uint64) func(context.Context, *follower) error {
 	return func(ctx context.Context, f *follower) error {
-		claim := &control.Claim{Name: s.name, Holder: s.holder, Stream: s.stream, Handled: handled}
+		claim := &control.Claim{Name: s.name, Holder: s.holder, Stream: s.stream, Handled: handled, Keeps: s.keeps && handled != nil}
 		result, err := f.server.cfg.Shards().Execute(ctx, f.number, &control.Command{Op: &control.Command_Claim{Claim: claim}})
 		if err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/reweave/api"
 	"fernmoor.example/reweave/frame"
+	"fernmoor.example/reweave/internal/control"
 	"fernmoor.example/reweave/internal/core/admit"
 	"fernmoor.example/reweave/internal/core/search"
 	"fernmoor.example/reweave/internal/core/shard/record"
@@ -92,7 +93,8 @@ func (n *Node) Open() (err error) {
 		TypesOf: func(ctx context.Context, origins []record.Origin) ([]string, error) {
 			return n.admin.TypesOf(ctx, origins)
 		},
-		Replica: func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
+		NewTicket: func(ctx context.Context) *control.Ticket { return n.admin.NewTicket(ctx) },
+		Replica:   func(shard uint32) (*feedserver.Replica, error) { return n.replicas.Feeds(shard) },
 	})
 	keys, followKeys := n.openKeyring()
 	n.replicas, err = hosted.Open(hosted.Config{
