@@ -125,7 +125,7 @@ func (f *fakeFeed) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeS
 				return err
 			}
 		}
-		if err := stream.Send(b); err != nil {
+		if err := stream.Send(b); err != nil || r.Stopping {
 			return err
 		}
 	}

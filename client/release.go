@@ -2,18 +2,86 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/reweave/api"
 )
 
-// Release gives back the readings from each cursor on, so that they go to the
-// next holder and are not in doubt. Call it after Run and Flush, and only for
-// readings that have not been used and never will be.
-func (s *Subscription) Release(ctx context.Context, from Cursors) error {
-	request := &api.ReleaseRequest{Name: s.name, Holder: s.holder}
-	for shard, offset := range from {
-		request.Cursors = append(request.Cursors, &api.Cursor{Shard: shard, Offset: offset})
+// stop tells the cluster how far a Run has got, and returns what that Run should. cause is what ended it.
+func (s *Subscription) stop(ctx context.Context, cause error) error {
+	finish, wait := s.options.Finish || s.options.ToEnd, partingWait
+	planned := cause == nil || ctx.Err() != nil && errors.Is(cause, ctx.Err())
+	if finish && planned {
+		wait = DefaultPatience
 	}
-	_, err := call[api.ReleaseResponse](ctx, s.client, api.Feed_Release_FullMethodName, request)
+	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), wait)
+	defer cancel()
+	if err := s.inEach(parting, s.part); err != nil && finish && planned {
+		return fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	return cause
+}
+
+// part sends a stopped shard's confirmations, and gives back what the handler never had.
+// They go side by side, since on a thin link each answer waits behind the readings that were on their way.
+func (s *Subscription) part(ctx context.Context, shard uint32, h *holding) error {
+	var both errgroup.Group
+	both.Go(func() error { return s.report(ctx, shard, h) })
+	err := s.release(ctx, shard, h)
+	reported := both.Wait()
+	if errors.Is(err, ErrFenced) {
+		reported = s.report(ctx, shard, h)
+	}
+	return errors.Join(err, reported)
+}
+
+func (s *Subscription) release(ctx context.Context, shard uint32, h *holding) error {
+	s.mu.Lock()
+	was := *h
+	s.mu.Unlock()
+	if !was.begun || was.released {
+		return nil
+	}
+	_, err := call[api.ReleaseResponse](ctx, s.client, api.Feed_Release_FullMethodName,
+		&api.ReleaseRequest{Name: s.name, Holder: was.holder, Cursors: Cursors{shard: was.given}.list()})
+	if err = asFenced(err); errors.Is(err, ErrFenced) {
+		s.lapse(h, was.given) // the later holder's claim has listed what was handled and not yet confirmed
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.released = err == nil && h.given == was.given
 	return err
+}
+
+// Release gives back the readings from each cursor on, so that they go to the next holder and are
+// not in doubt. Call it after Run, and only for readings that have not been used and never will be.
+// It also sends the confirmations made so far, and fails with ErrFenced if one of those shards has been taken.
+func (s *Subscription) Release(ctx context.Context, from Cursors) error {
+	s.mu.Lock()
+	for shard, offset := range from {
+		if h := s.shards[shard]; h != nil {
+			h.given, h.released = min(h.given, offset), false
+		}
+	}
+	s.mu.Unlock()
+	return s.inEach(ctx, s.part)
+}
+
+// Abandon lists as in doubt what the handler has had, and has neither confirmed nor given back, so
+// that it can be replayed or settled. Call it after Run. Otherwise the next holder's start lists it.
+func (s *Subscription) Abandon(ctx context.Context) error {
+	return s.inEach(ctx, func(ctx context.Context, shard uint32, h *holding) error {
+		err := s.part(ctx, shard, h)
+		s.mu.Lock()
+		was := *h
+		s.mu.Unlock()
+		if err != nil || was.handled >= was.given {
+			return err
+		}
+		_, err = s.claim(ctx, shard, &api.SubscribeRequest{Holder: was.holder, Resume: Cursors{shard: s.lapse(h, was.given)}.list()})
+		return asFenced(err)
+	})
 }

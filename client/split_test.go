@@ -125,6 +125,9 @@ func (f *splitFeed) Subscribe(r *api.SubscribeRequest, stream api.Feed_Subscribe
 	f.mu.Lock()
 	at := f.sent[shard]
 	f.mu.Unlock()
+	if r.Stopping {
+		return stream.Send(&api.ReadingBatch{Shard: shard, NextOffset: at, EndOffset: splitEnd, Sealed: childrenOf[shard] != nil})
+	}
 	return f.serve(stream, shard, at, true)
 }
 
@@ -139,6 +142,10 @@ func (f *splitFeed) Confirm(_ context.Context, r *api.ConfirmRequest) (*api.Conf
 		f.confirmed[c.Shard] = max(f.confirmed[c.Shard], c.Offset)
 	}
 	return &api.ConfirmResponse{}, nil
+}
+
+func (*splitFeed) Release(context.Context, *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	return &api.ReleaseResponse{}, nil
 }
 
 func (*splitFeed) Settle(context.Context, *api.SettleRequest) (*api.SettleResponse, error) {

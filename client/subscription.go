@@ -3,12 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,6 +16,9 @@ import (
 
 // ErrFenced ends a subscription whose place another holder has taken.
 var ErrFenced = errors.New("another holder has taken the subscription")
+
+// ErrUnfinished ends a subscription that was to Finish, and could not tell the cluster how far it had got.
+var ErrUnfinished = errors.New("the cluster was not told how far the subscription had got, so the next holder may find readings in doubt")
 
 const (
 	// Each confirmation is a commit, so a shard's are spaced out, unless a
@@ -35,8 +36,9 @@ type SubscribeOptions struct {
 	// ManualConfirm is for a handler that returns before its work is done. It
 	// must call Confirm, or its shard stops after 4,096 readings.
 	ManualConfirm bool
-	// Finish makes Run, once its context has ended, still hand over the readings
-	// that were on their way, so that a planned stop leaves nothing in doubt.
+	// Run ends by giving back the readings that were on their way, which go to the
+	// next holder. Finish makes it wait longer for that, and fail with ErrUnfinished
+	// if it cannot, so that a planned stop leaves nothing in doubt unsaid. ToEnd implies it.
 	Finish bool
 }
 
@@ -51,7 +53,7 @@ type Subscription struct {
 	client  *Client
 	name    string
 	options SubscribeOptions
-	holder  uint64
+	holder  uint64 // of the next Run
 
 	mu     sync.Mutex
 	shards map[uint32]*holding
@@ -59,42 +61,62 @@ type Subscription struct {
 
 // holding is one shard of a subscription. The subscription's mu guards it.
 type holding struct {
+	holder    uint64
 	begun     bool   // its first batch has come
+	given     uint64 // the handler has had nothing from here on, or has given it back
+	released  bool   // the cluster counts nothing from given on as sent
 	handled   uint64 // all before it has been handled
 	confirmed uint64 // the cluster knows as much
-	// When a stream breaks, any of the offsets from first up to lapsedTo may
-	// fall into doubt. They are settled as handled passes them.
+	// When a stream breaks below format level 4, or the holder is fenced, any of the offsets from
+	// first up to lapsedTo may fall into doubt. They are settled as handled passes them.
 	first, lapsedTo uint64
 	lapses, settled int // how often that has happened, and been seen to
 	news, urgent    chan struct{}
 }
 
-// NewSubscription prepares a subscription, which may be Run once.
+// NewSubscription prepares a subscription.
 func (c *Client) NewSubscription(name string, options SubscribeOptions) *Subscription {
 	return &Subscription{client: c, name: name, options: options, shards: map[uint32]*holding{}}
 }
 
-// Run registers the name, takes it from any earlier holder, and calls handle as
-// ReadReadings does. A batch is confirmed once handle returns nil. Run ends as
-// ReadReadings does, or with ErrFenced, and sends its last confirmations first.
-// A shard with no leader delays the start by some seconds, and joins in later.
-func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) error) error {
+// Register registers the name, and so draws this holder's place among its others: it will
+// take over from the earlier ones, and be fenced by later ones. Run calls it if need be.
+func (s *Subscription) Register(ctx context.Context) error {
 	registered, err := s.client.RegisterPartly(ctx, s.name)
-	if err != nil {
-		return err
+	if err == nil {
+		s.holder = registered.Holder
 	}
-	s.holder = registered.Holder
-	if !s.options.Concurrent {
-		handle = oneAtATime(handle)
-	}
-	deliver := func(b *api.ReadingBatch) error {
-		if err := handle(b); err != nil {
+	return err
+}
+
+// Run takes the name from any earlier holder, and calls handle as ReadReadings does.
+// A batch is confirmed once handle returns nil. Run ends as ReadReadings does, or with
+// ErrFenced, and sends its last confirmations first. A shard with no leader delays the
+// start by some seconds, and joins in later, but a new name needs a leader in every shard.
+//
+// Once Run has returned it may be called again. It then takes nothing back from a later
+// holder, and what the last Run left unconfirmed is in doubt and must not be confirmed.
+func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) error) error {
+	if s.holder == 0 {
+		if err := s.Register(ctx); err != nil {
 			return err
 		}
-		if !s.options.ManualConfirm {
+	}
+	// The next Run fences this one's late calls. Only the number's random low bits rise, so it stays below a later holder's.
+	holder := s.holder
+	s.holder++
+	deliver := func(b *api.ReadingBatch) error {
+		s.mu.Lock()
+		s.shards[b.Shard].given = b.NextOffset
+		s.mu.Unlock()
+		err := handle(b)
+		if err == nil && !s.options.ManualConfirm {
 			s.Confirm(b)
 		}
-		return nil
+		return err
+	}
+	if !s.options.Concurrent {
+		deliver = oneAtATime(deliver)
 	}
 	shards, err := s.client.shardMap(ctx)
 	if err != nil {
@@ -104,41 +126,44 @@ func (s *Subscription) Run(ctx context.Context, handle func(*api.ReadingBatch) e
 	if err != nil {
 		return err
 	}
-	var late singleflight.Group
-	w := new(walk)
-	ctx, result := w.untilCaughtUp(ctx, s.options.ToEnd)
-	finish := func() bool { return s.options.Finish && ctx.Err() != nil }
-	w.read = func(ctx context.Context, l *leg) error {
-		shard := l.shard
-		h := &holding{news: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
-		s.mu.Lock()
-		s.shards[shard] = h
-		s.mu.Unlock()
+	w := &walk{read: func(ctx context.Context, l *leg) error {
+		h, err := s.hold(ctx, l.shard, holder)
+		if err != nil {
+			return err
+		}
 		both, ctx := errgroup.WithContext(ctx)
-		both.Go(func() error {
-			err := s.receive(ctx, l, h, deliver, finish)
-			if h.begun || status.Code(err) != codes.NotFound || slices.ContainsFunc(registered.Unconfirmed, func(in *api.Span) bool { return in.Shard == shard }) {
-				return err
-			}
-			// The shard was down when the name was new.
-			_, err, _ = late.Do("", func() (any, error) { return s.client.AwaitRegistration(ctx, s.name) })
-			if err != nil {
-				return err
-			}
-			return s.receive(ctx, l, h, deliver, finish)
-		})
-		both.Go(func() error { return s.keepConfirming(ctx, shard, h) })
+		both.Go(func() error { return s.receive(ctx, l, h, deliver) })
+		both.Go(func() error { return s.keepConfirming(ctx, l.shard, h) })
 		return both.Wait()
-	}
-	err = result(w.run(ctx, first))
+	}}
+	walking, result := w.untilCaughtUp(ctx, s.options.ToEnd)
+	return s.stop(ctx, asFenced(result(w.run(walking, first))))
+}
+
+func asFenced(err error) error {
 	if errors.As(err, new(refusal)) && status.Code(err) == codes.Aborted {
-		err = ErrFenced
+		return ErrFenced
 	}
-	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), partingWait)
-	defer cancel()
-	// What cannot be confirmed now is listed as in doubt, so err matters more.
-	_ = s.Flush(parting)
 	return err
+}
+
+// hold begins a shard's holding. Its claim puts in doubt all that the last Run
+// was sent, so the cluster must first have heard what became of that.
+func (s *Subscription) hold(ctx context.Context, shard uint32, holder uint64) (*holding, error) {
+	s.mu.Lock()
+	last := s.shards[shard]
+	s.mu.Unlock()
+	for last != nil && status.Code(s.part(ctx, shard, last)) == codes.Unavailable && ctx.Err() == nil {
+		sleep(ctx, confirmEvery)
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	h := &holding{holder: holder, news: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shards[shard] = h
+	return h, nil
 }
 
 // Confirm says that a batch, and all before it in its shard, has been handled.
@@ -164,81 +189,93 @@ func nudge(c chan struct{}) {
 }
 
 // Flush returns once the cluster has every confirmation made so far.
-func (s *Subscription) Flush(ctx context.Context) error {
+func (s *Subscription) Flush(ctx context.Context) error { return s.inEach(ctx, s.report) }
+
+// inEach runs a step for all shards side by side.
+func (s *Subscription) inEach(ctx context.Context, step func(context.Context, uint32, *holding) error) error {
 	var all errgroup.Group
 	s.mu.Lock()
 	for shard, h := range s.shards {
-		all.Go(func() error { return s.report(ctx, shard, h) })
+		all.Go(func() error { return step(ctx, shard, h) })
 	}
 	s.mu.Unlock()
 	return all.Wait()
 }
 
+// lapse notes that the offsets before one may have fallen into doubt, and returns how far they have been handled.
+func (s *Subscription) lapse(h *holding, to uint64) (handled uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.lapsedTo = max(h.lapsedTo, to)
+	h.lapses++
+	nudge(h.news)
+	return h.handled
+}
+
+// claim makes a request that is answered with one empty batch, and is sent no reading.
+func (s *Subscription) claim(ctx context.Context, shard uint32, request *api.SubscribeRequest) (answer *api.ReadingBatch, err error) {
+	request.Name, request.Stopping, request.FollowsSplits = s.name, true, true
+	err = stream[api.ReadingBatch]{
+		shard: shard,
+		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
+			return api.NewFeedClient(ch).Subscribe(ctx, request)
+		},
+		take: func(b *api.ReadingBatch) error {
+			answer = b
+			return errComplete
+		},
+	}.follow(ctx, s.client)
+	return answer, unlessComplete(err)
+}
+
 // receive returns nil after a shard's last batch, whose confirmations may be yet to come.
-func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver func(*api.ReadingBatch) error, finish func() bool) error {
-	var stopping, failed bool
+func (s *Subscription) receive(ctx context.Context, l *leg, h *holding, deliver func(*api.ReadingBatch) error) error {
 	shard := l.shard
-	at := position{shard: shard}
-	resumed := false // until a resumed stream's first batch
-	lapse := func(to uint64) (handled uint64) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		h.lapsedTo = to
-		h.lapses++
-		nudge(h.news)
-		return h.handled
+	// No reading is asked for until the holder knows where it begins. Otherwise it could
+	// not tell those that were lost on their way to it from an earlier holder's.
+	opening, err := s.claim(ctx, shard, &api.SubscribeRequest{Holder: h.holder, Take: []uint32{shard}})
+	if err != nil {
+		return err
 	}
+	s.mu.Lock()
+	h.begun, h.first, h.given, h.handled, h.confirmed = true, opening.NextOffset, opening.NextOffset, opening.NextOffset, opening.NextOffset
+	s.mu.Unlock()
+	at, resumed := position{shard: shard}, false // until a resumed stream's first batch
 	take := func(b *api.ReadingBatch) error {
-		e := readingsExtent(b)
-		if !at.begun {
-			s.mu.Lock()
-			h.begun, h.first, h.handled, h.confirmed = true, e.first(), e.first(), e.first()
-			s.mu.Unlock()
-		} else {
+		if at.begun {
 			b.InDoubt = nil // the handler has seen the old, and the new is ours to clear
 		}
+		e := readingsExtent(b)
 		if news, err := at.advance(e); !news {
 			return err
 		}
-		err := deliver(b)
-		if failed = err != nil; failed {
+		if err := deliver(b); err != nil {
 			return err
 		}
 		return l.passed(e)
 	}
-	feed := stream[api.ReadingBatch]{
+	if err := take(opening); err != nil {
+		return err
+	}
+	return unlessComplete(stream[api.ReadingBatch]{
 		shard: shard,
 		open: func(ctx context.Context, ch *channel) (grpc.ServerStreamingClient[api.ReadingBatch], error) {
-			request := &api.SubscribeRequest{Name: s.name, Holder: s.holder, Take: []uint32{shard}, Stopping: stopping, FollowsSplits: true}
-			if at.begun {
-				request.Take, request.Resume = nil, []*api.Cursor{{Shard: shard, Offset: lapse(at.next)}}
-			}
-			resumed = at.begun
-			return api.NewFeedClient(ch).Subscribe(ctx, request)
+			resumed = true
+			return api.NewFeedClient(ch).Subscribe(ctx, &api.SubscribeRequest{
+				Name: s.name, Holder: h.holder, Resume: []*api.Cursor{{Shard: shard, Offset: s.lapse(h, at.next)}}, Keeps: true, FollowsSplits: true,
+			})
 		},
 		take: func(b *api.ReadingBatch) error {
 			if first := readingsExtent(b).first(); resumed && first > at.next {
-				lapse(first)
+				s.lapse(h, first)
 				if err := s.client.Replay(ctx, &api.Span{Shard: shard, From: at.next, To: first}, take); err != nil {
 					return err
 				}
 			}
 			resumed = false
-			if err := take(b); err != nil || !stopping {
-				return err
-			}
-			return errComplete
+			return take(b)
 		},
-	}
-	err := unlessComplete(feed.follow(ctx, s.client))
-	if err != nil && finish() && at.begun && !failed {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), partingWait)
-		defer cancel()
-		stopping = true
-		_ = feed.follow(ctx, s.client) // what it cannot fetch is listed as in doubt
-	}
-	return err
+	}.follow(ctx, s.client))
 }
 
 func (s *Subscription) keepConfirming(ctx context.Context, shard uint32, h *holding) error {

@@ -86,9 +86,12 @@ func Run(ctx context.Context, cluster *client.Client, out io.Writer, o Options) 
 	}
 	stop(cmp.Or(err, errAtEnd))
 	saver.Wait()
-	err = context.Cause(reading)
-	if errors.Is(err, errAtEnd) || ctx.Err() != nil {
+	switch cause := context.Cause(reading); {
+	case errors.Is(err, client.ErrUnfinished):
+	case errors.Is(cause, errAtEnd) || ctx.Err() != nil:
 		err = nil
+	default:
+		err = cause
 	}
 	return errors.Join(err, p.save())
 }

@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"fernmoor.example/reweave/api"
+	"fernmoor.example/reweave/internal/control"
+	"fernmoor.example/reweave/internal/core/shard/consumers"
+	"fernmoor.example/reweave/internal/core/topology"
+)
+
+// oneShard serves an endless feed by a real shard's rules for consumers. It tells a first batch that the feed ends at 100.
+type oneShard struct {
+	api.UnimplementedFeedServer
+	topology *api.Topology
+	// lose is how many streams are yet to fail with all that they were granted on its way.
+	lose, streams atomic.Int32
+	deaf          atomic.Bool // to Release
+	thirdLevel    bool
+
+	mu       sync.Mutex
+	registry *consumers.Registry
+}
+
+func newOneShard(t *testing.T) (*oneShard, *Client) {
+	t.Parallel()
+	node := newFakeNode(t)
+	f := &oneShard{registry: consumers.New(func() uint64 { return 1 << 20 })}
+	f.topology = must(topology.Genesis([]*api.Node{{Id: 1, Address: node.address()}, {Id: 2, Address: "127.0.0.1:1"}, {Id: 3, Address: "127.0.0.1:2"}}, 1, 40))
+	f.topology.Nodes, f.topology.Shards[0].Nodes = f.topology.Nodes[:1], []uint32{1}
+	node.serveGRPC(func(s *grpc.Server) { api.RegisterFeedServer(s, f) })
+	c := must(New(credentialFor("consumer:c", node), Options{Patience: time.Millisecond}))
+	t.Cleanup(c.Close)
+	return f, c
+}
+
+func execute[Command any](f *oneShard, rule func(Command) *control.Result, command Command) (*control.Result, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	result := rule(command)
+	return result, status.Error(codes.Code(result.Code), result.Error)
+}
+
+func (f *oneShard) GetTopology(context.Context, *api.GetTopologyRequest) (*api.Topology, error) {
+	return f.topology, nil
+}
+
+func (f *oneShard) Register(_ context.Context, r *api.ConsumerRequest) (*api.Consumer, error) {
+	result, err := execute(f, f.registry.Register, r.Name)
+	return &api.Consumer{Holder: result.Holder}, err
+}
+
+func (f *oneShard) Subscribe(r *api.SubscribeRequest, stream api.Feed_SubscribeServer) error {
+	claim := &control.Claim{Name: r.Name, Holder: r.Holder, Stream: uint64(f.streams.Add(1)), Keeps: r.Keeps && !f.thirdLevel}
+	if len(r.Resume) > 0 {
+		claim.Handled = &r.Resume[0].Offset
+	}
+	claimed, err := execute(f, f.registry.Claim, claim)
+	if err != nil {
+		return err
+	}
+	granted := claimed
+	if !r.Stopping {
+		granted, err = execute(f, f.registry.Advance, &control.Advance{Name: r.Name, Holder: r.Holder, Stream: claim.Stream, Began: claimed.Sent, To: 1 << 20})
+	}
+	if err != nil || f.lose.Add(-1) >= 0 {
+		return status.Error(codes.Unavailable, "the node has failed")
+	}
+	err = stream.Send(&api.ReadingBatch{NextOffset: claimed.Sent, EndOffset: 100, InDoubt: claimed.InDoubt})
+	for at := claimed.Sent; at < granted.Sent && err == nil; at += 64 {
+		err = stream.Send(batchOf(0, at, min(at+64, granted.Sent)))
+	}
+	return err // so the client comes back at once
+}
+
+func (*oneShard) Replay(r *api.ReplayRequest, stream api.Feed_ReplayServer) error {
+	return stream.Send(batchOf(0, r.Span.From, r.Span.To))
+}
+
+func (f *oneShard) Confirm(_ context.Context, r *api.ConfirmRequest) (*api.ConfirmResponse, error) {
+	_, err := execute(f, f.registry.Confirm, &control.Position{Name: r.Name, Offset: r.Cursors[0].Offset})
+	return &api.ConfirmResponse{}, err
+}
+
+func (f *oneShard) Settle(_ context.Context, r *api.SettleRequest) (*api.SettleResponse, error) {
+	_, err := execute(f, f.registry.Settle, &control.Settle{Name: r.Name, Spans: r.Spans})
+	return &api.SettleResponse{}, err
+}
+
+func (f *oneShard) Release(_ context.Context, r *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	if f.deaf.Load() {
+		return nil, status.Error(codes.Unavailable, "no leader")
+	}
+	_, err := execute(f, f.registry.Release, &control.Release{Name: r.Name, Holder: r.Holder, From: r.Cursors[0].Offset})
+	return &api.ReleaseResponse{}, err
+}
+
+// wantNextAt checks that a next holder would begin at an offset, and find nothing in doubt.
+func (f *oneShard) wantNextAt(t *testing.T, offset uint64) {
+	t.Helper()
+	if r := must(execute(f, f.registry.Get, "c")); r.Confirmed != offset || r.Sent != offset || len(r.InDoubt) > 0 {
+		t.Errorf("the handler got to %d, and the cluster has %v", offset, r)
+	}
+}
+
+func TestARunToTheEndMissesNothingAndLeavesNothingInDoubt(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose       int32
+		thirdLevel bool
+	}{"with no fault": {}, "its first batches are lost": {3, false}, "and that at the third level": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			f, client := newOneShard(t)
+			f.lose.Store(c.lose)
+			f.thirdLevel = c.thirdLevel
+			seq := sequence{t, Cursors{}}
+			check(t, client.NewSubscription("c", SubscribeOptions{ToEnd: true}).Run(deadline(t), func(b *api.ReadingBatch) error {
+				seq.take(b)
+				time.Sleep(time.Millisecond)
+				return nil
+			}))
+			f.wantNextAt(t, seq.next[0])
+		})
+	}
+}
+
+// runUntilAReading stops a subscription at its first readings, and returns the cursor after all that it had.
+func runUntilAReading(t *testing.T, s *Subscription, meanwhile func()) (next uint64, err error) {
+	ctx, stop := context.WithCancel(deadline(t))
+	defer stop()
+	err = s.Run(ctx, func(b *api.ReadingBatch) error {
+		if next = b.NextOffset; len(b.Readings) > 0 {
+			meanwhile()
+			stop()
+		}
+		return nil
+	})
+	return next, err
+}
+
+func TestAPlannedStopGivesBackWhatIsOnItsWayOrSaysThatItCannot(t *testing.T) {
+	f, c := newOneShard(t)
+	s := c.NewSubscription("c", SubscribeOptions{Finish: true})
+	next, err := runUntilAReading(t, s, func() { f.lose.Store(1 << 20) }) // so nothing can be fetched again
+	if f.wantNextAt(t, next); !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
+	f.lose.Store(0)
+	next, err = runUntilAReading(t, s, func() { f.deaf.Store(true) })
+	if !errors.Is(err, ErrUnfinished) {
+		t.Error(err)
+	}
+
+	// The next Run gives it back before it takes the shard again.
+	f.deaf.Store(false)
+	err = s.Run(deadline(t), func(b *api.ReadingBatch) error {
+		if b.NextOffset != next || len(b.InDoubt) > 0 {
+			t.Errorf("after %d came %v", next, b)
+		}
+		return errEnough
+	})
+	if !errors.Is(err, errEnough) {
+		t.Error(err)
+	}
+}
+
+func TestAHolderThatRunsAgainTakesNothingFromALaterOne(t *testing.T) {
+	_, c := newOneShard(t)
+	earlier := c.NewSubscription("c", SubscribeOptions{})
+	for i, s := range []*Subscription{earlier, earlier, c.NewSubscription("c", SubscribeOptions{}), earlier} {
+		if _, err := runUntilAReading(t, s, func() {}); errors.Is(err, ErrFenced) != (i == 3) {
+			t.Errorf("run %d ended with %v", i, err)
+		}
+	}
+}
+
+func TestBrokenStreamsDoNotWidenTheWindow(t *testing.T) {
+	f, c := newOneShard(t)
+	ctx, stop := context.WithCancel(deadline(t))
+	go func() {
+		for f.streams.Load() < 5 && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		stop()
+	}()
+	given, s := 0, c.NewSubscription("c", SubscribeOptions{ManualConfirm: true})
+	err := s.Run(ctx, func(b *api.ReadingBatch) error {
+		given += len(b.Readings)
+		return nil
+	})
+	if r := must(execute(f, f.registry.Get, "c")); given != api.SubscriptionAhead || len(r.InDoubt) > 0 {
+		t.Errorf("a holder that confirmed nothing got %d readings, and has %v in doubt: %v", given, r.InDoubt, err)
+	}
+	check(t, s.Release(deadline(t), Cursors{0: 10}))
+	check(t, s.Abandon(deadline(t)))
+	if r := must(execute(f, f.registry.Get, "c")); r.Sent != 10 || len(r.InDoubt) != 1 || r.InDoubt[0].To != 10 {
+		t.Errorf("it kept 10 readings, and the cluster has %v", r)
+	}
+}
